@@ -90,7 +90,7 @@ fn to_csv(schedule: &Schedule) -> std::io::Result<Vec<u8>> {
             .unwrap_or_default();
         for (period, point) in part.setpoints.iter().enumerate() {
             csv.row([
-                Cell::Text(&part.area),
+                Cell::Foreign(&part.area),
                 version,
                 Cell::Text(&reason),
                 Cell::Time(schedule.header().start + PERIOD * period as i32),

@@ -125,13 +125,16 @@ fn forecast(bytes: &[u8]) -> grid::Result<Forecast> {
 }
 
 fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
+    let element = |name: &str| match name.to_lowercase().as_str() {
+        "branch" => Some((Element::Branch, case.branches.len())),
+        "generator" => Some((Element::Generator, case.generators.len())),
+        "dc_line" => Some((Element::DcLine, case.dc_lines.len())),
+        _ => None,
+    };
     let outage = |row: Row| {
-        let (element, rows) = match row.text("element").to_lowercase().as_str() {
-            "branch" => (Element::Branch, case.branches.len()),
-            "generator" => (Element::Generator, case.generators.len()),
-            "dc_line" => (Element::DcLine, case.dc_lines.len()),
-            _ => return Err(row.bad_cell("element", "but must be branch or generator, or dc_line")),
-        };
+        let (element, rows) = element(row.text("element")).ok_or_else(|| {
+            row.bad_cell("element", "but must be branch or generator, or dc_line")
+        })?;
         let number = row.whole_number("row")? as usize;
         if !(1..=rows).contains(&number) {
             return Err(row.bad_cell("row", format_args!("but must be from 1 to {rows}")));
@@ -154,6 +157,7 @@ fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
         })
     };
     let table = Table::parse(OUTAGES, bytes, &["element", "row", "from", "until"])?;
+    table.check_titles("element", |it| element(it).is_some())?;
     table.rows().map(outage).collect()
 }
 
@@ -180,13 +184,28 @@ impl Reader for InputReader {
     }
 }
 
+#[cfg(test)]
+const GRID: &str = "mpc.version = '2'; mpc.baseMVA = 100;
+    mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 5 0 0 0 1 1 0 110 1 1.1 0.9];
+    mpc.gen = [1 0 0 99 -99 1 100 1 99 0; 2 0 0 99 -99 1 100 1 99 0];
+    mpc.branch = [1 2 0.01 0.1 0 90 0 0 0 0 1 -360 360];
+    mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 10 0];";
+
+#[test]
+fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
+    let case = Case::parse(CASE, GRID.as_bytes()).unwrap();
+    let below = |row| {
+        outages(
+            format!("{row}\nelement,row,from,until\ngenerator,2,,").as_bytes(),
+            &case,
+        )
+    };
+    assert_eq!(below("Week,23,,").unwrap().len(), 1);
+    assert!(below("Branch,1,,").is_err_and(|it| it.to_string().contains("above")));
+}
+
 #[test]
 fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
-    const GRID: &str = "mpc.version = '2'; mpc.baseMVA = 100;
-        mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 5 0 0 0 1 1 0 110 1 1.1 0.9];
-        mpc.gen = [1 0 0 99 -99 1 100 1 99 0; 2 0 0 99 -99 1 100 1 99 0];
-        mpc.branch = [1 2 0.01 0.1 0 90 0 0 0 0 1 -360 360];
-        mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 10 0];";
     let good = [
         (CASE, GRID),
         (INTERFACES, "area,bus\na,2"),

@@ -53,6 +53,7 @@ pub(super) fn read(
     }
     if edition == Edition::Current {
         problems.keep(check_spelling(&table));
+        problems.keep(table.check_titles("kind", |it| named_kind(it).is_some()));
     }
     let nodes = circuit.map(Circuit::nodes_by_number);
     let mut ids: HashSet<&str> = HashSet::new();
@@ -144,11 +145,12 @@ fn node(row: Row, nodes: Option<&HashMap<u64, usize>>) -> Result<usize> {
     node.ok_or_else(|| row.bad_cell("bus", "which the network doesn't have"))
 }
 
+fn named_kind(name: &str) -> Option<Kind> {
+    (Kind::ALL.into_iter()).find(|kind| kind.name().eq_ignore_ascii_case(name))
+}
+
 fn kind(row: Row) -> Result<Kind> {
-    let known = Kind::ALL
-        .into_iter()
-        .find(|kind| kind.name().eq_ignore_ascii_case(row.text("kind")));
-    known.ok_or_else(|| {
+    named_kind(row.text("kind")).ok_or_else(|| {
         row.bad_cell(
             "kind",
             "but must be load, solar, wind, battery, charger or chp",

@@ -31,18 +31,33 @@ pub(super) fn sign(row: Row) -> f64 {
     if row.table.name == "sgen" { 1.0 } else { -1.0 }
 }
 
+fn names(row: Row) -> [String; 2] {
+    ["type", "profile"].map(|column| row.text(column).to_lowercase())
+}
+
+fn words(name: &str) -> impl Iterator<Item = &str> {
+    name.split(|it: char| !it.is_alphabetic())
+}
+
+fn is_fuel(word: &str) -> bool {
+    FIRM.split(' ').any(|fuel| fuel == word)
+}
+
+/// Beside a fuel only a whole word counts: `Windpark` is wind, and `Windsor_chp` isn't.
 fn is_named(row: Row, starts: &str) -> bool {
-    let words = ["type", "profile"].map(|column| row.text(column).to_lowercase());
-    (starts.split(' ')).any(|start| words.iter().any(|it| it.starts_with(start)))
+    let names = names(row);
+    let has_fuel = names.iter().flat_map(|it| words(it)).any(is_fuel);
+    let counts = |rest: &str| !has_fuel || !rest.starts_with(char::is_alphabetic);
+    (starts.split(' ')).any(|start| {
+        names
+            .iter()
+            .any(|it| it.strip_prefix(start).is_some_and(counts))
+    })
 }
 
 fn is_firm(row: Row) -> bool {
-    let names_fuel = |column| {
-        let name = row.text(column).to_lowercase();
-        let first = name.split(|it: char| !it.is_alphabetic()).next();
-        FIRM.split(' ').any(|fuel| Some(fuel) == first)
-    };
-    ["type", "profile"].into_iter().any(names_fuel) && !is_named(row, SOLAR) && !is_named(row, WIND)
+    let names_fuel = |name: &String| words(name).next().is_some_and(is_fuel);
+    names(row).iter().any(names_fuel) && !is_named(row, SOLAR) && !is_named(row, WIND)
 }
 
 /// The least and greatest power given, as far as the columns `min_NAME` and `max_NAME` state them.

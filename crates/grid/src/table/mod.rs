@@ -206,8 +206,8 @@ impl Table {
         }
     }
 
-    /// Refuses a row above the header whose cell in `column` is a known name. A list of names has
-    /// nothing else to tell a row from a title by.
+    /// Refuses a row above the header whose cell in `column` is a known name. Nothing else tells a
+    /// title from a row that has few cells.
     pub fn check_titles(&self, column: &str, is_known: impl Fn(&str) -> bool) -> Result<()> {
         let is_data = |row: &&StringRecord| {
             let cell = self.column(column).and_then(|at| row.get(at));

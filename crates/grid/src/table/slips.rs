@@ -111,7 +111,11 @@ pub(super) fn check_titles(table: &Table, required: &[&str]) -> Result<()> {
                 .peekable();
             below.peek().is_none() || below.any(|it| is_value(it) == is_value(cell))
         };
-        title.iter().filter(|it| !it.trim().is_empty()).count() > 1
+        // As `Revision,12`. A reader whose rows may look the same calls `Table::check_titles`.
+        let is_caption =
+            cells.len() < columns.len() && cells.iter().any(|it| it.0 == 0 && !is_value(it.1));
+        !is_caption
+            && title.iter().filter(|it| !it.trim().is_empty()).count() > 1
             && cells.iter().any(|it| is_value(it.1))
             && cells.iter().all(fits)
     };

@@ -13,6 +13,13 @@ fn needs_guard(text: &str) -> bool {
         .starts_with(FORMULA_STARTS)
 }
 
+fn write_guarded(out: &mut Vec<u8>, text: &str) -> io::Result<()> {
+    match needs_guard(text) {
+        true => write!(out, "{GUARD}{text}"),
+        false => write!(out, "{text}"),
+    }
+}
+
 pub(super) fn unguarded(cell: &str) -> &str {
     cell.strip_prefix(GUARD)
         .filter(|rest| needs_guard(rest))
@@ -24,6 +31,9 @@ pub(super) fn unguarded(cell: &str) -> &str {
 pub enum Cell<'a> {
     /// Gets an apostrophe in front where a spreadsheet would otherwise run it.
     Text(&'a str),
+    /// Another party's text, for a file that isn't read back. It is guarded after each semicolon
+    /// too, where many countries' spreadsheets start a cell, quoted or not.
+    Foreign(&'a str),
     /// Written with as many digits as it takes to read it back exactly.
     Number(f64),
     Time(Timestamp),
@@ -49,8 +59,9 @@ impl<W: Write> Writer<W> {
         for cell in cells {
             self.cell.clear();
             match cell {
-                Cell::Text(text) if needs_guard(text) => write!(self.cell, "{GUARD}{text}"),
-                Cell::Text(text) => write!(self.cell, "{text}"),
+                Cell::Text(text) => write_guarded(&mut self.cell, text),
+                Cell::Foreign(text) => (text.split_inclusive(';'))
+                    .try_for_each(|piece| write_guarded(&mut self.cell, piece)),
                 // Adding zero turns -0 into 0.
                 Cell::Number(number) => write!(self.cell, "{}", number + 0.0),
                 Cell::Time(time) => write!(self.cell, "{time}"),

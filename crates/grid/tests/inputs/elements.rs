@@ -117,6 +117,21 @@ fn an_offered_plant_keeps_its_plan_and_takes_its_reactive_power_out_with_it() {
 }
 
 #[test]
+fn a_fuelled_plant_whose_name_starts_like_the_weathers_is_not_offered() {
+    for (kind, profile, offered) in [
+        ("wye", "Windsor_chp", 0),
+        ("CHP", "Windsor", 0),
+        ("Gas", "Solaris", 0),
+        ("wye", "Windpark_3", 1),
+        ("WP4", "Gas_works", 1),
+    ] {
+        let cells = json!({"type": kind, "profile": profile, "controllable": false});
+        let day = imported(&dated(Some(0.95)), &town().with("sgen", cells)).unwrap();
+        assert_eq!(day.devices.len(), offered, "{kind} {profile}");
+    }
+}
+
+#[test]
 fn only_plants_of_the_weather_and_stores_are_offered_unmarked() {
     let hydro = town().with(
         "sgen",

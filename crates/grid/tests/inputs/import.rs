@@ -297,6 +297,34 @@ fn rows_are_taken_by_their_labels() {
 }
 
 #[test]
+fn labels_may_count_the_time_that_has_passed_in_any_usual_unit() {
+    let labelled = |index: Value| frame(json!([7]), index, json!([[5], [1], [3]]));
+    for (index, first) in [
+        (json!([0, 900_000, 1_800_000]), 5.0),
+        (json!([1800, 900, 0]), 3.0),
+        (json!([0.25, 0.0, 0.5]), 1.0),
+        (json!(["10", "9", "11"]), 1.0),
+        (json!(["23:45", "00:00", "00:15"]), 5.0),
+        (
+            json!(["0 days 23:45:00", "1 days 00:00:00", "1 days 00:15:00"]),
+            5.0,
+        ),
+    ] {
+        assert_eq!(drawn(&labelled(index), json!(1)), Ok(3.0 * first));
+    }
+    for index in [
+        json!(["00:00", "01:00", "02:00"]),
+        json!(["00:30", "00:15", "00:00"]),
+        json!([0, 900, 1801]),
+        // Seconds since 1970 name a time, which needn't be `--start`.
+        json!([1_811_808_000, 1_811_808_900, 1_811_809_800]),
+    ] {
+        let refusal = drawn(&labelled(index), json!(1)).unwrap_err().to_string();
+        assert!(refusal.contains("--step-minutes"), "{refusal}");
+    }
+}
+
+#[test]
 fn a_controller_replaces_a_profile_and_a_series_of_scaling_multiplies_one_of_power() {
     let steps = frame(json!([7]), json!([0]), json!([[1.5]]));
     let net = controlled(simbench(), ["load", "p_mw"], json!(0), &steps);

@@ -205,6 +205,13 @@ fn written_text_is_never_a_formula_and_reads_back_the_same() {
 }
 
 #[test]
+fn another_partys_text_is_no_formula_where_semicolons_part_cells() {
+    let mut writer = Writer::new(Vec::new(), &["a"]).unwrap();
+    writer.row([Cell::Foreign("=a;=2+2;b; @c")]).unwrap();
+    assert_eq!(writer.finish().unwrap(), b"a\n'=a;'=2+2;b;' @c\n");
+}
+
+#[test]
 fn a_slip_that_moves_cells_or_hides_rows_is_refused() {
     let slip = |old, new| sample().with(old, new);
     slip("load,0.25,0.1,", "load,1,5,,").is_refused(&["devices.csv, row 5", "12 cells"]);
@@ -252,10 +259,7 @@ fn data_above_the_header_is_refused_and_titles_are_not() {
     let (outages, switching) = (&["id"][..], &["branch", "closed"][..]);
     for (text, required) in [
         ("3,true\nbranch,closed\n", switching),
-        (
-            "branch,3,,\nelement,row,from,until\ngen,1,,\n",
-            &["element", "row", "from", "until"],
-        ),
+        ("3,,open\nbranch,closed,note\n", switching),
         (
             "2027-06-01T10:00:00Z,1\ntime,load\n2027-06-01T10:15:00Z,1\n",
             &["time"],
@@ -277,6 +281,20 @@ fn data_above_the_header_is_refused_and_titles_are_not() {
         ),
     ] {
         assert_eq!(parse(text, required), Ok(1), "{text}");
+    }
+}
+
+#[test]
+fn a_title_with_a_number_is_told_from_a_device_with_blank_cells() {
+    let above = |row: &str| {
+        let mut sample = sample();
+        let blanks = ",".repeat(sample.devices.lines().next().unwrap().split(',').count());
+        sample.devices = format!("{row}{blanks}\n{}", sample.devices);
+        sample
+    };
+    assert_eq!(above("Revision,12").day().digest(), sample().day().digest());
+    for row in ["mill,2,load,1", "mill,2,Load"] {
+        above(row).is_refused(&["above"]);
     }
 }
 

@@ -47,14 +47,19 @@ pub(super) fn rounded(value: f64) -> f64 {
 }
 
 impl<'a> Devices<'a> {
-    pub fn new(terms: Terms, options: Value, series: &'a Series, profiles: Profiles<'a>) -> Self {
+    pub fn new(
+        terms: Terms,
+        options: Value,
+        series: &'a Series,
+        mut profiles: Profiles<'a>,
+    ) -> Self {
         Self {
+            notes: std::mem::take(&mut profiles.notes),
             terms,
             options,
             series,
             profiles,
             entries: Vec::new(),
-            notes: Vec::new(),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::pandapower::json::Table;
 use crate::pandapower::series::{Column, Drive, Series};
 use crate::table::{Cell, Writer};
 use crate::text::key;
-use crate::{Error, PERIOD, Result, limits};
+use crate::{Error, PERIOD, Problem, Result, limits};
 
 const MINUTES: usize = PERIOD.as_mins() as usize;
 
@@ -36,6 +36,7 @@ pub(super) struct Profiles<'a> {
     /// The least and the most of a drive's columns.
     ranges: HashMap<[Option<Column>; 2], [f64; 2]>,
     keys: HashSet<String>,
+    pub notes: Vec<Problem>,
 }
 
 impl<'a> Profiles<'a> {
@@ -67,7 +68,14 @@ impl<'a> Profiles<'a> {
             ));
         };
         let (mut timings, mut periods) = (HashMap::new(), import.periods);
+        let mut notes = Vec::new();
         for (frame, (rows, spacing)) in orders {
+            let label = (series.frames[frame].rows().next()).and_then(|it| labels::clock(it.index));
+            if label.is_some() && matches!(spacing, Spacing::Steps(_)) && notes.is_empty() {
+                let cause =
+                    format!("its rows have no dates, so the first is taken to be at {start}");
+                notes.push(Problem::new(file, series.frames[frame].name, cause));
+            }
             let (first, step) = match spacing {
                 Spacing::Times(first, step) => (first, step),
                 Spacing::Steps(..) => (start, SignedDuration::from_mins(minutes)),
@@ -114,6 +122,7 @@ impl<'a> Profiles<'a> {
             known: HashMap::new(),
             ranges: HashMap::new(),
             keys: HashSet::from(["time".to_owned(), "load".to_owned()]),
+            notes,
         })
     }
 

@@ -41,7 +41,7 @@ pub struct Import {
 }
 
 impl Import {
-    /// The area's files, and notes of where they offer less than the network file does.
+    /// The area's files, and notes of what was assumed, or offers less than the network file does.
     pub fn area(&self, file: &str, bytes: &[u8]) -> Result<(AreaFiles, Vec<Problem>)> {
         let text = without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
         let net = Net::parse(file, &text)?;
