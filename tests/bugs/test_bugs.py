@@ -45,6 +45,7 @@ def play(script, log):
     name, *flags = script.split()
     environment = os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
     environment.setdefault("FLEXGATE", str(ROOT / "target/debug/flexgate"))
+    environment["PYTHONPATH"] = str(HERE)
     cores = ",".join(map(str, own_cores()))
     command = ["taskset", "-c", cores, sys.executable, HERE / f"{name}.py", *flags]
     with log.open("w") as out:

@@ -3,16 +3,19 @@
 import time
 from contextlib import suppress
 
-import lib
+from harness import CONTROL, TOP, main
+from harness.mounts import small_disk
+from harness.one_area import Site
+from harness.plant import battery
 
 
-def check(exchange):
+def check():
     def prepare(x):
-        lib.small_disk(6000)(x)
-        if not lib.CONTROL:  # The control has the same full disk, and logs elsewhere.
-            (x.top / "area/log").symlink_to(x.state / "log")
+        small_disk(x.state("area"), "6000k")
+        if not CONTROL:  # The control has the same full disk, and logs elsewhere.
+            (TOP / "area/log").symlink_to(x.state("area") / "log")
 
-    x = exchange([lib.battery("a", 2, 2, 1.5)], load={0: 3.0}, prepare=prepare)
+    x = Site([battery("a", 2, 2, 1.5)], load={0: 3.0}, prepare=prepare)
     x.pass_gate(0)
     x.go_to(0, 1)
     x.read()
@@ -22,7 +25,7 @@ def check(exchange):
     def run(seconds):
         """Meanwhile the log takes any room, and the area is restarted as its systemd unit would."""
         for _ in range(seconds):
-            with suppress(OSError), open(x.state / "log", "ab", buffering=0) as log:
+            with suppress(OSError), open(x.state("area") / "log", "ab", buffering=0) as log:
                 while log.write(b"\n" * 1000):
                     pass
             time.sleep(1)
@@ -35,14 +38,14 @@ def check(exchange):
     x.forecast()
     run(8)
     stale, loading = x.table("now.csv"), x.loading()
-    alarms = dict(x.view().status.alarms)
+    alarms = dict(x.view("t").status.alarms)
     cycle = x.gate(1)
     run(8)
-    reported = cycle in x.results()
+    reported = cycle in x.results("t")
     return not deaths and not stale and reported, (
         f"the area died {len(deaths)} times (exit {sorted(set(deaths))}); 8 s after the forecast now.csv had {stale}"
         f"{f' (line at {loading:.0%})' if stale else ''}, alarm in the registry: {bool(alarms)}; next result reported: {reported}"
     )
 
 
-lib.main(check)
+main(check)

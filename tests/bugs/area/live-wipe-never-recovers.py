@@ -2,14 +2,16 @@
 
 import shutil
 
-import lib
+from harness import CONTROL, main
+from harness.one_area import Site
+from harness.plant import battery
 
 
-def check(exchange):
-    x = exchange([lib.battery("a", 2, 2, 1)])
+def check():
+    x = Site([battery("a", 2, 2, 1)])
     x.pass_gate(0)
     x.wait_for_summary()
-    for entry in [] if lib.CONTROL else list(x.state.iterdir()):
+    for entry in [] if CONTROL else list(x.state("area").iterdir()):
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
     seen = []
     for period in range(1, 6):
@@ -20,7 +22,6 @@ def check(exchange):
         x.wait_for_summary()
         verdict = x.verdict(x.gate(period))
         seen.append((verdict, bool(x.orders(period))))
-    x.say(f"status {x.status()}")
     lost, unfollowed = sum(it[0] == "unverifiable" for it in seen), seen.count(("passed", False))
     return (
         lost <= 1 and not unfollowed,
@@ -28,4 +29,4 @@ def check(exchange):
     )
 
 
-lib.main(check)
+main(check)

@@ -2,18 +2,20 @@
 
 import time
 
-import lib
+from harness import CONTROL, main, say, until
+from harness.one_area import Site
+from harness.plant import battery
 
 
-def check(exchange):
-    lead = 840 if lib.CONTROL else 1200
-    x = exchange(
-        [lib.battery("a", 2, 4, 3)],
+def check():
+    lead = 840 if CONTROL else 1200
+    x = Site(
+        [battery("a", 2, 4, 3)],
         load={n: 3.0 for n in range(4)},
         clock=f"lead_s = {lead}",
         lead=lead,
     )
-    if lib.until(lambda: x.running["scheduler"].poll(), 1):
+    if until(lambda: x.running["scheduler"].poll(), 1):
         return True, "the scheduler refuses this lead"
     x.pass_gate(0)
     bare, worst = 0, 0.0
@@ -27,15 +29,15 @@ def check(exchange):
             x.pass_gate(period)
             continue
         time.sleep(0.3)
-        x.say(
+        say(
             f"running.csv {x.table('running.csv')}, now.csv {x.table('now.csv')}, line at {x.loading():.0%}"
         )
         bare, worst = bare + (not x.orders(period)), max(worst, x.loading())
-    alarm = "an" if x.status()["alarm"] else "no"
+    alarm = "an" if x.status("area")["alarm"] else "no"
     return not bare, (
         f"every result passed, and at {bare} of {len(looks)} looks neither now.csv nor running.csv "
         f"had the running period; line up to {worst:.0%}, {alarm} alarm"
     )
 
 
-lib.main(check)
+main(check)

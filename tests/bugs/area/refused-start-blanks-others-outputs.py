@@ -3,24 +3,26 @@
 import shutil
 import time
 
-import lib
+from harness import CONTROL, TOP, main
+from harness.one_area import Site
+from harness.plant import battery
 
 
-def check(exchange):
-    x = exchange([lib.battery("a", 2, 2, 1.5)], load={0: 3.0, 1: 3.0})
+def check():
+    x = Site([battery("a", 2, 2, 1.5)], load={0: 3.0, 1: 3.0})
     x.pass_gate(0)
     x.go_to(0, 9)
     x.read()
     x.pass_gate(1)
-    outputs = "" if lib.CONTROL else f'outputs = "{x.outputs}"\n'
-    x._configure("area-u", "area:u", f'folder = "input"\nstate = "state"\n{outputs}', x.ports)
-    shutil.copytree(x.input, x.top / "area-u/input")
-    x.kill("area")
-    files = lambda: {it.name: it.read_bytes() for it in x.outputs.iterdir()}
+    outputs = "" if CONTROL else f'outputs = "{x.plant.outputs}"\n'
+    x.configure("area-u", f'folder = "input"\nstate = "state"\n{outputs}', "area:u")
+    shutil.copytree((TOP / "area/input"), TOP / "area-u/input")
+    x.stop("area")
+    files = lambda: {it.name: it.read_bytes() for it in x.plant.outputs.iterdir()}
     before = files()
     x.start("area-u")
     time.sleep(3)
-    after, said = files(), (x.top / "area-u/log").read_text().strip().splitlines()[-1]
+    after, said = files(), (TOP / "area-u/log").read_text().strip().splitlines()[-1]
     removed = sorted(before.keys() - after.keys())
     changed = sorted(name for name in after if before.get(name) != after[name])
     return before == after, (
@@ -28,4 +30,4 @@ def check(exchange):
     )
 
 
-lib.main(check)
+main(check)

@@ -1,44 +1,27 @@
 """Each sync of the area's takes 8 s. Outputs that new input makes wrong must still go within 3 s. It needs cc."""
 
-import subprocess
 import time
 
-import lib
-
-SHIM = """#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static void stall(void) { if (!access(getenv("SLOW_WHILE"), F_OK)) sleep(8); }
-int fsync(int file) { stall(); return syscall(SYS_fsync, file); }
-int fdatasync(int file) { stall(); return syscall(SYS_fdatasync, file); }
-"""
+from harness import CONTROL, expect, main, until
+from harness.one_area import Site
+from harness.plant import battery
+from harness.shims import slow_disk
 
 
-def check(exchange):
-    def prepare(x):
-        (x.top / "slow.c").write_text(SHIM)
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", "-o", x.top / "slow.so", x.top / "slow.c"], check=True
-        )
-        x.area_environment = {
-            "LD_PRELOAD": str(x.top / "slow.so"),
-            "SLOW_WHILE": str(x.top / "slow"),
-        }
-
-    x = exchange([lib.battery("a", 2, 2, 1.5)], load={0: 3.0}, prepare=prepare)
+def check():
+    x = Site([battery("a", 2, 2, 1.5)], load={0: 3.0}, prepare=lambda x: slow_disk(x, "area", 0))
     x.pass_gate(0)
     x.go_to(0, 1)
-    if not lib.CONTROL:
-        (x.top / "slow").touch()
+    if not CONTROL:
+        slow_disk(x, "area", 8000, is_exact=True)
     x.load[0] = 3.1
     x.forecast()
-    lib.expect("new outputs", lambda: x.orders(0)["a"].real > 1.1)
+    expect("new outputs", lambda: x.orders(0)["a"].real > 1.1, 30)
     time.sleep(0.5)
     x.load[0] = 4.5  # More than the line and the battery together can carry.
     x.forecast()
     began, loading = time.monotonic(), x.loading()
-    lib.until(lambda: not x.orders(0), 30)
+    until(lambda: not x.orders(0), 30)
     took = time.monotonic() - began
     return (
         took < 4.5,
@@ -46,4 +29,4 @@ def check(exchange):
     )
 
 
-lib.main(check)
+main(check)

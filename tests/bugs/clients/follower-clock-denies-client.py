@@ -3,37 +3,26 @@
 The jump is 400 days, so past the end of the client's certificate. In the control it is 100 days. It needs `cc`.
 """
 
-from lib import *
+import time
+
+from harness import CONTROL, RegistryError, calls, main
+from harness.bare import Bare
+from harness.shims import right_clocks, shift_clock
 
 
 def check():
-    subprocess.run(
-        [
-            "cc",
-            "-O2",
-            "-shared",
-            "-fPIC",
-            "-o",
-            TOP / "clock.so",
-            Path(__file__).with_name("clock.c"),
-            "-ldl",
-        ],
-        check=True,
-    )
     days = 100 if CONTROL else 400
-    exchange = Exchange(
-        periods=4, environment={"LD_PRELOAD": str(TOP / "clock.so"), "AHEAD_S": str(days * 86400)}
-    )
+    exchange = Bare(prepare=right_clocks)
     leader = exchange.leader()
     # A client picks its first replica at random. Take one that has picked a follower.
-    client = exchange.client("admin")
+    client = exchange.client()
     while (follower := client.call("Ping", calls.PingRequest(), calls.Health).id) == leader:
-        client = exchange.client("admin")
-    (exchange.top / f"registry-{follower}/ahead").touch()
+        client = exchange.client()
+    shift_clock(exchange, follower, days * 86400)
     failures = []
     for _ in range(10):
         time.sleep(0.5)
-        exchange.pingers[leader].call("WatchFleet", calls.WatchFleetRequest())  # The others serve.
+        exchange.direct.at(leader, "WatchFleet", calls.WatchFleetRequest(), 15)  # The others serve.
         try:
             client.overview()
         except RegistryError as error:

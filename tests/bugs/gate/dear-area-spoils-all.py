@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One real area raises price_per_mwh in its area.toml to 10,000, which any area may ask.
 
 Generator 4 is out, and that area's flexibility is what relieves a branch. The other three areas are on
@@ -8,7 +7,7 @@ fallback; with --overload only one is. --control leaves the price as it was, wit
 import re
 import sys
 
-from lib import CONTROL, TOP, Cluster, expect, main, until
+from harness import CONTROL, TOP, Cluster, expect, main, until
 
 DEAR = "a003"
 

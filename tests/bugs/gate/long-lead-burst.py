@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Gates close an hour ahead (lead_s = 3600), and the schedulers come back from an outage of 30 to 45 minutes.
 
 Every area is healthy. --control is the same outage with the default lead.
@@ -6,7 +5,7 @@ Every area is healthy. --control is the same outage with the default lead.
 
 import time
 
-from lib import CONTROL, Cluster, expect, main, unix
+from harness import CONTROL, Cluster, expect, main, unix
 
 
 def check():
@@ -17,7 +16,7 @@ def check():
     )
     cluster.go_live([])
     cluster.start(*cluster.schedulers)
-    expect("cycle 1 to end", lambda: cluster.ended(1))
+    expect("cycle 1 to end", lambda: cluster.ended(1), 40)
     time.sleep(8)
     later = [cluster.ended(number) for number in range(2, cluster.cycle().number)]
     open_s = [round(unix(it.cycle.closed_at) - unix(it.cycle.opened_at), 2) for it in later]

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A late report disputes a tie, and the administrator settles it with `admin set-feeder TIE AREA`.
 
 Both areas run throughout, and their meters were read after the last switch. --control adds `--at`.
@@ -8,7 +7,7 @@ Both areas run throughout, and their meters were read after the last switch. --c
 import sys
 import time
 
-from lib import CONTROL, Cluster, expect, iso, main
+from harness import CONTROL, Cluster, expect, iso, main
 
 
 def check():
@@ -18,12 +17,12 @@ def check():
     away, back = time.time() - 120, time.time() - 60
     for to, at in (other, away), (feeder, back):
         cluster.switch(feeder, "t001", to, at)
-        expect("the switch", lambda: cluster.view(feeder).ties["t001"].feeder == to)
+        expect("the switch", lambda: cluster.view(feeder).ties["t001"].feeder == to, 40)
     cluster.wait_for_summaries()
     cluster.declare(feeder, 3.0)
     cluster.declare(other, 1.0)
     cluster.switch(other, "t001", other, away + 2)  # Old news, by the neighbour's clock.
-    expect("the dispute", lambda: cluster.view(feeder).ties["t001"].disputed)
+    expect("the dispute", lambda: cluster.view(feeder).ties["t001"].disputed, 40)
     time.sleep(1)
     if "--down" in sys.argv:
         cluster.stop(feeder)

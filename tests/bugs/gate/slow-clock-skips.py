@@ -1,10 +1,10 @@
-#!/usr/bin/env python3
 """A scheduler starts just after a gate closed, with its own clock 5 minutes slow. Every replica's is right.
 
 One replica is near it, and the others are 40 ms away. --control makes its clock right.
 """
 
-from lib import CONTROL, TOP, Cluster, Link, expect, main, unix
+from harness import CONTROL, Cluster, expect, main, unix
+from harness.shims import shift_clock
 
 
 def check():
@@ -16,13 +16,9 @@ def check():
     )
     cluster.go_live([])
     near = cluster.leader()
-    ports = [
-        port if name == near else Link(port, 0.04).port for name, port in cluster.ports.items()
-    ]
-    cluster.configure(
-        scheduler, (TOP / scheduler / "config.toml").read_text().split("[registry]")[0], ports=ports
-    )
-    cluster.shift_clock(scheduler, 0 if CONTROL else -300)
+    far = [n for n in cluster.members if n != near]
+    cluster.point(scheduler, [cluster.address(near), *cluster.delayed(scheduler, 0.04, far)])
+    shift_clock(cluster, scheduler, 0 if CONTROL else -300)
     for _ in range(4):  # It is a race with the far replicas' first answers.
         cycle = cluster.close()
         cluster.start(scheduler)

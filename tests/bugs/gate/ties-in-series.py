@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One feeder of the middle area has two sections in a row: t002's stands behind t001's.
 
 The area takes both from its neighbours, between two meter readings. --control leaves them side by side.
@@ -6,7 +5,7 @@ The area takes both from its neighbours, between two meter readings. --control l
 
 import time
 
-from lib import CONTROL, TOP, Cluster, expect, main, rows
+from harness import CONTROL, TOP, Cluster, expect, main, rows
 
 
 def check():
@@ -33,7 +32,7 @@ def check():
 
     def switch(area, tie, feeder):
         cluster.switch(area, tie, feeder, time.time())
-        expect("the switch", lambda: cluster.view(middle).ties[tie].feeder == feeder)
+        expect("the switch", lambda: cluster.view(middle).ties[tie].feeder == feeder, 40)
 
     switch(right, "t002", right)  # Now each neighbour feeds one section.
     for area in cluster.areas:

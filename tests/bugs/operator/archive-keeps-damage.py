@@ -3,27 +3,28 @@ Can the summaries that are archived afterwards be proved again?"""
 
 import time
 
-from lib import CONTROL, Exchange, main, say
+from harness import CONTROL, TOP, main, say
+from harness.upkeep import Upkeep
 
 
-def trial():
-    x = Exchange(ties=False)
+def check():
+    x = Upkeep(with_ties=False)
     x.go_live()
-    x.cycle()
-    pack = max((x.top / "a001/archive/pages").iterdir(), key=lambda it: it.stat().st_size)
+    x.play_cycle()
+    pack = max((TOP / "a001/archive/pages").iterdir(), key=lambda it: it.stat().st_size)
     if not CONTROL:
         data = bytearray(pack.read_bytes())
         data[len(data) // 2] ^= 1
         pack.write_bytes(data)
-        say(f"flipped one bit of {pack.relative_to(x.top)}")
+        say(f"flipped one bit of {pack.relative_to(TOP)}")
     lost = []
     for _ in range(4):
-        cycle, schedule = x.cycle()
+        cycle, schedule = x.play_cycle()
         if x.run("audit", schedule, "--proof", f"a001/archive/cycle-{cycle}.proof")[0]:
             lost.append(cycle)
-    say(x.run("reprove", f"a001/archive/cycle-{cycle}.proof")[1])
+    x.run("reprove", f"a001/archive/cycle-{cycle}.proof")
     time.sleep(1)
-    status = (x.top / "a001/state/status.json").read_text()
+    status = (TOP / "a001/state/status.json").read_text()
     if not lost:
         return True, "every later summary is proved again"
     say(" ".join(status.split()))
@@ -33,4 +34,4 @@ def trial():
     )
 
 
-main(trial)
+main(check)

@@ -4,33 +4,33 @@ The old operator's machine is still there. In the control its certificate is als
 import re
 import shutil
 
-from lib import CONTROL, Client, Exchange, RegistryError, calls, main, say, until
+from harness import CONTROL, TOP, Client, RegistryError, calls, main, say, until
+from harness.upkeep import Upkeep
 
 
-def trial():
-    x = Exchange(ties=False)
+def check():
+    x = Upkeep(with_ties=False)
     x.go_live()
-    x.cycle()
-    shutil.copytree(x.top / "a002/input", x.top / "new/input")
-    shutil.copy(x.top / "a002/config.toml", x.top / "new")
-    settings = x.top / "new/input/area.toml"
+    x.play_cycle()
+    shutil.copytree(TOP / "a002/input", TOP / "new/input")
+    shutil.copy(TOP / "a002/config.toml", TOP / "new")
+    settings = TOP / "new/input/area.toml"
     settings.write_text(re.sub(r"(?m)^operator = .*", 'operator = "buyer"', settings.read_text()))
-    x.must("admin", "apply", "new/input", "--base", "2,0.5", "--out", "buyer.toml")
-    _, text = x.run("admin", "enrol", "buyer.toml", "--operator", "buyer", quiet=False)
+    x.flexgate("admin", "apply", "new/input", "--base", "2,0.5", "--out", "buyer.toml")
+    _, text = x.run("admin", "enrol", "buyer.toml", "--operator", "buyer")
     if CONTROL or "revoke" in text:
-        x.must("admin", "revoke", "area:a002", "--ca", "ca", "--note", "sold", quiet=False)
-    x.must("admin", "retire", "a002", "--note", "sold", quiet=False)
+        x.flexgate("admin", "revoke", "area:a002", "--ca", "ca", "--note", "sold")
+    x.flexgate("admin", "retire", "a002", "--note", "sold")
     x.running["a002"].wait(10)
-    if x.run("admin", "enrol", "buyer.toml", "--operator", "buyer", quiet=False)[0]:
+    if x.run("admin", "enrol", "buyer.toml", "--operator", "buyer")[0]:
         return True, "the handover is refused while the old certificate stands"
     x.issue("new", "area:a002")
-    x.must("admin", "release", "a002", "--note", "under its new operator", quiet=False)
-    x.areas.append("new")
+    x.flexgate("admin", "release", "a002", "--note", "under its new operator")
     x.start("new")
     x.await_summaries("a002")
     digest = x.status_of("a002").basis.summary.digest
     try:
-        with Client(x.top / "a002/config.toml", 5) as old:
+        with Client(TOP / "a002/config.toml", 5) as old:
             read = bool(
                 old.call("Fetch", calls.FetchRequest(digests=[digest]), calls.Payloads).payloads
             )
@@ -38,7 +38,7 @@ def trial():
         read = False
     x.start("a002")  # as its systemd unit does
     ousted = bool(until(lambda: x.running["new"].poll() is not None, 6))
-    say("the buyer's log ends:", (x.top / "new/log").read_text().splitlines()[-1])
+    say("the buyer's log ends:", (TOP / "new/log").read_text().splitlines()[-1])
     if not (read or ousted):
         return True, "the old operator is locked out"
     return (
@@ -47,4 +47,4 @@ def trial():
     )
 
 
-main(trial)
+main(check)

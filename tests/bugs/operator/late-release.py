@@ -6,19 +6,20 @@ The control drops the bytes that the cut held up.
 
 import time
 
-from lib import CONTROL, Exchange, Stuck, main, records, say
+from harness import CONTROL, Stuck, main, records, say
+from harness.upkeep import Upkeep
 
 
-def trial():
-    x = Exchange(linked=True)
+def check():
+    x = Upkeep(linked=True)
     x.go_live()
-    x.cycle()
-    x.must("admin", "hold", "a002", "--note", "protection tests")
+    x.play_cycle()
+    x.flexgate("admin", "hold", "a002", "--note", "protection tests")
     x.healthy(1, 2, 3)
-    leader = x.leader(1, 2, 3)
+    leader = x.leader()
     follower = leader % 3 + 1
-    link = x.links[follower, leader]
-    link.cut = True
+    link = [(follower, leader)]
+    x.links.set(link, out=False, back=False)
     x.run(
         "admin",
         "release",
@@ -29,19 +30,9 @@ def trial():
         x.only(follower),
         "--timeout",
         1,
-        quiet=False,
     )
-    x.must(
-        "admin",
-        "release",
-        "a002",
-        "--note",
-        "tests are over",
-        "--config",
-        x.only(leader),
-        quiet=False,
-    )
-    x.must(
+    x.flexgate("admin", "release", "a002", "--note", "tests are over", "--config", x.only(leader))
+    x.flexgate(
         "admin",
         "hold",
         "a002",
@@ -49,18 +40,18 @@ def trial():
         "more tests, people on the line",
         "--config",
         x.only(leader),
-        quiet=False,
     )
     time.sleep(10)
     if x.status_of("a002").standing != records.STANDING_HELD:
         raise Stuck("the hold didn't stand even before the cut healed")
     if CONTROL:
-        link.reset()
-    link.rate, link.cut = 1e4, False
+        x.links.set(link, reset=True)
+        time.sleep(0.1)
+    x.links.set(link, out=True, back=True, rate=1e4)
     time.sleep(2)
-    link.rate = None
-    cycle, _ = x.cycle("a001")
-    for event in x.timeline("a002"):
+    x.links.heal()
+    cycle, _ = x.play_cycle("a001")
+    for event in x.admin.timeline("a002", cycle):
         if event.kind == records.EVENT_KIND_STANDING:
             say(" ", event.revision, event.at, event.detail)
     basis = x.admin.setpoints("a002", cycle).basis
@@ -72,4 +63,4 @@ def trial():
     )
 
 
-main(trial)
+main(check)

@@ -5,34 +5,37 @@ import json
 import signal
 import time
 
-from lib import CONTROL, Exchange, expect, main, say, until
+from harness import CONTROL, TOP, expect, main, say, until
+from harness.upkeep import Upkeep
 
 
-def trial():
-    x = Exchange(ties=False)
+def check():
+    x = Upkeep(with_ties=False)
     x.go_live()
-    x.cycle()
+    x.play_cycle()
     x.healthy(1, 2, 3)
     time.sleep(1)
-    x.stop("r3", how=signal.SIGKILL)
+    x.stop(3)
     for _ in range(3):
-        cycle, lost = x.cycle()
-    written = lambda: json.loads((x.top / "s1/outputs/schedule.json").read_text())
-    expect("the scheduler's files", lambda: written()["schedule_id"] == lost)
-    x.stop("r1", "r2", how=signal.SIGKILL)
-    x.stop(*x.areas)
+        cycle, lost = x.play_cycle()
+    written = lambda: json.loads((TOP / "scheduler-1/outputs/schedule.json").read_text())
+    expect("the scheduler's files", lambda: written()["schedule_id"] == lost, 40)
+    x.stop(1, 2)
+    x.stop(*x.areas, how=signal.SIGTERM)
     x.wipe(1)
     x.wipe(2)
-    x.start("r1", "r2", "r3")
+    x.start(1, 2, 3)
     x.healthy(1, 2, 3)
     if CONTROL:
-        x.stop("s1")
-        x.start("s1")
+        x.stop("scheduler-1", how=signal.SIGTERM)
+        x.start("scheduler-1")
     x.start(*x.areas)
-    x.must("admin", "hold", "a002", "--note", "so that the new schedules differ from the lost ones")
+    x.flexgate(
+        "admin", "hold", "a002", "--note", "so that the new schedules differ from the lost ones"
+    )
     wrong = []
     for _ in range(3):
-        cycle, schedule = x.cycle("a001")
+        cycle, schedule = x.play_cycle("a001")
         until(lambda: written()["schedule_id"] == schedule, 4)
         say(
             f"published cycle {cycle} as {schedule[:12]}; the scheduler's files have cycle {written()['cycle']} as {written()['schedule_id'][:12]}"
@@ -47,4 +50,4 @@ def trial():
     return True, "the scheduler's files follow each schedule"
 
 
-main(trial)
+main(check)

@@ -1,23 +1,19 @@
-#!/usr/bin/env python3
 """Two generators bid a negative price, on a day of constant light load. Every area is on fallback.
 
 Our own optimal power flow looks for a schedule within 0.1 rad and 0.1 pu of the published one that keeps every
 limit, and costs less than `cost_lower_bound`. --control has them bid +5.
 """
 
-import grid
 import numpy as np
-import opf
-from lib import CONTROL, Exchange, Stuck, main
+from harness import CONTROL, Stuck, main, opf, transmission
+from harness.solves import Solves
 
 
 def check():
-    exchange = Exchange(areas=4, seed=4)
+    exchange = Solves(areas=4, seed=4)
     exchange.case["gencost"][[1, 3], 4:] = [0, 5 if CONTROL else -5, 0]
-    day = grid.Day(exchange.case, exchange.interfaces, [0.4] * 96)
-    answer = exchange.gate(day)
-    if isinstance(answer, str):
-        raise Stuck(answer)
+    day = transmission.Day(exchange.case, exchange.interfaces, [0.4] * 96)
+    answer = exchange.solve(day)
     print(answer.costs)
     published, random, found = answer.voltages[0], np.random.default_rng(0), []
     for _ in range(20):

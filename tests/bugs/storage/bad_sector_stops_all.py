@@ -1,24 +1,23 @@
 """A power cut leaves one unreadable sector on one of three disks: in the newest pack, or with --log in raft.log."""
 
 import os
-import subprocess
 import sys
 import time
 
-from lib import CONTROL, HERE, TOP, Cluster, main, say, until
+from harness import CONTROL, TOP, main, say, until
+from harness.shims import bad_sector
+from harness.study import Study
 
 
 def check():
-    subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-o", TOP / "bad.so", HERE / "bad_sector.c"], check=True
-    )
-    cluster = Cluster(replicas=3, areas=2)
+    cluster = Study(replicas=3, areas=2)
     cluster.submit_all(each=5, size=20_000)
     cluster.gate()
     time.sleep(1)
     cluster.stop_all()
 
-    path = cluster.state(1) / "raft.log" if "--log" in sys.argv else cluster.packs(1)[-1]
+    state = cluster.state(1)
+    path = state / "raft.log" if "--log" in sys.argv else max(state.glob("payloads/*.pack"))
     last = (
         (len(path.read_bytes().rstrip(b"\0")) - 1) // 512 * 512
     )  # The sector that was being written.
@@ -27,8 +26,7 @@ def check():
         with path.open("r+b") as file:
             file.seek(last)
             file.write(os.urandom(512))
-    (TOP / "sector").write_text(f"{0 if CONTROL else path.stat().st_ino} {last}")
-    cluster.environment[1] = {"LD_PRELOAD": str(TOP / "bad.so"), "BAD_SECTOR": str(TOP / "sector")}
+    bad_sector(cluster, 1, 0 if CONTROL else path.stat().st_ino, last)
     cluster.start(*cluster.members)
 
     exits = []

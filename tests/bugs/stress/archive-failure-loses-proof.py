@@ -1,17 +1,19 @@
 """The archive's disk is full for the second or two in which one schedule is verified. The state's disk is fine."""
 
-import sys
+import json
+import time
 
-sys.dont_write_bytecode = True
-from lib import *
+from harness import CONTROL, TOP, http, main, records, until
+from harness.deployed import Deployed
+from harness.mounts import fill, small_disk
 
 A = "a001"
 
 
 def check():
-    c = Cluster(areas=2, with_ties=False)
+    c = Deployed()
     archive = TOP / A / "archive"
-    small_disk(archive, 40)
+    small_disk(archive, "40m")
     c.go_live(["scheduler-1"])
     filler = None if CONTROL else fill(archive)
     cycle = c.gate()

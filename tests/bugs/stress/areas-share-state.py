@@ -3,11 +3,15 @@
 With --held both are on fallback, which needs no proof.
 """
 
-from lib import *
+import sys
+import time
+
+from harness import CONTROL, TOP, Stuck, main, records, rows, until
+from harness.deployed import Deployed
 
 
 def check():
-    c = Cluster(areas=2, with_ties=False)
+    c = Deployed()
     for area in c.areas:
         state = f"state-{area}" if CONTROL else "state"
         (TOP / f"{area}.toml").write_text(
@@ -17,10 +21,7 @@ def check():
     c.meter("a002", 1.5)
     c.start("scheduler-1")
     for area in c.areas:
-        with (TOP / area / "log").open("a") as log:
-            c.running[area] = subprocess.Popen(
-                [FLEXGATE, "area", "--config", f"{area}.toml"], cwd=TOP, stderr=log, preexec_fn=cap
-            )
+        c.launch(area, config=TOP / f"{area}.toml")
         until(lambda: c.running[area].poll() is not None or c.has_summary(area), 20)
     if c.running["a002"].poll() is not None:
         return True, "the second area refused to start on a state folder in use"

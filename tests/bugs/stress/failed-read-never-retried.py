@@ -1,12 +1,16 @@
 """For one second a scheduler can open no file, and a good outages.csv arrives in that second. Then all is well again."""
 
-from lib import *
+import resource
+import time
+
+from harness import CONTROL, TOP, Stuck, main, rows
+from harness.deployed import Deployed
 
 S = "scheduler-1"
 
 
 def check():
-    c = Cluster(areas=2, with_ties=False)
+    c = Deployed()
     c.go_live([S])
     c.outputs(S, c.gate())
     pid = c.running[S].pid

@@ -3,7 +3,14 @@
 The area has the limit on open files that its unit in deploy/ gives it.
 """
 
-from lib import *
+import resource
+import socket
+import sys
+import time
+from contextlib import suppress
+
+from harness import CLEANUP, CONTROL, PERIOD_S, expect, main, records, unix, until
+from harness.deployed import Deployed
 
 A = "a001"
 IDLE_S = 45  # Longer than the usual time-outs for a request's head.
@@ -11,10 +18,10 @@ IDLE_S = 45  # Longer than the usual time-outs for a request's head.
 
 def check():
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    c = Cluster(areas=2, with_ties=False)
+    c = Deployed()
     c.go_live(["scheduler-1"])
     first = c.gate()
-    expect("outputs", lambda: c.result(A, first) and c.now_rows(A))
+    expect("outputs", lambda: c.result(A, first) and c.now_rows(A), 40)
     port = (c.api if "--api" in sys.argv else c.metrics)[A]
     held = 0
     for _ in range(100 if CONTROL else 1100):

@@ -3,16 +3,21 @@
 The file is a network of 3 MB, within every stated limit. With --fifo it is a named pipe called switching.csv.
 """
 
-from lib import *
+import os
+import sys
+import time
+
+from harness import CONTROL, TOP, expect, main, until
+from harness.deployed import Deployed
 
 A = "a001"
 
 
 def check():
-    c = Cluster(areas=2, with_ties=False)
+    c = Deployed()
     c.go_live(["scheduler-1"])
     first = c.gate()
-    expect("outputs", lambda: c.result(A, first) and c.now_rows(A))
+    expect("outputs", lambda: c.result(A, first) and c.now_rows(A), 40)
     c.wait_for_summaries()
     is_told = lambda: any(row["id"] == "battery2" and float(row["p_mw"]) for row in c.now_rows(A))
     expect("an output for the battery", is_told, 5)

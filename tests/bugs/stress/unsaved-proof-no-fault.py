@@ -1,17 +1,20 @@
 """The state's disk is full when new input arrives, so that no proof can be saved. The outputs are on another disk."""
 
-import sys
+import json
+import os
+import time
 
-sys.dont_write_bytecode = True
-from lib import *
+from harness import CONTROL, TOP, http, main, until
+from harness.deployed import Deployed
+from harness.mounts import fill, small_disk
 
 A = "a001"
 
 
 def check():
-    c = Cluster(areas=2, with_ties=False)
+    c = Deployed()
     state, config = TOP / A / "state", TOP / A / "config.toml"
-    small_disk(state, 40)
+    small_disk(state, "40m")
     config.write_text('outputs = "outputs"\n' + config.read_text())
     c.go_live(["scheduler-1"])
     c.result(A, c.gate())

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Gates close 20 s ahead. `admin delay` is given 25 s, which is well within the registry's limit of 120.
 
 Every process's clock is moved together, to just before a gate. --control delays by 5 s.
@@ -7,7 +6,7 @@ Every process's clock is moved together, to just before a gate. --control delays
 import os
 import time
 
-from lib import CONTROL, TOP, Cluster, expect, main
+from harness import CONTROL, TOP, Cluster, expect, main
 
 
 def check():

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A neighbour's tie contact chatters, so its ties.csv changes five times a second. The area is 100 ms from the registry.
 
 --control has one switch only.
@@ -7,13 +6,13 @@
 import threading
 import time
 
-from lib import CONTROL, Cluster, Link, calls, main, until
+from harness import CONTROL, Cluster, main, until
 
 
 def check():
     cluster = Cluster()
     area, neighbour = cluster.areas
-    cluster.configure_area(area, ports=[Link(port, 0.1).port for port in cluster.ports.values()])
+    cluster.point(area, cluster.delayed(area, 0.1))
     cluster.go_live()
     over = threading.Event()
 
@@ -30,10 +29,7 @@ def check():
         for _ in range(3):
             cycles.append(cluster.gate())
             until(lambda: cycles[-1] not in cluster.view(area).owed, 12)
-        request = calls.ListReportsRequest(span=calls.Span(first_cycle=1, limit=100), area=area)
-        reported = [
-            it.cycle for it in cluster.admin.call("ListReports", request, calls.Reports).items
-        ]
+        reported = cluster.results(area)
     finally:
         over.set()
     line = f"{area} reported {len(reported)} of {len(cycles)} schedules in time, with {cluster.view(area).ties['t001'].revision} switches"

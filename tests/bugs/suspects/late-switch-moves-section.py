@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An area is down while a tie moves to its neighbour and back. Its ties.csv has the first switch, and the neighbour reports both.
 
 Every report is true, and every clock right. Then it starts again. With --between, both meters were last read between the two
@@ -8,7 +7,7 @@ switches, and the only report of the first comes after that of the second. --con
 import sys
 import time
 
-from lib import CONTROL, Cluster, main, until
+from harness import CONTROL, Cluster, main, until
 
 BETWEEN = "--between" in sys.argv
 

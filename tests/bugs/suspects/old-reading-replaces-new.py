@@ -1,9 +1,8 @@
-#!/usr/bin/env python3
 """A sender's retry delivers a meter reading of 90 minutes ago again, after a newer one. --control leaves out the retry."""
 
 import time
 
-from lib import CONTROL, Cluster, main
+from harness import CONTROL, Cluster, main
 
 
 def check():

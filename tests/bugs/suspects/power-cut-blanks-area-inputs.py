@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An area is given all its files again by rename, with no sync. Once they are in force, its machine loses power.
 
 Its ext4 is mounted `noauto_da_alloc`, so a rename doesn't flush a file. Nothing is delivered after the cut.
@@ -7,8 +6,8 @@ Its ext4 is mounted `noauto_da_alloc`, so a rename doesn't flush a file. Nothing
 
 import time
 
-from disk import Disk
-from lib import CONTROL, TOP, Cluster, expect, main, until
+from harness import CONTROL, TOP, Cluster, expect, main, until
+from harness.mounts import Disk
 
 
 def check():
@@ -21,7 +20,9 @@ def check():
     folder, before = TOP / area / "input", cluster.status(area)["files"]
     for file in list(folder.iterdir()):
         cluster.deliver(area, file.name, file.read_text() + "\n")
-    expect("the new files", lambda: (it := cluster.status(area))["files"] != before and it["saved"])
+    expect(
+        "the new files", lambda: (it := cluster.status(area))["files"] != before and it["saved"], 40
+    )
     time.sleep(6)
     in_force = cluster.status(area)["files"]
     if CONTROL:

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An area's machine loses power 7 s after its summary is acknowledged, and the gate closes while it boots.
 
 --control lets the disk settle before the cut.
@@ -6,8 +5,8 @@
 
 import time
 
-from disk import Disk
-from lib import CONTROL, TOP, Cluster, Stuck, expect, main, records
+from harness import CONTROL, TOP, Cluster, Stuck, expect, main, records
+from harness.mounts import Disk
 
 
 def check():
@@ -29,7 +28,9 @@ def check():
         raise Stuck("the schedule doesn't name its summary")
     cluster.start(area)
     result = expect(
-        "its result", lambda: (it := cluster.view(area).status.last_report).cycle == cycle and it
+        "its result",
+        lambda: (it := cluster.view(area).status.last_report).cycle == cycle and it,
+        40,
     ).verification
     time.sleep(1)
     audit = cluster.flexgate(

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Both schedulers take a new interfaces.csv by rename, and publish with it. Then their machines lose power.
 
 Their ext4 is mounted `noauto_da_alloc`, so a rename doesn't flush the file. They are started again every 2 s, as their
@@ -7,8 +6,8 @@ units do. --control lets the disks settle before the cut.
 
 import time
 
-from disk import Disk
-from lib import CONTROL, TOP, Cluster, main
+from harness import CONTROL, TOP, Cluster, main
+from harness.mounts import Disk
 
 
 def check():

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """The meter is read, a tie switches a second later, and the switch's report arrives before the reading does.
 
 All clocks are right. --control delivers the same two files in the other order.
@@ -6,7 +5,7 @@ All clocks are right. --control delivers the same two files in the other order.
 
 import time
 
-from lib import CONTROL, Cluster, expect, main
+from harness import CONTROL, Cluster, expect, main
 
 
 def check():
@@ -18,7 +17,7 @@ def check():
     if CONTROL:
         cluster.declare(new, 3.0, at=read_at)
     cluster.switch(old, "t001", new, read_at + 1)
-    expect("the switch", lambda: cluster.view(new).ties["t001"].feeder == new)
+    expect("the switch", lambda: cluster.view(new).ties["t001"].feeder == new, 40)
     time.sleep(1)
     if not CONTROL:
         cluster.meter(new, 3.0, at=read_at)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An area has four ties, whose last switches the registry has long had. It is killed before a gate, and started after it.
 
 Its disk and its input are intact. --control has reported no switch. $TIES and $DELAY_MS (15, each way) change the set-up.
@@ -7,7 +6,7 @@ Its disk and its input are intact. --control has reported no switch. $TIES and $
 import os
 import time
 
-from lib import CONTROL, TOP, Cluster, Link, Stuck, expect, iso, main, records, rows
+from harness import CONTROL, TOP, Cluster, Stuck, expect, iso, main, records, rows
 
 
 def check():
@@ -19,14 +18,8 @@ def check():
     head = 'folder = "input"\nstate = "state"\n' + "".join(
         f'[[ties]]\ntie = "{t}"\nbranch = {b}\n' for t, b in branches.items()
     )
-    cluster.configure(
-        area,
-        head,
-        ports=[
-            Link(port, float(os.environ.get("DELAY_MS", 15)) / 1000).port
-            for port in cluster.ports.values()
-        ],
-    )
+    delay_s = float(os.environ.get("DELAY_MS", 15)) / 1000
+    cluster.configure(area, head, addresses=cluster.delayed(area, delay_s))
     cluster.feed()
     cluster.start(*cluster.schedulers, area)
     if not CONTROL:
@@ -36,7 +29,7 @@ def check():
             "time,tie,feeder\n"
             + "".join(f"{iso(time.time() - 86400)},{t},{area}\n" for t in branches),
         )
-        expect("the switches to be saved", (TOP / area / "input/ties.saved.csv").exists)
+        expect("the switches to be saved", (TOP / area / "input/ties.saved.csv").exists, 40)
     results = []
     for _ in range(3):
         cluster.feed()
@@ -49,6 +42,7 @@ def check():
         result = expect(
             "its result",
             lambda: (it := cluster.view(area).status.last_report).cycle == cycle and it,
+            40,
         ).verification
         time.sleep(2)
         results.append(

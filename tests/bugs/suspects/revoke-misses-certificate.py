@@ -5,30 +5,31 @@
 
 import shutil
 
-import grpc
-from replicas import CONTROL, Cluster, main, say
+from harness import CONTROL, TOP, Failed, main
+from harness.api import Caller
+from harness.study import Study
 
 
 def check():
-    cluster = Cluster(replicas=3, areas=1)
-    shutil.copytree(cluster.top / "ca", cluster.top / "ca-last-night")
+    cluster = Study(replicas=3, areas=1)
+    shutil.copytree(TOP / "ca", TOP / "ca-last-night")
     cluster.issue("scheduler", "scheduler:scheduler-1")
+    cluster.scheduler = Caller(cluster, "scheduler")
     cluster.gate()  # The registry has now seen the new certificate at work.
     if not CONTROL:
-        shutil.rmtree(cluster.top / "ca")
-        (cluster.top / "ca-last-night").rename(cluster.top / "ca")
-    done = cluster.attempt(
+        shutil.rmtree(TOP / "ca")
+        (TOP / "ca-last-night").rename(TOP / "ca")
+    code, _ = cluster.run(
         "admin", "revoke", "scheduler:scheduler-1", "--ca", "ca", "--note", "stolen"
     )
-    say(done.stdout.strip(), done.stderr.strip())
-    if done.returncode:
+    if code:
         return True, "the command failed, so nobody takes the key to be revoked"
     try:
         cycle = cluster.gate()
-    except grpc.RpcError as error:
+    except Failed as error:
         return (
-            error.code() == grpc.StatusCode.PERMISSION_DENIED,
-            f"the stolen key gets {error.code().name}",
+            error.code.name == "PERMISSION_DENIED",
+            f"the stolen key gets {error.code.name}",
         )
     return (
         False,

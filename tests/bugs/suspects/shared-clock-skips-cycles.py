@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A scheduler runs on replica 1's machine, and replica 3 is down. That one machine's clock jumps an hour ahead.
 
 It needs `cc`. --control has the scheduler on a machine of its own.
@@ -6,23 +5,24 @@ It needs `cc`. --control has the scheduler on a machine of its own.
 
 import time
 
-from lib import CONTROL, Cluster, main, unix
+from harness import CONTROL, Cluster, main, unix
+from harness.shims import shift_clock
 
 
 def check():
     cluster = Cluster(with_ties=False, scheduler_config="[clock]")
     scheduler = cluster.schedulers[0]
-    machine = ["registry-1"] if CONTROL else ["registry-1", scheduler]
-    cluster.stop("registry-1")
+    machine = [1] if CONTROL else [1, scheduler]
+    cluster.stop(1)
     for name in machine:
-        cluster.shift_clock(name, 0)
-    cluster.start("registry-1")
+        shift_clock(cluster, name, 0)
+    cluster.start(1)
     cluster.go_live([scheduler])
-    cluster.stop("registry-3")
+    cluster.stop(3)
     time.sleep(2)
     before = cluster.cycle()
     for name in machine:
-        cluster.shift_clock(name, 3600)
+        shift_clock(cluster, name, 3600)
     time.sleep(8)
     after, ended = cluster.cycle(), cluster.ended(before.number)
     if not ended and not after.closed_at:

@@ -1,14 +1,11 @@
-#!/usr/bin/env python3
 """Two senders PUT at once: a devices.csv without some device, and an outages.csv that names it. Each is valid only alone.
 
 --control sends them one after the other.
 """
 
-import urllib.error
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from lib import CONTROL, TOP, Cluster, Stuck, free_port, main, rows, until
+from harness import CONTROL, TOP, Cluster, Stuck, free_port, http, main, rows, until
 
 
 def check():
@@ -17,18 +14,13 @@ def check():
     config = TOP / area / "config.toml"
     config.write_text(f'listen = "127.0.0.1:{port}"\n' + config.read_text())
     cluster.go_live()
-    headers = {"Authorization": "Bearer " + (TOP / area / "state/api-token").read_text().strip()}
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    token = cluster.token(area)
 
     def put(name, text):
-        try:
-            return opener.open(
-                urllib.request.Request(
-                    f"http://127.0.0.1:{port}/inputs/{name}", text.encode(), headers, method="PUT"
-                )
-            ).status
-        except urllib.error.HTTPError as error:
-            return error.code
+        status, said = http(port, f"/inputs/{name}", token, text, patience_s=None)
+        if not status:
+            raise Stuck(said)
+        return status
 
     file = TOP / area / "input/devices.csv"
     whole, gone = file.read_text(), next(it["id"] for it in rows(file) if it["kind"] == "solar")

@@ -3,8 +3,9 @@
 import warnings
 
 import numpy as np
-from grid import PMAX, PMIN, QMAX, QMIN, RATE, VMAX, VMIN
 from scipy.optimize import minimize
+
+from .transmission import PMAX, PMIN, QMAX, QMIN, RATE, VMAX, VMIN
 
 BASE = 100
 

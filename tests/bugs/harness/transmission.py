@@ -152,59 +152,8 @@ class Answer:
         def series(name, column):
             return np.array([row[column] for row in files[name]], dtype=float).T
 
-        self.files, self.exchanges, self.costs, self.cycle = (
-            files,
-            exchanges,
-            files["costs"],
-            files["cycle"],
-        )
+        self.exchanges, self.costs = exchanges, files["costs"]
         self.voltages = series("buses", "voltage_pu") * np.exp(
             1j * np.radians(series("buses", "angle_degrees"))
         )
         self.generation = series("generators", "p_mw") + 1j * series("generators", "q_mvar")
-        self.prices, self.loading = series("buses", "price_per_mwh"), series("flows", "loading_mva")
-
-    def replay(self, day):
-        return [
-            day.replay(t, self.exchanges, self.voltages[t], self.generation[t])
-            for t in range(len(self.voltages))
-        ]
-
-
-def with_reserve(case, price, most_mw=1):
-    """The case with one more generator at its first bus. It has no Q, and may stay at 0."""
-    more = {
-        "gen": [case["bus"][0, 0], 0, 0, 0, 0, 1, 100, 1, most_mw, 0],
-        "gencost": [2, 0, 0, 3, 0, price, 0],
-    }
-    return case | {name: np.vstack([case[name], row]) for name, row in more.items()}
-
-
-def with_spur(case, bus):
-    """The case with one more bus, which has no load of its own, on a single line from `bus`. Both come last."""
-    new = case["bus"][:, 0].max() + 1
-    more = {
-        "bus": [new, 1, 0, 0, 0, 0, 1, 1, 0, 110, 1, 1.06, 0.95],
-        "branch": [bus, new, 0.01, 0.05, 0, 50, 0, 0, 0, 0, 1, -360, 360],
-    }
-    return case | {name: np.vstack([case[name], row]) for name, row in more.items()}
-
-
-def with_town(case):
-    """The case with a cheap plant at its first bus, and a town that has a dearer one. A strong line joins the two, and
-    beside it a weak one of 0.2 MVA, the last branch. The town's own plant can always relieve that, though at a high price for each MVA.
-    """
-    first, town = case["bus"][0, 0], case["bus"][:, 0].max() + 1
-    more = {
-        "bus": [[town, 2, 250, 50, 0, 0, 1, 1, 0, 380, 1, 1.06, 0.95]],
-        "gen": [
-            [first, 0, 0, 150, -150, 1, 100, 1, 300, 0],
-            [town, 0, 0, 150, -150, 1, 100, 1, 300, 0],
-        ],
-        "gencost": [[2, 0, 0, 3, 0, 20, 0], [2, 0, 0, 3, 0, 80, 0]],
-        "branch": [
-            [first, town, 0.001, 0.01, 0, 400, 0, 0, 0, 0, 1, -360, 360],
-            [first, town, 0.6, 5, 0, 0.2, 0, 0, 0, 0, 1, -360, 360],
-        ],
-    }
-    return case | {name: np.vstack([case[name], *rows]) for name, rows in more.items()}

@@ -1,0 +1,33 @@
+"""Times and tables, as the program's files have them."""
+
+import csv
+from datetime import UTC, datetime
+
+PERIOD_S = 900
+
+
+def iso(seconds):
+    return datetime.fromtimestamp(seconds, UTC).isoformat().replace("+00:00", "Z")
+
+
+def unix(stamp):
+    return datetime.fromisoformat(stamp).timestamp()
+
+
+def rows(file):
+    return list(csv.DictReader(file.read_text().splitlines()))
+
+
+def rows_if_any(file):
+    try:
+        return rows(file)
+    except FileNotFoundError:
+        return []
+
+
+def meter_text(at, p_mw, q_mvar):
+    return f"time,p_mw,q_mvar\n{at},{p_mw},{q_mvar}\n"
+
+
+def charge_text(at, held):
+    return "time,id,mwh\n" + "".join(f"{at},{name},{mwh}\n" for name, mwh in held.items())
