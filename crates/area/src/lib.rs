@@ -70,7 +70,8 @@ fn start(config: &Config) -> anyhow::Result<()> {
 
 /// The day that the area would certify now, with its live inputs and the registry's ties.
 pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>> {
-    let setting = agent::Setting::of(view);
+    let mut setting = agent::Setting::of(view);
+    setting.is_live &= !config.trial;
     let station = Station::glance(&view.status.area, config, &setting)?;
     let case = station.case(&station.inbox.snapshot(), &setting);
     Ok(case.map_err(anyhow::Error::msg)?.day)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ledger::{Event, EventKind, Version};
+use ledger::{AreaStatus, Event, EventKind, Report, Version};
 use protocol::calls::{Events, ListEvents};
 use protocol::{Client, Error, Span};
 use serde::Deserialize;
@@ -30,12 +30,12 @@ pub struct Selection {
 
 pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selection>) -> Answer {
     let (client, id) = (&console.client, asked.id.as_str());
-    let (view, versions, reports, (timeline, has_older)) = tokio::try_join!(
+    let (view, versions, (timeline, has_older)) = tokio::try_join!(
         client.view(id),
         client.versions(id, LISTED),
-        client.reports(Some(id), LISTED),
         timeline(client, &asked),
     )?;
+    let reports = results(client, &view.status).await?;
     let in_force = console.in_force(view.last_ended.as_ref()).await?;
     let chosen = match asked.version {
         Some(number) => Some(find(client, id, &versions, number, asked.cycle).await?),
@@ -68,6 +68,18 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
         "timeline": timeline,
         "has_older": has_older,
     })))
+}
+
+/// Those of the newest cycles, in order. They arrive in another after an outage.
+async fn results(client: &Client, status: &AreaStatus) -> Result<Vec<Report>, Error> {
+    let Some(last) = &status.last_report else {
+        return Ok(Vec::new());
+    };
+    let first = last.cycle.saturating_sub(u64::from(LISTED.limit) - 1);
+    let span = Span::cycles(first, last.cycle);
+    let mut reports = client.reports(Some(&status.area), span).await?;
+    reports.sort_by_key(|it| it.cycle);
+    Ok(reports)
 }
 
 /// `None` if the cycle is still open, was skipped, or came before the area's enrolment.

@@ -12,6 +12,7 @@ use summariser::{Settings, WarmStart};
 use summary::{Basis, Summary};
 
 use super::cluster::Cluster;
+use super::one_line;
 use crate::saved;
 
 /// How many events lead up to a fallback.
@@ -108,10 +109,11 @@ async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
         ),
     }
     let events = client.timeline(Some(area), span).await?;
-    let Some(fell) = events
-        .iter()
-        .rfind(|event| event.kind == EventKind::FellBack)
-    else {
+    let last = |kind| events.iter().rfind(|event| event.kind == kind);
+    if let Some(skip) = last(EventKind::Skipped) {
+        println!("Cycle {} was {}", skip.cycle, one_line(&skip.detail));
+    }
+    let Some(fell) = last(EventKind::FellBack) else {
         println!("No gate put it on fallback {}.\n", cycles(span));
         return Ok(());
     };
@@ -129,7 +131,7 @@ async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
         println!(
             "  {time}  cycle {}  {}",
             event.cycle,
-            event.detail.escape_debug()
+            one_line(&event.detail)
         );
     }
     println!();
@@ -163,10 +165,10 @@ async fn failure(client: &Client, area: &str, span: Span) -> Result<()> {
     };
     let (verdict, detail) = (
         report.verification.verdict,
-        report.verification.detail.escape_debug(),
+        one_line(&report.verification.detail),
     );
     println!(
-        "Its result for cycle {} was {verdict}, so it held its exchange: {detail}\n",
+        "Its result for cycle {} was {verdict}, so it didn't follow that schedule: {detail}\n",
         report.cycle
     );
     Ok(())

@@ -120,3 +120,14 @@ mod tests {
         program.debug_assert();
     }
 }
+
+/// Another party's text, with nothing in it that a terminal would act on.
+fn one_line(text: &str) -> String {
+    let escaped = text.escape_debug().to_string();
+    escaped.replace("\\'", "'").replace("\\\"", "\"")
+}
+
+#[test]
+fn a_line_keeps_its_quotes_and_loses_its_breaks() {
+    assert_eq!(one_line("can't\n\"go\"\x1b"), r#"can't\n"go"\u{1b}"#);
+}

@@ -212,7 +212,7 @@ fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
         let line = format!(
             "cycle {} {verdict}: {}",
             report.cycle,
-            detail.escape_debug()
+            super::one_line(detail)
         );
         (verdict != Verdict::Passed).then_some((&area.area, line))
     });

@@ -84,6 +84,21 @@ fn under_up_the_rest_carry_on_without_a_retired_area_until_it_is_released() {
 }
 
 #[test]
+fn enrolling_a_retired_area_says_that_it_stays_retired() {
+    let rig = Rig::new("--areas 1 --seed 2 --cycles 300");
+    let _up = rig.start("up fleet --out out --every 600 --replicas 1");
+    eventually(|| rig.exchange()["cycle"]["number"].as_u64() > Some(1));
+    rig.succeed(&format!("admin retire a001 {ADMIN}"));
+    let settings = "fleet/areas/a001/area.toml";
+    let errors = "forecast_error = { load = 0, solar = 0 }\n";
+    rig.write(settings, &(errors.to_owned() + &rig.read(settings)));
+    rig.succeed("admin apply fleet/areas/a001 --base 1,0 --out a.toml");
+    let config = "--config out/cluster/admin/config.toml --timeout 120";
+    let said = rig.succeed(&format!("admin enrol a.toml --operator op01 {config}"));
+    assert!(said.contains("retired until `admin release`"), "{said}");
+}
+
+#[test]
 fn explain_names_a_failed_verification_and_gives_the_saved_sets_extremes() {
     let rig = Rig::new("--areas 1 --seed 2 --cycles 300");
     let _up = rig.start("up fleet --out out --every 600 --replicas 1");

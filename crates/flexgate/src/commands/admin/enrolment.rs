@@ -244,6 +244,9 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
                 .await
                 .with_context(|| file.to_string())?;
             println!("enrolled {area}, for {limits}");
+            if let Some(known) = owner.filter(|it| it.standing != Standing::Active) {
+                println!("{area} stays {} until `admin release`", known.standing);
+            }
         }
         Ok(())
     })
