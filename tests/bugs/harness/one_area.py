@@ -31,7 +31,7 @@ class Site(Registry):
 
     COMMAND_S, STEP_S = 60, 30
 
-    def __init__(self, batteries, load=None, clock="", lead=300, prepare=None):
+    def __init__(self, batteries, load=None, clock="", lead=300, area_config="", prepare=None):
         self.lead, self.load = lead, dict(load or {})
         first = (int(time.time() + lead + 40) // PERIOD_S + 1) * PERIOD_S
         self._set_offset(first - lead - 40 - time.time())
@@ -42,7 +42,7 @@ class Site(Registry):
         self.deliver("scheduler", "transmission.m", cases.TWO_BUSES)
         self.deliver("scheduler", "interfaces.csv", "area,bus\nt,2\n")
 
-        head += f'archive = "archive"\n{self.listeners("area")}'
+        head += f'archive = "archive"\n{self.listeners("area")}{area_config}\n'
         self.configure("area", head, "area:t", self.addresses(through="area"))
         self.plant = Plant(batteries, self.load, self.state("area") / "outputs", first, self.now)
         self.at, self.orders = self.plant.at, self.plant.orders

@@ -58,11 +58,11 @@ class Plant:
                 return found
         return {}
 
-    def flow(self):
-        """The exchange and the line's loading now. An empty battery gives nothing, and a full one takes nothing."""
+    def flow(self, period=None):
+        """The exchange and the line's loading, by default now. An empty battery gives nothing, and a full one takes nothing."""
         with self.lock:
             self.step()
-            period = self.period()
+            period = self.period() if period is None else period
             drawn = complex(self.load.get(period, 1.0))
             for name, told in self.orders(period).items():
                 if name in self.energy:

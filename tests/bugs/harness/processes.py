@@ -110,7 +110,7 @@ class Processes:
     def role(self, who):
         if isinstance(who, int):
             return "registry"
-        return "scheduler" if who.startswith("scheduler") else "area"
+        return next((it for it in ("scheduler", "console") if who.startswith(it)), "area")
 
     def folder(self, who):
         return TOP / (f"registry-{who}" if isinstance(who, int) else who)

@@ -6,22 +6,26 @@ import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
 
-from lib import C, Failed, R, box_of, until
+from harness import Failed, calls, records, until
+from harness.hand import box_of
 
-QUIET = (R.EVENT_KIND_FELL_BACK, R.EVENT_KIND_REFUSED)  # These leave a view's revision as it is.
+QUIET = (
+    records.EVENT_KIND_FELL_BACK,
+    records.EVENT_KIND_REFUSED,
+)  # These leave a view's revision as it is.
 PATTERNS = {
-    R.EVENT_KIND_SUBMITTED: ("submit", r"version (\d+)", int),
-    R.EVENT_KIND_WITHDREW: ("withdraw", r": (.*)", str),
-    R.EVENT_KIND_DECLARED: ("declare", r"(?:base|reading) of (\S+)", str),
-    R.EVENT_KIND_STARTED: ("start?", r"(\d+)", int),
-    R.EVENT_KIND_REPORTED: ("report", r"(\S+)$", str),
-    R.EVENT_KIND_STANDING: ("standing", r": (.*)", str),
+    records.EVENT_KIND_SUBMITTED: ("submit", r"version (\d+)", int),
+    records.EVENT_KIND_WITHDREW: ("withdraw", r": (.*)", str),
+    records.EVENT_KIND_DECLARED: ("declare", r"(?:base|reading) of (\S+)", str),
+    records.EVENT_KIND_STARTED: ("start?", r"(\d+)", int),
+    records.EVENT_KIND_REPORTED: ("report", r"(\S+)$", str),
+    records.EVENT_KIND_STANDING: ("standing", r": (.*)", str),
 }
 
 
 def pages(c, method, make, cycles, step=40):
     for first in range(0, cycles + 1, step):
-        span = C.Span(first_cycle=first, last_cycle=first + step - 1, limit=10000)
+        span = calls.Span(first_cycle=first, last_cycle=first + step - 1, limit=10000)
         items = c.admin.call(method, make(span), attempt_s=10).items
         assert len(items) < 10000
         yield from items
@@ -33,12 +37,12 @@ def check(soak):
     if not until(lambda: not owing(), 30):
         bad.append(f"A2: results never reported by {owing()}")
     for who in c.schedulers + c.real:
-        c.kill(who)
+        c.stop(who)
     cycles, areas = c.overview().cycle.number, c.hands + c.real
     events = {
         e.revision: e
         for a in areas
-        for e in pages(c, "ListEvents", lambda s: C.ListEventsRequest(span=s, area=a), cycles)
+        for e in pages(c, "ListEvents", lambda s: calls.ListEventsRequest(span=s, area=a), cycles)
     }
     if sorted(events) != list(range(1, len(events) + 1)):
         bad.append("the timeline has gaps")
@@ -78,7 +82,7 @@ def check(soak):
                 it["base"] = float(value)
             elif name == "standing":
                 it["held"] = "held" in e.detail.split(":")[0]
-        elif e.kind == R.EVENT_KIND_SWITCHED:
+        elif e.kind == records.EVENT_KIND_SWITCHED:
             words = re.search(
                 r"tie (\S+) is now fed by (\S+)|tie (\S+) disagree on whether (\S+)", e.detail
             )
@@ -86,22 +90,22 @@ def check(soak):
             it.update(current=False, ties=it["ties"] | {tie: feeder})
             effects[e.area, "switch?", tie, switches[e.area, tie]].append(revision)
             switches[e.area, tie] += 1
-        elif e.kind == R.EVENT_KIND_CLOSED:
+        elif e.kind == records.EVENT_KIND_CLOSED:
             effects[None, "close", e.cycle].append(revision)
             frozen[e.cycle] = {a: dict(model[a]) for a in areas}
-        elif e.kind == R.EVENT_KIND_REFROZEN:
+        elif e.kind == records.EVENT_KIND_REFROZEN:
             refreezes[e.cycle] += 1
             for a, was in frozen[e.cycle].items():
                 if (usable(was) and not usable(model[a])) or was["ties"] != model[a]["ties"]:
                     frozen[e.cycle][a] = dict(model[a])
-        elif e.kind == R.EVENT_KIND_PUBLISHED:
+        elif e.kind == records.EVENT_KIND_PUBLISHED:
             if e.cycle in published:
                 bad.append(f"S4: two schedules for cycle {e.cycle}")
             published[e.cycle] = e.detail.split()[-1]
             for a, was in frozen[e.cycle].items():
                 if usable(was) and usable(was) != usable(model[a]) and refreezes[e.cycle] < 2:
                     bad.append(f"S6: cycle {e.cycle} names a stale version of {a}")
-        elif e.kind == R.EVENT_KIND_OPENED:
+        elif e.kind == records.EVENT_KIND_OPENED:
             cycle_marks[0].append(revision), cycle_marks[1].append(e.cycle)
             touched = areas
             for a in areas:
@@ -235,7 +239,7 @@ def check(soak):
     for cycle in published:
         for a in areas:
             got, it = (
-                c.admin.call("ReadSetpoints", C.ReadSetpointsRequest(area=a, cycle=cycle)),
+                c.admin.call("ReadSetpoints", calls.ReadSetpointsRequest(area=a, cycle=cycle)),
                 frozen[cycle][a],
             )
             named = got.basis.summary.version if got.basis.HasField("summary") else None
@@ -261,7 +265,7 @@ def check(soak):
         if len(set(under)) != len(dict(under)):
             bad.append(f"S5: cycle {cycle} mixes states of a tie")
     results = defaultdict(list)
-    for it in pages(c, "ListReports", lambda s: C.ListReportsRequest(span=s), cycles):
+    for it in pages(c, "ListReports", lambda s: calls.ListReportsRequest(span=s), cycles):
         results[it.area, it.cycle].append(it.verification)
     bad += [f"A2: {key} has {len(it)} results" for key, it in results.items() if len(it) > 1]
     bad += [
@@ -275,7 +279,9 @@ def check(soak):
     digests = set()
     for a in areas:
         versions = list(
-            pages(c, "ListVersions", lambda s: C.ListVersionsRequest(span=s, area=a), cycles, 400)
+            pages(
+                c, "ListVersions", lambda s: calls.ListVersionsRequest(span=s, area=a), cycles, 400
+            )
         )
         if [it.number for it in versions] != sorted(
             k[2] for k in effects if k[:2] == (a, "submit") and effects[k]
@@ -286,7 +292,7 @@ def check(soak):
             lot = versions[n : n + 12]
             try:
                 got = c.admin.call(
-                    "Fetch", C.FetchRequest(digests=[it.digest for it in lot])
+                    "Fetch", calls.FetchRequest(digests=[it.digest for it in lot])
                 ).payloads
                 if [hashlib.sha256(it).digest() for it in got] != [
                     soak.payloads[a, it.number] for it in lot
@@ -296,7 +302,7 @@ def check(soak):
                 bad.append(f"R1: {a}: {failed}")
     digests |= {
         it.schedule.payload
-        for it in pages(c, "ListCycles", lambda s: C.ListCyclesRequest(span=s), cycles, 5000)
+        for it in pages(c, "ListCycles", lambda s: calls.ListCyclesRequest(span=s), cycles, 5000)
         if it.schedule.id
     }
     for n in c.members:
@@ -307,7 +313,7 @@ def check(soak):
         }
         if not until(lambda: digests <= on_disk(), 8, 1):
             bad.append(
-                f"O22: replica {n} lacks {len(digests - on_disk())} payloads, and says {c.health(n).payloads_missing}"
+                f"O22: replica {n} lacks {len(digests - on_disk())} payloads, and says {c.ping(n).payloads_missing}"
             )
 
     # With one fault on a minority, writes must go on.
@@ -317,7 +323,9 @@ def check(soak):
         if (gap := max(b - a for a, b in zip(marks, marks[1:]))) > 3:
             bad.append(f"R4: no write for {gap:.1f} s during {what} at {began - soak.began:.1f}")
     verdicts = Counter(
-        R.Verdict.Name(it[0].verdict)[8:] for (a, _), it in results.items() if a in c.real and it
+        records.Verdict.Name(it[0].verdict)[8:]
+        for (a, _), it in results.items()
+        if a in c.real and it
     )
     return (
         bad,

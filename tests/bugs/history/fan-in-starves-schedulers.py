@@ -6,19 +6,23 @@ With --restart there is no storm: the summaries come one by one at a third of th
 --control has the same links and the same storm, but each scheduler's config lists one replica, so it can't move.
 """
 
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from narrow import *
+from harness import CONTROL, Stuck, calls, main, until
+from harness.hand import Hand
+from harness.narrow import Narrow
 
 AREAS, KB, MBIT = (300, 1000, 100) if "--full" in sys.argv else (96, 400, 20)
 NEEDED_S = AREAS * KB * 8 / 1000 / MBIT
 
 
-def check(top, cleanup, control):
+def check():
     # Enough periods for the padding to stay within the limit on facets.
-    c = Narrow(top, cleanup, hands=AREAS, periods=KB // 10)
+    c = Narrow(hands=AREAS, periods=KB // 10)
     for name in c.schedulers:
-        c.start_far(name, MBIT, c.members[:1] if control else c.members)
+        c.start_far(name, MBIT, c.members[:1] if CONTROL else c.members)
     c.gate()  # The schedulers work.
     hands = [Hand(c, area).start() for area in c.hands]
     work = [(hand, hand.submission(pad_bytes=KB * 1000)) for hand in hands]
@@ -27,13 +31,13 @@ def check(top, cleanup, control):
             hand.client.call("Submit", request)
             time.sleep(3 * NEEDED_S / AREAS)
         for name in c.schedulers:
-            c.kill(name)
-            c.start_far(name, MBIT, c.members[:1] if control else c.members)
+            c.stop(name)
+            c.start_far(name, MBIT, c.members[:1] if CONTROL else c.members)
         work = []
     began = time.monotonic()
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda it: it[0].client.call("Submit", it[1]), work))
-    c.admin.call("Close", C.CloseRequest(cycle=2))
+    c.admin.call("Close", calls.CloseRequest(cycle=2))
     is_published = until(lambda: c.overview().cycle.number > 2, 3 * NEEDED_S, 0.5)
     carried = " and ".join(f"{c.carried_mb(it):.0f}" for it in c.schedulers)
     facts = f"{time.monotonic() - began:.0f} s after a backlog of {AREAS * KB / 1000:.0f} MB that needs {NEEDED_S:.0f} s; the links carried {carried} MB"
@@ -45,8 +49,8 @@ def check(top, cleanup, control):
     ):
         raise Stuck("a process has failed")
     # The next cycle has no summaries at all, so there is nothing to fetch for it.
-    c.admin.call("Skip", C.SkipRequest(cycle=2, advance=1, cause="no schedule came"))
-    c.admin.call("Close", C.CloseRequest(cycle=3))
+    c.admin.call("Skip", calls.SkipRequest(cycle=2, advance=1, cause="no schedule came"))
+    c.admin.call("Close", calls.CloseRequest(cycle=3))
     after = (
         "was published"
         if until(lambda: c.overview().cycle.number > 3, 8, 0.5)
@@ -55,4 +59,4 @@ def check(top, cleanup, control):
     return False, f"no schedule {facts}. After a skip, a cycle with every area on fallback {after}"
 
 
-run_check(check)
+main(check)

@@ -4,38 +4,30 @@ The restored cluster serves and saves a version. Then one disk from before turns
 --control keeps the clock right.
 """
 
-from lib import *
+import time
+
+from harness import CONTROL, TOP, calls, main, until
+from harness.hand import Hand
+from harness.linked import Linked
+from harness.shims import shift_clock
 
 
-def check(top, cleanup, control):
-    c = Cluster(top, cleanup, replicas=3, hands=1)
-    subprocess.run(
-        [
-            "cc",
-            "-O2",
-            "-shared",
-            "-fPIC",
-            "-o",
-            top / "shift.so",
-            HERE.parent / "gate/shift_clock.c",
-        ],
-        check=True,
-    )
+def check():
+    c = Linked(replicas=3, hands=1)
     c.wait_healthy()
     c.flexgate("admin", "back-up", c.state(c.leader()), "backup")
     for n in c.members:
-        c.kill(n)
-    (top / "shift").write_bytes(struct.pack("l", 0 if control else 3600))
-    c.environment = {1: {"LD_PRELOAD": str(top / "shift.so"), "SHIFT_FILE": str(top / "shift")}}
+        c.stop(n)
+    shift_clock(c, 1, 0 if CONTROL else 3600)
     c.start(1, 2)
     time.sleep(1)
     c.flexgate("admin", "force-join", c.address(1), "--note", "replica 3 is flooded")
     c.wait_healthy([1, 2])
     Hand(c, c.hands[0]).start()
     time.sleep(1)
-    c.kill(1)
+    c.stop(1)
     c.environment = {}
-    c.state(1).rename(top / "old")
+    c.state(1).rename(TOP / "old")
     time.sleep(4)
     for n in c.members:
         c.wipe(n)
@@ -46,12 +38,12 @@ def check(top, cleanup, control):
     hand.client.call("Submit", hand.submission())
     c.wipe(1)
     c.wait_healthy([2, 3])
-    (top / "old").rename(c.state(1))
+    (TOP / "old").rename(c.state(1))
     c.start(1)
     for _ in range(20):
         time.sleep(0.5)
         c.start(*[n for n in c.members if c.running[n].poll() is not None])
-    view = lambda n: until(lambda: c.admin.at(n, "Watch", C.WatchRequest(area=hand.area)), 5)
+    view = lambda n: until(lambda: c.admin.at(n, "Watch", calls.WatchRequest(area=hand.area)), 5)
     versions = [
         it.status.last_version.number if (it := view(n)) else "no answer" for n in c.members
     ]
@@ -61,4 +53,4 @@ def check(top, cleanup, control):
     )
 
 
-run_check(check)
+main(check)

@@ -3,27 +3,34 @@
 That one later returns on a disk from before the growth. The other two are paused for 4 s as it starts. --control takes the copy after the growth.
 """
 
-from lib import *
+import shutil
+import signal
+import time
+from contextlib import suppress
+
+from harness import CONTROL, TOP, Failed, calls, main, until
+from harness.hand import Hand
+from harness.linked import Linked
 
 
-def check(top, cleanup, control):
-    c = Cluster(top, cleanup, replicas=1, hands=1, spare=2)
+def check():
+    c = Linked(replicas=1, hands=1, spare=2)
     area = c.hands[0]
     hand = Hand(c, area).start()
-    copy = lambda: shutil.copytree(c.state(1), top / "copy")
-    if not control:
+    copy = lambda: shutil.copytree(c.state(1), TOP / "copy")
+    if not CONTROL:
         copy()
     for n in 2, 3:
         c.start(n)
-        c.flexgate("admin", "add-replica", n, c.links.address("any", n, c.ports[n]))
+        c.flexgate("admin", "add-replica", n, c.address(n, "any"))
         c.members.append(n)
-    if control:
+    if CONTROL:
         copy()
     hand.client.call("Submit", hand.submission())
     c.wait_healthy()
     c.wipe(1)
     c.wait_healthy([2, 3])
-    shutil.copytree(top / "copy", c.state(1))
+    shutil.copytree(TOP / "copy", c.state(1))
     for n in 2, 3:
         c.send(n, signal.SIGSTOP)
     c.start(1)
@@ -31,7 +38,7 @@ def check(top, cleanup, control):
     while time.monotonic() < deadline:
         with suppress(Failed):
             seen.append(
-                c.admin.at(1, "Watch", C.WatchRequest(area=area), 1).status.last_version.number
+                c.admin.at(1, "Watch", calls.WatchRequest(area=area), 1).status.last_version.number
             )
         time.sleep(0.005)
     for n in 2, 3:
@@ -43,7 +50,7 @@ def check(top, cleanup, control):
                 starts += 1
                 c.start(n)
         time.sleep(0.5)
-    view = lambda n: until(lambda: c.admin.at(n, "Watch", C.WatchRequest(area=area), 1), 2)
+    view = lambda n: until(lambda: c.admin.at(n, "Watch", calls.WatchRequest(area=area), 1), 2)
     end = [it.status.last_version.number if (it := view(n)) else None for n in c.members]
     return (
         set(seen + end) == {1},
@@ -51,4 +58,4 @@ def check(top, cleanup, control):
     )
 
 
-run_check(check)
+main(check)

@@ -6,9 +6,16 @@ Clients can reach every replica. It prints each set of faults under which nothin
 """
 
 import argparse
+import random
+import signal
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from lib import *
+from harness import Failed, calls, expect, main
+from harness.hand import Hand
+from harness.linked import Linked
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--replicas", type=int, default=5)
@@ -20,9 +27,9 @@ parser.add_argument(
 ARGS = parser.parse_args()
 
 
-def check(top, cleanup, _):
+def check():
     c, r = (
-        Cluster(top, cleanup, replicas=ARGS.replicas, hands=ARGS.replicas, slow_disks=True),
+        Linked(replicas=ARGS.replicas, hands=ARGS.replicas, slow_disks=True),
         random.Random(ARGS.seed),
     )
     everyone = list(c.members)
@@ -38,7 +45,7 @@ def check(top, cleanup, _):
                     failed.kind != "refused"
                 ):  # One that a later probe overtook has been through the log too.
                     raise
-            return hands[n].client.at(n, "Watch", C.WatchRequest(area=hands[n].area), 4)
+            return hands[n].client.at(n, "Watch", calls.WatchRequest(area=hands[n].area), 4)
 
     def served_after(patience_s):
         began, served = time.monotonic(), threading.Event()
@@ -53,7 +60,7 @@ def check(top, cleanup, _):
 
     def remove(n):
         with suppress(Failed):
-            c.admin.call("RemoveReplica", C.RemoveReplicaRequest(id=n), patience_s=0.3)
+            c.admin.call("RemoveReplica", calls.RemoveReplicaRequest(id=n), patience_s=0.3)
 
     began, waits, stalls = time.monotonic(), [], 0
     while time.monotonic() - began < ARGS.seconds:
@@ -104,8 +111,11 @@ def check(top, cleanup, _):
                 c.send(n, signal.SIGSTOP), paused.add(n)
             elif kind in ("kill", "term", "restart"):
                 (
-                    c.kill(
-                        n, signal.SIGTERM if kind == "term" and n not in paused else signal.SIGKILL
+                    c.stop(
+                        n,
+                        how=signal.SIGTERM
+                        if kind == "term" and n not in paused
+                        else signal.SIGKILL,
                     ),
                     paused.discard(n),
                 )
@@ -137,7 +147,7 @@ def check(top, cleanup, _):
                     )
                 )
                 for n in everyone
-                for it in [c.health(n, 0.2)]
+                for it in [c.ping(n, 0.2)]
             ]
             print(f"waited {wait}; leader was {leader}, core {core}; {told}; {states}", flush=True)
         c.links.heal(True)
@@ -153,12 +163,12 @@ def check(top, cleanup, _):
             removing.result()
             for n in outside:
                 address = next(
-                    (m.address for m in c.health(c.leader()).members if m.id == n), c.address(n)
+                    (m.address for m in c.ping(c.leader()).members if m.id == n), c.address(n)
                 )
                 expect(
                     f"replica {n} to be added again after {told}",
                     lambda: c.admin.call(
-                        "AddReplica", C.AddReplicaRequest(id=n, address=address), attempt_s=12
+                        "AddReplica", calls.AddReplicaRequest(id=n, address=address), attempt_s=12
                     ),
                     40,
                 )
@@ -169,4 +179,4 @@ def check(top, cleanup, _):
     )
 
 
-run_check(check)
+main(check)

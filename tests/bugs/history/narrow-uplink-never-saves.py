@@ -3,20 +3,23 @@
 --control has the same link, but the area's config lists one replica, so it can't move.
 """
 
-from narrow import *
+import time
+
+from harness import CONTROL, Stuck, expect, main, until
+from harness.narrow import Narrow
 
 PATIENCE_S = 45
 
 
-def check(top, cleanup, control):
-    c = Narrow(top, cleanup, replicas=5, real=2, periods=96)
-    c.feed(c.first_start)
+def check():
+    c = Narrow(replicas=5, real=2, periods=96)
+    c.feed_for(c.first_start)
     c.start("a002")
-    c.start_far("a001", 0.256, c.members[:1] if control else c.members)
+    c.start_far("a001", 0.256, c.members[:1] if CONTROL else c.members)
     status = lambda n: c.overview().areas[n]
-    expect("the area to start", lambda: status(0).incarnation)
+    expect("the area to start", lambda: status(0).incarnation, 30)
     began = time.monotonic()
-    expect("its neighbour's summary", lambda: status(1).basis.HasField("summary"))
+    expect("its neighbour's summary", lambda: status(1).basis.HasField("summary"), 30)
     is_saved = until(lambda: status(0).basis.HasField("summary"), PATIENCE_S, 0.5)
     facts = (
         f"{time.monotonic() - began:.0f} s, in which its link carried {c.carried_mb('a001'):.2f} MB"
@@ -32,4 +35,4 @@ def check(top, cleanup, control):
     return False, f"no summary was saved in {facts}; its log has {warnings} warnings"
 
 
-run_check(check)
+main(check)

@@ -4,32 +4,21 @@ The certificates are new, as after a rotation. --control leaves the clock right.
 With --ahead that clock is past the certificates' end.
 """
 
-from lib import *
+import sys
+
+from harness import CONTROL, main, until
+from harness.linked import Linked
+from harness.shims import shift_clock
 
 
-def check(top, cleanup, control):
-    c = Cluster(top, cleanup, replicas=5, hands=1)
-    subprocess.run(
-        [
-            "cc",
-            "-O2",
-            "-shared",
-            "-fPIC",
-            "-o",
-            top / "shift.so",
-            HERE.parent / "gate/shift_clock.c",
-        ],
-        check=True,
-    )
-    (top / "shift").write_bytes(
-        struct.pack("l", 0 if control else (400 if "--ahead" in sys.argv else -3) * 86400)
-    )
+def check():
+    c = Linked(replicas=5, hands=1)
     c.wait_healthy()
     for n in c.members:
-        c.kill(n)
-    c.environment[5] = {"LD_PRELOAD": str(top / "shift.so"), "SHIFT_FILE": str(top / "shift")}
+        c.stop(n)
+    shift_clock(c, 5, 0 if CONTROL else (400 if "--ahead" in sys.argv else -3) * 86400)
     c.start(*c.members)
-    serves = until(lambda: any(c.health(n).serving for n in c.members), 40)
+    serves = until(lambda: any(c.ping(n).serving for n in c.members), 40)
     return (
         bool(serves),
         "the cluster came back"
@@ -38,4 +27,4 @@ def check(top, cleanup, control):
     )
 
 
-run_check(check)
+main(check)

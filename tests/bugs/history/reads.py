@@ -1,19 +1,25 @@
 """Aims reads at a leader that has just been replaced, and at the follower that stayed with it. It finds nothing today."""
 
+import random
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from lib import *
+from harness import Failed, calls, expect, main
+from harness.hand import Hand
+from harness.linked import Linked
 
 
-def check(top, cleanup, _):
-    c = Cluster(top, cleanup, replicas=5, hands=1)
+def check():
+    c = Linked(replicas=5, hands=1)
     pool, began, rounds, answered = ThreadPoolExecutor(40), time.monotonic(), 0, 0
     hand = Hand(c, "h00").start()
 
     def read(n, wait_ms=0):
         with suppress(Failed):
             return c.admin.at(
-                n, "Watch", C.WatchRequest(area="h00", after=2**60, wait_ms=wait_ms), 1.5
+                n, "Watch", calls.WatchRequest(area="h00", after=2**60, wait_ms=wait_ms), 1.5
             ).status.last_version.number
 
     while time.monotonic() - began < 80:
@@ -52,4 +58,4 @@ def check(top, cleanup, _):
     )
 
 
-run_check(check)
+main(check)

@@ -6,60 +6,68 @@ Machine 3 boots again, and then two disks of five, 1 and 2, are lost. They start
 --control leaves machine 3 off.
 """
 
-from lib import *
+import shutil
+import signal
+import sys
+import time
+from contextlib import suppress
+
+from harness import CONTROL, TOP, Failed, Stuck, calls, main, until
+from harness.hand import Hand
+from harness.linked import Linked
 
 ROLLBACK = "--rollback" in sys.argv
 PAUSED = ROLLBACK or "--wipe-paused" in sys.argv
 
 
-def check(top, cleanup, control):
-    c = Cluster(top, cleanup, replicas=3, hands=1, spare=3)
+def check():
+    c = Linked(replicas=3, hands=1, spare=3)
     area, scheduler = c.hands[0], c.schedulers[0]
     hand = Hand(c, area).start()
     c.wait_healthy()
     for n in 1, 2:
-        shutil.copytree(c.state(n), top / f"copy-{n}")
-    c.kill(3)
+        shutil.copytree(c.state(n), TOP / f"copy-{n}")
+    c.stop(3)
     c.members = [1, 2]
     c.flexgate("admin", "remove-replica", 3)
     c.flexgate("admin", "revoke", "replica:3", "--ca", "ca", "--note", "machine lost")
     for n in 4, 5, 6:
         c.configure_replica(n, [1, 2, 4, 5, 6])
         c.start(n)
-        c.flexgate("admin", "add-replica", n, c.links.address("any", n, c.ports[n]))
+        c.flexgate("admin", "add-replica", n, c.address(n, "any"))
         c.members.append(n)
     hand.client.call("Submit", hand.submission())
     c.start(scheduler)
     c.gate()
     first = c.overview().last_ended.schedule.id[:8]
-    c.kill(scheduler)
+    c.stop(scheduler)
     c.wait_healthy()
-    if not control:
+    if not CONTROL:
         c.start(3)
         time.sleep(1)
     for n in 1, 2:
         c.wipe(n)
         if ROLLBACK:
-            shutil.copytree(top / f"copy-{n}", c.state(n))
+            shutil.copytree(TOP / f"copy-{n}", c.state(n))
             c.configure_replica(n, c.members)
     for n in (4, 5, 6) * PAUSED:
         c.send(n, signal.SIGSTOP)
     c.start(1, 2)
-    view = lambda n: c.admin.at(n, "Watch", C.WatchRequest(area=area), 1)
+    view = lambda n: c.admin.at(n, "Watch", calls.WatchRequest(area=area), 1)
     seen = [it.status.last_version.number for n in (1, 2) if (it := until(lambda: view(n), 4))]
     second = None
     if 0 in seen:
         c.admin.home, c.members = 0, [1, 2]
         c.configure(
             scheduler + "b",
-            f"scheduler:{scheduler}b",
             'folder = "../scheduler-1/input"\nstate = "state"\nthreads = 1\n',
+            f"scheduler:{scheduler}b",
         )
         c.start(scheduler + "b")
         with suppress(Stuck, Failed):
             c.gate(15)
             second = c.admin.call(
-                "ReadSetpoints", C.ReadSetpointsRequest(area=area, cycle=1)
+                "ReadSetpoints", calls.ReadSetpointsRequest(area=area, cycle=1)
             ).schedule_id[:8]
     for n in (4, 5, 6) * PAUSED:
         c.send(n, signal.SIGCONT)
@@ -79,4 +87,4 @@ def check(top, cleanup, control):
     )
 
 
-run_check(check)
+main(check)

@@ -6,11 +6,13 @@ The follower stops hearing the leader, and its own connection to the leader is r
 
 from concurrent.futures import ThreadPoolExecutor
 
-from lib import *
+from harness import CONTROL, calls, main, records, until
+from harness.hand import Hand
+from harness.linked import Linked
 
 
-def check(top, cleanup, control):
-    c = Cluster(top, cleanup, hands=1)
+def check():
+    c = Linked(hands=1)
     c.start("scheduler-1")
     hand, pool, answers = Hand(c, "h00").start(), ThreadPoolExecutor(1), []
     for _ in range(6):
@@ -19,22 +21,24 @@ def check(top, cleanup, control):
         leader = c.leader()
         follower = next(n for n in c.members if n != leader)
         got = hand.client.at(
-            follower, "ReadSetpoints", C.ReadSetpointsRequest(area="h00", cycle=cycle)
+            follower, "ReadSetpoints", calls.ReadSetpointsRequest(area="h00", cycle=cycle)
         )
-        result = R.Verification(verdict=R.VERDICT_PASSED)
-        report = R.AreaReport(
+        result = records.Verification(verdict=records.VERDICT_PASSED)
+        report = records.AreaReport(
             area="h00",
             incarnation=hand.incarnation,
             cycle=cycle,
             schedule_id=got.schedule_id,
             verification=result,
         )
-        is_saved = lambda: cycle not in c.admin.at(leader, "Watch", C.WatchRequest(area="h00")).owed
+        is_saved = lambda: (
+            cycle not in c.admin.at(leader, "Watch", calls.WatchRequest(area="h00")).owed
+        )
         c.links.set([(leader, follower)], out=False)
         c.links.set([(follower, leader)], back=False)
         sent = pool.submit(hand.client.at, follower, "Report", report, 10)
         until(is_saved, 0.2, 0.005)
-        c.links.set([(follower, leader)], back=True, reset=not control)
+        c.links.set([(follower, leader)], back=True, reset=not CONTROL)
         error = sent.exception()
         c.links.heal()
         c.wait_healthy()
@@ -47,4 +51,4 @@ def check(top, cleanup, control):
     return True, f"the answers were {answers}"
 
 
-run_check(check)
+main(check)

@@ -8,10 +8,22 @@ It exits 1 if the record breaks a promise. KEEP=1 keeps the folder.
 import argparse
 import fcntl
 import hashlib
+import os
+import random
+import shutil
+import signal
+import struct
+import subprocess
+import threading
+import time
 from collections import Counter
+from contextlib import suppress
 
 import checker
-from lib import *
+from harness import CLEANUP, TOP, Failed, Stuck, calls, iso, main, records, unix, until
+from harness.api import Caller
+from harness.hand import Hand
+from harness.linked import Linked
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--replicas", type=int, default=3)
@@ -38,32 +50,32 @@ ARGS = parser.parse_args()
 now = time.monotonic
 
 
-class OwnDisks(Cluster):
+class OwnDisks(Linked):
     """Each replica's state is on a loop-mounted ext4 of its own, which a kill shuts down with nothing flushed."""
 
     def state(self, who):
-        return self.top / self.name(who) / ("disk/state" if isinstance(who, int) else "state")
+        return self.folder(who) / ("disk/state" if isinstance(who, int) else "state")
 
     def configure_replica(self, n, others):
         super().configure_replica(n, others)
-        home = self.top / self.name(n)
-        config = (home / "config.toml").read_text().replace('"state"', '"disk/state"')
+        home = self.folder(n)
+        config = (home / "config.toml").read_text()
         (home / "config.toml").write_text("reserve_mb = 20\n" + config)
         if not (home / "image").exists():
             run = "truncate -s 700M image && mkfs.ext4 -q image && mkdir disk && mount -o loop image disk"
             subprocess.run(run, shell=True, cwd=home, check=True)
-            self.cleanup.callback(
+            CLEANUP.callback(
                 lambda: (
-                    self.kill(n),
+                    self.stop(n),
                     subprocess.run("umount disk; rm image", shell=True, cwd=home),
                 )
             )
 
-    def kill(self, who, how=signal.SIGKILL):
-        was_running = who in self.running
-        super().kill(who, how)
-        if was_running and isinstance(who, int):
-            home = self.top / self.name(who)
+    def stop(self, *names, how=signal.SIGKILL):
+        replicas = [n for n in names if n in self.running and isinstance(n, int)]
+        super().stop(*names, how=how)
+        for who in replicas:
+            home = self.folder(who)
             disk = os.open(home / "disk", os.O_RDONLY)
             fcntl.ioctl(
                 disk, 0x8004587D, struct.pack("I", 2)
@@ -75,11 +87,9 @@ class OwnDisks(Cluster):
 
 
 class Soak:
-    def __init__(self, top, cleanup):
+    def __init__(self):
         clock = f"[clock]\ncycle_s = {max(1, round(ARGS.gate_s))}" if ARGS.gate_s >= 1 else ""
-        self.c = c = (OwnDisks if ARGS.power_cuts else Cluster)(
-            top,
-            cleanup,
+        self.c = c = (OwnDisks if ARGS.power_cuts else Linked)(
             ARGS.replicas,
             ARGS.real,
             ARGS.hands,
@@ -99,10 +109,11 @@ class Soak:
         self.spares, self.gone = [n for n in c.ports if n not in c.members], []
         for n in range(0, min(4, ARGS.hands - 1), 2):
             c.admin.call(
-                "AddTie", C.AddTieRequest(tie=f"x{n}", feeder=c.hands[n], neighbour=c.hands[n + 1])
+                "AddTie",
+                calls.AddTieRequest(tie=f"x{n}", feeder=c.hands[n], neighbour=c.hands[n + 1]),
             )
-        self.config = c.admin_config("all.toml", list(c.ports))
-        c.feed(c.first_start)
+        self.config = c.only(*c.ports)
+        c.feed_for(c.first_start)
         c.start(*c.schedulers, *c.real)
 
     # Clients.
@@ -136,7 +147,8 @@ class Soak:
         it, view = Hand(self.c, area), None
         while not self.over.wait(random.expovariate(1 / pause_s)):
             view = (
-                self.op(it.client, "Watch", C.WatchRequest(area=area), area=area, tries=2) or view
+                self.op(it.client, "Watch", calls.WatchRequest(area=area), area=area, tries=2)
+                or view
             )
             if not view:
                 continue
@@ -148,7 +160,7 @@ class Soak:
                 previous = view.status.incarnation
                 if write(
                     "Start",
-                    C.StartRequest(area=area, previous=previous, token=random.getrandbits(60)),
+                    calls.StartRequest(area=area, previous=previous, token=random.getrandbits(60)),
                     ("start?", previous + 1),
                 ):
                     it.incarnation = previous + 1
@@ -157,7 +169,7 @@ class Soak:
                 got = self.op(
                     it.client,
                     "ReadSetpoints",
-                    C.ReadSetpointsRequest(area=area, cycle=cycle),
+                    calls.ReadSetpointsRequest(area=area, cycle=cycle),
                     area=area,
                     cycle=cycle,
                     tries=2,
@@ -165,8 +177,8 @@ class Soak:
                 )
                 if got:
                     mark = f"r{random.getrandbits(40)}"
-                    verification = R.Verification(verdict=random.choice([1, 2]), detail=mark)
-                    report = R.AreaReport(
+                    verification = records.Verification(verdict=random.choice([1, 2]), detail=mark)
+                    report = records.AreaReport(
                         area=area,
                         incarnation=it.incarnation,
                         cycle=cycle,
@@ -196,26 +208,26 @@ class Soak:
                 stamp = it.stamp()
                 write(
                     "Withdraw",
-                    C.WithdrawRequest(stamp=stamp, cause=f"w{stamp.counter}"),
+                    calls.WithdrawRequest(stamp=stamp, cause=f"w{stamp.counter}"),
                     ("withdraw", f"w{stamp.counter}"),
                 )
             elif dice < 0.98 or not view.ties:
                 stamp = it.stamp()
                 p_mw = 1 + stamp.counter / 1000
-                fallback = R.Fallback(
-                    base=R.Exchange(p_mw=p_mw % 15, q_mvar=-0.1),
+                fallback = records.Fallback(
+                    base=records.Exchange(p_mw=p_mw % 15, q_mvar=-0.1),
                     metered_at=iso(int(time.time()) - 7200),
                 )
                 write(
                     "Declare",
-                    C.DeclareRequest(
+                    calls.DeclareRequest(
                         stamp=stamp, fallback=fallback, ties_revision=view.ties_revision
                     ),
                     ("declare", f"{p_mw % 15:.3f}"),
                 )
             else:
                 name, tie = next(iter(view.ties.items()))
-                request = C.SwitchRequest(
+                request = calls.SwitchRequest(
                     tie=name,
                     feeder=tie.neighbour,
                     revision=tie.revision,
@@ -225,10 +237,13 @@ class Soak:
                 write("Switch", request, ("switch?", name, tie.revision + 1), tie=name)
 
     def reader(self):
-        client, cycle = Client(self.c, "admin"), 0
+        client, cycle = Caller(self.c, "admin"), 0
         while not self.over.wait(0.01):
             if seen := self.op(
-                client, "WatchFleet", C.WatchFleetRequest(), timeout_s=random.choice([0.3, 0.3, 5])
+                client,
+                "WatchFleet",
+                calls.WatchFleetRequest(),
+                timeout_s=random.choice([0.3, 0.3, 5]),
             ):
                 cycle = max(cycle, seen.cycle.number)
             if cycle > 1 and random.random() < 0.3:
@@ -236,10 +251,10 @@ class Soak:
                 area = random.choice(self.c.hands + self.c.real)
                 method, request = random.choice(
                     [
-                        ("Receive", C.ReceiveRequest(area=area, cycle=old)),
-                        ("ReadSchedule", C.ReadScheduleRequest(cycle=old)),
-                        ("ReadSetpoints", C.ReadSetpointsRequest(area=area, cycle=old)),
-                        ("ReadFrozen", C.ReadFrozenRequest(cycle=old)),
+                        ("Receive", calls.ReceiveRequest(area=area, cycle=old)),
+                        ("ReadSchedule", calls.ReadScheduleRequest(cycle=old)),
+                        ("ReadSetpoints", calls.ReadSetpointsRequest(area=area, cycle=old)),
+                        ("ReadFrozen", calls.ReadFrozenRequest(cycle=old)),
                     ]
                 )
                 self.op(
@@ -248,7 +263,7 @@ class Soak:
             if seen and random.random() < 0.3:
                 status = random.choice(seen.areas)
                 if status.last_version.number:
-                    request = C.FetchRequest(digests=[status.last_version.digest])
+                    request = calls.FetchRequest(digests=[status.last_version.digest])
                     reply = self.op(
                         client,
                         "Fetch",
@@ -262,11 +277,11 @@ class Soak:
                         reply.payloads[0] = hashlib.sha256(reply.payloads[0]).digest()
 
     def orders(self):
-        client, area, count = Client(self.c, "admin"), self.c.hands[-1], 0
+        client, area, count = Caller(self.c, "admin"), self.c.hands[-1], 0
         while not self.over.wait(0.05):
             count += 1
-            standing = R.STANDING_HELD if count % 2 else R.STANDING_ACTIVE
-            request = C.SetStandingRequest(area=area, standing=standing, note=f"o{count}")
+            standing = records.STANDING_HELD if count % 2 else records.STANDING_ACTIVE
+            request = calls.SetStandingRequest(area=area, standing=standing, note=f"o{count}")
             self.op(
                 client,
                 "SetStanding",
@@ -300,7 +315,7 @@ class Soak:
         while self.c.real and not self.over.wait(random.uniform(0.05, 0.6)):
             if not self.gates_wait:
                 area = random.choice(self.c.real)
-                header, *lines = (self.c.top / area / "input/profiles.csv").read_text().splitlines()
+                header, *lines = (TOP / area / "input/profiles.csv").read_text().splitlines()
                 scale = random.choice([0.999, 1 / 0.999])
                 change = lambda at, first, *rest: ",".join(
                     [at, f"{float(first) * scale:.6f}", *rest]
@@ -312,12 +327,12 @@ class Soak:
                 )
 
     def gates(self):
-        client, fed, closed = Client(self.c, "admin"), 1, now()
+        client, fed, closed = Caller(self.c, "admin"), 1, now()
         while not self.over.wait(0.02):
-            if seen := self.op(client, "WatchFleet", C.WatchFleetRequest(), timeout_s=0.15):
+            if seen := self.op(client, "WatchFleet", calls.WatchFleetRequest(), timeout_s=0.15):
                 if seen.cycle.number > fed:
                     fed, closed, self.cycle = seen.cycle.number, now(), seen.cycle.number
-                    self.c.feed(unix(seen.cycle.start))
+                    self.c.feed_for(unix(seen.cycle.start))
                 if (
                     ARGS.gate_s < 1
                     and not self.gates_wait
@@ -327,7 +342,7 @@ class Soak:
                     self.op(
                         client,
                         "Close",
-                        C.CloseRequest(cycle=fed),
+                        calls.CloseRequest(cycle=fed),
                         (None, "close", fed),
                         timeout_s=0.5,
                     )
@@ -343,9 +358,7 @@ class Soak:
         """Replicas to hit, the leader more often than not."""
         c, r = self.c, self.random
         chosen = r.sample(c.members, r.randint(1, max(1, most)))
-        leader = Counter(c.health(n, 0.1).leader for n in c.members if n in c.running).most_common(
-            1
-        )
+        leader = Counter(c.ping(n, 0.1).leader for n in c.members if n in c.running).most_common(1)
         if leader and leader[0][0] in c.members and leader[0][0] not in chosen and r.random() < 0.6:
             chosen[0] = leader[0][0]
         return chosen
@@ -372,8 +385,11 @@ class Soak:
             for n in filter(c.running.get, hit * (kind == "power")):
                 c.send(n, signal.SIGKILL)
             for n in hit:
-                c.kill(
-                    n, signal.SIGTERM if kind == "term" and n not in self.paused else signal.SIGKILL
+                c.stop(
+                    n,
+                    how=signal.SIGTERM
+                    if kind == "term" and n not in self.paused
+                    else signal.SIGKILL,
                 )
                 if kind in ("wipe", "rollback"):
                     c.wipe(n)
@@ -461,7 +477,7 @@ class Soak:
             elif how == "cut":
                 c.links.cut([who], r.sample(c.members, r.randint(1, len(c.members))))
             else:
-                c.wipe(who) if how == "wipe" else c.kill(who)
+                c.wipe(who) if how == "wipe" else c.stop(who)
         return hit
 
     def resume(self):
@@ -486,9 +502,9 @@ class Soak:
         for method, n in steps:
             self.note(f"{method} {n}")
             request = (
-                C.AddReplicaRequest(id=n, address=c.links.address("any", n, c.ports[n]))
+                calls.AddReplicaRequest(id=n, address=c.address(n, "any"))
                 if n == new
-                else C.RemoveReplicaRequest(id=n)
+                else calls.RemoveReplicaRequest(id=n)
             )
             if not until(lambda: c.admin.call(method, request, attempt_s=12), 60):
                 return self.problems.append(f"{method} {n} never succeeded")
@@ -528,13 +544,13 @@ class Soak:
         if changing:
             changing.join()
             for n in self.gone[:-1]:
-                c.kill(n)
+                c.stop(n)
             c.start(*[it for it in c.members if it not in c.running])
         healed = now()
         if not until(lambda: all(map(c.is_healthy, c.members)), 25):
             self.notice_exits()
             self.problems.append(
-                f"not healthy 25 s after {[it[1] for it in self.notes[-6:]]}: {[str(c.health(n)).split() for n in c.members]}"
+                f"not healthy 25 s after {[it[1] for it in self.notes[-6:]]}: {[str(c.ping(n)).split() for n in c.members]}"
             )
             return False
         if now() - healed > 4:
@@ -543,7 +559,7 @@ class Soak:
         if r.random() < 0.4:
             # Schedules must come again, and every real area must get back onto a summary with no gate to help it.
             self.gates_wait = True
-            view = lambda: c.admin.call("WatchFleet", C.WatchFleetRequest())
+            view = lambda: c.admin.call("WatchFleet", calls.WatchFleetRequest())
             ready = lambda it: (
                 not it.cycle.closed_at
                 and all(a.basis.HasField("summary") for a in it.areas if a.area in c.real)
@@ -579,8 +595,8 @@ class Soak:
         self.notice_exits()
 
 
-def check(top, cleanup, _):
-    soak = Soak(top, cleanup)
+def check():
+    soak = Soak()
     soak.play()
     for problem in soak.problems:
         print(problem[:1500])
@@ -594,4 +610,4 @@ def check(top, cleanup, _):
     )
 
 
-run_check(check)
+main(check)
