@@ -85,6 +85,8 @@ class Client:
                 failed = RegistryError(error)
                 if failed.code not in TRANSIENT:
                     raise failed from None
+                self._channels.drop(address)
+                self._home = (self._home + 1) % len(self._addresses)
                 in_doubt |= failed.failure.HasField("unknown")
                 if time.monotonic() > deadline:
                     if in_doubt:
@@ -92,8 +94,6 @@ class Client:
                     raise failed from None
                 if failed.code == grpc.StatusCode.DEADLINE_EXCEEDED:
                     attempt_s *= 2
-            self._channels.drop(address)
-            self._home = (self._home + 1) % len(self._addresses)
             time.sleep(0.05)
 
     def overview(self) -> records.Overview:

@@ -153,6 +153,16 @@ def test_a_doubt_outlasts_later_attempts(admin, monkeypatch, first, kind):
     assert raised.value.failure.WhichOneof("kind") == kind
 
 
+def test_a_call_that_runs_out_of_time_still_leaves_its_replica(cluster, monkeypatch):
+    with Client(cluster / "admin/config.toml", timeout_s=0) as client:
+        get = Mock(side_effect=Failed())
+        monkeypatch.setattr(client._channels, "get", get)
+        for _ in replicas(cluster):
+            with pytest.raises(RegistryError):
+                client.overview()
+    assert {it.args[0] for it in get.call_args_list} == set(replicas(cluster))
+
+
 def replicas(cluster):
     return tomllib.loads((cluster / "admin/config.toml").read_text())["registry"]["replicas"]
 

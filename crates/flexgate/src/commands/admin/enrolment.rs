@@ -7,12 +7,12 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use ledger::{AddTie, Enrol, Fallback, Limits, RemoveTie, SetStanding, Standing, Switch, Terms};
-use protocol::{Identity, Role};
+use protocol::{Client, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Order;
 use super::certificates::{all_until_now, save, with_text};
-use crate::commands::cluster::Cluster;
+use crate::commands::cluster::{Cluster, PING_LIMIT};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -104,6 +104,7 @@ struct Application {
 }
 
 const FORMAT: u32 = 1;
+const MOST_BEHIND_S: i64 = 5;
 
 impl Command {
     pub fn run(self) -> Result<()> {
@@ -232,6 +233,7 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
                     "{file}: {area} belongs to {}; to hand it over, retire it first",
                     owner.operator
                 );
+                check_clock(&client).await?;
                 // Access goes by the area's name, so its last operator's keys would work again.
                 let note = format!("handed over from {} to {operator}", owner.operator);
                 let identity = Identity::new(Role::Area, &area);
@@ -250,6 +252,22 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
         }
         Ok(())
     })
+}
+
+/// A handover revokes by this machine's date, so a slow one would spare the newest certificates.
+async fn check_clock(client: &Client) -> Result<()> {
+    let answers = client.survey(PING_LIMIT).await.0;
+    let times = answers
+        .iter()
+        .filter_map(|it| Some(it.1.as_ref().ok()?.now));
+    // The earliest, so that one replica's fast clock stops nothing.
+    let earliest = times.min().context("no replica told the time")?;
+    let lag = earliest.duration_since(protocol::clock::now()).as_secs();
+    ensure!(
+        lag <= MOST_BEHIND_S,
+        "this machine's clock is {lag} s behind the registry's; set it right before a handover"
+    );
+    Ok(())
 }
 
 impl Ruling {
