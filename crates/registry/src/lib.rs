@@ -14,6 +14,7 @@ mod config;
 mod consensus;
 mod containment;
 mod health;
+mod landmark;
 mod leader;
 mod membership;
 mod payloads;

@@ -1,10 +1,11 @@
 //! What an administrator does to the cluster itself: form it, change its members, override a wait.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
@@ -15,11 +16,12 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Unavailable;
 use crate::barrier::PROMPT;
 use crate::consensus::{Change, LogId, Membership, Node};
+use crate::landmark::Landmark;
 use crate::leader::Leader;
 use crate::payloads::{IsWhole, Repair};
 use crate::peers::{Peers, call};
 use crate::recovery::Recovery;
-use crate::rule::{ReplicaId, is_majority, must_all_know};
+use crate::rule::{ReplicaId, must_all_know};
 
 /// How long a call waits for its effect. Each of them can be repeated, and then carries on.
 const WAIT: Duration = Duration::from_secs(10);
@@ -27,7 +29,7 @@ const POLL: Duration = Duration::from_millis(20);
 /// A removal is refused after this long. A replica that lacks nothing can say so within a second.
 const WHOLE_WITHIN: Duration = Duration::from_secs(3);
 
-/// Asks a running replica which entry sets the members in the log on its disk.
+/// Asks a running replica which entry sets the members, by both its log on disk and its landmark.
 #[derive(Serialize, Deserialize)]
 pub struct StoredMembers;
 call!(StoredMembers -> Option<LogId>, Control, 5);
@@ -49,6 +51,7 @@ pub struct Members {
     peers: Arc<Peers>,
     leader: Arc<Leader>,
     repair: Arc<Repair>,
+    landmark: Arc<Landmark>,
     recovery: Arc<Recovery>,
 }
 
@@ -58,6 +61,7 @@ impl Members {
         peers: &Arc<Peers>,
         leader: &Arc<Leader>,
         repair: &Arc<Repair>,
+        landmark: &Arc<Landmark>,
         recovery: &Arc<Recovery>,
     ) -> Self {
         Self {
@@ -65,6 +69,7 @@ impl Members {
             peers: peers.clone(),
             leader: leader.clone(),
             repair: repair.clone(),
+            landmark: landmark.clone(),
             recovery: recovery.clone(),
         }
     }
@@ -116,13 +121,20 @@ impl Members {
         let whole = until(WAIT, || self.is_whole(id, seen.entries)).await;
         whole.with_context(|| format!("replica {id} hasn't copied the history yet: ask again"))?;
         let voters: BTreeSet<_> = seen.members.voter_ids().collect();
-        if !voters.contains(&id) && must_all_know(voters.len()) {
-            for voter in voters {
-                let knows = until(WHOLE_WITHIN, || self.has_stored(voter, &seen)).await;
-                knows.with_context(|| {
+        if !voters.contains(&id) {
+            let seen = &seen;
+            let knows = |it| until(WHOLE_WITHIN, move || self.has_stored(it, seen));
+            let each = voters.iter().filter(|_| must_all_know(voters.len()));
+            for &voter in each {
+                knows(voter).await.with_context(|| {
                     format!("replica {id} can't vote while replica {voter} is away: start that one or remove it, and ask again")
                 })?;
             }
+            let enough = knows(id).await.is_some() && holds_for_majority(&voters, knows).await;
+            ensure!(
+                enough,
+                Unavailable::because("too few replicas have stored the members yet")
+            );
         }
         Ok(self.change(Change::Promote(id), &seen).await?)
     }
@@ -131,22 +143,18 @@ impl Members {
     pub async fn remove_replica(&self, id: ReplicaId, sent_at: Option<u64>) -> anyhow::Result<()> {
         let seen = self.look_since(sent_at).await?;
         let voters = || seen.members.voter_ids();
-        let staying = [BTreeSet::from_iter(voters().filter(|&other| other != id))];
+        let staying = BTreeSet::from_iter(voters().filter(|&other| other != id));
         if voters().any(|voter| voter == id) {
-            let entries = seen.entries;
+            let seen = &seen;
             let is_whole = |other| async move {
-                let whole = until(WHOLE_WITHIN, || self.is_whole(other, entries)).await;
-                whole.map(|()| other)
+                until(WHOLE_WITHIN, || self.is_whole(other, seen.entries)).await?;
+                // The one that leaves may be wiped, and what it knew of earlier changes with it.
+                until(WHOLE_WITHIN, || self.has_stored(other, seen)).await
             };
-            let mut answers: FuturesUnordered<_> =
-                staying[0].iter().copied().map(is_whole).collect();
-            let mut whole = BTreeSet::new();
-            while !is_majority(&staying, |id| whole.contains(&id)) {
-                let Some(answer) = answers.next().await else {
-                    bail!("without replica {id}, no majority is running and holds every payload");
-                };
-                whole.extend(answer);
-            }
+            ensure!(
+                holds_for_majority(&staying, is_whole).await,
+                "without replica {id}, no majority is running and holds every payload"
+            );
         }
         // Even if it is no member, so that an earlier order to add it is overtaken.
         Ok(self.change(Change::Remove(id), &seen).await?)
@@ -171,7 +179,8 @@ impl Members {
 
     /// The answer to [`StoredMembers`].
     pub async fn stored(&self) -> anyhow::Result<Option<LogId>> {
-        let set_by = self.see()?.set_by;
+        self.node.raft()?;
+        let set_by = self.landmark.update().await;
         self.node.log.flush().await?;
         Ok(set_by)
     }
@@ -219,8 +228,17 @@ impl Members {
             true => self.stored().await.ok(),
             false => self.peers.call(id, StoredMembers).await.ok(),
         };
-        set_by == Some(seen.set_by)
+        set_by >= Some(seen.set_by)
     }
+}
+
+async fn holds_for_majority<F: Future<Output = Option<()>>>(
+    replicas: &BTreeSet<ReplicaId>,
+    holds: impl Fn(ReplicaId) -> F,
+) -> bool {
+    let answers: FuturesUnordered<_> = replicas.iter().map(|&id| holds(id)).collect();
+    let majority = replicas.len() / 2 + 1;
+    answers.filter_map(ready).take(majority).count().await == majority
 }
 
 async fn until<F: Future<Output = bool>>(limit: Duration, holds: impl Fn() -> F) -> Option<()> {

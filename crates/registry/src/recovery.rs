@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::consensus::{Image, LogStore, Node, State};
+use crate::landmark::Landmark;
 use crate::payloads::{Fetcher, Stocktake};
 use crate::peers::{Peers, call};
 use crate::rule::{Answer, Choice, ReplicaId, Round, is_majority};
@@ -67,6 +68,7 @@ pub struct Recovery {
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
     stocktake: Arc<Stocktake>,
+    landmark: Arc<Landmark>,
     clock: Arc<WallClock>,
     revoked: Revoked,
     /// Held while recovery or the forming of a cluster may replace the log.
@@ -83,6 +85,7 @@ impl Recovery {
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
         stocktake: &Arc<Stocktake>,
+        landmark: &Arc<Landmark>,
         clock: &Arc<WallClock>,
         revoked: Revoked,
     ) -> Self {
@@ -93,6 +96,7 @@ impl Recovery {
             peers: peers.clone(),
             fetcher: fetcher.clone(),
             stocktake: stocktake.clone(),
+            landmark: landmark.clone(),
             clock: clock.clone(),
             revoked,
             starting: Mutex::new(()),
@@ -104,10 +108,24 @@ impl Recovery {
     /// This replica's answer to one that is starting.
     pub fn answer(&self) -> io::Result<Holdings> {
         Ok(Holdings {
-            answer: self.log.answer(self.node.has_joined()),
+            answer: self.own_answer(self.node.has_joined()),
             addresses: self.log.addresses(),
             log_bytes: self.log.bytes()?,
         })
+    }
+
+    fn own_answer(&self, running: bool) -> Answer {
+        // Read first, so that it is never ahead of a log that is growing.
+        let landmark = self.landmark.position();
+        let image = self.log.image();
+        Answer {
+            running,
+            ballot: image.ballot,
+            last: image.last(),
+            voters: image.voters(),
+            landmark,
+            time: u64::try_from((self.clock)().as_second()).unwrap_or(0),
+        }
     }
 
     /// Makes it join with the answers that it can get, though they are too few.
@@ -153,7 +171,7 @@ impl Recovery {
             ensure!(silent.is_empty(), "replicas {silent:?} don't answer");
             let mut image = Image::founding(members)?;
             // A disk of an earlier cluster with the same certificates may yet turn up.
-            image.ballot = image.ballot.in_a_new_era((self.clock)());
+            image.ballot = round.new_era();
             self.log.adopt(image).await?;
             tracing::info!("formed a new cluster");
         }
@@ -247,21 +265,23 @@ impl Recovery {
             })?,
             choice => return choice,
         };
-        choice.ballot = choice.ballot.in_a_new_era((self.clock)());
+        choice.ballot = round.new_era();
         Some(choice)
     }
 
-    /// A lone voter's disk may be from before the cluster grew, which only its config can show.
+    /// A lone founder's disk may be from before the cluster grew. If its landmark went back with
+    /// it, only its config can show that.
     fn safe_choice(&self, round: &Round) -> Option<Choice> {
         let has_heard_all = || self.peers.listed().all(|id| round.has_heard(id));
-        (round.safe_choice()).filter(|&choice| !round.is_lone_voter(choice) || has_heard_all())
+        let is_founder = |choice| round.is_lone_voter(choice) && self.log.image().is_as_founded();
+        (round.safe_choice()).filter(|&choice| !is_founder(choice) || has_heard_all())
     }
 
     /// Asks the other replicas until the answers are enough, or all have answered or failed.
     async fn ask_around(&self) -> Round {
         loop {
             let boots = self.peers.fingerprint();
-            let mut round = Round::new(self.id, boots, self.log.answer(false));
+            let mut round = Round::new(self.id, boots, self.own_answer(false));
             let mut asked = BTreeSet::new();
             let mut calls = FuturesUnordered::new();
             while self.safe_choice(&round).is_none() && self.peers.fingerprint() == boots {
@@ -351,7 +371,12 @@ impl Recovery {
 
     fn report_wait(&self, round: &Round) {
         let silent = self.silent_in(round);
-        if self.peers.others().is_empty() {
+        if let Some(doubt) = round.best_so_far().and_then(|best| round.doubt(best)) {
+            tracing::warn!(
+                ?silent,
+                "waiting for a replica with a later log, since {doubt}: if there is none, see `admin force-join`"
+            );
+        } else if self.peers.others().is_empty() {
             tracing::warn!("waiting to be formed: `replicas` in the config lists no other to ask");
         } else if round.best_so_far().is_none() {
             tracing::warn!(

@@ -19,6 +19,7 @@ use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Node};
 use crate::containment::Containment;
 use crate::health::Vitals;
+use crate::landmark::Landmark;
 use crate::leader::Leader;
 use crate::membership::Members;
 use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
@@ -39,6 +40,8 @@ pub struct Surroundings {
     /// Where to reach the replicas, whatever the cluster's membership says.
     pub addresses: BTreeMap<ReplicaId, String>,
     pub disk: Arc<dyn Disk>,
+    /// The folder of its key, which may outlive the state folder.
+    pub keys: Arc<dyn Disk>,
     pub lanes: Lanes,
     pub clock: WallClock,
     /// The replica keeps this up to date, for the lanes to consult.
@@ -64,6 +67,7 @@ pub struct Parts {
     pub(crate) spreader: Arc<Spreader>,
     pub(crate) repair: Arc<Repair>,
     pub(crate) containment: Containment,
+    landmark: Arc<Landmark>,
     pub(crate) recovery: Arc<Recovery>,
     pub(crate) members: Members,
     pub(crate) vitals: Vitals,
@@ -99,7 +103,8 @@ impl Replica {
             };
             Ok((store, life))
         };
-        let ((log, log_writer), (store, life)) = futures::try_join!(log, rest)?;
+        let landmark = async { Ok(Landmark::read(&world.keys).await) };
+        let ((log, log_writer), (store, life), landmark) = futures::try_join!(log, rest, landmark)?;
         let peers = Arc::new(Peers::new(life, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let replayed = log.image().replay()?;
@@ -119,18 +124,20 @@ impl Replica {
         let fetcher = Arc::new(Fetcher::new(id, store.clone(), peers.clone(), log));
         let spreader = Spreader::new(id, store.clone(), peers.clone(), tuning.spreading_bytes);
         let stocktake = Arc::new(Stocktake::new(fetcher.clone(), spreader.clone()));
+        let landmark = Arc::new(Landmark::new(world.keys, landmark, machine.clone()));
         let repair = Arc::new(Repair::new(fetcher.clone(), stocktake.clone(), machine));
         let recovery = Arc::new(Recovery::new(
             &node,
             &peers,
             &fetcher,
             &stocktake,
+            &landmark,
             &clock.own,
             revoked.clone(),
         ));
         let replica = Self(Arc::new(Parts {
             containment: Containment::new(node.clone(), peers.clone(), fetcher.clone()),
-            members: Members::new(&node, &peers, &leader, &repair, &recovery),
+            members: Members::new(&node, &peers, &leader, &repair, &landmark, &recovery),
             vitals: Vitals::new(&node, &peers, &store, &repair),
             id,
             revoked,
@@ -141,6 +148,7 @@ impl Replica {
             fetcher,
             spreader,
             repair,
+            landmark,
             recovery,
         }));
         let own = replica.clone();
@@ -174,6 +182,8 @@ impl Replica {
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
         workers.spawn(async move { leader.run(&own).await });
+        let landmark = self.landmark.clone();
+        workers.spawn(async move { landmark.keep_up().await });
         let own = self.clone();
         workers.spawn(async move { own.clock.keep_comparing(&own.peers).await });
         let own = self.clone();

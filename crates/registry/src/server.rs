@@ -57,6 +57,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         id: config.id,
         addresses,
         disk,
+        keys: Arc::new(RealDisk::open(&config.identity.0)?),
         lanes,
         clock: Box::new(protocol::clock::now),
         revoked,

@@ -46,6 +46,9 @@ pub fn simulate_orders(seed: u64) -> Verdict {
 
 fn run(seed: u64, mut bad_input: Option<BadInput>, gives_orders: bool) -> Verdict {
     let mut world = World::new(seed, if seed.is_multiple_of(2) { 5 } else { 3 });
+    if seed % 8 >= 6 {
+        world.keep_keys_apart();
+    }
     if let Err(failure) = world.begin() {
         return Verdict::failed(failure);
     }

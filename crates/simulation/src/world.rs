@@ -47,6 +47,8 @@ pub(crate) struct Machine {
     pub role: Role,
     pub disk: Arc<SimulatedDisk>,
     backup: SimulatedDisk,
+    /// A disk for its key alone, which no fault touches. Otherwise the key shares the state's fate.
+    keys: Option<Arc<SimulatedDisk>>,
     skew: Arc<Mutex<SignedDuration>>,
     pub running: Option<Running>,
     /// Whether its disk has been made to fail, so that its process may stop by itself.
@@ -67,6 +69,7 @@ impl Machine {
             role,
             disk: Arc::new(SimulatedDisk::new(random.random())),
             backup: SimulatedDisk::new(random.random()),
+            keys: None,
             skew: Arc::default(),
             running: None,
             doomed: false,
@@ -232,6 +235,13 @@ impl World {
     pub fn add_spare(&mut self, id: u64) {
         let machine = Machine::new(Role::Replica, id, self.replicas, &mut self.random);
         self.machines.entry(replica_name(id)).or_insert(machine);
+    }
+
+    /// Gives each machine a second disk for its key, from its next start.
+    pub fn keep_keys_apart(&mut self) {
+        for machine in self.machines.values_mut() {
+            (machine.keys).get_or_insert_with(|| SimulatedDisk::new(0).into());
+        }
     }
 
     /// Edits the replicas that a config lists, for the next start.
@@ -466,10 +476,12 @@ impl World {
             .network
             .socket(Caller::simulated(Identity::new(Role::Replica, name)));
         let (network, skew) = (self.network.clone(), self.machines[name].skew.clone());
+        let Machine { disk, keys, .. } = &self.machines[name];
         Surroundings {
             id: self.machines[name].number,
             addresses: self.machines[name].listed.clone(),
-            disk: self.machines[name].disk.clone(),
+            disk: disk.clone(),
+            keys: keys.as_ref().unwrap_or(disk).clone(),
             lanes: Lanes {
                 control: socket.clone(),
                 bulk: socket,

@@ -175,6 +175,7 @@ impl Rig {
             id: 1,
             addresses: [(1, ADDRESS.into())].into(),
             disk: Arc::new(SimulatedDisk::new(1)),
+            keys: Arc::new(SimulatedDisk::new(2)),
             lanes: Lanes {
                 control: line.clone(),
                 bulk: line,

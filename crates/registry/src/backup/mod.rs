@@ -11,7 +11,6 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use disk::{Disk, Log, RealDisk};
 use futures::FutureExt;
-use jiff::Timestamp;
 use ledger::{Record, Shelf};
 use protocol::Member;
 use summary::Digest;
@@ -45,10 +44,7 @@ pub fn back_up(from: &Path, to: &Path) -> Result<Backup> {
 
 /// Fills the state folder `to` with all that is sound in the backup `from`.
 pub fn restore(from: &Path, to: &Path) -> Result<Backup> {
-    let now = protocol::clock::now();
-    between(from, to, |source, target| {
-        restore_state(source, target, now)
-    })
+    between(from, to, restore_state)
 }
 
 fn between(
@@ -91,7 +87,7 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
 }
 
 /// [`restore`], between any two disks.
-pub fn restore_state(source: &dyn Disk, target: &dyn Disk, now: Timestamp) -> Result<Backup> {
+pub fn restore_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     for log in every_log() {
         ensure!(
             !target.exists(log)?,
@@ -103,7 +99,8 @@ pub fn restore_state(source: &dyn Disk, target: &dyn Disk, now: Timestamp) -> Re
     let restored = copy_history(source, target, &image, Lacking::GoOn)?;
     // Or else it would wait for the word of every replica, and some may be gone.
     Inventory::save_lost(target, restored.lost.iter().copied().collect())?;
-    image.ballot = image.ballot.in_a_new_era(now);
+    // The first start begins another era, by the replicas' clocks. This machine's may be wrong.
+    image.ballot = image.ballot.in_a_new_era(0);
     image.save(target)?;
     Ok(restored)
 }

@@ -11,7 +11,7 @@ use openraft::{BasicNode, EntryPayload, StoredMembership};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use super::{Entry, LOG_FILE, LogId, Membership, State, Types};
+use super::{Entry, LOG_FILE, LogId, Membership, State, Types, position_of};
 use crate::rule::{Ballot, Position, ReplicaId};
 
 /// The version covers the layout of the ledger, its entries and its records too.
@@ -175,14 +175,7 @@ impl Image {
     }
 
     pub fn last(&self) -> Option<Position> {
-        self.last_log_id()
-            .map(|LogId { leader_id, index }| Position {
-                written_under: Ballot {
-                    term: leader_id.term,
-                    candidate: leader_id.node_id,
-                },
-                index,
-            })
+        self.last_log_id().map(position_of)
     }
 
     /// Applies all its entries, committed or not.
@@ -202,6 +195,14 @@ impl Image {
     pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
         let voters = self.membership().map(|it| it.get_joint_config().clone());
         voters.unwrap_or_default()
+    }
+
+    /// Whether the members have never been changed.
+    pub fn is_as_founded(&self) -> bool {
+        let is_change = |it: &&Entry| matches!(it.payload, EntryPayload::Membership(_));
+        let logged = self.entries.iter().rfind(is_change).map(|it| it.log_id);
+        let set_by = logged.or_else(|| *self.snapshot.as_ref()?.meta.last_membership.log_id());
+        set_by.is_none_or(|entry| entry.index == 0)
     }
 
     /// The latest membership, committed or not.

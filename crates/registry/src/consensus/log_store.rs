@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::image::{Change, FORMAT};
 use super::{Entry, Image, LogId, Snapshot, Types, Vote, addresses_of, ballot_of};
-use crate::rule::{Answer, Ballot, Position, ReplicaId};
+use crate::rule::{Ballot, Position, ReplicaId};
 
 /// The log's file, within a replica's state folder.
 pub const LOG_FILE: &str = "raft.log";
@@ -144,17 +144,6 @@ impl LogStore {
             .membership()
             .map(addresses_of)
             .unwrap_or_default()
-    }
-
-    /// This replica's answer to one that is starting.
-    pub fn answer(&self, running: bool) -> Answer {
-        let image = self.image();
-        Answer {
-            running,
-            ballot: image.ballot,
-            last: image.last(),
-            voters: image.voters(),
-        }
     }
 
     /// The most that a copy of [`Self::image`] takes.

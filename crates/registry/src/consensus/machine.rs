@@ -62,6 +62,10 @@ impl Applied {
         self.meta.last_log_id
     }
 
+    pub fn members_set_by(&self) -> Option<LogId> {
+        *self.meta.last_membership.log_id()
+    }
+
     fn snapshot(&self) -> io::Result<Snapshot> {
         Ok(Snapshot {
             meta: self.meta.clone(),

@@ -34,7 +34,7 @@ pub use supervisor::supervise;
 pub use waiters::Topic;
 
 use crate::Tuning;
-use crate::rule::{Ballot, ReplicaId};
+use crate::rule::{Ballot, Position, ReplicaId};
 
 /// The longest that a follower stands by a silent leader, or a leader goes on without a majority.
 const LEASE: Duration = Duration::from_millis(700);
@@ -106,6 +106,16 @@ pub fn ballot_of(vote: &Vote) -> Ballot {
     Ballot {
         term: vote.leader_id.term,
         candidate: vote.leader_id.node_id,
+    }
+}
+
+pub fn position_of(LogId { leader_id, index }: LogId) -> Position {
+    Position {
+        written_under: Ballot {
+            term: leader_id.term,
+            candidate: leader_id.node_id,
+        },
+        index,
     }
 }
 

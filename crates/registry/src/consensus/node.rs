@@ -20,9 +20,11 @@ use super::contact::Contact;
 use super::lag::Lag;
 use super::network::{Appended, Ask, HandOver, Install, Network, Sound};
 use super::reach::{Outlook, Reach};
-use super::{Image, LEASE, LogId, LogStore, Machine, Membership, Raft, Types, Vote, ballot_of};
+use super::{
+    Image, LEASE, LogId, LogStore, Machine, Membership, Raft, Types, Vote, ballot_of, position_of,
+};
 use crate::peers::Peers;
-use crate::rule::{Ballot, ReplicaId};
+use crate::rule::ReplicaId;
 use crate::{Tuning, Unavailable};
 
 /// Beyond its patience, the time that an election takes. A replica serves through that.
@@ -233,13 +235,7 @@ impl Node {
     /// Whether it has applied an entry of that one's era. Until then, its ledger may hold an
     /// abandoned history, however long its log is.
     pub fn has_reached_era_of(&self, entry: LogId) -> bool {
-        let era = |LogId { leader_id, .. }| {
-            Ballot {
-                term: leader_id.term,
-                candidate: leader_id.node_id,
-            }
-            .era()
-        };
+        let era = |entry| position_of(entry).written_under.era();
         let applied = self.machine.applied().last_log_id();
         applied.is_some_and(|applied| era(applied) >= era(entry))
     }

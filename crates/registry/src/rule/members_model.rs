@@ -3,15 +3,18 @@
 //! The log holds only memberships. Any replica may lag. At any moment some majority saves a write:
 //! one that has the last entry, or one that has elected a leader without it. Then the power fails,
 //! and fewer than half of the voters' disks are wiped or rolled back. No replica may then join
-//! without that write, whichever of the others answer it.
+//! without that write, whichever of the others answer it. Those that were removed answer too, with
+//! the disks that they had or with empty ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, Model, Property};
 
 use super::{Answer, Ballot, Fingerprint, Position, ReplicaId, Round, is_majority, must_all_know};
 
 type Set = BTreeSet<ReplicaId>;
+/// How many entries a replica has, and how many its landmark stands for.
+type Disk = (usize, usize);
 
 #[derive(Clone, Copy)]
 struct Changes {
@@ -20,6 +23,18 @@ struct Changes {
     changes: usize,
     asks_everyone: bool,
     names_both_sets: bool,
+    heeds_doubt: bool,
+    loss: Loss,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    /// A state folder is wiped or rolled back, and the landmark survives.
+    State,
+    /// A machine is wiped, landmark and all.
+    Machine,
+    /// A machine is wiped or rolled back, landmark and all. No removed one is wiped.
+    MachineGoesBack,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +42,8 @@ struct State {
     log: Vec<Vec<Set>>,
     /// How many entries each replica has, by its number.
     held: Vec<usize>,
+    /// How many its landmark stands for. It moves only when a change waits for that.
+    marked: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,49 +78,95 @@ impl State {
         is_majority(self.voters(), |id| self.is_current(id))
     }
 
-    fn answer(&self, held: usize) -> Answer {
-        let last = held.checked_sub(1);
-        Answer {
-            running: false,
-            ballot: Ballot::default(),
-            last: last.map(|index| Position {
+    /// Moves the landmarks of this many replicas that have the whole log.
+    fn mark(&mut self, among: &Set, count: usize) -> Option<()> {
+        let current = Vec::from_iter(among.iter().copied().filter(|&id| self.is_current(id)));
+        for &id in current.get(..count)? {
+            self.marked[id as usize] = self.log.len();
+        }
+        Some(())
+    }
+
+    fn answer(&self, held: usize, marked: usize) -> Answer {
+        // Index 0 is that of a cluster that has yet to elect a leader.
+        let end = |entries: usize| {
+            (entries > 0).then_some(Position {
                 written_under: Ballot::default(),
-                index: index as u64,
-            }),
-            voters: last.map_or(Vec::new(), |index| self.log[index].clone()),
+                index: entries as u64,
+            })
+        };
+        Answer {
+            last: end(held),
+            voters: self.log[..held].last().cloned().unwrap_or_default(),
+            landmark: end(marked),
+            ..Answer::default()
         }
     }
 
     /// Whether a write that follows this many entries can be lost.
-    fn can_lose_a_write_after(&self, entries: usize) -> bool {
+    fn can_lose_a_write_after(&self, entries: usize, model: &Changes) -> bool {
         let voters = &self.log[entries - 1];
-        let mut writers = everyone(voters);
+        let members = everyone(voters);
+        let mut writers = members.clone();
         writers.retain(|&id| self.held[id as usize] == entries);
-        let allowed = (everyone(voters).len() - 1) / 2;
-        let losses = || subsets(everyone(voters)).filter(|it| it.len() == allowed);
+        let allowed = (members.len() - 1) / 2;
+        let losses = || subsets(members.clone()).filter(|it| it.len() == allowed);
         let is_quorum = |some: &Set| is_majority(voters, |id| some.contains(&id));
-        subsets(writers).filter(is_quorum).any(|quorum| {
-            losses().any(|lost| (0..=entries).any(|kept| self.forks(&quorum, &lost, kept)))
+        // More writers only leave fewer replicas to fork.
+        let is_least = |some: &Set| some.iter().all(|id| !is_quorum(&(some - &[*id].into())));
+        let quorums = subsets(writers).filter(|it| is_quorum(it) && is_least(it));
+        quorums.into_iter().any(|quorum| {
+            losses().any(|lost| {
+                // Whoever hears from a sound copy of the write takes it.
+                let ids = (1..self.held.len() as u64).filter(|id| !(&quorum - &lost).contains(id));
+                let disks = |id| {
+                    let fate = (lost.contains(&id), !members.contains(&id));
+                    (id, self.disks(id, fate, model.loss))
+                };
+                self.forks(&ids.map(disks).collect(), model.heeds_doubt)
+            })
         })
     }
 
-    /// Whether some replicas join without the write, if the `lost` disks keep this many entries.
-    fn forks(&self, writers: &Set, lost: &Set, kept: usize) -> bool {
-        let answer = |id: ReplicaId| match self.held[id as usize] {
-            held if lost.contains(&id) => self.answer(held.min(kept)),
-            held => self.answer(held),
-        };
-        // Whoever hears from a sound copy of the write takes it.
-        let without =
-            (1..self.held.len() as u64).filter(|id| lost.contains(id) || !writers.contains(id));
-        subsets(without.collect()).any(|heard| {
-            let Some(&me) = heard.first() else {
-                return false;
-            };
-            let boots = Fingerprint::default();
-            let mut round = Round::new(me, boots, answer(me));
-            (heard.iter()).for_each(|&id| round.record(id, boots, answer(id)));
-            round.safe_choice().is_some()
+    /// What a replica may come back with.
+    fn disks(&self, id: ReplicaId, (is_lost, is_out): (bool, bool), loss: Loss) -> Vec<Disk> {
+        let (held, marked) = (self.held[id as usize], self.marked[id as usize]);
+        let was_removed = is_out && !everyone(self.voters()).contains(&id) && held > 0;
+        match loss {
+            Loss::State if is_lost => (0..=held).map(|kept| (kept, marked)).collect(),
+            Loss::State if was_removed => vec![(held, marked), (0, marked)],
+            Loss::Machine if is_lost => vec![(0, 0)],
+            Loss::Machine if was_removed => vec![(held, marked), (0, 0)],
+            Loss::MachineGoesBack if is_lost => (0..=held).map(|kept| (kept, 0)).collect(),
+            _ => vec![(held, marked)],
+        }
+    }
+
+    /// Whether some of these replicas join, with any of these disks.
+    ///
+    /// None is running, so a round needs the best log's source and all of that log's voters. Any
+    /// other answer could only add doubt.
+    fn forks(&self, disks: &BTreeMap<ReplicaId, Vec<Disk>>, heeds_doubt: bool) -> bool {
+        let boots = Fingerprint::default();
+        let mut sources = (disks.iter())
+            .flat_map(|(&id, all)| all.iter().map(move |it| (id, it)))
+            .filter(|(_, disk)| disk.0 > 0);
+        sources.any(|(source, &(best, marked))| {
+            let own = self.answer(best, marked);
+            let mut others = everyone(&own.voters);
+            others.remove(&source);
+            let mut rounds = vec![Round::new(source, boots, own)];
+            for id in others {
+                let possible = disks.get(&id).into_iter().flatten();
+                let heard = |&(held, marked): &Disk| {
+                    rounds.iter().cloned().map(move |mut round| {
+                        round.record(id, boots, self.answer(held, marked));
+                        round
+                    })
+                };
+                rounds = (possible.filter(|it| it.0 <= best).flat_map(heard)).collect();
+            }
+            (rounds.iter()).any(|round| !heeds_doubt || round.safe_choice().is_some())
         })
     }
 }
@@ -116,6 +179,7 @@ impl Model for Changes {
         vec![State {
             log: vec![vec![(1..=self.founders).collect()]],
             held: Vec::from_iter((0..=self.replicas).map(|id| (id <= self.founders).into())),
+            marked: vec![0; self.replicas as usize + 1],
         }]
     }
 
@@ -138,9 +202,23 @@ impl Model for Changes {
                 let mut new = old.clone();
                 if !new.remove(&id) {
                     let must_ask = self.asks_everyone && must_all_know(old.len());
-                    (!must_ask || old.iter().all(|&it| state.is_current(it))).then_some(())?;
+                    // Spares are all alike, so the first stands for them all.
+                    (id == 1 || state.held[id as usize - 1] > 0).then_some(())?;
                     next.held[id as usize] = state.log.len();
                     new.insert(id);
+                    next.marked[id as usize] = state.log.len();
+                    next.mark(
+                        old,
+                        if must_ask {
+                            old.len()
+                        } else {
+                            old.len() / 2 + 1
+                        },
+                    )?;
+                } else {
+                    // So are founders, until the first change.
+                    (id == 1 || state.log.len() > 1).then_some(())?;
+                    next.mark(&new, new.len() / 2 + 1)?;
                 }
                 (new.len() > 1).then_some(())?;
                 let old = self.names_both_sets.then(|| old.clone());
@@ -149,23 +227,36 @@ impl Model for Changes {
             (Action::Finish, [_, new]) if state.is_committed() => next.log.push(vec![new.clone()]),
             _ => return None,
         }
+        // A landmark that shares its log's fate tells nothing more, and would multiply the states.
+        if self.loss != Loss::State {
+            next.marked.fill(0);
+        }
         Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("no fork", |_, state: &State| {
-            let mut branches = (1..=state.log.len()).rev().take(2);
-            !branches.any(|entries| state.can_lose_a_write_after(entries))
-        })]
+        vec![Property::always(
+            "no fork",
+            |model: &Self, state: &State| {
+                let mut branches = (1..=state.log.len()).rev().take(2);
+                !branches.any(|entries| state.can_lose_a_write_after(entries, model))
+            },
+        )]
     }
 }
 
 const THREE: Changes = Changes {
     founders: 3,
     replicas: 6,
-    changes: 2,
+    changes: 3,
     asks_everyone: true,
     names_both_sets: true,
+    heeds_doubt: true,
+    loss: Loss::MachineGoesBack,
+};
+const FOUR_CHANGES: Changes = Changes {
+    changes: 4,
+    ..THREE
 };
 
 fn forks(changes: Changes) -> bool {
@@ -176,20 +267,56 @@ fn forks(changes: Changes) -> bool {
 }
 
 #[test]
-fn three_replicas_change_without_a_fork() {
+fn three_replicas_go_through_any_three_changes_without_a_fork() {
     assert!(!forks(THREE));
 }
 
 #[test]
-#[ignore = "takes minutes of processor time"]
-fn three_or_five_replicas_go_through_any_three_changes_without_a_fork() {
-    for founders in [3, 5] {
-        assert!(!forks(Changes {
-            founders,
-            changes: 3,
-            ..THREE
-        }));
-    }
+fn five_replicas_go_through_any_three_changes_without_a_fork() {
+    assert!(!forks(Changes {
+        founders: 5,
+        ..THREE
+    }));
+}
+
+#[test]
+fn four_changes_and_lost_state_folders_fork_only_if_no_doubt_is_heeded() {
+    assert_needs_doubt(Changes {
+        loss: Loss::State,
+        ..FOUR_CHANGES
+    });
+}
+
+#[test]
+fn four_changes_and_wiped_machines_fork_only_if_no_doubt_is_heeded() {
+    assert_needs_doubt(Changes {
+        loss: Loss::Machine,
+        ..FOUR_CHANGES
+    });
+}
+
+#[test]
+fn one_replica_grows_without_a_fork_only_if_doubt_is_heeded() {
+    assert_needs_doubt(Changes {
+        founders: 1,
+        loss: Loss::State,
+        ..FOUR_CHANGES
+    });
+}
+
+fn assert_needs_doubt(changes: Changes) {
+    assert!(!forks(changes));
+    assert!(forks(Changes {
+        heeds_doubt: false,
+        ..changes
+    }));
+}
+
+/// The machines of a former cluster are then just as a power cut would have left them.
+#[test]
+#[should_panic = "former-cluster-returns"]
+fn whole_machines_go_back_past_four_changes_without_a_fork() {
+    assert!(!forks(FOUR_CHANGES), "former-cluster-returns");
 }
 
 #[test]

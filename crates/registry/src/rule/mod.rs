@@ -14,6 +14,9 @@
 //! Take any quorum that counted the replica before it started again. That quorum shares another
 //! member with the replicas that answered. The member played its part before it learnt of the new
 //! boot, since afterwards it would have refused. So its answer holds whatever the quorum decided.
+//!
+//! That takes the voters of the best log to be the present ones. A removed replica's log and some
+//! lost disks can name former ones, and [`Round::doubt`] looks for the signs of that.
 
 mod boots;
 #[cfg(test)]
@@ -23,7 +26,6 @@ mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub use boots::{Boot, Boots, Fingerprint, Life, Ousted};
@@ -51,13 +53,12 @@ impl Ballot {
 
     /// A ballot that outranks whatever an abandoned history can have reached.
     ///
-    /// The time sets apart two that start from one backup, or from nothing. It names replica 0,
-    /// which doesn't exist, and no entry is ever written under it: only an election's winner makes
-    /// its log the better one.
-    pub fn in_a_new_era(self, now: Timestamp) -> Self {
-        let by_the_clock = u64::try_from(now.as_second()).unwrap_or(0) << ERA_BITS;
+    /// The time, in seconds, sets apart two that start from one backup, or from nothing. It names
+    /// replica 0, which doesn't exist, and no entry is ever written under it: only an election's
+    /// winner makes its log the better one.
+    pub fn in_a_new_era(self, time: u64) -> Self {
         Self {
-            term: by_the_clock.max(self.term + (1 << ERA_BITS)),
+            term: (time << ERA_BITS).max(self.term + (1 << ERA_BITS)),
             candidate: 0,
         }
     }
@@ -90,8 +91,19 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// Below every entry of its era, and above those of earlier ones.
+    pub fn start_of_era(self) -> Self {
+        let term = self.written_under.era() << ERA_BITS;
+        Self {
+            written_under: Ballot { term, candidate: 0 },
+            index: 0,
+        }
+    }
+}
+
 /// What one replica tells a starting one.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
     /// Whether it has finished its own recovery.
     pub running: bool,
@@ -100,6 +112,21 @@ pub struct Answer {
     pub last: Option<Position>,
     /// The voters according to its log: one set, or two while they are being changed.
     pub voters: Vec<BTreeSet<ReplicaId>>,
+    /// A position that it once saw committed, which it keeps apart from its log.
+    pub landmark: Option<Position>,
+    /// Its own time of day, in seconds.
+    pub time: u64,
+}
+
+/// Why answers that are enough in number may yet come from a cluster that has since moved on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    #[error(
+        "replica {0} has seen a change of members, or an override, that is in none of the logs"
+    )]
+    Outdated(ReplicaId),
+    #[error("most replicas have lost all that they knew, and the rest may have been removed")]
+    MostAreBlank,
 }
 
 /// The log to copy and the ballot to adopt.
@@ -155,7 +182,47 @@ impl Round {
         let choice = self.best_so_far()?;
         let voters = &self.answers[&choice.source].voters;
         let running = |id| self.answers.get(&id).map(|answer| answer.running);
-        are_enough(voters, running).then_some(choice)
+        (are_enough(voters, running) && self.doubt(choice).is_none()).then_some(choice)
+    }
+
+    pub fn doubt(&self, choice: Choice) -> Option<Doubt> {
+        // Someone has chosen to go back.
+        if choice.is_restored() {
+            return None;
+        }
+        let voters = &self.answers[&choice.source].voters;
+        let is_missed =
+            |mark: Position| mark > choice.last && mark.written_under.era() >= choice.ballot.era();
+        let knows_better = |id: &ReplicaId| {
+            (self.answers.get(id)).is_some_and(|it| it.landmark.is_some_and(is_missed))
+        };
+        if let Some(id) = (voters.iter().flatten().copied().chain([self.me])).find(knows_better) {
+            return Some(Doubt::Outdated(id));
+        }
+        let is_blank = |id| {
+            (self.answers.get(&id)).is_some_and(|it| it.last.is_none() && it.landmark.is_none())
+        };
+        let most_are_blank = voters.chunks(1).any(|set| is_majority(set, is_blank));
+        // A newly formed cluster has one entry, which only one replica holds at first.
+        (most_are_blank && choice.last.index > 0).then_some(Doubt::MostAreBlank)
+    }
+
+    /// A ballot in an era after any that those who answered know of.
+    ///
+    /// An era from a fast clock would outrank those that follow it. So the time is the lower median,
+    /// and one clock counts only if there is no other voter. Otherwise another must begin one too.
+    pub fn new_era(&self) -> Ballot {
+        let answers = || self.answers.values();
+        let mut times = Vec::from_iter(answers().map(|it| it.time));
+        times.sort_unstable();
+        let has_others = answers().any(|it| it.voters.iter().flatten().any(|&id| id != self.me));
+        let time = match times.len() {
+            1 if has_others => 0,
+            count => times[(count - 1) / 2],
+        };
+        let landmarks = answers().filter_map(|it| Some(it.landmark?.written_under));
+        let highest = answers().map(|it| it.ballot).chain(landmarks).max();
+        highest.unwrap_or_default().in_a_new_era(time)
     }
 
     /// Whether the choice rests on this replica's own word alone.

@@ -137,6 +137,7 @@ impl Cluster {
             ballot: node.ballot,
             last: position(&node.log),
             voters: self.voters(),
+            ..Answer::default()
         }
     }
 

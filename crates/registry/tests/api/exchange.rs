@@ -44,6 +44,7 @@ impl Exchange {
             id: 1,
             addresses: [(1, address.clone())].into(),
             disk: Arc::new(SimulatedDisk::new(1)),
+            keys: Arc::new(SimulatedDisk::new(2)),
             lanes: Lanes {
                 control: lane.clone(),
                 bulk: lane,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use disk::{Disk, SimulatedDisk};
 use flexgate_simulation::{Loss, World};
-use jiff::Timestamp;
+use jiff::SignedDuration;
 use protocol::Span;
 use protocol::calls::{ForceJoin, ListCycles};
 use registry::{Holding, INDEX_FOLDER, LOG_FILE, Packs, copy_state, restore_state};
@@ -24,15 +24,14 @@ fn backup_of(world: &mut World) -> SimulatedDisk {
 }
 
 fn restore(world: &mut World, backup: &SimulatedDisk, names: &[&str]) {
-    let now = Timestamp::UNIX_EPOCH + world.now();
     for name in names {
         world.kill(name, Loss::Wipe);
-        restore_state(backup, world.disk(name), now).unwrap();
+        restore_state(backup, world.disk(name)).unwrap();
     }
     names.iter().for_each(|name| world.start(name));
 }
 
-fn force_join(world: &mut World, name: &'static str) {
+pub fn force_join(world: &mut World, name: &'static str) {
     world.run_for(Duration::from_secs(1));
     let (admin, note) = (world.admin(), "a machine is gone".into());
     let joined = world.call(LONG, async move {
@@ -41,7 +40,7 @@ fn force_join(world: &mut World, name: &'static str) {
     joined.unwrap().unwrap();
 }
 
-fn cycles(world: &mut World) -> Vec<ledger::Ended> {
+pub fn cycles(world: &mut World) -> Vec<ledger::Ended> {
     let admin = world.admin();
     let cycles = world.call(LONG, async move { admin.cycles(Span::ALL).await });
     cycles.unwrap().unwrap()
@@ -49,7 +48,7 @@ fn cycles(world: &mut World) -> Vec<ledger::Ended> {
 
 /// The last entry of the backup's log, as a restore finds it.
 fn reach(backup: &SimulatedDisk) -> u64 {
-    let restored = restore_state(backup, &SimulatedDisk::new(0), Timestamp::UNIX_EPOCH);
+    let restored = restore_state(backup, &SimulatedDisk::new(0));
     restored.unwrap().last_log_index
 }
 
@@ -162,7 +161,6 @@ fn a_replica_that_runs_on_through_a_restore_never_serves_the_abandoned_history()
 fn a_restore_that_was_made_ahead_of_need_outranks_a_later_override() {
     let mut world = world(61, 3);
     let backup = backup_of(&mut world);
-    let long_ago = Timestamp::UNIX_EPOCH + world.now();
     world.run_for(LONG);
     world.kill(REPLICAS[2], Loss::Unsynced);
     restart(&mut world, &REPLICAS[..2], Loss::Unsynced);
@@ -172,7 +170,7 @@ fn a_restore_that_was_made_ahead_of_need_outranks_a_later_override() {
 
     for name in &REPLICAS[..3] {
         world.kill(name, Loss::Wipe);
-        restore_state(&backup, world.disk(name), long_ago).unwrap();
+        restore_state(&backup, world.disk(name)).unwrap();
     }
     REPLICAS[..3].iter().for_each(|name| world.start(name));
     restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
@@ -181,6 +179,44 @@ fn a_restore_that_was_made_ahead_of_need_outranks_a_later_override() {
     world.kill(REPLICAS[0], Loss::Rollback);
     restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
     assert_eq!(cycles(&mut world), published);
+}
+
+/// One clock is fast when an era begins, or all are if the keys outlive the disks. It is then set right.
+#[test]
+fn an_era_from_a_fast_clock_never_undoes_a_later_restore() {
+    let eras: [fn(&mut World, &SimulatedDisk); 2] = [
+        |world, _| {
+            world.kill(REPLICAS[2], Loss::Unsynced);
+            restart(world, &REPLICAS[..2], Loss::Unsynced);
+            force_join(world, REPLICAS[0]);
+        },
+        |world, backup| restore(world, backup, &REPLICAS[..3]),
+    ];
+    for (begin_era, fast) in eras
+        .iter()
+        .flat_map(|it| [(it, 0..1), (it, 1..2), (it, 0..3)])
+    {
+        let mut world = world(64, 3);
+        if fast.len() == 3 {
+            world.keep_keys_apart();
+        }
+        let backup = backup_of(&mut world);
+        let hour = SignedDuration::from_hours(1);
+        (REPLICAS[fast].iter()).for_each(|name| world.set_skew(name, hour));
+        begin_era(&mut world, &backup);
+        assert!(serves_within(&mut world, REPLICAS[0], LONG));
+        (REPLICAS.iter().take(3)).for_each(|name| world.set_skew(name, SignedDuration::ZERO));
+        world.run_for(LONG);
+        world.back_up(REPLICAS[0]);
+
+        restore(&mut world, &backup, &REPLICAS[..3]);
+        restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
+        world.run_cycle().unwrap();
+        let published = cycles(&mut world);
+        world.kill(REPLICAS[0], Loss::Rollback);
+        restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+        assert_eq!(cycles(&mut world), published);
+    }
 }
 
 #[test]
@@ -270,7 +306,7 @@ fn a_later_backup_mends_the_folder_and_a_restore_saves_all_that_is_sound() {
         backup.erase(&path, 512..u64::MAX).unwrap();
     }
     let state = SimulatedDisk::new(0);
-    let restored = restore_state(&backup, &state, Timestamp::UNIX_EPOCH).unwrap();
+    let restored = restore_state(&backup, &state).unwrap();
     assert!(restored.lost == [last] && has(&state, first));
     assert_eq!(restored.last_log_index, mended.last_log_index);
 }
@@ -284,9 +320,9 @@ fn a_restore_trusts_nothing_that_is_left_in_the_folder() {
     world.kill(REPLICAS[0], Loss::Unsynced);
     damage(&mut world, REPLICAS[0], digest);
     let state = world.disk(REPLICAS[0]);
-    restore_state(&backup, state, Timestamp::UNIX_EPOCH).unwrap_err();
+    restore_state(&backup, state).unwrap_err();
     state.remove(LOG_FILE).unwrap();
-    restore_state(&backup, state, Timestamp::UNIX_EPOCH).unwrap();
+    restore_state(&backup, state).unwrap();
     assert!(is_intact(&world, REPLICAS[0], digest));
 }
 
@@ -319,6 +355,7 @@ fn one_override_starts_a_restored_cluster_whose_backup_names_a_replaced_replica(
     add_replica(&mut world, 6).unwrap();
     let present = [&REPLICAS[..4], &["registry-6"]].concat();
     restore(&mut world, &backup, &present);
+    assert!(!serves_within(&mut world, REPLICAS[0], 4 * LONG));
     force_join(&mut world, REPLICAS[0]);
     assert!(serves_within(&mut world, REPLICAS[3], LONG));
     remove_replica(&mut world, 5).unwrap();

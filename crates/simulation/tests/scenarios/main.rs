@@ -4,6 +4,7 @@ mod backups;
 mod clocks;
 mod damage;
 mod elections;
+mod former_members;
 mod lasting;
 mod late;
 mod members;
@@ -36,7 +37,16 @@ const LONG: Duration = Duration::from_secs(15);
 ///
 /// A scenario must hold for any timing. Each number in `SIMULATION_VARIANT` plays it with another.
 fn world(seed: u64, replicas: u64) -> World {
+    begun(World::new(seed, replicas))
+}
+
+fn world_with_keys_apart(seed: u64, replicas: u64) -> World {
     let mut world = World::new(seed, replicas);
+    world.keep_keys_apart();
+    begun(world)
+}
+
+fn begun(mut world: World) -> World {
     let variant = std::env::var("SIMULATION_VARIANT").map_or(0, |it| it.parse().unwrap());
     world.random.set_stream(variant);
     world.begin().unwrap();
@@ -110,10 +120,22 @@ fn the_whole_cluster_returns_from_a_power_cut_with_two_disks_gone() {
 
 #[test]
 fn empty_replicas_under_the_old_numbers_carry_on_from_a_surviving_minority() {
-    let mut world = world(14, 5);
+    let mut world = world_with_keys_apart(14, 5);
     world.run_for(Duration::from_secs(2));
     restart(&mut world, &REPLICAS[..3], Loss::Wipe);
     assert_clean(world);
+}
+
+#[test]
+fn new_machines_under_most_of_the_old_numbers_carry_on_after_one_override() {
+    for (replicas, lost) in [(3, 2), (5, 3), (5, 4)] {
+        let mut world = world(14, replicas);
+        world.run_for(Duration::from_secs(2));
+        restart(&mut world, &REPLICAS[..lost], Loss::Wipe);
+        assert!(!serves_within(&mut world, REPLICAS[0], LONG));
+        backups::force_join(&mut world, REPLICAS[0]);
+        assert_clean(world);
+    }
 }
 
 #[test]

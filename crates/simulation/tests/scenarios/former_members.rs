@@ -1,0 +1,77 @@
+//! Disks that name replicas that have left, or that don't name those that have come.
+
+use std::time::Duration;
+
+use flexgate_simulation::{Loss, World};
+
+use crate::backups::cycles;
+use crate::damage::remove_replica;
+use crate::members::add_replica;
+use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world, world_with_keys_apart};
+
+const NEWCOMERS: [&str; 3] = ["registry-4", "registry-5", "registry-6"];
+
+/// Replica 3 dies and is removed, and three are added. After a power cut, it starts beside two lost
+/// disks.
+fn start_the_former_three(mut world: World, losses: [Loss; 2]) {
+    world.run_for(Duration::from_secs(2));
+    REPLICAS[..2].iter().for_each(|name| world.back_up(name));
+    world.kill(REPLICAS[2], Loss::Unsynced);
+    remove_replica(&mut world, 3).unwrap();
+    (4..=6).for_each(|id| add_replica(&mut world, id).unwrap());
+    world.run_cycle().unwrap();
+    world.run_for(Duration::from_secs(2));
+    let published = cycles(&mut world);
+
+    (NEWCOMERS.iter()).for_each(|name| world.kill(name, Loss::Unsynced));
+    (REPLICAS.iter().zip(losses)).for_each(|(name, loss)| world.kill(name, loss));
+    REPLICAS[..3].iter().for_each(|name| world.start(name));
+    assert_eq!(world.run_until(LONG, World::leader), None, "{losses:?}");
+    NEWCOMERS.iter().for_each(|name| world.start(name));
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    world.kill(REPLICAS[2], Loss::Wipe);
+    assert_eq!(cycles(&mut world), published);
+    assert_clean(world);
+}
+
+#[test]
+fn a_removed_replica_and_two_wiped_machines_wait_for_the_present_members() {
+    start_the_former_three(world(70, 3), [Loss::Wipe; 2]);
+}
+
+#[test]
+fn a_removed_replica_and_two_lost_state_folders_wait_for_the_present_members() {
+    for losses in [
+        [Loss::Wipe, Loss::Wipe],
+        [Loss::Wipe, Loss::Rollback],
+        [Loss::Rollback, Loss::Rollback],
+    ] {
+        start_the_former_three(world_with_keys_apart(71, 3), losses);
+    }
+}
+
+#[test]
+fn a_founder_on_its_state_from_before_any_growth_waits_though_its_config_lists_no_other() {
+    let mut world = world_with_keys_apart(72, 1);
+    world.back_up(REPLICAS[0]);
+    (2..=3).for_each(|id| add_replica(&mut world, id).unwrap());
+    world.run_cycle().unwrap();
+    world.set_cut(REPLICAS[0], true);
+    restart(&mut world, &REPLICAS[..1], Loss::Rollback);
+    assert!(!serves_within(&mut world, REPLICAS[0], LONG));
+    world.set_cut(REPLICAS[0], false);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    assert_clean(world);
+}
+
+#[test]
+fn the_last_replica_starts_without_those_that_were_removed() {
+    let mut world = world(73, 3);
+    for id in [3, 2] {
+        remove_replica(&mut world, id).unwrap();
+        world.kill(REPLICAS[id as usize - 1], Loss::Wipe);
+    }
+    restart(&mut world, &REPLICAS[..1], Loss::Unsynced);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    assert_clean(world);
+}
