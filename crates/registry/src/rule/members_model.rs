@@ -280,6 +280,15 @@ fn five_replicas_go_through_any_three_changes_without_a_fork() {
 }
 
 #[test]
+fn three_changes_and_lost_state_folders_fork_only_if_no_doubt_is_heeded() {
+    assert_needs_doubt(Changes {
+        loss: Loss::State,
+        ..THREE
+    });
+}
+
+#[test]
+#[ignore = "takes minutes of processor time"]
 fn four_changes_and_lost_state_folders_fork_only_if_no_doubt_is_heeded() {
     assert_needs_doubt(Changes {
         loss: Loss::State,
