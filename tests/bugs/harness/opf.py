@@ -13,12 +13,12 @@ BASE = 100
 def solve(day, period, exchanges, voltages, generation, near=None, radius=0.09, slack_mva=-1e-5):
     """Starts from these voltages and outputs, and keeps within `radius` (rad and pu) of the voltages `near`."""
     bus, gen, branch = (day.case[name] for name in ("bus", "gen", "branch"))
-    n, g, on = len(bus), len(gen), day.on("generator", period)
-    y, y_from, y_to, f, t = day.admittances(period)
+    n, g, on = len(bus), len(gen), day.on("generator")
+    y, y_from, y_to, f, t = day.admittances()
     y, y_from, y_to = (it.toarray() / BASE for it in (y, y_from, y_to))
     demand, feeds = day.demand(period, exchanges) / BASE, np.zeros((n, g))
     feeds[day.places(gen[:, 0]), np.arange(g)] = 1
-    rated = (branch[:, RATE] > 0) & day.on("branch", period)
+    rated = (branch[:, RATE] > 0) & day.on("branch")
     ratings = (branch[rated, RATE] + slack_mva) / BASE
     low = np.r_[np.full(n, -9.0), bus[:, VMIN], on * gen[:, PMIN] / BASE, on * gen[:, QMIN] / BASE]
     high = np.r_[np.full(n, 9.0), bus[:, VMAX], on * gen[:, PMAX] / BASE, on * gen[:, QMAX] / BASE]

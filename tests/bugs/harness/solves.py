@@ -7,18 +7,17 @@ from .script import Stuck
 from .waiting import until
 
 SCHEDULER = "scheduler-1"
-NO_OUTAGES = "element,row,from,until\n"
 FAILURE = "can't publish: "
 
 
 class Solves(Fleet):
     CLIENT_S = 10
 
-    def __init__(self, areas, seed, replicas=3, threads=2):
-        super().__init__(replicas=replicas)
+    def __init__(self, areas, seed):
+        super().__init__()
         self.generate(areas, f"--seed={seed}", "--cycles=20", with_ties=False)
         self.add_areas(lambda _: "")
-        settings = f'outputs = "outputs"\nthreads = {threads}\n{self.listeners(SCHEDULER)}'
+        settings = f'outputs = "outputs"\nthreads = 2\n{self.listeners(SCHEDULER)}'
         self.add_scheduler(lambda _: settings, has_forecast=False)
         self.case = transmission.parse((self.fleet / "transmission.m").read_text())
         self.interfaces = {it["area"]: int(it["bus"]) for it in rows(self.fleet / "interfaces.csv")}
@@ -32,7 +31,7 @@ class Solves(Fleet):
             "interfaces.csv": "area,bus\n"
             + "".join(f"{a},{b}\n" for a, b in day.interfaces.items()),
             "profiles.csv": "time,load\n" + "".join(loads),
-            "outages.csv": NO_OUTAGES,
+            "outages.csv": "element,row,from,until\n",
         }
         for file, text in files.items():
             self.deliver(SCHEDULER, file, text)

@@ -1,7 +1,7 @@
-"""MATPOWER cases as arrays, and the AC equations, written apart from flexgate. Rows count from 1, periods from 0."""
+"""MATPOWER cases as arrays, and the AC equations, written apart from flexgate."""
 
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 import scipy.sparse as sparse
@@ -39,27 +39,20 @@ def text(case):
 class Day:
     case: dict
     interfaces: dict
-    loads: list = field(default_factory=lambda: [1.0] * 96)
-    outages: list = field(
-        default_factory=list
-    )  # (element, row, first period, the period after the last)
+    loads: list
 
-    def on(self, element, period):
+    def on(self, element):
         table, column = {"branch": ("branch", 10), "generator": ("gen", ON)}[element]
-        on = self.case[table][:, column] > 0
-        for kind, row, first, end in self.outages:
-            if kind == element and first <= period < end:
-                on[row - 1] = False
-        return on
+        return self.case[table][:, column] > 0
 
     def places(self, ids):
         place = {int(bus): at for at, bus in enumerate(self.case["bus"][:, 0])}
         return np.array([place[int(bus)] for bus in ids], dtype=int)
 
-    def admittances(self, period):
+    def admittances(self):
         """In MVA: of the buses, and of the branches' from and to ends. Then each branch's two buses."""
         bus, branch = self.case["bus"], self.case["branch"]
-        on = self.on("branch", period) * self.case["baseMVA"]
+        on = self.on("branch") * self.case["baseMVA"]
         impedance = branch[:, 2] + 1j * branch[:, 3]
         series, charging = on / np.where(impedance == 0, 1e-9j, impedance), on * 0.5j * branch[:, 4]
         tap = np.where(branch[:, 8] == 0, 1, branch[:, 8]) * np.exp(1j * np.radians(branch[:, 9]))
@@ -91,21 +84,21 @@ class Day:
         )
         return demand
 
-    def generation_cost(self, period, p_mw):
+    def generation_cost(self, p_mw):
         """For an hour. Polynomial costs only."""
-        costs = zip(self.case["gencost"], p_mw, self.on("generator", period))
+        costs = zip(self.case["gencost"], p_mw, self.on("generator"))
         return sum(np.polyval(row[4 : 4 + int(row[3])], p) for row, p, on in costs if on)
 
     def replay(self, period, exchanges, voltages, generation):
         """What the AC equations say of one period's voltages and outputs."""
         bus, gen, rating = self.case["bus"], self.case["gen"], self.case["branch"][:, RATE]
-        y, y_f, y_t, f, t = self.admittances(period)
+        y, y_f, y_t, f, t = self.admittances()
         lacking = voltages * (y @ voltages).conj() + self.demand(period, exchanges)
         np.add.at(lacking, self.places(gen[:, 0]), -generation)
         loading = np.maximum(
             abs(voltages[f] * (y_f @ voltages).conj()), abs(voltages[t] * (y_t @ voltages).conj())
         )
-        size, on = abs(voltages), self.on("generator", period)
+        size, on = abs(voltages), self.on("generator")
         gen = np.where(on[:, None], gen, 0)
         past = [
             generation.real - gen[:, PMAX],
@@ -117,11 +110,10 @@ class Day:
         return Replay(
             lacking,
             float(abs(lacking)[abs(lacking) > rounding].sum()),
-            loading,
             float(np.max(np.where(rating > 0, loading - rating, 0), initial=0)),
             float(max(0, (size - bus[:, VMAX]).max(), (bus[:, VMIN] - size).max())),
             float(max(0, np.max(past))),
-            self.generation_cost(period, generation.real),
+            self.generation_cost(generation.real),
         )
 
 
@@ -129,7 +121,6 @@ class Day:
 class Replay:
     lacking: np.ndarray
     unserved_mva: float
-    loading_mva: np.ndarray
     overload_mva: float
     voltage_excess_pu: float
     past_limits_mw: float
