@@ -6,5 +6,5 @@ State: fixed. Rank 2.
 - **How it showed:** A true reading, in a file whose time of modification was 2 minutes slow, was refused as in the future. The line went to 150%.
 - **Cause:** That time was taken for the file's arrival.
 - **Fix:** The arrival is when the area first saw those bytes, and is saved.
-- **Cost:** A row that came while the area was down is judged by the time of its start.
+- **Cost:** A file that came while the area was down is still judged by its own time (`future-charge-while-down`).
 - **Test:** `a_slow_time_of_modification_puts_no_reading_in_the_future` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.

@@ -5,6 +5,6 @@ State: fixed. Rank 1.
 - **Found by:** a model tester, on the first fixes to the area's outputs. `0e0760a` has it too.
 - **How it showed:** `state` and its outputs went back to a snapshot from the same cycle. A period passed for 0.214 MWh of 0.026.
 - **Cause:** Only a file's birth time, the outputs or a later result could show a rollback.
-- **Fix:** So does a missing proof of the last summary that the registry acknowledged, since a change of outputs leads to a new one. If the area saved none after the snapshot, and the outputs went back with it, nothing on its disk or in the registry differs.
+- **Fix:** So does a missing proof of the last summary that the registry acknowledged, since a change of outputs leads to a new one. What that leaves is `silent-rollback-keeps-account`.
 - **Cost:** After the registry is restored from a backup, an area that restarts may idle its batteries until they are read.
 - **Test:** `a_state_that_lacks_the_last_summarys_proof_has_been_rolled_back` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.

@@ -1,7 +1,9 @@
 //! The private part of a summary, and proving it again long after.
 
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use certificate::{Certified, Evidence};
@@ -13,7 +15,12 @@ use summary::{Digest, Summary};
 
 const FORMAT: Format = Format {
     name: "private summary",
+    version: 2,
+};
+/// It lacks [`Conditions::spreads`], which now follow the rest.
+const FIRST_FORMAT: Format = Format {
     version: 1,
+    ..FORMAT
 };
 
 /// The folder that holds pages of evidence, in an area's state and in its archive.
@@ -42,11 +49,19 @@ pub(crate) struct Origin {
 
 impl Private {
     pub fn encode(&self) -> io::Result<Vec<u8>> {
-        FORMAT.encode(self)
+        let spreads = self.origin.as_ref().map(|it| &it.conditions.spreads);
+        FORMAT.encode(&(self, spreads))
     }
 
     pub fn decode(name: &str, bytes: &[u8]) -> io::Result<Self> {
-        FORMAT.decode(name, bytes)
+        let (mut private, spreads) = match FORMAT.decode::<(Self, Option<_>)>(name, bytes) {
+            Ok(both) => both,
+            Err(error) => return FIRST_FORMAT.decode(name, bytes).or(Err(error)),
+        };
+        if let (Some(origin), Some(spreads)) = (&mut private.origin, spreads) {
+            origin.conditions.spreads = spreads;
+        }
+        Ok(private)
     }
 }
 
@@ -70,28 +85,35 @@ pub(crate) fn keep(
     let (disk, folder) = (RealDisk::open(archive)?, archive.join(PAGES));
     let (copies, originals) = (RealDisk::open(&folder)?, RealDisk::open(pages)?);
     let index = Private::decode("the proof", private)?.evidence;
-    let is_intact =
-        |folder| Evidence::from_bytes(&index, Some(folder)).is_ok_and(|it| it.is_intact());
+    let open = |folder| Evidence::from_bytes(&index, Some(folder)).ok();
+    let is_archived = || open(&folder).is_some_and(|it| it.is_intact());
     let mut names = originals.list("")?;
     names.retain(|name| refers_to(&index, name));
-    let length = |path: PathBuf| path.metadata().map(|file| file.len());
-    let copy = |name: &String| {
-        disk::replace_with(&copies, name, |draft| {
-            fs::copy(pages.join(name), folder.join(draft)).map(drop)
-        })
-    };
-    // Many cycles may share a file, which is copied once. It grows, though, when a full summary
-    // follows a coarse one.
+    // Many cycles may share a file, which is copied once. Its original may have been damaged since,
+    // so the copy only gains what it has grown by, and pages that have been checked.
     for name in &names {
-        if length(folder.join(name)).unwrap_or(0) < length(pages.join(name))? {
-            copy(name)?;
+        let (original, copy) = (pages.join(name), folder.join(name));
+        if !copy.try_exists()? {
+            disk::replace_with(&copies, name, |draft| {
+                fs::copy(&original, folder.join(draft)).map(drop)
+            })?;
+        } else if let have = copy.metadata()?.len()
+            && have < original.metadata()?.len()
+        {
+            let mut rest = File::open(original)?;
+            rest.seek(SeekFrom::Start(have))?;
+            io::copy(&mut rest, &mut File::options().append(true).open(copy)?)?;
         }
     }
-    if !is_intact(&folder) {
-        match is_intact(pages) {
-            true => names.iter().try_for_each(copy)?,
-            false => tracing::error!(cycle, "some of a proof's pages were lost before archiving"),
+    if let Some(evidence) = open(pages).filter(|_| !is_archived()) {
+        for (name, offset, bytes) in evidence.intact_pages() {
+            let copy = File::options().write(true).open(folder.join(name))?;
+            copy.write_all_at(&bytes, offset)?;
         }
+    }
+    names.iter().try_for_each(|name| copies.sync(name))?;
+    if !is_archived() {
+        tracing::error!(cycle, "some of a proof's pages were lost before archiving");
     }
     let name = format!("cycle-{cycle}.proof");
     match disk.read(&name)? {

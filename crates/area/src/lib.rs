@@ -15,6 +15,7 @@ mod turns;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use disk::RealDisk;
@@ -30,6 +31,9 @@ pub use os::SOLVER_THREAD;
 use station::Station;
 pub use status::{Alarm, Saved, Status, status_path};
 pub use turns::pass_over;
+
+/// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
+const LAST_EVENTS: Duration = Duration::from_secs(1);
 
 /// Runs one area. It returns only when the area must stop, and then its outputs are withdrawn.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -93,5 +97,11 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
     };
     let stopped = AssertUnwindSafe(work).catch_unwind().await;
     let stopped = stopped.unwrap_or_else(|_| Err(anyhow!("one of its tasks has crashed")));
-    stopped.inspect_err(|cause| station.stop(&format!("{cause:#}")))
+    if let Err(cause) = &stopped {
+        station.stop(&format!("{cause:#}"));
+        if config.listen.is_some() {
+            tokio::time::sleep(LAST_EVENTS).await;
+        }
+    }
+    stopped
 }

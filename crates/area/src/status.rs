@@ -14,6 +14,10 @@ use summary::{Digest, Quality};
 pub(crate) const OUTPUTS: &str = "outputs";
 /// Listed with the refused files while the registry refuses the newest reading.
 pub(crate) const FALLBACK: &str = "fallback";
+/// The one warning that the registry is told of: the plain outputs may break a limit within the band.
+pub(crate) const UNSAFE_BAND: &str = "unsafe_band";
+/// The one warning that fails its health.
+pub(crate) const CUT_OFF: &str = "registry";
 
 pub fn status_path(state: &Path) -> PathBuf {
     state.join("status.json")
@@ -114,7 +118,12 @@ impl Status {
         let files = self.refused.iter().filter(|(file, _)| *file != FALLBACK);
         let refused = files.map(|(file, why)| (file.clone(), format!("{file} was refused: {why}")));
         let danger = self.danger().map(|text| (OUTPUTS.into(), text));
-        let kept = danger.into_iter().chain(refused).take(ledger::MAX_ALARMS);
+        let band = (self.warnings.get(UNSAFE_BAND)).map(|it| (UNSAFE_BAND.into(), it.clone()));
+        let kept = danger
+            .into_iter()
+            .chain(band)
+            .chain(refused)
+            .take(ledger::MAX_ALARMS);
         protocol::Session::as_saved(kept.collect())
     }
 
@@ -142,5 +151,6 @@ impl Status {
             .or(self.uncertified.clone())
             .or(refused)
             .or(waiting)
+            .or(self.warnings.get(CUT_OFF).cloned())
     }
 }

@@ -113,7 +113,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn check_devices(&self, outputs: &[Complex]) -> Result<(), Failure> {
+    /// Whether the devices themselves can give these outputs.
+    pub fn check_devices(&self, outputs: &[Complex]) -> Result<(), Failure> {
         let Self { day, figures, .. } = self;
         if outputs.len() != day.devices.len() {
             return fail("outputs that don't fit the devices".into(), 0.0);

@@ -181,6 +181,16 @@ impl Blob {
         }
     }
 
+    /// Its pack's name, its offset there and its bytes, if it is spooled and intact.
+    pub fn placed(&self) -> Option<(&str, u64, Vec<u8>)> {
+        match self {
+            Self::Spooled(_, place) if self.is_intact() => {
+                Some((&place.file, place.offset, self.read()?.into_owned()))
+            }
+            _ => None,
+        }
+    }
+
     pub fn copied(&self) -> Option<Saved> {
         Some(Saved::Whole(self.read()?.into_owned().into()))
     }

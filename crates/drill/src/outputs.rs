@@ -11,13 +11,15 @@ use crate::fleet::read_table;
 const END_COLUMNS: [[&str; 2]; 2] = [["p_low_mw", "q_low_mvar"], ["p_high_mw", "q_high_mvar"]];
 
 /// One period's.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Outputs {
     pub time: Timestamp,
-    /// In MVA.
+    /// In MVA, at the middle of the band.
     pub by_id: HashMap<String, Complex>,
     /// The same at the low and the high end of the band, if the file has them.
     pub ends: [HashMap<String, Complex>; 2],
+    /// If it has them, what a plant gives that doesn't follow the voltage.
+    pub plain: HashMap<String, Complex>,
     /// Whether they are marked as following no schedule.
     pub is_unscheduled: bool,
 }
@@ -42,7 +44,14 @@ impl Outputs {
                     end.insert(id.into(), Complex::new(row.number(p)?, row.number(q)?));
                 }
             }
-            Ok(last.by_id.insert(id.into(), output))
+            let middle = match last.ends.each_ref().map(|it| it.get(id)) {
+                [Some(low), Some(high)] => {
+                    last.plain.insert(id.into(), output);
+                    (low + high) / 2.0
+                }
+                _ => output,
+            };
+            Ok(last.by_id.insert(id.into(), middle))
         })?;
         Ok(periods)
     }

@@ -37,6 +37,21 @@ pub(crate) struct EnergyLimits {
     pub most: f64,
 }
 
+impl EnergyLimits {
+    /// For a store that may hold this much less or more than `energy`. It may always stay as it is.
+    pub fn narrowed(mut self, energy: f64, [less, more]: [f64; 2]) -> Self {
+        if less > 0.0 {
+            self.least = (self.least + less).min(energy);
+            self.least_at_end = self.least_at_end.max(self.least);
+        }
+        if more > 0.0 {
+            self.most = (self.most - more).max(energy);
+            self.least_at_end = self.least_at_end.min(self.most);
+        }
+        self
+    }
+}
+
 impl Store {
     /// The store of `device`, which is at `index` in its day. `series` has each profile's values.
     pub(crate) fn new(
@@ -104,7 +119,8 @@ impl Store {
         for (period, (&plan, &(limit, _))) in self.plan.iter().zip(ranges).enumerate() {
             planned -= PERIOD_HOURS * plan.max(limit);
             // The vehicles still want what the limit clips off, so it uses up their leeway.
-            missed = (missed + PERIOD_HOURS * (limit - plan).max(0.0)).min(self.limits.most);
+            missed =
+                (missed + PERIOD_HOURS * (limit - plan).max(0.0)).min(self.limits.most.max(0.0));
             self.energy_min[period] += planned + missed;
             self.energy_max[period] += planned;
         }

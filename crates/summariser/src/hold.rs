@@ -6,7 +6,7 @@ use grid::{Complex, Day, Limit};
 use tracer::{Goal, Model, Pull, Ring, Task, Tracer, Witness};
 
 use crate::reserves::Reserves;
-use crate::{Error, borrowed};
+use crate::{Error, borrowed, hopeless};
 
 /// Helpers aim this far round the exchange, as a share of the devices' range, to trim the last miss.
 const HELPER_REACH: f64 = 3e-3;
@@ -34,43 +34,40 @@ struct Safe {
     exchange: Complex,
 }
 
+/// How far a search goes. Each has those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Reach {
+    /// One dispatch for the whole band.
+    Single,
+    /// One for each end.
+    Ends,
+    /// A summary's, which is slow.
+    Borrowed,
+}
+
 /// Finds outputs that make an exchange in the first period, moving the stores as little as it can.
 /// They keep every limit across the band, and within the stated forecast errors.
 pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
-    find(day, &Judge::new(day), exchange, true)
+    find(day, &Judge::new(day), exchange, Reach::Borrowed)
 }
 
 /// The same, without the slow last resort of borrowing a summary's outputs.
 pub fn hold_quickly(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
-    find(day, &Judge::new(day), exchange, false)
+    find(day, &Judge::new(day), exchange, Reach::Ends)
+}
+
+/// The same, by one dispatch for the whole band, which `judge` must accept.
+pub fn hold_singly(day: &Day, judge: &Judge, exchange: [f64; 2]) -> Result<Held, Error> {
+    find(day, judge, exchange, Reach::Single)
 }
 
 /// As [`hold`], with no room for forecast error.
 pub fn hold_on_forecast(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
-    find(day, &Judge::on_forecast(day), exchange, true)
-}
-
-/// About the least by which any dispatch takes a branch past its rating in the first period, in MVA.
-pub fn least_overload(day: &Day) -> f64 {
-    let (model, figures, powers) = (Model::new(day), day.period(0), store_powers(day));
-    let task = Task {
-        store_power: &powers,
-        ..Task::new(0, Goal::Centre)
-    };
-    let witness = Tracer::new(&model)
-        .trace(&mut Ring::default(), &[task])
-        .remove(0);
-    let outputs = lawful(day, &figures, &powers, &witness).middle;
-    let Some((_, voltages)) = day.solve(&figures, &outputs, day.middle_voltage()) else {
-        return 0.0;
-    };
-    let rated = day.network.branches.iter().filter(|it| it.is_rated());
-    let overloads = rated.map(|it| (it.loading(&voltages) - 1.0) * it.limits[0].min(it.limits[1]));
-    overloads.fold(0.0, f64::max) * day.network.base_mva
+    find(day, &Judge::on_forecast(day), exchange, Reach::Borrowed)
 }
 
 /// The least and the most that each store can give through the first period.
-fn store_powers(day: &Day) -> Vec<[f64; 2]> {
+pub(crate) fn store_powers(day: &Day) -> Vec<[f64; 2]> {
     let figures = day.period(0);
     let power = |store: &grid::Store| {
         let [low, high] = power_range(day, &figures, store.device);
@@ -80,13 +77,13 @@ fn store_powers(day: &Day) -> Vec<[f64; 2]> {
     day.stores.iter().map(power).collect()
 }
 
-fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_borrow: bool) -> Result<Held, Error> {
+fn find(day: &Day, judge: &Judge, exchange: [f64; 2], reach: Reach) -> Result<Held, Error> {
     let target = Complex::new(exchange[0], exchange[1]);
     let miss = |safe: &Safe| (safe.exchange - target).norm();
     let on_plan = try_out(judge, judge.figures().plan.clone().into());
     let best = match on_plan.filter(|safe| miss(safe) <= ALLOWED_MISS) {
         Some(safe) => safe,
-        None => nearest(day, judge, target, may_borrow)?,
+        None => nearest(day, judge, target, reach)?,
     };
     Ok(Held {
         exact: miss(&best) <= ALLOWED_MISS,
@@ -96,7 +93,7 @@ fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_borrow: bool) -> Resul
 }
 
 /// Tries each way of searching, from the plainest outputs on, until one makes the target.
-fn nearest(day: &Day, judge: &Judge, target: Complex, may_borrow: bool) -> Result<Safe, Error> {
+fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Safe, Error> {
     let search = |day: &Day, is_single, raise: f64| {
         let mut model = Model::new(day);
         let reserves = (judge.model()).map(|it| Reserves::of(day, it, judge.figures()));
@@ -125,13 +122,17 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, may_borrow: bool) -> Resul
     // Plants that are held to what no error can take away need no room for it.
     let firm =
         (may_err && judge.figures().shortfall.iter().any(|it| *it > 0.0)).then(|| day.held_firm());
-    let is_single = day.band[0] == day.band[1];
+    let has_ends = day.band[0] < day.band[1] && reach >= Reach::Ends;
     let others = [
         firm.as_ref().map(|firm| (firm, true, 1.0)),
-        (!is_single).then_some((day, false, 1.0)),
-        may_err.then_some((day, is_single, RAISE)),
+        may_err.then_some((day, true, RAISE)),
+        has_ends.then_some((day, false, 1.0)),
+        (has_ends && may_err).then_some((day, false, RAISE)),
     ];
     let mut best = search(day, true, 1.0);
+    if best.is_err() && hopeless::is_hopeless(day) {
+        return best;
+    }
     for (day, is_single, raise) in others.into_iter().flatten() {
         if miss(&best) <= ALLOWED_MISS {
             break;
@@ -142,7 +143,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, may_borrow: bool) -> Resul
         }
     }
     // Some exchanges take losses on purpose, which no search downhill from the plan finds.
-    if may_borrow
+    if reach == Reach::Borrowed
         && miss(&best) > ALLOWED_MISS
         && let Some(blend) = borrowed::dispatch_for(day, target)
     {
@@ -249,7 +250,12 @@ impl Search<'_> {
 }
 
 /// A witness's dispatch, held to the devices' exact limits.
-fn lawful(day: &Day, figures: &grid::Period, powers: &[[f64; 2]], witness: &Witness) -> Dispatch {
+pub(crate) fn lawful(
+    day: &Day,
+    figures: &grid::Period,
+    powers: &[[f64; 2]],
+    witness: &Witness,
+) -> Dispatch {
     let at_end = |end: &tracer::End| {
         let output = |(index, device): (usize, &grid::Flexible)| {
             let [p, q] = end.outputs[index].map(f64::from);

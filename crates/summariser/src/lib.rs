@@ -20,6 +20,7 @@ mod facets;
 mod firm;
 mod full;
 mod hold;
+mod hopeless;
 mod hub;
 mod interface;
 mod join;
@@ -44,7 +45,8 @@ use summary::Quality;
 
 pub use error::Error;
 pub use full::Pending;
-pub use hold::{Held, hold, hold_on_forecast, hold_quickly, least_overload};
+pub use hold::{Held, hold, hold_on_forecast, hold_quickly, hold_singly};
+pub use hopeless::{least_breaking, least_overload};
 pub use progress::Progress;
 pub use reuse::WarmStart;
 pub use run::Run;

@@ -51,6 +51,21 @@ pub async fn run<S: Site>(
     site: &S,
     coarse: bool,
 ) -> Result<Infallible, Error> {
+    loop {
+        run_session(area, client, disk.clone(), site, coarse).await?;
+        tracing::warn!("the registry has gone back to an earlier state, so the area starts afresh");
+    }
+}
+
+/// Returns if the registry goes back, since it may then lack what it has acknowledged, and use a
+/// cycle's number again.
+async fn run_session<S: Site>(
+    area: &str,
+    client: &Client,
+    disk: Arc<dyn Disk>,
+    site: &S,
+    coarse: bool,
+) -> Result<(), Error> {
     let session = persist(|| client.start(area)).await?;
     let view = persist(|| client.view(area)).await?;
     let agent = Agent {
@@ -69,10 +84,10 @@ pub async fn run<S: Site>(
         biased;
         stop = agent.watch_registry() => stop,
         never = agent.await_schedules() => match never {},
-        stop = agent.report_results() => stop,
-        stop = agent.publish_summaries() => stop,
-        stop = agent.declare_fallbacks() => stop,
-        stop = agent.pass_on_alarms() => stop,
+        Err(stop) = agent.report_results() => Err(stop),
+        Err(stop) = agent.publish_summaries() => Err(stop),
+        Err(stop) = agent.declare_fallbacks() => Err(stop),
+        Err(stop) = agent.pass_on_alarms() => Err(stop),
     }
 }
 
@@ -92,7 +107,7 @@ impl<S: Site> Agent<'_, S> {
         write.await
     }
 
-    async fn watch_registry(&self) -> Result<Infallible, Error> {
+    async fn watch_registry(&self) -> Result<(), Error> {
         loop {
             let seen = self.view();
             if seen.status.incarnation != self.session.incarnation() {
@@ -100,6 +115,11 @@ impl<S: Site> Agent<'_, S> {
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
             let view = persist(|| self.client.watch(self.area, seen.revision)).await?;
+            // A twin that has taken over must not be displaced in turn.
+            let is_own = view.status.incarnation == self.session.incarnation();
+            if is_own && is_earlier(&view, &seen) {
+                return Ok(());
+            }
             self.views.send_replace(view);
         }
     }
@@ -146,6 +166,13 @@ impl<S: Site> Agent<'_, S> {
         (self.site).fallback_refused(outcome.as_ref().err().map(Error::to_string));
         survive(outcome).map(drop)
     }
+}
+
+fn is_earlier(view: &AreaView, seen: &AreaView) -> bool {
+    let version = |it: &AreaView| it.status.last_version.as_ref().map(|it| it.number);
+    view.revision < seen.revision
+        || view.cycle.number < seen.cycle.number
+        || version(view) < version(seen)
 }
 
 /// Repeats a call for as long as its failure may pass.

@@ -6,8 +6,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use grid::PERIOD;
 use ledger::{Ended, Rule, Verdict, Verification};
 use protocol::Error;
+use protocol::calls::Span;
 use summary::{Basis, Delivery};
 use tokio::time::{Instant, timeout};
 
@@ -80,6 +82,9 @@ impl<S: Site> Agent<'_, S> {
             periods: ended.cycle.periods as usize,
             ..Setting::of(&view)
         };
+        if *self.settled.borrow() == 0 && setting.is_live {
+            survive(self.resume_earlier(cycle, &setting).await)?;
+        }
         // A crash between the report and following it leaves nothing owed, but work to do.
         let last_report = view.status.last_report.map(|report| report.cycle);
         let to_follow = !self.site.has_followed(setting.start);
@@ -115,6 +120,41 @@ impl<S: Site> Agent<'_, S> {
         let pass = (passed && !expired).then_some(pass);
         self.site.follow(cycle, &setting, pass).await;
         Ok(Some(cycle))
+    }
+
+    /// A gate closes ahead of its period, so passes from before `cycle` may still be in force. A start
+    /// with no record of them takes them from the registry.
+    async fn resume_earlier(&self, cycle: u64, setting: &Setting) -> Result<(), Error> {
+        let (mut passes, mut next) = (Vec::new(), setting.start);
+        for cycle in (1..cycle).rev() {
+            if !self.site.lacks_orders(next - PERIOD) {
+                break;
+            }
+            let span = Span {
+                first_cycle: cycle,
+                last_cycle: Some(cycle),
+                ..Span::newest(1)
+            };
+            let reports = persist(|| self.client.reports(Some(self.area), span)).await?;
+            next -= PERIOD;
+            if reports
+                .iter()
+                .any(|it| it.verification.verdict == Verdict::Passed)
+            {
+                passes.push(persist(|| self.client.receive(self.area, cycle)).await?);
+            }
+        }
+        passes.retain(|it| self.site.lacks_orders(it.header.start));
+        for delivery in passes.into_iter().rev() {
+            let (cycle, start) = (delivery.header.cycle, delivery.header.start);
+            let setting = Setting {
+                start,
+                ..setting.clone()
+            };
+            let pass = Pass::Earlier(delivery.into());
+            self.site.follow(cycle, &setting, Some(pass)).await;
+        }
+        Ok(())
     }
 
     async fn verify(

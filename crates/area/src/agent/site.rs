@@ -32,6 +32,10 @@ pub struct Setting {
     pub reported: Option<(u64, Timestamp)>,
     /// The cycle and the digest of the last summary that was acknowledged.
     pub saved: Option<(u64, Digest)>,
+    /// How many processes have started for this area.
+    pub incarnation: u64,
+    /// Whether it was last told that outputs are withdrawn.
+    pub has_alarm: bool,
 }
 
 /// A cycle that opens further than this from its first period is a trial's.
@@ -57,6 +61,8 @@ impl Setting {
             gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
             is_live: Self::is_near(view.cycle.start, view.cycle.opened_at),
             saved: (view.status.last_version.as_ref()).map(|it| (it.cycle, it.digest)),
+            incarnation: view.status.incarnation,
+            has_alarm: view.status.alarms.contains_key(crate::status::OUTPUTS),
             reported: view.status.last_report.as_ref().map(|report| {
                 let from = match &view.last_ended {
                     _ if report.verification.verdict == Verdict::Unverifiable => Timestamp::MAX,
@@ -203,6 +209,11 @@ pub trait Site: Send + Sync {
 
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
     fn has_followed(&self, start: Timestamp) -> bool;
+
+    /// Whether it has no orders for the period that starts then, which is live and has yet to end.
+    fn lacks_orders(&self, _start: Timestamp) -> bool {
+        false
+    }
 
     /// What the control room should know, by topic, once that differs from what the registry has.
     fn next_alarms(

@@ -6,7 +6,7 @@ use certificate::{ALLOWED_MISS, Carried, Dispatch, Failure};
 use grid::{Complex, Day, Store};
 
 use super::first::{self, First, Grade};
-use super::followed::Energies;
+use super::gain::{self, Gains};
 use super::orders::{Orders, Schedule};
 use super::outputs::Output;
 use super::study::Case;
@@ -20,7 +20,7 @@ pub struct Aim {
     pub first: Option<First>,
     pub output: Arc<Output>,
     /// How far each store moves in a whole period of the first outputs.
-    pub gains: Energies,
+    pub gains: Gains,
     /// The first period that can't be carried.
     pub shortfall: Option<Alarm>,
     /// Whether it only stands in until there is an answer.
@@ -41,7 +41,7 @@ impl Aim {
             case: None,
             first: None,
             output: Output::hold(orders.cycle, orders.start).into(),
-            gains: Energies::new(),
+            gains: Gains::new(),
             shortfall,
             is_stopgap: false,
         }
@@ -67,9 +67,8 @@ impl Aim {
         ) = (&*case.day, found);
         let mut aim = Self::hold(orders, failure.map(|it| Alarm::of(orders.cycle, day, &it)));
         if let (Some(Schedule { delivery, .. }), Some(first)) = (&orders.schedule, &first) {
-            aim.gains = gains(day, &first.dispatch.middle);
-            let mut output =
-                Output::giving(orders.cycle, (day, &case.idle), &first.dispatch, later);
+            aim.gains = gain::of_first(day, first);
+            let mut output = Output::giving(orders.cycle, (day, &case.idle), first, later);
             if first.grade == Grade::Scheduled {
                 output.name(delivery);
             }
@@ -92,18 +91,6 @@ impl Aim {
         let ids = |case: &Case| Vec::from_iter(case.day.devices.iter().map(|it| it.id.clone()));
         (self.first.as_ref()).filter(|_| ids(own) == ids(other) && own.idle == other.idle)
     }
-}
-
-/// How far `outputs` move each store in the first period.
-pub fn gains(day: &Day, outputs: &[Complex]) -> Energies {
-    let mut gains = day.stores_after(outputs);
-    for store in &day.stores {
-        let gain = gains.entry(day.devices[store.device].id.clone());
-        // To the milliwatt-hour, so that the same outputs gain the same from any charge.
-        let start = store.energy * day.network.base_mva;
-        gain.and_modify(|after| *after = ((*after - start) * 1e9).round() / 1e9);
-    }
-    gains
 }
 
 /// The first period of what a proof carried, apart from the others.
@@ -131,6 +118,12 @@ pub fn split(
 /// Carries a schedule for as many periods as it can. Outputs that `stand` stay if none are better
 /// or, if they `must_stay`, whenever they are right.
 pub fn carry(day: &Day, schedule: &Schedule, stand: Option<&First>, must_stay: bool) -> Found {
+    let mut found = search(day, schedule, stand, must_stay);
+    found.first = found.first.map(|it| it.with_plain(day, must_stay));
+    found
+}
+
+fn search(day: &Day, schedule: &Schedule, stand: Option<&First>, must_stay: bool) -> Found {
     let setpoints = &schedule.delivery.part.setpoints;
     let exchange = [setpoints[0][0], setpoints[0][1]];
     let carried =

@@ -2,13 +2,14 @@
 //! registry says, so a file that fails them is judged again when that changes.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use grid::{Area, Forecast, PERIOD, Profile};
 use jiff::{Timestamp, TimestampRound, Unit};
-use protocol::clock::now;
 
 use super::charge::LONGEST_PROJECTION;
+use super::clock::Clock;
+use super::gauges::CLOCK_ERROR;
 use super::inputs::{FORECAST, Inputs, METER, TIE_SWITCHES};
 use super::meter::Reading;
 use super::switches::Switch;
@@ -18,8 +19,8 @@ use crate::agent::Setting;
 /// What an exchange schedules, unless the registry says otherwise.
 const USUAL_PERIODS: usize = 96;
 
-#[derive(Default)]
 pub struct Arrivals {
+    clock: Arc<Clock>,
     /// The start and the periods of the latest cycle heard of.
     cycle: Mutex<Option<(Timestamp, usize)>>,
     /// The most that the area could exchange, when that was last worked out.
@@ -46,6 +47,15 @@ impl Station {
 }
 
 impl Arrivals {
+    pub fn new(clock: Arc<Clock>) -> Self {
+        Self {
+            clock,
+            cycle: Mutex::default(),
+            most_mw: Mutex::default(),
+            neighbours: Mutex::default(),
+        }
+    }
+
     /// Returns whether that is news.
     pub fn note(&self, setting: &Setting) -> bool {
         let mut cycle = lock(&self.cycle);
@@ -93,8 +103,9 @@ impl Arrivals {
         let (start, periods) = cycle.unwrap_or((Timestamp::MIN, USUAL_PERIODS));
         // An area that is cut off, or has just started, knows only an old cycle or none.
         let next = TimestampRound::new().smallest(Unit::Minute).increment(15);
-        let next = (now() + PERIOD / 2).round(next).unwrap_or(start);
-        let fits_clock = |first| start + PERIOD < now() && new.rows(first, periods).is_ok();
+        let now = self.clock.now();
+        let next = (now + PERIOD / 2).round(next).unwrap_or(start);
+        let fits_clock = |first| start + PERIOD < now && new.rows(first, periods).is_ok();
         let spans_old = new.rows(old.start, old.periods).is_ok();
         if spans_old || fits_clock(next) || fits_clock(next + PERIOD) {
             return Ok(());
@@ -110,16 +121,29 @@ impl Arrivals {
         }
     }
 
-    /// It must have a reading that can be declared.
+    /// It must have a reading that can be declared. A sender's late retry gives way to the reading that
+    /// overtook it, as in the registry, but a date that is yet to come holds up nothing.
     pub fn admit_meter(&self, inputs: &Inputs, previous: Option<&Inputs>) -> Result<(), String> {
-        let cycle = *lock(&self.cycle);
+        let (cycle, now) = (*lock(&self.cycle), self.clock.now());
         let start = match cycle {
             Some((start, _)) => start,
             // It displaces nothing, and is judged again before it is declared.
             None if previous.is_none_or(|it| it.meter.is_empty()) => return Ok(()),
-            None => now(),
+            // No cycle that it can serve starts before its forecast.
+            None => now.max(inputs.area.forecast.start),
         };
-        (self.reading(&inputs.meter, Some(&inputs.area), start)).map(drop)
+        let reading = self.reading(&inputs.meter, Some(&inputs.area), start);
+        let (time, _) = reading.map_err(|cause| match cycle {
+            Some(_) => cause,
+            None => format!("{cause}. That is by the clock, since the cycle is not yet known"),
+        })?;
+        let held = previous.and_then(|it| self.reading(&it.meter, Some(&it.area), start).ok());
+        match held.filter(|it| time < it.0 && it.0 <= (now + CLOCK_ERROR).min(start + PERIOD)) {
+            Some((held, _)) => Err(format!(
+                "{METER}: its last reading is from {time}, and a later one stands, from {held}"
+            )),
+            None => Ok(()),
+        }
     }
 
     /// The row that counts for a cycle that starts then. With no `area`, only the registry checks
@@ -130,8 +154,10 @@ impl Arrivals {
         area: Option<&Area>,
         start: Timestamp,
     ) -> Result<Reading, String> {
-        let Some((&time, &[p, q])) = rows.range(..=latest_reading(start)).next_back() else {
-            return Err(in_future(rows, start).unwrap_or(format!("{METER} has no reading")));
+        let Some((&time, &[p, q])) = rows.range(..=self.latest_reading(start)).next_back() else {
+            return Err(self
+                .in_future(rows, start)
+                .unwrap_or(format!("{METER} has no reading")));
         };
         if start.duration_since(time) > LONGEST_PROJECTION {
             return Err(format!(
@@ -151,20 +177,22 @@ impl Arrivals {
         }
         Ok((time, [p, q]))
     }
-}
 
-/// The clock matters only while cycles are held up.
-fn latest_reading(start: Timestamp) -> Timestamp {
-    (start + PERIOD).max(now())
-}
+    /// The clock matters only while cycles are held up.
+    fn latest_reading(&self, start: Timestamp) -> Timestamp {
+        (start + PERIOD).max(self.clock.now() + CLOCK_ERROR)
+    }
 
-/// Names a row that is passed over.
-pub fn in_future(rows: &BTreeMap<Timestamp, [f64; 2]>, start: Timestamp) -> Option<String> {
-    let last = rows
-        .keys()
-        .next_back()
-        .filter(|it| **it > latest_reading(start));
-    last.map(|time| format!("{METER}: a reading is dated {time}, in the future"))
+    /// Names a row that is passed over.
+    pub fn in_future(
+        &self,
+        rows: &BTreeMap<Timestamp, [f64; 2]>,
+        start: Timestamp,
+    ) -> Option<String> {
+        let last = rows.keys().next_back();
+        let last = last.filter(|it| **it > self.latest_reading(start));
+        last.map(|time| format!("{METER}: a reading is dated {time}, in the future"))
+    }
 }
 
 /// How many periods it has from `start` on.

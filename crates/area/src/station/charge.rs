@@ -36,6 +36,8 @@ pub struct Charges {
 pub struct Stores<'a> {
     /// In the sense of [`Conditions::stores`].
     pub states: Vec<(&'a String, f64)>,
+    /// In the sense of [`Conditions::spreads`].
+    pub spreads: BTreeMap<String, [f64; 2]>,
     /// Each battery whose charge is unknown, with the cause.
     pub unknown: BTreeMap<&'a String, String>,
     /// Each charger that lacks a good row, with what it does instead.
@@ -175,8 +177,11 @@ impl Charges {
                     }
                 }
             };
-            let state = mwh + followed.gain(&store.id, read_at, start);
-            stores.states.push((&store.id, state));
+            let gain = followed.gain(&store.id, read_at, start);
+            stores.states.push((&store.id, mwh + gain.mwh));
+            if live.is_some() && gain.spread != [0.0; 2] {
+                stores.spreads.insert(store.id.clone(), gain.spread);
+            }
         }
         stores
     }

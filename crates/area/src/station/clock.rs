@@ -6,15 +6,19 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
-use protocol::Client;
 use protocol::calls::Ping;
+use protocol::{Client, Survey};
 use tokio::time::{sleep, timeout};
 
+use super::guard::Job;
 use super::upkeep::TICK;
 use super::{Station, lock};
+use crate::status::CUT_OFF;
 
 /// Clocks that are nearer than this agree.
 const TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
+/// What was booked by a clock that was this far off can't be relied on.
+const WRONG: SignedDuration = SignedDuration::from_secs(10);
 /// How long a replica gets to tell the time.
 const ANSWER: Duration = Duration::from_secs(2);
 /// How long the outputs wait for that after a jump.
@@ -29,6 +33,14 @@ pub struct Clock {
     compared_at: Mutex<Option<Instant>>,
 }
 
+/// A time that was `ago` before `now`.
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    pub now: Timestamp,
+    pub ago: Duration,
+    pub is_checked: bool,
+}
+
 impl Clock {
     pub fn new(machine: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
         Self {
@@ -40,29 +52,46 @@ impl Clock {
     }
 
     pub fn now(&self) -> Timestamp {
-        (self.machine)() + *lock(&self.correction)
+        (self.machine)() + self.correction()
+    }
+
+    pub fn correction(&self) -> SignedDuration {
+        *lock(&self.correction)
+    }
+
+    pub fn stamp(&self, ago: Duration) -> Stamp {
+        Stamp {
+            now: self.now(),
+            ago,
+            is_checked: self.is_checked(),
+        }
+    }
+
+    /// Whether it has been compared with the registry's since the start, and since any jump.
+    pub fn is_checked(&self) -> bool {
+        let is_compared = lock(&self.compared_at).is_some();
+        is_compared && !self.has_jumped()
+    }
+
+    /// How far it has jumped ahead, unless it has only started.
+    fn jump(&self) -> Option<SignedDuration> {
+        let (time, instant) = (*lock(&self.mark))?;
+        Some((self.machine)().duration_since(time + instant.elapsed()))
     }
 
     /// A start counts as a jump.
     fn has_jumped(&self) -> bool {
-        lock(&self.mark).is_none_or(|(time, instant)| {
-            (self.machine)()
-                .duration_since(time + instant.elapsed())
-                .abs()
-                > TOLERANCE
-        })
+        self.jump().is_none_or(|it| it.abs() > TOLERANCE)
     }
 
-    /// How far the machine is behind the registry, if that can be told. One replica can confirm
-    /// what is known, but only a majority can change it.
-    async fn lag(&self, client: &Client) -> Option<SignedDuration> {
-        let known = *lock(&self.correction);
-        let one = client.giving_up_after(ANSWER).call(Ping {}).await.ok()?;
-        if one.now.duration_since(self.now()).abs() <= TOLERANCE {
-            return Some(known);
-        }
-        let before = (self.machine)();
-        let answers = client.survey(ANSWER).await.0;
+    /// Whether the first replica to answer has the same time.
+    async fn seems_right(&self, client: &Client) -> bool {
+        let one = client.giving_up_after(ANSWER).call(Ping {}).await;
+        one.is_ok_and(|it| it.now.duration_since(self.now()).abs() <= TOLERANCE)
+    }
+
+    /// How far the machine is behind most replicas, if they agree. It said `before` as they were asked.
+    fn lag(&self, Survey(answers): Survey, before: Timestamp) -> Option<SignedDuration> {
         if (self.machine)().duration_since(before).abs() > TOLERANCE {
             return None;
         }
@@ -73,11 +102,13 @@ impl Clock {
             2 * near.count() > answers.len()
         };
         let lag = lags.iter().filter(is_shared).min_by_key(|it| it.abs())?;
-        Some(if lag.abs() > TOLERANCE {
-            *lag
-        } else {
-            SignedDuration::ZERO
-        })
+        // The answers' delays must not move it to and fro.
+        let mut steady = [SignedDuration::ZERO, self.correction()].into_iter();
+        Some(
+            steady
+                .find(|it| (*lag - *it).abs() <= TOLERANCE)
+                .unwrap_or(*lag),
+        )
     }
 }
 
@@ -101,18 +132,65 @@ impl Station {
     pub async fn check_jump(&self, client: &Client) {
         let clock = &self.clock;
         if !self.config.trial && clock.has_jumped() {
-            *lock(&clock.mark) = Some(((clock.machine)(), Instant::now()));
+            // No time that really passes takes it back, so it was wrong before or is now.
+            if clock.jump().is_some_and(|it| it < -WRONG) {
+                self.distrust_record();
+            }
             *lock(&clock.compared_at) = None;
-            _ = timeout(PAUSE, self.compare_clocks(client)).await;
+            *lock(&clock.mark) = Some(((clock.machine)(), Instant::now()));
+            // A replica that is down makes a survey slow, so one that agrees will do until that comes.
+            let check = async {
+                if !clock.seems_right(client).await {
+                    self.compare_clocks(client).await;
+                }
+            };
+            _ = timeout(PAUSE, check).await;
         }
     }
 
     async fn compare_clocks(&self, client: &Client) {
-        let Some(lag) = self.clock.lag(client).await else {
-            return;
-        };
+        let before = (self.clock.machine)();
+        let survey = client.survey(ANSWER).await;
+        // An area with nothing to send would not notice otherwise.
+        let is_cut_off = survey.0.iter().all(|it| it.1.is_err());
+        self.warn(CUT_OFF, is_cut_off.then(|| "no replica answers it".into()));
+        if let Some(lag) = self.clock.lag(survey, before) {
+            self.correct_clock(lag);
+        }
+    }
+
+    /// The outputs changed at times that are now unknown, if they did since the clock was checked.
+    fn distrust_record(&self) {
+        let ties = lock(&self.ties);
+        let mut followed = lock(&self.followed);
+        match ties.as_ref().map(|it| it.is_live) {
+            _ if !followed.is_unchecked => return,
+            None => followed.doubt(self.now()),
+            Some(true) => followed.lose(self.now()),
+            Some(false) => {}
+        }
+        self.ask(Job::Book);
+        self.input_changed();
+    }
+
+    /// Goes by a machine that is `lag` behind, and mends what it has dated since the last check.
+    pub(super) fn correct_clock(&self, lag: SignedDuration) {
+        let shift = lag - std::mem::replace(&mut *lock(&self.clock.correction), lag);
+        if shift.abs() > WRONG {
+            self.distrust_record();
+        }
         *lock(&self.clock.compared_at) = Some(Instant::now());
-        if std::mem::replace(&mut *lock(&self.clock.correction), lag) != lag {
+        if std::mem::take(&mut lock(&self.followed).is_unchecked) {
+            self.ask(Job::Book);
+        }
+        if let Ok(inputs) = &self.inbox.snapshot().value
+            && lock(&inputs.gauges).check(shift, &inputs.charges)
+        {
+            self.ask(Job::Readings);
+        }
+        if !shift.is_zero() {
+            let inbox = self.inbox.clone();
+            std::thread::spawn(move || inbox.judge_again());
             let way = if lag.is_positive() {
                 "behind"
             } else {

@@ -15,6 +15,14 @@ use crate::turns::Urgency;
 /// How long wrong outputs can stand while better ones are sought. The rest of 3 s is for noticing
 /// the input, and for writing.
 pub const PATIENCE: Duration = Duration::from_millis(2250);
+/// A search for older input holds up a new one only for this long. Two can run at once.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+struct Search {
+    case: Case,
+    began: Instant,
+    answer: Receiver<Aim>,
+}
 
 /// One cycle's orders, and how they are being carried out.
 pub struct Course {
@@ -27,7 +35,8 @@ pub struct Course {
     case: Option<Case>,
     /// What a search or the verification found, perhaps for older input.
     offer: Option<Aim>,
-    search: Option<Receiver<Aim>>,
+    /// Oldest first.
+    searches: Vec<Search>,
 }
 
 impl Course {
@@ -39,12 +48,13 @@ impl Course {
             doubt: Some(Instant::now()),
             case: offer.as_ref().and_then(|aim| aim.case.clone()),
             offer,
-            search: None,
+            searches: Vec::new(),
         }
     }
 
     pub fn is_searching(&self) -> bool {
-        self.search.is_some()
+        let is_answered = |case| self.aim.as_ref().is_some_and(|it| it.answers(case));
+        !self.searches.is_empty() && !self.case.as_ref().is_some_and(is_answered)
     }
 
     pub fn take(&mut self, mut aim: Aim) {
@@ -57,13 +67,16 @@ impl Course {
 
     /// Judges its outputs by the newest input, and starts a search if they are not for that.
     pub fn review(&mut self, station: &Arc<Station>, ties: Option<&Setting>, began: Instant) {
-        if let Some(search) = self.search.take() {
-            match search.try_recv() {
-                Ok(aim) => self.offer = Some(aim),
-                Err(TryRecvError::Empty) => self.search = Some(search),
-                Err(TryRecvError::Disconnected) => panic!("a search for outputs has crashed"),
+        let mut answers = Vec::from_iter(self.offer.take());
+        self.searches.retain(|it| match it.answer.try_recv() {
+            Ok(aim) => {
+                answers.push(aim);
+                false
             }
-        }
+            Err(TryRecvError::Empty) => true,
+            Err(TryRecvError::Disconnected) => panic!("a search for outputs has crashed"),
+        });
+        self.offer = answers.pop();
         let orders = self.orders.clone();
         let schedule = (orders.schedule.as_ref()).filter(|_| !orders.has_ended(station.now()));
         let Some(schedule) = schedule else {
@@ -99,7 +112,12 @@ impl Course {
                 self.take(offer);
             }
         }
-        if !is_answered(self) && self.search.is_none() {
+        let has_room = match &self.searches[..] {
+            [] => true,
+            [old] => !old.case.is_same(&case) && old.began.elapsed() >= HEAD_START,
+            _ => false,
+        };
+        if !is_answered(self) && has_room {
             let stand = self
                 .aim
                 .as_ref()
@@ -111,8 +129,12 @@ impl Course {
             let is_echo = aimed_for.is_some_and(|it| Arc::ptr_eq(&it.snapshot, &case.snapshot))
                 && station.passed(&case, orders.is_live).is_some();
             let (station, day, case) = (station.clone(), Arc::clone(&day), case.clone());
-            let (orders, (sender, search)) = (orders.clone(), mpsc::channel());
-            self.search = Some(search);
+            let (orders, (sender, answer)) = (orders.clone(), mpsc::channel());
+            self.searches.push(Search {
+                case: case.clone(),
+                began: Instant::now(),
+                answer,
+            });
             std::thread::spawn(move || {
                 let turn = station.await_turn(Urgency::Verification);
                 let schedule = orders.schedule.as_ref().expect("it has one");
@@ -122,5 +144,17 @@ impl Course {
                 station.stir.notify_one();
             });
         }
+    }
+}
+
+#[cfg(test)]
+impl Course {
+    /// As if a search for its present input were running.
+    pub fn wait_for(&mut self, answer: Receiver<Aim>) {
+        self.searches.push(Search {
+            case: self.case.clone().expect("it has been reviewed"),
+            began: Instant::now(),
+            answer,
+        });
     }
 }

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use super::aim::Aim;
 use super::charge::LONGEST_PROJECTION;
 use super::course::{Course, PATIENCE};
-use super::followed::Energies;
+use super::gain::{self, Gains};
 use super::guard::Job;
 use super::outputs::{self, Output};
 use super::{Station, lock};
@@ -76,10 +76,12 @@ impl Station {
         let (unordered, now) = (self.unordered(), self.now());
         let mut followed = lock(&self.followed);
         let mut is_changed = false;
-        let mut book = |followed: &mut super::Followed, start, gains: &Energies| {
+        let mut book = |followed: &mut super::Followed, start, gains: &Gains| {
             is_changed |= followed.book(start, if is_live { now } else { start }, gains);
         };
+        let mut has_moved = false;
         if let Some(standing) = standing {
+            has_moved = standing != followed.standing;
             let before = std::mem::replace(&mut followed.standing, standing);
             let periods = before
                 .into_keys()
@@ -102,6 +104,7 @@ impl Station {
             }
         }
         if has_written || is_changed {
+            followed.is_unchecked |= (has_moved || is_changed) && !self.clock.is_checked();
             followed.cycle = aims[aims.len() - 1].output.cycle;
             followed.forget_before(aims[0].output.start);
             self.ask(Job::Book);
@@ -112,7 +115,7 @@ impl Station {
     }
 
     /// What a period with no outputs does to the stores. Chargers keep to their plan if they can.
-    pub(super) fn unordered(&self) -> impl Fn(Timestamp) -> Energies + use<> {
+    pub(super) fn unordered(&self) -> impl Fn(Timestamp) -> Gains + use<> {
         let inputs = self.inbox.snapshot().value.clone().ok();
         let model = inputs.map(|it| (self.recall(&it), it));
         move |start| {
@@ -121,7 +124,7 @@ impl Station {
                 clipped.retain(|id, _| !inputs.outages.contains(id));
                 Some(clipped)
             });
-            clipped.unwrap_or_default()
+            gain::exact(clipped.unwrap_or_default())
         }
     }
 

@@ -44,7 +44,7 @@ impl Station {
         steering.is_stopped = true;
         let desk = &mut steering.desk;
         *desk = Desk::default();
-        if self.share.is_last() {
+        if self.share.as_ref().is_some_and(Share::is_last) {
             self.withdraw(desk, &format!("{STOPPED}: {cause}"));
             self.status.borrow().write(&self.config.state).ok();
             self.attempt(Job::Book);

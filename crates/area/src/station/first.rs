@@ -4,6 +4,8 @@
 use certificate::{ALLOWED_MISS, Dispatch, Failure, Judge};
 use grid::{Complex, Day};
 
+use super::plain::Plain;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Grade {
     /// They make the schedule's exchange.
@@ -20,6 +22,8 @@ pub struct First {
     /// The exchange, in MVA.
     pub made: Complex,
     pub grade: Grade,
+    /// What stands beside a dispatch that has ends.
+    pub plain: Option<Box<Plain>>,
 }
 
 /// Why an exchange can't be held.
@@ -35,6 +39,7 @@ impl First {
             dispatch,
             made,
             grade,
+            plain: None,
         })
     }
 
@@ -45,15 +50,34 @@ impl First {
     /// Whether they are as good on another day with the same devices.
     pub fn suits(&self, day: &Day) -> bool {
         let exchange = [self.made.re, self.made.im];
-        judge(day, self.grade)
-            .holds(&self.dispatch, exchange)
-            .is_ok()
+        let judge = judge(day, self.grade);
+        judge.holds(&self.dispatch, exchange).is_ok()
+            && self.plain.iter().all(|it| it.suits(&judge))
+    }
+
+    /// Makes them fit to be written. Plain outputs that break a limit are sought again, unless they
+    /// `must_stay`.
+    pub fn with_plain(mut self, day: &Day, must_stay: bool) -> Self {
+        if self.dispatch.ends.is_some() {
+            let judge = judge(day, self.grade);
+            let is_good = |it: &Plain| (must_stay || it.breaks.is_none()) && it.suits(&judge);
+            let kept = self.plain.take().filter(|it| is_good(it));
+            self.plain = Some(kept.unwrap_or_else(|| Plain::beside(&self, day, &judge).into()));
+        }
+        self
+    }
+
+    pub fn plain_outputs(&self) -> &[Complex] {
+        (self.plain.as_ref()).map_or(&self.dispatch.middle, |it| &it.outputs)
     }
 
     /// The same outputs, if they make `exchange` safely on another day with the same devices.
     pub fn again(&self, day: &Day, exchange: [f64; 2]) -> Option<Self> {
-        let again = Self::judged(day, self.dispatch.clone(), Grade::Scheduled).ok();
-        again.filter(|it| it.miss(exchange) <= ALLOWED_MISS)
+        let again = Self::judged(day, self.dispatch.clone(), Grade::Scheduled).ok()?;
+        (again.miss(exchange) <= ALLOWED_MISS).then(|| Self {
+            plain: self.plain.clone(),
+            ..again
+        })
     }
 
     /// As outputs that the area gives of its own accord.
@@ -76,12 +100,7 @@ impl First {
     /// Outputs in which the stores give what they do in `outputs`, whatever the voltage. The area
     /// doesn't know the voltage, so only then does it know what they will hold.
     fn with_stores_at(day: &Day, outputs: &[Complex], exchange: [f64; 2]) -> Option<Self> {
-        let mut pinned = day.clone();
-        for store in &mut pinned.stores {
-            let after = store.energy - store.drain(outputs[store.device].re);
-            (store.energy_min[0], store.energy_max[0]) = (after, after);
-        }
-        let held = summariser::hold_quickly(&pinned, exchange).ok()?;
+        let held = summariser::hold_quickly(&pinned(day, outputs), exchange).ok()?;
         let held = Self::judged(day, held.outputs, Grade::Scheduled).ok();
         held.filter(|it| it.miss(exchange) <= ALLOWED_MISS)
     }
@@ -128,6 +147,16 @@ impl First {
             }
         }
     }
+}
+
+/// The day in which the stores must give what they do in `outputs`.
+pub fn pinned(day: &Day, outputs: &[Complex]) -> Day {
+    let mut pinned = day.clone();
+    for store in &mut pinned.stores {
+        let after = store.energy - store.drain(outputs[store.device].re);
+        (store.energy_min[0], store.energy_max[0]) = (after, after);
+    }
+    pinned
 }
 
 /// What could be held with no room for error, if the area states any.

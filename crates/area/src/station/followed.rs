@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use super::charge::LONGEST_PROJECTION;
+use super::gain::{self, Gain, Gains};
 use crate::agent::Setting;
 
 const FILE: &str = "followed";
@@ -30,8 +31,6 @@ const COPIED_AFTER: Duration = Duration::from_secs(1);
 const MOST_GAINS: usize = 200_000;
 const LEAST_STRETCHES: usize = 256;
 
-/// By device id, in MWh.
-pub type Energies = BTreeMap<String, f64>;
 /// A hash of the rows that the output files have for each period, by its start.
 pub type Standing = BTreeMap<Timestamp, Digest>;
 
@@ -41,7 +40,7 @@ struct Stretch {
     from: Timestamp,
     until: Timestamp,
     /// What a whole period of them would add to each store.
-    gains: Energies,
+    gains: Gains,
 }
 
 impl Stretch {
@@ -61,13 +60,21 @@ pub struct Followed {
     /// In order. Between them, no store moves.
     stretches: Vec<Stretch>,
     /// The sum of those that no reading can be from.
-    long_ago: Energies,
+    long_ago: Gains,
     /// What stood before this is unknown.
     pub known_since: Option<Timestamp>,
     /// When it was found not to match the output files.
     doubted_at: Option<Timestamp>,
     #[serde(skip)]
     pub is_copy: bool,
+    /// Whether some of it was dated by a clock that has yet to be checked.
+    pub is_unchecked: bool,
+    /// That of the last process that kept it, or 0.
+    pub incarnation: u64,
+    /// Whether the area has an alarm, and whether it had one when this was loaded.
+    pub has_alarm: bool,
+    #[serde(skip)]
+    had_alarm: bool,
     /// The last cycle that it has.
     pub cycle: u64,
     /// What it takes to be in the output files.
@@ -96,16 +103,22 @@ impl Followed {
         if followed.is_copy
             || begun.any(|start| standing.get(start) != followed.standing.get(start))
         {
-            followed.doubted_at = Some(now);
+            followed.doubt(now);
+            followed.is_unchecked = true;
         }
+        followed.had_alarm = followed.has_alarm;
         followed
     }
 
-    fn of_periods(mut periods: BTreeMap<Timestamp, Energies>, standing: Standing) -> Self {
+    fn of_periods(periods: BTreeMap<Timestamp, BTreeMap<String, f64>>, standing: Standing) -> Self {
+        let periods = periods
+            .into_iter()
+            .map(|(start, it)| (start, gain::exact(it)));
+        let mut periods = BTreeMap::from_iter(periods);
         // A record with no sum was kept while chargers with no reading counted as on plan.
         // Its summaries rest on that, so their count starts now.
         let long_ago = periods.remove(&Timestamp::UNIX_EPOCH).unwrap_or_else(|| {
-            let mut before = Energies::new();
+            let mut before = Gains::new();
             periods.values().for_each(|it| add(&mut before, it, -1.0));
             before
         });
@@ -117,12 +130,10 @@ impl Followed {
         Self {
             stretches: periods.into_iter().map(stretch).collect(),
             long_ago,
-            known_since: None,
-            doubted_at: None,
-            is_copy: false,
             // It doesn't say, so no later result counts against it.
             cycle: u64::MAX,
             standing,
+            ..Self::default()
         }
     }
 
@@ -136,21 +147,31 @@ impl Followed {
         saved.inspect_err(|_| drop(disk.remove(FILE)))
     }
 
-    /// Call once the registry has first answered. Results that it lacks show that it is old or lost,
-    /// and so does a `state` that `lacks_proof` of the last summary.
-    /// A trial's plant is read after each period, so nothing there depends on that.
-    pub fn settle(&mut self, setting: &Setting, lacks_proof: bool, now: Timestamp) {
-        let (cycle, from) = setting.reported.unwrap_or_default();
-        let missed = cycle.saturating_sub(self.cycle);
-        let is_behind = lacks_proof || missed > 1 || missed == 1 && from < now;
-        let lost_at = is_behind.then_some(now).or(self.doubted_at.take());
-        if let Some(time) = lost_at.filter(|_| setting.is_live) {
-            tracing::warn!("what the stores were told is lost, so they must be read again");
-            self.lose(time);
-        }
+    /// Whether the registry knows of another process since, or of an alarm that this never had.
+    pub fn is_belied_by(&self, setting: &Setting) -> bool {
+        self.incarnation > 0
+            && (setting.incarnation > self.incarnation + 1 || setting.has_alarm && !self.had_alarm)
     }
 
-    fn lose(&mut self, now: Timestamp) {
+    /// For [`Self::settle`] to act on.
+    pub fn doubt(&mut self, now: Timestamp) {
+        self.doubted_at = Some(now);
+    }
+
+    /// Call once the registry has first answered. Results that it lacks show that it is old or lost.
+    /// A trial's plant is read after each period, so nothing there depends on that. Returns whether
+    /// it was lost.
+    pub fn settle(&mut self, setting: &Setting, is_rolled_back: bool, now: Timestamp) -> bool {
+        let (cycle, from) = setting.reported.unwrap_or_default();
+        let missed = cycle.saturating_sub(self.cycle);
+        let is_behind = is_rolled_back || missed > 1 || missed == 1 && from < now;
+        let lost_at = is_behind.then_some(now).or(self.doubted_at.take());
+        let lost_at = lost_at.filter(|_| setting.is_live);
+        lost_at.map(|time| self.lose(time)).is_some()
+    }
+
+    pub fn lose(&mut self, now: Timestamp) {
+        tracing::warn!("what the stores were told is lost, so they must be read again");
         self.stretches.retain(|it| it.until > now);
         self.stretches
             .iter_mut()
@@ -160,7 +181,7 @@ impl Followed {
     }
 
     /// What a whole period of the outputs that stand until that period's end would add to each store.
-    pub fn last_gains(&self, start: Timestamp) -> Option<&Energies> {
+    pub fn last_gains(&self, start: Timestamp) -> Option<&Gains> {
         let last = self.stretches.iter().find(|it| it.until == start + PERIOD);
         last.map(|it| &it.gains)
     }
@@ -170,9 +191,9 @@ impl Followed {
     }
 
     /// Books `gains` for what is left of a period at `now`. Returns whether that changes anything.
-    pub fn book(&mut self, start: Timestamp, now: Timestamp, gains: &Energies) -> bool {
+    pub fn book(&mut self, start: Timestamp, now: Timestamp, gains: &Gains) -> bool {
         let (from, until) = (start.max(now), start + PERIOD);
-        if from >= until || self.last_gains(start).unwrap_or(&Energies::new()) == gains {
+        if from >= until || self.last_gains(start).unwrap_or(&Gains::new()) == gains {
             return false;
         }
         self.stretches
@@ -199,7 +220,7 @@ impl Followed {
         let Some(at) = places.min_by_key(length) else {
             return;
         };
-        let (mut gains, whole) = (Energies::new(), length(&at));
+        let (mut gains, whole) = (Gains::new(), length(&at));
         for part in [pair(at).0, pair(at).1] {
             add(
                 &mut gains,
@@ -224,21 +245,22 @@ impl Followed {
     ///
     /// If outputs changed within that period, it is the state from which the last of them would
     /// have led, in a whole period, to where the store will end.
-    pub fn gain(&self, id: &str, read_at: Option<Timestamp>, start: Timestamp) -> f64 {
+    pub fn gain(&self, id: &str, read_at: Option<Timestamp>, start: Timestamp) -> Gain {
         let end = start + PERIOD;
         let gains = self.stretches.iter().filter_map(|it| {
             let share =
                 it.passed(end) - it.passed(read_at.unwrap_or(it.from)) - f64::from(it.until == end);
-            (share != 0.0).then(|| Some(share * it.gains.get(id)?))?
+            (share != 0.0).then(|| Some(*it.gains.get(id)? * share))?
         });
         let long_ago = self.long_ago.get(id).filter(|_| read_at.is_none());
-        gains.sum::<f64>() + long_ago.unwrap_or(&0.0)
+        gains.chain(long_ago.copied()).sum()
     }
 }
 
-fn add(sums: &mut Energies, gains: &Energies, share: f64) {
+fn add(sums: &mut Gains, gains: &Gains, share: f64) {
     for (id, gain) in gains {
-        *sums.entry(id.clone()).or_default() += share * gain;
+        let sum = sums.entry(id.clone()).or_default();
+        *sum = *sum + *gain * share;
     }
 }
 
@@ -250,8 +272,8 @@ mod tests {
         format!("2027-06-01T{time}:00Z").parse().unwrap()
     }
 
-    fn gain(mwh: f64) -> Energies {
-        [("b".into(), mwh)].into()
+    fn gain(mwh: f64) -> Gains {
+        [("b".into(), mwh.into())].into()
     }
 
     #[test]
@@ -259,7 +281,7 @@ mod tests {
         let mut followed = Followed::default();
         followed.book(at("10:00"), at("09:55"), &gain(0.75));
         followed.book(at("10:15"), at("09:55"), &gain(-0.125));
-        let project = |read_at, time| 1.0 + followed.gain("b", Some(at(read_at)), at(time));
+        let project = |read_at, time| 1.0 + followed.gain("b", Some(at(read_at)), at(time)).mwh;
         assert_eq!(project("10:10", "10:30"), 1.125);
         assert_eq!(project("09:00", "11:00"), 1.625);
         assert_eq!(project("10:30", "10:30"), 1.0);
@@ -275,17 +297,20 @@ mod tests {
             followed.forget_before(start);
         }
         assert!(followed.stretches.len() < 12);
-        assert_eq!(followed.gain("b", None, at("10:00")), 10.0);
-        followed.book(at("09:45"), at("09:45") + PERIOD * 3 / 4, &Energies::new());
-        assert_eq!(followed.gain("b", Some(at("09:45")), at("10:00")), 0.1875);
+        assert_eq!(followed.gain("b", None, at("10:00")).mwh, 10.0);
+        followed.book(at("09:45"), at("09:45") + PERIOD * 3 / 4, &Gains::new());
+        assert_eq!(
+            followed.gain("b", Some(at("09:45")), at("10:00")).mwh,
+            0.1875
+        );
     }
 
     #[test]
     fn many_changes_take_bounded_room_and_keep_their_sum() {
         let (mut followed, start) = (Followed::default(), at("10:00"));
-        let mut gains = Energies::from_iter((0..1000).map(|id| (id.to_string(), 0.0)));
+        let mut gains = Gains::from_iter((0..1000).map(|id| (id.to_string(), Gain::default())));
         for second in 0..900 {
-            gains.insert("b".into(), f64::from(second % 2));
+            gains.insert("b".into(), f64::from(second % 2).into());
             followed.book(
                 start,
                 start + SignedDuration::from_secs(second.into()),
@@ -293,6 +318,6 @@ mod tests {
             );
         }
         assert!(followed.stretches.len() <= LEAST_STRETCHES);
-        assert!((followed.gain("b", Some(start), at("10:15")) - 0.5).abs() < 1e-9);
+        assert!((followed.gain("b", Some(start), at("10:15")).mwh - 0.5).abs() < 1e-9);
     }
 }

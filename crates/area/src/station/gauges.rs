@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use super::charge::{Charges, Reading, in_future};
+use super::clock::Stamp;
 
 const FILE: &str = "readings";
 const FORMAT: Format = Format {
@@ -17,13 +18,15 @@ const FORMAT: Format = Format {
     version: 1,
 };
 /// How far a gauge's clock may be ahead of the area's.
-const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
+pub const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Gauges {
     file: Option<Digest>,
     /// When that file was first seen.
     seen_at: Timestamp,
+    /// Whether that is by a clock that has yet to be checked.
+    is_unchecked: bool,
     /// Each store's latest reading that was not in the future.
     newest: BTreeMap<String, (Timestamp, f64)>,
 }
@@ -43,22 +46,38 @@ impl Gauges {
 
     /// With a file that has these `charges`. A sender's late retry gives way to the reading that
     /// overtook it.
-    pub fn after(&self, file: Option<&[u8]>, charges: &Charges, now: Timestamp) -> Self {
+    pub fn after(&self, file: Option<&[u8]>, charges: &Charges, came: Stamp) -> Self {
         let file = file.map(Digest::of);
-        let mut after = Self {
-            file,
-            seen_at: if file == self.file { self.seen_at } else { now },
-            newest: BTreeMap::new(),
-        };
-        for (id, row) in charges.rows() {
-            let row = row.filter(|(time, _)| !after.is_future(*time));
-            let row = row.map(|(time, mwh)| (time.min(after.seen_at), mwh));
-            // One from after this file came was dated by a clock that has since been set back.
-            let earlier = self.newest(id).filter(|it| it.0 <= after.seen_at);
-            let newest = earlier.into_iter().chain(row).max_by_key(|it| it.0);
-            after.newest.extend(newest.map(|it| (id.clone(), it)));
+        let mut after = self.clone();
+        if file != self.file {
+            // It came after the last, whatever its sender says, unless the clock has been set back.
+            after.seen_at = (came.now - came.ago).max(self.seen_at.min(came.now));
+            (after.file, after.is_unchecked) = (file, !came.is_checked);
         }
+        after.take_in(charges);
         after
+    }
+
+    /// Once the clock has been checked, and moved by `shift`. Returns whether that is news.
+    pub fn check(&mut self, shift: SignedDuration, charges: &Charges) -> bool {
+        let is_news = std::mem::take(&mut self.is_unchecked);
+        if is_news {
+            self.seen_at += shift;
+            self.take_in(charges);
+        }
+        is_news
+    }
+
+    fn take_in(&mut self, charges: &Charges) {
+        let mut before = std::mem::take(&mut self.newest);
+        for (id, row) in charges.rows() {
+            let row = row.filter(|(time, _)| !self.is_future(*time));
+            let row = row.map(|(time, mwh)| (time.min(self.seen_at), mwh));
+            // One from after this file came was dated by a clock that has since been set back.
+            let earlier = before.remove(id).filter(|it| it.0 <= self.seen_at);
+            let newest = earlier.into_iter().chain(row).max_by_key(|it| it.0);
+            self.newest.extend(newest.map(|it| (id.clone(), it)));
+        }
     }
 
     pub fn newest(&self, id: &str) -> Option<(Timestamp, f64)> {

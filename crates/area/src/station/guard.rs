@@ -111,7 +111,10 @@ impl Station {
             }
             Job::Readings => {
                 let gauges = lock(&self.gauges).clone();
-                gauges.map_or(Ok(()), |it| it.save(&self.state))?;
+                gauges.map_or(Ok(()), |it| {
+                    let copy = lock(&it).clone();
+                    copy.save(&self.state)
+                })?;
             }
             Job::Rows => {
                 let rows = lock(&self.inbox.reader().recalled).rows.clone();

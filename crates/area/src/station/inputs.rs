@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use disk::RealDisk;
@@ -45,7 +46,8 @@ pub struct Inputs {
     pub files: Digest,
     pub meter: BTreeMap<Timestamp, [f64; 2]>,
     pub charges: Arc<Charges>,
-    pub gauges: Arc<Gauges>,
+    /// Changed only when the clock that dated them is checked.
+    pub gauges: Arc<Mutex<Gauges>>,
     pub branches: BTreeMap<usize, bool>,
     pub outages: BTreeSet<String>,
     pub switches: Delivered,
@@ -58,6 +60,8 @@ pub struct Reader {
     pub arrivals: Arrivals,
     pub clock: Arc<Clock>,
     pub recalled: Mutex<Recall>,
+    /// Until the first look at the folder has ended.
+    pub is_starting: AtomicBool,
     /// As an earlier process left them.
     gauges: Gauges,
 }
@@ -121,14 +125,15 @@ impl inbox::Reader for Reader {
 
 impl Reader {
     pub fn new(area: &str, config: &Config, clock: Clock) -> std::io::Result<Self> {
-        let state = RealDisk::open(&config.state)?;
+        let (state, clock) = (RealDisk::open(&config.state)?, Arc::new(clock));
         Ok(Self {
             recalled: Recall::load(&state).into(),
-            clock: clock.into(),
+            clock: clock.clone(),
             gauges: Gauges::load(&state),
+            is_starting: true.into(),
             area: area.into(),
             ties: config.ties.clone(),
-            arrivals: Arrivals::default(),
+            arrivals: Arrivals::new(clock),
         })
     }
 
@@ -156,15 +161,16 @@ impl Reader {
         drop(ids);
         let switches = |name| {
             keyed(files, name, &["time", "tie", "feeder"], |row| {
-                self.switch(row)
+                self.switch(name, row)
             })
         };
         // A power cut can blank the area's own receipt, which says nothing that the registry lacks.
         let is_blank = |file: &inbox::File| file.bytes.iter().all(|byte| *byte == 0);
-        let saved = match files.get(SAVED_SWITCHES).is_some_and(is_blank) {
+        let mut saved = match files.get(SAVED_SWITCHES).is_some_and(is_blank) {
             true => BTreeMap::new(),
             false => switches(SAVED_SWITCHES)?,
         };
+        saved.retain(|tie, _| self.has_tie(tie));
         let new = switches(TIE_SWITCHES)?;
         let same_charges = previous.filter(|(before, inputs)| {
             is_same(files, before, CHARGE) && Arc::ptr_eq(&inputs.area.devices, &area.devices)
@@ -172,11 +178,16 @@ impl Reader {
         let (charges, gauges) = match same_charges {
             Some((_, inputs)) => (inputs.charges.clone(), inputs.gauges.clone()),
             None => {
-                let file = files.get(CHARGE).map(|it| &*it.bytes);
-                let charges = Charges::parse(file, &area.devices)?;
-                let before = previous.map_or(&self.gauges, |it| &it.1.gauges);
-                let gauges = before.after(file, &charges, self.clock.now());
-                (charges.into(), gauges.into())
+                let file = files.get(CHARGE);
+                let bytes = file.map(|it| &*it.bytes);
+                let charges = Charges::parse(bytes, &area.devices)?;
+                let before = previous.map(|it| lock(&it.1.gauges).clone());
+                // Only its own time says when a file came while the area was down.
+                let waited = file.filter(|_| self.is_starting.load(SeqCst));
+                let waited = waited.and_then(|it| it.delivered.elapsed().ok());
+                let came = self.clock.stamp(waited.unwrap_or_default());
+                let gauges = (before.as_ref().unwrap_or(&self.gauges)).after(bytes, &charges, came);
+                (charges.into(), Arc::new(gauges.into()))
             }
         };
         let inputs = Inputs {
@@ -216,8 +227,13 @@ impl Reader {
         }
     }
 
-    fn switch(&self, row: Row) -> Result<(String, Switch)> {
-        if !self.ties.iter().any(|tie| tie.tie == row.text("tie")) {
+    fn has_tie(&self, id: &str) -> bool {
+        self.ties.iter().any(|tie| tie.tie == id)
+    }
+
+    /// The area's own receipt may name a tie that has since been removed.
+    fn switch(&self, file: &str, row: Row) -> Result<(String, Switch)> {
+        if file != SAVED_SWITCHES && !self.has_tie(row.text("tie")) {
             return Err(row.bad_cell("tie", "which is not in this area's config file"));
         }
         let switch = Switch {

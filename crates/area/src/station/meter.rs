@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use ledger::Fallback;
 
 use super::inputs::{self, Inputs, METER};
-use super::{Station, arrival, lock};
+use super::{Station, lock};
 use crate::agent::Setting;
 use crate::turns::Urgency;
 
@@ -36,7 +36,7 @@ impl Station {
         let (arrivals, area) = (&self.inbox.reader().arrivals, inputs.map(|it| &*it.area));
         let reading = arrivals.reading(rows, area, start);
         let cause = reading.clone().err().filter(|_| !rows.is_empty());
-        self.refuse(METER, cause.or(arrival::in_future(rows, start)));
+        self.refuse(METER, cause.or(arrivals.in_future(rows, start)));
         let (metered_at, base) = reading.ok()?;
         Some(match inputs {
             Some(inputs) => self.with_sections(inputs, setting, (metered_at, base)),

@@ -11,6 +11,7 @@ mod effort;
 mod exit;
 mod first;
 mod followed;
+mod gain;
 mod gauges;
 mod guard;
 mod inputs;
@@ -19,6 +20,7 @@ mod orders;
 mod outputs;
 mod pace;
 mod pages;
+mod plain;
 mod ration;
 mod recall;
 mod rest;
@@ -34,6 +36,7 @@ mod verify;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -66,7 +69,8 @@ pub struct Station {
     config: Config,
     state: RealDisk,
     outputs: PathBuf,
-    share: exit::Share,
+    /// `None` for one that only looks.
+    share: Option<exit::Share>,
     clock: Arc<Clock>,
     opened: Instant,
     solver: Arc<Solver>,
@@ -90,7 +94,7 @@ pub struct Station {
     unwritten: Mutex<Option<String>>,
     followed: Mutex<Followed>,
     /// The last that were sent to be saved.
-    gauges: Mutex<Option<Arc<gauges::Gauges>>>,
+    gauges: Mutex<Option<Arc<Mutex<gauges::Gauges>>>>,
     /// Each tie's revision, and when this process first saw it.
     noticed: Mutex<BTreeMap<String, (u64, Timestamp)>>,
 }
@@ -107,7 +111,11 @@ impl Station {
 
     fn with_clock(area: &str, config: &Config, clock: Clock) -> anyhow::Result<Arc<Self>> {
         let reader = inputs::Reader::new(area, config, clock)?;
-        Self::with(Inbox::open(&config.folder, &config.state, reader), config)
+        let inbox = Inbox::open(&config.folder, &config.state, reader);
+        inbox.reader().is_starting.store(false, SeqCst);
+        let outputs = exit::outputs_folder(config);
+        RealDisk::open(&outputs)?;
+        Self::with(inbox, config, Some(exit::Share::take(&outputs)?))
     }
 
     /// One that only looks, beside the area's own process.
@@ -115,14 +123,17 @@ impl Station {
         let reader = inputs::Reader::new(area, config, Clock::new(protocol::clock::now))?;
         reader.arrivals.note(setting);
         let inbox = Inbox::glance(&config.folder, Some(&config.state), reader);
-        Self::with(inbox, config)
+        Self::with(inbox, config, None)
     }
 
-    fn with(inbox: Arc<Inbox<inputs::Reader>>, config: &Config) -> anyhow::Result<Arc<Self>> {
+    fn with(
+        inbox: Arc<Inbox<inputs::Reader>>,
+        config: &Config,
+        share: Option<exit::Share>,
+    ) -> anyhow::Result<Arc<Self>> {
         let clock = inbox.reader().clock.clone();
         let outputs = exit::outputs_folder(config);
         let state = RealDisk::open(&config.state)?;
-        RealDisk::open(&outputs)?;
         let solver = Solver::new(config);
         let orders = Orders::load(&state, &solver.pages, clock.now());
         let newest = orders.last().map(|it| it.cycle);
@@ -136,7 +147,7 @@ impl Station {
             instructed: watch::Sender::new(()),
             running_changed: watch::Sender::new(()),
             config: config.clone(),
-            share: exit::Share::take(&outputs)?,
+            share,
             clock,
             outputs,
             opened: Instant::now(),
@@ -199,17 +210,25 @@ impl Station {
         let mut ties = lock(&self.ties);
         let before = ties.replace(setting.clone());
         if before.is_none() {
-            let is_rolled_back = setting.saved.is_some_and(|(cycle, summary)| {
+            let lacks_proof = setting.saved.is_some_and(|(cycle, summary)| {
                 let path = self.config.state.join(proof_path(cycle, summary));
                 path.try_exists().is_ok_and(|it| !it)
             });
             let mut followed = lock(&self.followed);
-            followed.settle(setting, is_rolled_back, self.now());
+            let is_rolled_back = lacks_proof || followed.is_belied_by(setting);
+            if followed.settle(setting, is_rolled_back, self.now()) {
+                followed.is_unchecked |= !self.clock.is_checked();
+            }
             // A row that the forecast has since dropped may have changed first.
             if setting.is_live && (is_rolled_back || followed.is_copy) {
                 *lock(&self.inbox.reader().recalled) =
                     recall::Recall::afresh(&self.inbox.snapshot());
             }
+        }
+        let incarnation =
+            std::mem::replace(&mut lock(&self.followed).incarnation, setting.incarnation);
+        if incarnation != setting.incarnation && setting.is_live {
+            self.ask(guard::Job::Book);
         }
         let mut noticed = lock(&self.noticed);
         for (id, tie) in &setting.ties {
@@ -254,6 +273,7 @@ impl Site for Arc<Station> {
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
         let gate = lock(&self.ties).as_ref().and_then(|it| it.gate);
+        let gate = gate.map(|it| it - self.clock.correction());
         let proof = self.solver.summarise(case.clone(), gate, coarse).await;
         // Which readings are covered has changed with it.
         self.changes.send_replace(());
@@ -343,6 +363,11 @@ impl Site for Arc<Station> {
         lock(&self.orders)
             .last()
             .is_some_and(|it| it.start == start)
+    }
+
+    fn lacks_orders(&self, start: Timestamp) -> bool {
+        let is_due = !self.config.trial && self.now() < start + grid::PERIOD;
+        is_due && lock(&self.orders).iter().all(|it| it.start != start)
     }
 
     async fn next_alarms(&self, saved: &BTreeMap<String, String>) -> BTreeMap<String, String> {

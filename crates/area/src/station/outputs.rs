@@ -6,7 +6,6 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use certificate::Dispatch;
 use grid::table::{Cell, Writer};
 use grid::{Complex, Day};
 use jiff::Timestamp;
@@ -14,6 +13,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use summary::{Delivery, Digest, ScheduleId};
 
+use super::first::First;
 use super::followed::Standing;
 use super::rows::Rows;
 
@@ -44,7 +44,7 @@ pub struct Output {
     /// The first period's outputs at the low and the high end of the band, if they must differ.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ends: Option<[Vec<[f64; 2]>; 2]>,
-    /// For each period, what each device gives in MVA, at the middle of the voltage band.
+    /// For each period, what each device gives in MVA if it doesn't follow the voltage.
     #[serde(skip)]
     pub outputs: Vec<Vec<Complex>>,
 }
@@ -67,7 +67,7 @@ impl Output {
     pub fn giving(
         cycle: u64,
         (day, idle): (&Day, &[String]),
-        first: &Dispatch,
+        first: &First,
         later: Vec<Vec<Complex>>,
     ) -> Self {
         let ids = day.devices.iter().map(|device| &device.id).chain(idle);
@@ -79,8 +79,8 @@ impl Output {
         };
         let pairs = |row| in_mva(row).into_iter().map(rounded).collect();
         Self {
-            ends: first.ends.clone().map(|ends| ends.map(pairs)),
-            outputs: [first.middle.clone()]
+            ends: first.dispatch.ends.clone().map(|ends| ends.map(pairs)),
+            outputs: [first.plain_outputs().to_vec()]
                 .into_iter()
                 .chain(later)
                 .map(in_mva)
@@ -211,11 +211,11 @@ fn write_firsts(folder: &Path, name: &str, all: &[&Output]) -> io::Result<()> {
     let mut table = Writer::new(Vec::new(), &columns)?;
     for (output, first) in firsts {
         for (place, id) in output.devices.iter().enumerate() {
-            let middle = rounded(first[place]);
-            let at_end = |end: usize| output.ends.as_ref().map_or(middle, |it| it[end][place]);
+            let plain = rounded(first[place]);
+            let at_end = |end: usize| output.ends.as_ref().map_or(plain, |it| it[end][place]);
             let ends = (0..2).filter(|_| has_ends).flat_map(at_end);
             let mark = is_marked.then(|| f64::from(output.is_unscheduled()));
-            let numbers = middle.into_iter().chain(ends).chain(mark).map(Cell::Number);
+            let numbers = plain.into_iter().chain(ends).chain(mark).map(Cell::Number);
             table.row(
                 [Cell::Time(output.start), Cell::Text(id)]
                     .into_iter()

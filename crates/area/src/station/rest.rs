@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use grid::{Complex, Conditions, Day, Kind, PERIOD};
 
-use super::followed::Energies;
+use super::gain::{self, Gains};
 use super::study::Case;
-use super::{Station, aim, lock};
+use super::{Station, lock};
 
 impl Station {
     /// The share of the period of `case` that has passed, while it runs.
@@ -18,28 +18,34 @@ impl Station {
     /// The day of `case`, in which each store may give until the first period's end what it has now.
     /// Energy that is spent is not offered again. The later periods start where `gains` would leave
     /// the stores, or else the outputs that stand.
-    pub(super) fn rest_of(&self, case: &Case, is_live: bool, gains: Option<&Energies>) -> Arc<Day> {
+    pub(super) fn rest_of(&self, case: &Case, is_live: bool, gains: Option<&Gains>) -> Arc<Day> {
         let Some(passed) = (self.passed(case, is_live)).filter(|_| !case.day.stores.is_empty())
         else {
             return case.day.clone();
         };
         let standing = lock(&self.followed).last_gains(case.day.start).cloned();
         let standing = standing.unwrap_or_default();
-        let so_far = |gains: &Energies, id: &String| passed * gains.get(id).unwrap_or(&0.0);
+        let so_far =
+            |gains: &Gains, id: &String| gains.get(id).copied().unwrap_or_default() * passed;
         // Limits come from what the stores hold now. If they rested on the outputs that stand, each
         // change of those could call for another.
         let mut conditions = Conditions::clone(&case.conditions);
         for (id, state) in &mut conditions.stores {
-            *state += so_far(&standing, id);
+            let gain = so_far(&standing, id);
+            *state += gain.mwh;
+            if gain.spread != [0.0; 2] {
+                let spread = conditions.spreads.entry(id.clone()).or_default();
+                *spread = [0, 1].map(|way| spread[way] + gain.spread[way]);
+            }
         }
         let present = case.area.day(&conditions).expect("only its states are new");
         let mut day = Day::clone(&case.day);
         let base = day.network.base_mva;
-        let idle = aim::gains(&day, &vec![Complex::ZERO; day.devices.len()]);
+        let idle = gain::of_outputs(&day, &vec![Complex::ZERO; day.devices.len()]);
         for (store, now) in day.stores.iter_mut().zip(&present.stores) {
             let device = &day.devices[store.device];
             // The drain that leaves its state as it is: a charger's plan.
-            let level = idle[&device.id] / base;
+            let level = idle[&device.id].mwh / base;
             let in_time_left = |drain: f64| level + (drain - level) / (1.0 - passed);
             // One that is past a limit needn't race back. It may rest, if a whole period would let it.
             let rest = match device.kind {
@@ -47,7 +53,7 @@ impl Station {
                 _ => 0.0,
             };
             let [most, least] = [now.energy_min[0], now.energy_max[0]].map(|it| now.energy - it);
-            store.energy = now.energy - so_far(gains.unwrap_or(&standing), &device.id) / base;
+            store.energy = now.energy - so_far(gains.unwrap_or(&standing), &device.id).mwh / base;
             store.energy_min[0] = store.energy - in_time_left(most).max(rest.min(most));
             store.energy_max[0] = store.energy - in_time_left(least).min(rest.max(least));
             store.plan[0] = now.plan[0];

@@ -17,6 +17,7 @@ use super::upkeep::TICK;
 use super::{Station, lock, outputs};
 use crate::Alarm;
 use crate::agent::Setting;
+use crate::status::UNSAFE_BAND;
 
 const POLL: Duration = Duration::from_millis(10);
 const KEPT_FOR: Duration = Duration::from_mins(5);
@@ -55,6 +56,11 @@ impl Station {
     /// record have them, since the next cycle's stores start from there.
     pub(super) fn take_orders(self: &Arc<Self>, orders: Orders, aim: Option<Aim>) {
         let mut steering = lock(&self.steering);
+        // A registry that has been restored goes through old periods again.
+        let is_later = |it: &Course| it.orders.start > orders.start;
+        if orders.has_ended(self.now()) && steering.courses.iter().any(is_later) {
+            return;
+        }
         let runs_on = |it: &Course| it.orders.is_live && it.orders.start < orders.start;
         steering.courses.retain(runs_on);
         steering.courses.push(Course::new(orders.into(), aim));
@@ -194,6 +200,7 @@ impl Station {
             "schedule",
             later.map(|it| format!("the outputs end at {}: {}", it.period, it.limit)),
         );
+        self.remark_on_plain(&aims);
         let is_missed = |start: &&Timestamp| {
             let is_due = newest.orders.is_live && self.now() < **start + PERIOD;
             is_due && **start < courses[0].orders.start
@@ -203,6 +210,19 @@ impl Station {
             ..courses[0].orders.alarm(ORPHANED)
         });
         self.set_alarm(orphaned.or_else(|| aims.iter().find_map(|aim| alarm(aim))));
+    }
+
+    /// A plant that reads only the plain columns must not break a limit unawares.
+    fn remark_on_plain(&self, aims: &[Arc<Aim>]) {
+        let plains = aims.iter().filter_map(|aim| {
+            let plain = aim.first.as_ref()?.plain.as_ref()?;
+            let remark = format!("for {}, {}", aim.output.start, plain.remark()?);
+            Some((plain.breaks.is_some(), remark))
+        });
+        let (breaking, missing): (Vec<_>, Vec<_>) = plains.partition(|it| it.0);
+        let first = |remarks: Vec<(bool, String)>| remarks.into_iter().next().map(|it| it.1);
+        self.warn(UNSAFE_BAND, first(breaking));
+        self.warn("band", first(missing));
     }
 
     /// Outputs whose orders are lost can't be checked, and the input may have changed under them.
@@ -230,10 +250,14 @@ impl Station {
     }
 
     fn set_alarm(&self, alarm: Option<Alarm>) {
+        let has_alarm = alarm.is_some();
         if self.status.borrow().alarm != alarm {
             alarm.iter().for_each(|alarm| tracing::error!("{alarm}"));
             self.status.send_modify(|status| status.alarm = alarm);
             self.changes.send_replace(());
+        }
+        if std::mem::replace(&mut lock(&self.followed).has_alarm, has_alarm) != has_alarm {
+            self.ask(Job::Book);
         }
     }
 }

@@ -40,6 +40,7 @@ impl Case {
         let is_near = |(own, other): (&f64, &f64)| (own - other).abs() <= SAME_MWH;
         (self.digest, &self.idle) == (other.digest, &other.idle)
             && own.values().zip(others.values()).all(is_near)
+            && self.conditions.spreads == other.conditions.spreads
     }
 
     /// Whether it has the periods, the switching and the outages of `other`.
@@ -58,6 +59,7 @@ impl Case {
         };
         Arc::ptr_eq(&self.area, area)
             && self.has_network_of(other)
+            && own.spreads == stores.spreads
             && own.stores.len() == stores.states.len()
             && own.stores.iter().zip(&stores.states).all(is_same)
     }
@@ -168,6 +170,7 @@ impl Station {
         }
         let states = stores.states.iter();
         conditions.stores = states.map(|&(id, state)| (id.clone(), state)).collect();
+        conditions.spreads = stores.spreads;
         let day = day(&conditions)?;
         let on = HashSet::<_>::from_iter(day.stores.iter().map(|it| &day.devices[it.device].id));
         let off = conditions.stores.keys().filter(|id| !on.contains(id));
@@ -190,7 +193,7 @@ impl Station {
     ) -> Stores<'a> {
         let is_too_old = self.check_age(snapshot, CHARGE).is_err();
         let switched = setting.is_live.then(|| self.switched(inputs, setting));
-        let gauges = &*inputs.gauges;
+        let gauges = &*lock(&inputs.gauges);
         let live = switched.map(|switched| Live { gauges, switched });
         (inputs.charges).at(&lock(&self.followed), setting.start, is_too_old, live)
     }

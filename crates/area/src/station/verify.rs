@@ -13,7 +13,7 @@ use super::guard::Job;
 use super::inputs::Inputs;
 use super::orders::Orders;
 use super::study::Case;
-use super::{Station, lock};
+use super::{Station, gain, lock};
 use crate::agent::{Rejection, Setting};
 use crate::archive::Private;
 
@@ -98,7 +98,7 @@ impl Station {
             Ok(first) => {
                 let orders = Orders::follow(delivery, evidence, setting.is_live);
                 let found = Found {
-                    first: Some(first),
+                    first: Some(first.with_plain(&day, false)),
                     later,
                     failure: None,
                 };
@@ -116,7 +116,7 @@ impl Station {
                     &orders,
                     case,
                     Found {
-                        first: safest,
+                        first: safest.map(|it| it.with_plain(&day, false)),
                         ..Found::default()
                     },
                 );
@@ -138,7 +138,7 @@ impl Station {
         if self.passed(case, setting.is_live).is_none() {
             return Ok(first);
         }
-        let gains = aim::gains(&case.day, &first.dispatch.middle);
+        let gains = gain::of_outputs(&case.day, &first.dispatch.middle);
         let day = self.rest_of(case, true, Some(&gains));
         match certificate::verify(&day, evidence, setpoints) {
             Ok(_) => Ok(first),

@@ -129,6 +129,7 @@ pub struct Rig {
     service: Arc<OnceLock<Service>>,
     pub traffic: watch::Sender<Traffic>,
     area: Option<JoinHandle<()>>,
+    state: &'static str,
 }
 
 impl Rig {
@@ -136,6 +137,7 @@ impl Rig {
     pub async fn start() -> Self {
         let mut rig = Self {
             area: None,
+            state: "state",
             folder: tempfile::tempdir().unwrap(),
             service: Arc::default(),
             traffic: watch::Sender::default(),
@@ -249,6 +251,11 @@ impl Rig {
         area.await.ok();
     }
 
+    /// The next process has another, since the last one's threads may still be saving into its own.
+    pub fn lose_state(&mut self) {
+        self.state = "empty";
+    }
+
     pub fn run_area(&mut self) {
         let folder = self.folder.path();
         let unused = Connection {
@@ -257,7 +264,7 @@ impl Rig {
             history: None,
             sync_history: false,
         };
-        let mut config = Config::new(folder.into(), folder.join("state"), unused);
+        let mut config = Config::new(folder.into(), folder.join(self.state), unused);
         let tie = "t".into();
         config.ties = vec![Tie { tie, branch: 2 }];
         let client = Self::client_on(self.line("area:a", self.traffic.clone()));
@@ -323,7 +330,7 @@ impl Rig {
     }
 
     pub async fn status_once(&self, holds: impl Fn(&Status) -> bool) -> Status {
-        let path = status_path(&self.folder.path().join("state"));
+        let path = status_path(&self.path(self.state));
         let read = || serde_json::from_slice(&fs::read(&path).ok()?).ok();
         soon(async {
             loop {

@@ -160,6 +160,11 @@ impl Evidence {
         self.pages.iter().all(Blob::is_intact)
     }
 
+    /// Each spooled page that can still be read: its file's name, its offset there, and its bytes.
+    pub fn intact_pages(&self) -> impl Iterator<Item = (&str, u64, Vec<u8>)> {
+        self.pages.iter().filter_map(Blob::placed)
+    }
+
     /// The whole of it.
     pub fn to_bytes(&self) -> Result<Vec<u8>, Rejected> {
         self.encode(Blob::copied)

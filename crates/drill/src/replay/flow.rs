@@ -1,6 +1,6 @@
 //! Puts device outputs through a power flow, on the network and the forecast that the drill gave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use grid::{Area, Complex, Conditions, Day, Kind};
@@ -44,33 +44,38 @@ pub fn carry(
     Ok(())
 }
 
-/// Fails if the outputs that are followed break a limit at an end of the band.
+/// Fails if the outputs that are followed break a limit at an end of the band. Plain ones beside
+/// them may break one only if the middle's would, and by no more.
 pub fn keep_band(area: &Area, branches: BTreeMap<usize, bool>, outputs: &Outputs) -> Result<()> {
     let day = area.day(&Conditions {
         branches,
         ..Conditions::new(outputs.time, 1)
     })?;
-    for (end, voltage) in outputs.ends.iter().zip(day.band) {
-        let output = |id| {
-            end.get(id)
-                .or(outputs.by_id.get(id))
-                .copied()
-                .unwrap_or_default()
-        };
-        let given = day
-            .devices
-            .iter()
-            .map(|it| output(&it.id) / day.network.base_mva);
+    let worst = |own: &HashMap<String, Complex>, voltage| {
+        let output = |id| own.get(id).or(outputs.by_id.get(id)).copied();
+        let given = (day.devices.iter())
+            .map(|it| output(&it.id).unwrap_or_default() / day.network.base_mva);
         let solved = day.solve(&day.period(0), &Vec::from_iter(given), voltage);
-        let worst = day
-            .network
-            .worst_limit(&solved.context("there is no power flow")?.1);
-        let limit = day.network.describe(worst.limit);
+        anyhow::Ok((day.network).worst_limit(&solved.context("there is no power flow")?.1))
+    };
+    let keeps = |own, voltage, allowed: f64| {
+        let worst = worst(own, voltage)?;
+        let (time, limit) = (outputs.time, day.network.describe(worst.limit));
         ensure!(
-            worst.amount <= ROUNDING,
-            "at {}: {limit} is passed at {voltage} pu",
-            outputs.time
+            worst.amount <= allowed + ROUNDING,
+            "at {time}: {limit} is passed at {voltage} pu"
         );
+        Ok(())
+    };
+    for (end, voltage) in outputs.ends.iter().zip(day.band) {
+        keeps(end, voltage, 0.0)?;
+    }
+    if !outputs.plain.is_empty() {
+        let [low, high] = day.band.map(|it| worst(&outputs.by_id, it));
+        let allowed = low?.amount.max(high?.amount).max(0.0);
+        for voltage in day.band {
+            keeps(&outputs.plain, voltage, allowed).context("by the plain columns")?;
+        }
     }
     Ok(())
 }

@@ -67,15 +67,20 @@ impl Replay {
         // The whole day is hundreds of times the work, and goes wrong when it is not aimed again.
         let has_changed = switched || Some(newest.from_ns) > last_gate_ns;
         let folder = layout.folder(Node::Area(area)).join(OUTPUTS);
-        for name in ["now.csv"]
-            .into_iter()
-            .chain(has_changed.then_some("devices.csv"))
+        let now = Outputs::read(&folder.join("now.csv"))?;
+        self.carry(&layout.fleet, area, newest, [false, true], &now)?;
+        if !has_changed {
+            return Ok(());
+        }
+        // `devices.csv` has only the plain columns, and `now.csv` is its first period.
+        let mut day = Outputs::read(&folder.join("devices.csv"))?;
+        if let ([first, _, ..], [now]) = (&mut day[..], &now[..])
+            && first.by_id == now.plain
         {
-            let (outputs, is_followed) = (Outputs::read(&folder.join(name))?, name == "now.csv");
-            // `devices.csv` has no mark for outputs that follow no schedule, and `now.csv` is its first period.
-            if is_followed || outputs.len() > 1 {
-                self.carry(&layout.fleet, area, newest, [false, is_followed], &outputs)?;
-            }
+            *first = now.clone();
+        }
+        if day.len() > 1 {
+            self.carry(&layout.fleet, area, newest, [false; 2], &day)?;
         }
         Ok(())
     }

@@ -45,7 +45,11 @@ impl Area {
             let energy = (state / base).clamp(emptiest / base, device.energy_max / base);
             let (energy, limits) = match (device.kind, *state) {
                 (Kind::Charger, Conditions::UNKNOWN) => (0.0, EnergyLimits::default()),
-                _ => (energy, self.energy_limits(device, energy, base)),
+                _ => {
+                    let spread = conditions.spreads.get(&device.id).unwrap_or(&[0.0; 2]);
+                    let limits = self.energy_limits(device, energy, base);
+                    (energy, limits.narrowed(energy, spread.map(|it| it / base)))
+                }
             };
             Store::new(
                 (place, &devices[place]),

@@ -123,6 +123,10 @@ pub struct Conditions {
     /// plan. A store that isn't listed starts as its file says. Other ids are ignored, since the
     /// stores of a tie come and go.
     pub stores: BTreeMap<String, f64>,
+    /// By device id, in MWh: how much less and how much more a store may really hold. Its limits
+    /// leave that much room. The stored form is older than this, so whoever stores it must add it.
+    #[serde(skip)]
+    pub spreads: BTreeMap<String, [f64; 2]>,
 }
 
 impl Conditions {
@@ -137,6 +141,7 @@ impl Conditions {
             branches: BTreeMap::new(),
             out_of_service: BTreeSet::new(),
             stores: BTreeMap::new(),
+            spreads: BTreeMap::new(),
         }
     }
 }

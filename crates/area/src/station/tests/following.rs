@@ -231,3 +231,12 @@ async fn an_area_that_stops_withdraws_its_outputs_unless_a_twin_keeps_them() {
     assert!(given(&rig, "now.csv").is_empty() && given(&rig, "devices.csv").is_empty());
     assert!(rig.read("state/status.json").contains("it is revoked"));
 }
+
+#[tokio::test]
+async fn a_command_that_only_looks_keeps_no_outputs_past_a_stop() {
+    let rig = Rig::with_readings();
+    rig.pass(-1.5).await;
+    let _looking = Station::glance("a", &rig.station.config, &setting(1)).unwrap();
+    rig.station.stop("it was revoked");
+    assert!(rig.told("now.csv", "farm").is_empty());
+}

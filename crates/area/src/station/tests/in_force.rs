@@ -16,6 +16,18 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
         ("meter.csv", meter("2072-06-01T11:56:00Z,-1,0"), true),
         ("meter.csv", meter("2007-06-01T11:56:00Z,-1,0"), true),
         ("charge.csv", "time,i".into(), true),
+        ("charge.csv", "\0\0\0".into(), true),
+        (
+            "ties.csv",
+            "time,tie,feeder\n2027-06-01T11:56:00Z,k,a".into(),
+            false,
+        ),
+        ("ties.csv", "time,t".into(), false),
+        (
+            "area.toml",
+            "id = 'b'\noperator = 'o'\nnetwork = 'network.m'".into(),
+            false,
+        ),
         ("area.toml", String::new(), false),
         ("network.m", "\0\0\0".into(), false),
         ("devices.csv", format!("{DEVICES}\noops"), false),
@@ -39,6 +51,43 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
             rig.restart();
         }
     }
+}
+
+#[test]
+fn a_late_retry_of_a_meter_reading_is_refused_and_a_correction_is_taken() {
+    let mut plant = super::plant::Plant::new([1.0; 2], [0.0; 2]);
+    let send = |plant: &super::plant::Plant, minute, p_mw| {
+        let text = format!("time,p_mw,q_mvar\n{},{p_mw},0", super::plant::at(0, minute));
+        let is_taken = plant
+            .rig
+            .station
+            .inbox
+            .deliver("meter.csv", text.as_bytes())
+            .is_ok();
+        plant.rig.put("meter.csv", &text);
+        let declared = plant.rig.station.metered(&plant.registry).unwrap().base[0];
+        assert_eq!(is_taken, declared == p_mw);
+        is_taken
+    };
+    assert!(send(&plant, -5.9, 1.1) && !send(&plant, -20.0, 1.2));
+    plant.rig.station.inbox.sync().unwrap();
+    plant.restart();
+    assert!(!send(&plant, -20.0, 1.2));
+    // A date that is yet to come can't stick.
+    assert!(send(&plant, 5.0, 1.3) && send(&plant, -6.0, 1.4));
+}
+
+#[test]
+fn a_reading_for_a_cycle_that_is_ahead_of_the_clock_is_taken_before_the_registry_answers() {
+    START.set("2061-06-01T12:00:00Z".parse().unwrap());
+    let rig = Rig::new();
+    let meter = METER.replace("2027", "2061");
+    rig.put("meter.csv", &meter);
+    let sent = rig
+        .station
+        .inbox
+        .deliver("meter.csv", meter.replace("11:55", "11:56").as_bytes());
+    assert_eq!(sent, Ok(()));
 }
 
 #[test]
@@ -120,4 +169,16 @@ fn a_tolerance_that_summarize_refuses_is_refused() {
         let cause = crate::run(config.clone()).unwrap_err().to_string();
         assert!(cause.starts_with("tolerance"), "{cause}");
     }
+}
+
+#[test]
+fn its_own_receipt_for_a_tie_that_is_gone_stops_nothing() {
+    let rig = Rig::with_readings();
+    let before = rig.digest().unwrap();
+    rig.put(
+        "ties.saved.csv",
+        "time,tie,feeder\n2027-06-01T11:00:00Z,k,b",
+    );
+    assert_eq!(rig.digest(), Ok(before));
+    assert!(!rig.station.awaits_switch(&setting(0)));
 }

@@ -355,3 +355,30 @@ async fn a_clock_that_jumps_ahead_and_back_costs_no_period() {
         assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, expected));
     }
 }
+
+#[tokio::test]
+async fn an_old_period_that_a_restored_registry_ends_again_costs_the_running_one_nothing() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    let old = Setting {
+        start: at(-2, 0.0),
+        ..plant.registry.clone()
+    };
+    plant.rig.station.follow(1, &old, None).await;
+    assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0));
+}
+
+#[tokio::test]
+async fn a_search_for_older_input_holds_up_no_new_one() {
+    let mut plant = draining([1.0; 2]).await;
+    let stuck = std::sync::mpsc::channel();
+    lock(&plant.rig.station.steering).courses[0].wait_for(stuck.1);
+    plant.load.insert(0, 3.5);
+    plant.forecast(-1);
+    let began = Instant::now();
+    while given(&plant, 0) != 2.0 {
+        assert!(began.elapsed() < Duration::from_mins(1));
+        plant.rig.station.steer();
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

@@ -1,6 +1,4 @@
-//! A pass holds across the band, within the stated errors, and against the devices' real limits.
-
-use grid::Complex;
+//! A pass holds within the stated errors, and against the devices' real limits.
 
 use super::plant::Plant;
 use super::*;
@@ -88,47 +86,6 @@ async fn what_a_limit_clips_from_a_chargers_plan_stays_owed() {
 }
 
 #[tokio::test]
-async fn outputs_keep_the_limits_at_every_voltage_of_the_band() {
-    for is_fallback in [false, true] {
-        let rig = Rig::with_readings();
-        rig.put(
-            "area.toml",
-            &(rig.read("area.toml") + "\ninterface_voltage_pu = [1.0, 1.04]"),
-        );
-        let weak = NETWORK
-            .replace("0.001 0.001", "0.3 0.25")
-            .replace("1.1 0.9]", "1.06 0.94]");
-        rig.put("network.m", &weak);
-        let day = rig.station.study(&setting(0)).study.unwrap().day.day;
-        match is_fallback {
-            true => drop(rig.fall_back(0, -1.2).await),
-            false => drop(rig.pass(-1.2).await),
-        }
-        let text = rig.read("state/outputs/now.csv");
-        let numbers =
-            |row: &str| Vec::from_iter(row.split(',').skip(2).map(|it| it.parse::<f64>().unwrap()));
-        let rows = Vec::from_iter(text.lines().skip(1).map(numbers));
-        for share in [0.0, 0.25, 0.5, 0.75, 1.0] {
-            let output = |row: &Vec<f64>| {
-                let pair = |at: usize| Complex::new(row[at], row[at + 1]) / day.network.base_mva;
-                match row.len() < 6 {
-                    true => pair(0),
-                    false => pair(2) * (1.0 - share) + pair(4) * share,
-                }
-            };
-            let outputs = Vec::from_iter(rows.iter().map(output));
-            let (_, voltages) = day
-                .solve(&day.period(0), &outputs, 1.0 + 0.04 * share)
-                .unwrap();
-            assert!(
-                rows.len() == 2 && voltages[1].norm() <= 1.06 + 1e-6,
-                "{text}"
-            );
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_fallback_that_no_dispatch_can_carry_says_how_far_short_it_is() {
     let mut plant = Plant::new([0.0; 2], [0.0; 2]);
     plant.load.insert(0, 3.2);
@@ -146,47 +103,4 @@ async fn a_fallback_that_no_dispatch_can_carry_says_how_far_short_it_is() {
         .err();
     let detail = rejection.unwrap().verification.detail;
     assert!(detail.contains(", 1.2"), "{detail}");
-}
-
-/// Only battery `b` can keep its bus within limits that are narrower than the band. Gives what it
-/// is told at each end, in MW.
-async fn at_the_ends(reactance: f64, is_fallback: bool) -> (Plant, [f64; 2]) {
-    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-    let network = (plant.rig.read("network.m"))
-        .replace("1.1 0.9];", "1.005 0.995];")
-        .replace("0.00001 0.00001", &format!("0.04 {reactance}"));
-    plant.rig.put("network.m", &network);
-    let schedule = match is_fallback {
-        true => plant.fallback(1.0),
-        false => plant.summary(1.0).await,
-    };
-    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
-    let row = plant.orders(0).remove("b").unwrap();
-    (plant, [row["p_low_mw"], row["p_high_mw"]])
-}
-
-#[tokio::test]
-async fn a_bus_that_no_one_dispatch_can_hold_gets_outputs_for_each_end() {
-    for is_fallback in [true, false] {
-        // Its voltage must be moved by 0.005 pu each way, through 0.04 pu of resistance.
-        let (_, [low, high]) = at_the_ends(0.0001, is_fallback).await;
-        assert!(low > 0.12 && high < -0.08, "{low} and {high}");
-    }
-}
-
-#[tokio::test]
-async fn stores_give_the_same_across_the_band_if_reactive_power_can_do_the_rest() {
-    let (_, [low, high]) = at_the_ends(0.04, true).await;
-    assert!((low - high).abs() < 1e-6, "{low} and {high}");
-}
-
-/// A known issue: `journal/bugs/band-ends-move-charge.md`.
-#[tokio::test]
-#[should_panic(expected = "it is sure of a charge that depends on the voltage")]
-async fn a_store_that_must_follow_the_voltage_is_booked_at_the_middle() {
-    let (plant, [low, high]) = at_the_ends(0.0001, true).await;
-    assert!(
-        (low - high).abs() < 0.01 || plant.believed("b").is_none(),
-        "it is sure of a charge that depends on the voltage"
-    );
 }

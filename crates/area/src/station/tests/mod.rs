@@ -1,5 +1,7 @@
 //! A live station on a two-bus feeder, driven as its agent drives it.
 
+mod band;
+mod clocks;
 mod coarse;
 mod following;
 mod in_force;
@@ -64,6 +66,8 @@ fn setting(later: i32) -> Setting {
         is_live: false,
         reported: None,
         saved: None,
+        incarnation: 1,
+        has_alarm: false,
     }
 }
 

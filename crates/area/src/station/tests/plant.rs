@@ -21,6 +21,8 @@ const ROWS: i32 = 30;
 pub struct Plant {
     pub rig: Rig,
     pub clock: Arc<Mutex<Timestamp>>,
+    /// How far the area's machine is ahead of that.
+    pub clock_error: Arc<Mutex<SignedDuration>>,
     /// What batteries `a` and `b` really hold.
     pub mwh: [f64; 2],
     /// The most by which the outputs have taken either past empty or full.
@@ -32,6 +34,8 @@ pub struct Plant {
     errors: [f64; 2],
     /// The share of its capacity that each battery keeps.
     pub reserve: f64,
+    /// How far up the band the interface stands, if the plant follows that.
+    pub voltage: Option<f64>,
     /// What the registry would say besides the cycle.
     pub registry: Setting,
 }
@@ -46,12 +50,14 @@ impl Plant {
         let mut plant = Self {
             rig: Rig::new(),
             clock: Arc::new(at(0, -6.0).into()),
+            clock_error: Arc::default(),
             mwh,
             overrun: 0.0,
             load: BTreeMap::new(),
             sun: BTreeMap::new(),
             errors,
             reserve: 0.0,
+            voltage: None,
             registry: Setting {
                 is_live: true,
                 periods: PERIODS,
@@ -78,15 +84,24 @@ impl Plant {
         plant
     }
 
+    /// One in which only battery `b` can keep its bus within limits that are narrower than the band.
+    pub fn narrow(mwh: [f64; 2], reactance: f64) -> Self {
+        let plant = Self::new(mwh, [0.0; 2]);
+        let network = (LINE.replace("1.1 0.9];", "1.005 0.995];"))
+            .replace("0.00001 0.00001", &format!("0.04 {reactance}"));
+        plant.rig.put("network.m", &network);
+        plant
+    }
+
     /// A new process, which has yet to reach the registry.
     pub fn start(&mut self) {
         self.start_with(&self.rig.station.config.clone());
     }
 
-    fn start_with(&mut self, config: &Config) {
-        let clock = self.clock.clone();
-        self.rig.station =
-            Station::with_clock("a", config, Clock::new(move || *lock(&clock))).unwrap();
+    pub fn start_with(&mut self, config: &Config) {
+        let (clock, error) = (self.clock.clone(), self.clock_error.clone());
+        let machine = Clock::new(move || *lock(&clock) + *lock(&error));
+        self.rig.station = Station::with_clock("a", config, machine).unwrap();
     }
 
     /// Starts it with tie `k` on branch 2. It has never switched, and `b` is the neighbour.
@@ -199,7 +214,11 @@ impl Plant {
     }
 
     pub fn told(&self, period: i32, id: &str) -> f64 {
-        self.orders(period).get(id).map_or(0.0, |row| row["p_mw"])
+        let given = |row: &BTreeMap<String, f64>| match self.voltage.zip(row.get("p_low_mw")) {
+            Some((share, low)) => low + share * (row["p_high_mw"] - low),
+            None => row["p_mw"],
+        };
+        self.orders(period).get(id).map_or(0.0, given)
     }
 
     /// What the batteries will hold at `time`, if the files stay as they are.

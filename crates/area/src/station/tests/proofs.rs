@@ -35,6 +35,28 @@ async fn no_summary_rests_on_pages_that_are_lost_or_damaged() {
 }
 
 #[tokio::test]
+async fn damage_in_the_state_never_replaces_an_archived_page() {
+    let rig = Rig::with_readings();
+    rig.reprove(1, rig.prove().await).await;
+    let pack = rig.packs().remove(0);
+    // The next summary keeps one of the two periods, and the page of the other is then damaged.
+    rig.put("profiles.csv", &forecast([0.5, 1.0, 1.0, 1.0]));
+    let second = rig.prove().await;
+    let index = crate::archive::Private::decode("", &second.private)
+        .unwrap()
+        .evidence;
+    let evidence = certificate::Evidence::from_bytes(&index, pack.parent()).unwrap();
+    let mut bytes = vec![0; pack.metadata().unwrap().len() as usize + 1];
+    for (_, at, page) in evidence.intact_pages().filter(|it| pack.ends_with(it.0)) {
+        bytes[at as usize..][..page.len()].copy_from_slice(&page);
+    }
+    assert!(bytes.iter().any(|it| *it != 0));
+    fs::write(&pack, bytes).unwrap();
+    rig.reprove(2, second).await;
+    crate::reprove(&rig.folder.path().join("archive/cycle-1.proof")).unwrap();
+}
+
+#[tokio::test]
 async fn pages_stay_only_while_a_saved_proof_or_the_process_needs_them() {
     let rig = Rig::with_readings();
     let saved = rig.prove().await;

@@ -1,5 +1,6 @@
 //! Seeded runs of gates, forecasts, readings, cuts, restarts and wipes, at any minute of a period.
 
+use jiff::SignedDuration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,7 +18,17 @@ struct Tally {
     charges_known: usize,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Plain,
+    /// It also stays down for minutes, and is sent bad lists.
+    Rough,
+    /// The same, with batteries that must follow a voltage that wanders.
+    Narrow,
+}
+
 struct Run {
+    kind: Kind,
     plant: Plant,
     random: ChaCha8Rng,
     /// The schedule that the area has yet to receive, and its period.
@@ -28,16 +39,21 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, kind: Kind) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mwh = [(); 2].map(|()| CAPACITY * random.random::<f64>().powi(2));
         let errors = [[0.0, 0.0], [0.03, 0.2]][seed as usize % 2];
-        let mut plant = Plant::new(mwh, errors);
+        let mut plant = match kind {
+            // With none, `b` could carry no period.
+            Kind::Narrow => Plant::narrow(mwh.map(|it| it.clamp(0.2, 1.8)), 0.0001),
+            _ => Plant::new(mwh, errors),
+        };
         if seed >= SEEDS_WITH_NO_RESERVE {
             plant.reserve = 0.3;
             plant.price(50.0);
         }
         Self {
+            kind,
             plant,
             random,
             waiting: None,
@@ -47,7 +63,10 @@ impl Run {
     }
 
     async fn close_gate(&mut self) {
-        let p_mw = self.random.random_range(-1.0..2.0);
+        let p_mw = match self.kind {
+            Kind::Narrow => self.random.random_range(0.9..1.5),
+            _ => self.random.random_range(-1.0..2.0),
+        };
         let schedule = match self.random.random_bool(0.6) {
             true => self.plant.summary(p_mw).await,
             false => self.plant.fallback(p_mw),
@@ -68,7 +87,7 @@ impl Run {
                 return false;
             }
             8..14 => plant.read(),
-            14..16 => {
+            14..16 if self.kind != Kind::Narrow => {
                 plant.mwh[random.random_range(0..2)] *= f64::from(random.random_range(0..2)) * 0.8;
                 plant.read();
                 return false;
@@ -82,6 +101,21 @@ impl Run {
                 self.passed.clear();
                 return false;
             }
+            _ if self.kind == Kind::Plain => {}
+            27..29 => {
+                let down = SignedDuration::from_secs(random.random_range(0..480));
+                plant.run_unwatched((plant.now() + down).min(at(self.open, 0.0)));
+                plant.restart();
+                return false;
+            }
+            29 => {
+                plant.rig.put("outages.csv", "id\nmisspelt");
+                plant.rig.guard();
+                plant.run_unwatched(plant.now() + SignedDuration::from_mins(2));
+                plant.rig.put("outages.csv", "id");
+                return false;
+            }
+            30..34 => plant.voltage = [None, Some(0.0), Some(1.0)][random.random_range(0..3)],
             _ => {}
         }
         true
@@ -111,7 +145,8 @@ impl Run {
             )?;
             let loading = plant.loading(period, is_scheduled);
             ensure(
-                loading <= 1.0 + 1e-5,
+                // The plant's own flow leaves out the losses of the narrow one's second branch.
+                loading <= 1.0 + 1e-5 || self.kind == Kind::Narrow,
                 format!("period {period} loads the line to {loading}"),
             )?;
         }
@@ -121,8 +156,12 @@ impl Run {
         {
             if let Some(believed) = plant.believed(id) {
                 tally.charges_known += 1;
+                let spread = plant.study().conditions.spreads.get(id).copied();
+                let [less, more] = spread
+                    .filter(|_| self.kind == Kind::Narrow)
+                    .unwrap_or_default();
                 ensure(
-                    (believed - mwh).abs() < 1e-4,
+                    (believed - less - 1e-4..believed + more + 1e-4).contains(&mwh),
                     format!("{id} will hold {mwh} MWh, not {believed}"),
                 )?;
             }
@@ -155,11 +194,10 @@ impl Run {
     }
 }
 
-#[tokio::test]
-async fn the_plant_stays_within_its_limits_and_the_area_knows_its_charge() {
+async fn run_seeds(kind: Kind, seeds: u64) {
     let mut tally = Tally::default();
-    for seed in 0..SEEDS {
-        let (mut run, lead) = (Run::new(seed), [5.0, 5.0, 20.0][seed as usize % 3]);
+    for seed in 0..seeds {
+        let (mut run, lead) = (Run::new(seed, kind), [5.0, 5.0, 20.0][seed as usize % 3]);
         for minute in -6..MINUTES {
             if let Err(wrong) = run.step(minute, lead, &mut tally).await {
                 panic!("seed {seed}, minute {minute}: {wrong}");
@@ -167,9 +205,29 @@ async fn the_plant_stays_within_its_limits_and_the_area_knows_its_charge() {
         }
     }
     // An area that passes nothing, or knows no charge, would be safe too.
-    let steps = SEEDS as usize * MINUTES as usize;
+    let steps = seeds as usize * MINUTES as usize;
+    let steps = if kind == Kind::Plain {
+        steps
+    } else {
+        steps / 2
+    };
     assert!(
         tally.passes > steps / 30 && tally.with_outputs > steps / 2 && tally.charges_known > steps,
         "{tally:?}"
     );
+}
+
+#[tokio::test]
+async fn the_plant_stays_within_its_limits_and_the_area_knows_its_charge() {
+    run_seeds(Kind::Plain, SEEDS).await;
+}
+
+#[tokio::test]
+async fn so_it_does_through_downtime_and_bad_lists() {
+    run_seeds(Kind::Rough, 12).await;
+}
+
+#[tokio::test]
+async fn so_it_does_wherever_the_voltage_stands_and_whichever_columns_it_follows() {
+    run_seeds(Kind::Narrow, 8).await;
 }

@@ -213,3 +213,79 @@ async fn a_state_that_was_rolled_back_recalls_no_dropped_row() {
     plant.read();
     assert!(plant.rig.guard().unwrap().limit.contains("no row"));
 }
+
+#[tokio::test]
+async fn a_process_that_ran_elsewhere_since_leaves_the_charge_unknown() {
+    for starts in [1, 2] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 5.0);
+        plant.registry.incarnation += starts;
+        plant.restart();
+        assert_eq!(plant.believed("a").is_some(), starts == 1);
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_that_was_found_is_not_forgotten_at_the_next_start() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 5.0);
+    // With no outputs to write, nothing else is booked.
+    plant.rig.put("outages.csv", "id\nmisspelt");
+    plant.start();
+    plant.rig.station.steer();
+    std::thread::sleep(course::PATIENCE);
+    plant.rig.guard();
+    plant.registry.incarnation += 1;
+    plant.registry.saved = Some((2, Digest::of(b"")));
+    plant.rig.station.note_ties(&plant.registry);
+    plant.rig.guard();
+    plant.rig.put("outages.csv", "id");
+    plant.registry.incarnation += 1;
+    plant.registry.saved = None;
+    plant.restart();
+    assert_eq!(plant.believed("a"), None);
+}
+
+/// The outputs are withdrawn for five minutes, and no summary is saved. Then the record and the
+/// outputs may go back, in place, to a snapshot from before.
+async fn after_a_pause(is_rolled_back: bool, is_cut_off: bool) -> Plant {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    let names = ["followed", "outputs/now.csv"];
+    let files = names.map(|name| plant.rig.folder.path().join("state").join(name));
+    let outputs = fs::read(&files[1]).unwrap();
+    // A new file would be taken for a copy.
+    let aside = files[0].with_extension("snapshot");
+    fs::hard_link(&files[0], &aside).unwrap();
+    plant.rig.put("outages.csv", "id\nmisspelt");
+    plant.registry.has_alarm = plant.rig.guard().is_some() && !is_cut_off;
+    plant.run_unwatched(at(0, 6.0));
+    plant.rig.put("outages.csv", "id");
+    if is_rolled_back {
+        fs::rename(aside, &files[0]).unwrap();
+        fs::write(&files[1], outputs).unwrap();
+    }
+    plant.registry.incarnation += 1;
+    plant.restart();
+    plant
+}
+
+#[tokio::test]
+async fn an_alarm_that_only_the_registry_has_shows_a_rollback() {
+    assert_eq!(after_a_pause(true, false).await.believed("a"), None);
+    assert_knows(&after_a_pause(false, false).await);
+}
+
+/// A known issue: `journal/bugs/silent-rollback-keeps-account.md`.
+#[tokio::test]
+#[should_panic(expected = "it counts outputs that did not stand")]
+async fn a_rollback_over_changes_that_the_registry_never_heard_of_is_missed() {
+    let plant = after_a_pause(true, true).await;
+    let truth = plant.mwh_at(plant.registry.start)[0];
+    assert!(
+        plant
+            .believed("a")
+            .is_none_or(|it| (it - truth).abs() < 1e-5),
+        "it counts outputs that did not stand"
+    );
+}

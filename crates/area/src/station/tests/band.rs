@@ -1,0 +1,147 @@
+//! Outputs keep the limits at every voltage of the band, whichever columns a plant follows.
+
+use grid::{Complex, Day};
+
+use super::gain::Gain;
+use super::plant::{Plant, at};
+use super::*;
+use crate::status::UNSAFE_BAND;
+
+/// The outputs of `now.csv`, per unit: the plain ones, or those this `share` of the way up the band.
+fn given(rig: &Rig, day: &Day, share: Option<f64>) -> Vec<Complex> {
+    let output = |row: &str| {
+        let cells = Vec::from_iter(row.split(',').skip(2).map(|it| it.parse().unwrap()));
+        let pair = |at: usize| Complex::new(cells[at], cells[at + 1]) / day.network.base_mva;
+        match share.filter(|_| cells.len() >= 6) {
+            Some(share) => pair(2) * (1.0 - share) + pair(4) * share,
+            None => pair(0),
+        }
+    };
+    let text = rig.read("state/outputs/now.csv");
+    text.lines().skip(1).map(output).collect()
+}
+
+/// The most by which a plant passes a limit anywhere in the band.
+fn excess(rig: &Rig, day: &Day, follows_voltage: bool) -> f64 {
+    let at = |share: f64| {
+        let outputs = given(rig, day, follows_voltage.then_some(share));
+        let voltage = day.band[0] + share * (day.band[1] - day.band[0]);
+        let (_, voltages) = day.solve(&day.period(0), &outputs, voltage).unwrap();
+        day.network.worst_limit(&voltages).amount
+    };
+    [0.0, 0.25, 0.5, 0.75, 1.0]
+        .map(at)
+        .into_iter()
+        .fold(0.0, f64::max)
+}
+
+/// At the bottom of the band the farm's line is full at 0.96 MW. At the top it takes 1.04 MW, but the
+/// shed's bus is at its limit. So only outputs that follow the voltage can export more than 0.96 MW.
+const FORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9; 3 1 0 0 0 0 1 1 0 20 1 1.041 0.9];
+mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.branch = [1 2 0.001 0.001 0 1 0 0 0 0 1 -360 360; 1 3 2 0.001 0 0 0 0 0 0 1 -360 360];";
+
+#[tokio::test]
+async fn the_plain_columns_keep_the_limits_across_the_band_if_any_outputs_can() {
+    for (p_mw, is_fallback) in [(-0.5, true), (-0.5, false), (-1.01, true), (-1.01, false)] {
+        let rig = Rig::with_readings();
+        rig.put(
+            "area.toml",
+            &(rig.read("area.toml") + "\ninterface_voltage_pu = [0.96, 1.04]"),
+        );
+        rig.put("network.m", FORK);
+        // The summary of a battery there would not reach so far.
+        let shed = if is_fallback {
+            "battery,1,0.5,,2,0.5"
+        } else {
+            "solar,1,0,,,"
+        };
+        let devices = DEVICES.replace("2,battery,1,0.5,,2,0.5", &format!("3,{shed}"));
+        rig.put("devices.csv", &devices);
+        let day = rig.station.study(&setting(0)).study.unwrap().day.day;
+        match is_fallback {
+            true => rig.fall_back(0, p_mw).await.unwrap(),
+            false => drop(rig.pass(p_mw).await),
+        }
+        let text = rig.read("state/outputs/now.csv");
+        for follows_voltage in [true, false] {
+            assert!(excess(&rig, &day, follows_voltage) <= 1e-6, "{text}");
+        }
+        assert_eq!(rig.status().alarms(), BTreeMap::new());
+        // They give up no more of the exchange than they must, and say so.
+        let made = |share| {
+            let outputs = given(&rig, &day, share);
+            day.solve(&day.period(0), &outputs, 1.0).unwrap().0.re * day.network.base_mva
+        };
+        assert!((made(Some(0.5)) - p_mw).abs() < 2e-3, "{text}");
+        assert!((made(None) - p_mw.max(-0.96)).abs() < 0.01, "{text}");
+        assert_eq!(rig.status().warnings.contains_key("band"), p_mw < -0.96);
+    }
+}
+
+/// Passes a fallback, and gives what `b` is told at each end, in MW.
+async fn at_the_ends(plant: &mut Plant) -> [f64; 2] {
+    plant.pass_fallback(1.0).await;
+    let row = plant.orders(0).remove("b").unwrap();
+    [row["p_low_mw"], row["p_high_mw"]]
+}
+
+#[tokio::test]
+async fn a_bus_that_no_one_dispatch_can_hold_gets_outputs_for_each_end_and_an_alarm() {
+    let mut plant = Plant::narrow([1.0; 2], 0.0001);
+    let day = plant.study().day;
+    // Its voltage must be moved by 0.005 pu each way, through 0.04 pu of resistance.
+    let [low, high] = at_the_ends(&mut plant).await;
+    assert!(low > 0.12 && high < -0.08, "{low} and {high}");
+    assert!(excess(&plant.rig, &day, true) <= 1e-6);
+    // The band is 0.01 pu wider than the limits, so half of that is the least.
+    let least = excess(&plant.rig, &day, false);
+    assert!((0.0049..0.0053).contains(&least), "{least}");
+    let alarms = plant.rig.status().alarms();
+    assert!(alarms[UNSAFE_BAND].contains("voltage"), "{alarms:?}");
+    plant.go_to(1, 0.0);
+    assert_eq!(plant.rig.status().alarms(), BTreeMap::new());
+}
+
+#[tokio::test]
+async fn stores_give_the_same_across_the_band_if_reactive_power_can_do_the_rest() {
+    let [low, high] = at_the_ends(&mut Plant::narrow([1.0; 2], 0.04)).await;
+    assert!((low - high).abs() < 1e-6, "{low} and {high}");
+}
+
+#[tokio::test]
+async fn a_store_that_follows_the_voltage_stays_in_range_wherever_that_stands() {
+    // It has room for two periods at that end of the band, and for many at the middle.
+    for (mwh, share) in [(0.12, 0.0), (1.93, 1.0)] {
+        let mut plant = Plant::narrow([1.0, mwh], 0.0001);
+        plant.voltage = Some(share);
+        let mut verdicts = Vec::new();
+        for period in 0..5 {
+            let schedule = plant.fallback(1.0);
+            verdicts.push(plant.receive(schedule).await);
+            plant.go_to(period, 10.0);
+        }
+        assert!(plant.overrun < 1e-6, "{}", plant.overrun);
+        assert_eq!(verdicts[..2], [Verdict::Passed; 2]);
+        plant.go_to(5, 0.0);
+        plant.read();
+        assert!(plant.study().conditions.spreads.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_summary_leaves_room_for_such_a_store_and_is_proved_again_from_the_archive() {
+    let mut plant = Plant::new([0.3; 2], [0.0; 2]);
+    plant.pass_fallback(1.0).await;
+    let (mwh, spread) = (0.0, [0.1, 0.2]);
+    let gains = [("a".into(), Gain { mwh, spread })].into();
+    lock(&plant.rig.station.followed).book(at(0, 0.0), plant.now(), &gains);
+    let (station, case) = (&plant.rig.station, plant.study());
+    let store = &case.day.stores[0];
+    assert_eq!([store.energy_min[0], store.energy_max[0]], [0.1, 1.8]);
+    let proof = station.summarise(&case, None).await.unwrap();
+    station.archive(2, proof.private).await.unwrap();
+    let file = plant.rig.folder.path().join("archive/cycle-2.proof");
+    assert_eq!(crate::reprove(&file).unwrap().2, Digest::of(&proof.summary));
+}

@@ -1,0 +1,130 @@
+//! What an area dates by a clock that later turns out to have been wrong.
+
+use jiff::SignedDuration;
+
+use super::live::{assert_knows, draining};
+use super::plant::{Plant, at};
+use super::*;
+
+impl Plant {
+    fn set_clock_ahead(&self, minutes: i64) {
+        *lock(&self.clock_error) = SignedDuration::from_mins(minutes);
+    }
+
+    fn compare_clocks(&self) {
+        let error = *lock(&self.clock_error);
+        self.rig.station.correct_clock(-error);
+    }
+
+    /// Whatever is booked from here on is not doubted for what came before.
+    async fn draining_on_time() -> Self {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 12.0);
+        plant.compare_clocks();
+        plant.rig.guard();
+        plant
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_a_wrong_clock_dated_leaves_the_charge_unknown() {
+    for minutes in [-10, 20, 0] {
+        let mut plant = Plant::draining_on_time().await;
+        plant.set_clock_ahead(minutes);
+        plant.start();
+        plant.rig.station.steer();
+        std::thread::sleep(course::PATIENCE);
+        plant.go_to(0, 12.5);
+        assert!(plant.orders(0).is_empty());
+        plant.run_unwatched(at(0, 14.0));
+        plant.compare_clocks();
+        assert_eq!(plant.believed("a").is_some(), minutes == 0, "{minutes}");
+        plant.read();
+        plant.rig.guard();
+        assert_knows(&plant);
+    }
+}
+
+#[tokio::test]
+async fn a_jump_that_ends_a_period_early_leaves_the_charge_unknown() {
+    let mut plant = Plant::draining_on_time().await;
+    plant.set_clock_ahead(20);
+    plant.go_to(0, 12.5);
+    plant.go_to(0, 14.0);
+    plant.compare_clocks();
+    assert_eq!(plant.believed("a"), None);
+}
+
+#[tokio::test]
+async fn a_start_under_a_wrong_clock_that_is_checked_at_once_costs_nothing() {
+    for minutes in [-3, 60] {
+        let mut plant = Plant::draining_on_time().await;
+        plant.set_clock_ahead(minutes);
+        plant.mwh[0] /= 2.0;
+        plant.start();
+        plant.read();
+        plant.compare_clocks();
+        plant.study();
+        assert_eq!(plant.rig.guard(), None);
+        assert_knows(&plant);
+    }
+}
+
+#[tokio::test]
+async fn a_loss_that_a_fast_clock_dated_holds_up_no_reading() {
+    let mut plant = Plant::draining_on_time().await;
+    fs::remove_file(plant.rig.folder.path().join("state/outputs/now.csv")).unwrap();
+    plant.set_clock_ahead(60);
+    plant.start();
+    plant.compare_clocks();
+    assert_eq!(plant.believed("a"), None);
+    plant.go_to(0, 13.0);
+    plant.read();
+    plant.rig.guard();
+    assert_knows(&plant);
+}
+
+#[tokio::test]
+async fn a_reading_that_came_while_it_was_down_is_judged_as_of_then() {
+    for (minute, is_known) in [(3.0, true), (11.0, false)] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.rig.station.inbox.sync().unwrap();
+        // The folder is another, since the last process still watches its own.
+        let mut config = plant.rig.station.config.clone();
+        config.folder = config.folder.join("moved");
+        fs::create_dir(&config.folder).unwrap();
+        for name in [
+            "area.toml",
+            "network.m",
+            "devices.csv",
+            "profiles.csv",
+            "meter.csv",
+        ] {
+            fs::write(config.folder.join(name), plant.rig.read(name)).unwrap();
+        }
+        let file = config.folder.join("charge.csv");
+        fs::write(&file, format!("time,id,mwh\n{},a,0.9", at(0, minute))).unwrap();
+        let came = SystemTime::now() - Duration::from_mins(9);
+        fs::File::open(file).unwrap().set_modified(came).unwrap();
+        plant.run_unwatched(at(0, 12.0));
+        plant.start_with(&config);
+        assert_eq!(plant.believed("a").is_some(), is_known);
+    }
+}
+
+#[test]
+fn a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.run_unwatched(at(2, 0.0));
+    plant.set_clock_ahead(-10);
+    plant.compare_clocks();
+    let text = format!("time,p_mw,q_mvar\n{},1,0", at(2, 0.1));
+    assert_eq!(
+        plant
+            .rig
+            .station
+            .inbox
+            .deliver("meter.csv", text.as_bytes()),
+        Ok(())
+    );
+}

@@ -1,0 +1,10 @@
+# clock-jump-while-cut-off
+
+State: fixed. Rank 1.
+
+- **Found by:** a model tester, on the first fixes to the area. `0e0760a` has it too.
+- **How it showed:** A clock stepped 20 minutes ahead while the area was cut off. The outputs went, but counted as followed, and it passed for 0.256 MWh of 0.121.
+- **Cause:** It took the period for ended, so it booked nothing.
+- **Fix:** That of `slow-clock-restart-unbooks`.
+- **Cost:** The outputs still go until the link is back, with no alarm. Without the registry, a wrong step looks like a right one.
+- **Test:** `a_jump_that_ends_a_period_early_leaves_the_charge_unknown` in `crates/area/src/station/tests/clocks.rs`, seen to fail with the fix taken out. The tester's script holds.
