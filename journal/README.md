@@ -7,6 +7,7 @@ The [docs](../README.md) describe the present.
 | part | entry | decides |
 | --- | --- | --- |
 | The whole | [baseline](baseline.md) | What stood in the way of the first fast cycle |
+| | [releases](releases.md) | The times of earlier releases |
 | | [many-machines](many-machines.md) | What changed on real networks |
 | Inputs | [readers](readers.md) | How files are read, and what is refused |
 | | [substations](substations.md) | Real substations, and limits on the exchange |

@@ -1,0 +1,23 @@
+# The times of earlier releases
+
+These are of the work that became 0.2.0, by the method of [the benchmarks](../docs/benchmarks.md#the-gate-cycle-on-one-machine).
+Release 0.1.0 (`fc1ba1d`) ran in turn with it on the same fleet, three times each. No area fell back or failed verification.
+
+| seconds with AVX2, unless named | realistic, seed 2702, `391844e` | 0.1.0 | plain, seed 2703, `584c8ec` | 0.1.0 |
+| --- | --- | --- | --- | --- |
+| storm cycle | 14.0 to 16.7 | 27.7 to 30.7 | 10.1 to 10.6 | 12.4 to 14.4 |
+| update to saved: p50 | 9.6 to 11.6 | 15.1 to 16.7 | 6.0 to 6.2 | 8.0 to 9.4 |
+| the same: max | 12.5 to 15.0 | 26.3 to 29.4 | 8.6 to 9.0 | 11.1 to 12.8 |
+| gate to published | 0.76 to 0.84 | 0.37 to 0.39 | 0.68 to 0.76 | 0.36 to 0.37 |
+| gate to the last result | 1.4 to 1.6 | 1.2 | 1.5 | 1.3 |
+| next cycle | 3.7 to 4.7 | 19.0 to 21.1 | 3.6 to 3.7 | 7.6 to 9.6 |
+| share of the provable savings kept | 99.97% | 99.95% | 99.97% | 99.92% |
+| one round of summaries, MB | 64 | 29 | 64 | 30 |
+| the areas' peaks added up, GB | 23 | 18 | 21 | 16 |
+| a scheduler's peak, MB | 930 to 970 | 310 to 320 | 910 | 400 to 430 |
+| storm cycle on another machine, with AVX-512, both at `391844e` | 9.4 to 9.6 | 16.0 to 17.9 | 6.9 to 7.2 | 8.8 to 9.0 |
+| next cycle there | 3.2 to 3.5 | 14.0 to 17.4 | 2.9 to 3.6 | 8.8 to 9.7 |
+
+The summaries' energy columns make the solve slower than 0.1.0's.
+
+The first version, `fc6136e`, took 96 to 136 s for the plain storm of seed 2701, and 17 to 26 s for the next cycle, with no outputs. In turn with it, `593b3d2` took 9.7 to 9.9 s and 3.4 to 3.7 s.
