@@ -60,8 +60,8 @@ function congestion(lines) {
   const row = (line) => [
     `${line.branch}`,
     `${line.from_bus} to ${line.to_bus}`,
-    number(line.rating_mva),
-    number(line.peak_mva),
+    line.rating_mva > 0 ? number(line.rating_mva) : "angle limit",
+    line.rating_mva > 0 ? number(line.peak_mva) : `${number(line.peak_mva)} over`,
     `${line.periods}`,
   ];
   const headings = ["Branch", "Buses", "Rating (MVA)", "Peak (MVA)", "Periods at limit"];

@@ -5,6 +5,7 @@
 
 mod clock;
 mod config;
+mod congestion;
 mod gate;
 mod heartbeat;
 mod inputs;

@@ -1,20 +1,13 @@
 //! From what the gate froze to a schedule.
 
-use std::cmp::Reverse;
-
-use grid::matpower::Case;
 use ledger::{Frozen, FrozenArea};
-use optimiser::{Area, AreaSet, Ending, GridState, Offer, Outcome, Prices, Violations, optimise};
+use optimiser::{Area, AreaSet, Ending, Offer, Outcome, Prices, Violations, optimise};
 use protocol::calls::MAX_MESSAGE_BYTES;
-use summary::{Basis, Congestion, FallbackReason, Header, Part, Schedule};
+use summary::{Basis, FallbackReason, Header, Part, Schedule};
 
+use crate::congestion::congested;
 use crate::sets::Sets;
 use crate::{Inputs, listings};
-
-/// Every area gets the header, so it names only the worst branches.
-const CONGESTED_LISTED: usize = 10;
-/// A branch counts as congested above this share of its rating.
-const CONGESTED_SHARE: f64 = 0.999;
 
 /// With more of the grid's own schedule than this, the areas' might not fit in a message.
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -189,32 +182,6 @@ fn connect<'a>(
         ))
     });
     connected.unzip()
-}
-
-fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
-    let rated = case
-        .branches
-        .iter()
-        .enumerate()
-        .filter(|(_, branch)| branch.rate_mva > 0.0);
-    let congestion = rated.map(|(row, branch)| {
-        let loads = periods.iter().map(|state| state.loading_mva(row));
-        Congestion {
-            branch: row as u32 + 1,
-            from_bus: case.buses[branch.from].id,
-            to_bus: case.buses[branch.to].id,
-            rating_mva: branch.rate_mva,
-            peak_mva: loads.clone().fold(0.0, f64::max),
-            periods: loads
-                .filter(|&mva| mva >= CONGESTED_SHARE * branch.rate_mva)
-                .count() as u32,
-        }
-    });
-    let mut congested: Vec<_> = congestion.filter(|line| line.periods > 0).collect();
-    let overload_kva = |line: &Congestion| (1e3 * (line.peak_mva - line.rating_mva)) as u64;
-    congested.sort_by_key(|line| Reverse((overload_kva(line), line.periods)));
-    congested.truncate(CONGESTED_LISTED);
-    congested
 }
 
 #[cfg(test)]

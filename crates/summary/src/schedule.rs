@@ -70,6 +70,7 @@ pub struct Congestion {
     pub branch: u32,
     pub from_bus: u64,
     pub to_bus: u64,
+    /// 0 for a branch that passes an angle limit. Its peak is then the MW that the excess drives.
     pub rating_mva: f64,
     pub peak_mva: f64,
     /// How many periods it spends at its limit.

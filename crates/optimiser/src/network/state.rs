@@ -27,6 +27,8 @@ pub struct GridState {
     pub flows: Vec<[Complex; 2]>,
     /// The same for each DC line.
     pub dc_flows: Vec<[Complex; 2]>,
+    /// The rows of the branches that pass an angle limit, and the MW that each excess drives.
+    pub angle_excesses: Vec<(usize, f64)>,
     pub violations: Violations,
 }
 
@@ -257,16 +259,20 @@ impl GridIterate<'_> {
                 }
             }
         }
-        let turns = self.flows.iter().flat_map(|flows| &flows.turns);
-        for excess in turns.flat_map(|turns| turns.limit.value.0) {
-            violations.overload_mva = violations.overload_mva.max(beyond(excess, TOLERANCE));
-        }
+        let mut angle_excesses = Vec::new();
         let mut flows = vec![[Complex::ZERO; 2]; case.branches.len()];
         for (index, branch) in grid.branches.iter().enumerate() {
             let mut ends = (self.flows[index / LANES].power).map(|end| end.lane(index % LANES));
             if let Some(rating) = branch.rating {
                 let overload = beyond(loading_mva(ends) - rating, TOLERANCE);
                 violations.overload_mva = violations.overload_mva.max(overload);
+            }
+            for turns in &self.flows[index / LANES].turns {
+                let excess = turns.limit.value.0[index % LANES];
+                if excess > TOLERANCE {
+                    violations.overload_mva = violations.overload_mva.max(excess);
+                    angle_excesses.push((branch.row, excess));
+                }
             }
             if branch.is_reversed {
                 ends.reverse();
@@ -298,6 +304,7 @@ impl GridIterate<'_> {
             generation,
             flows,
             dc_flows,
+            angle_excesses,
             violations,
         }
     }
