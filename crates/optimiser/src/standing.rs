@@ -7,7 +7,7 @@ use crate::joint::Bound;
 use crate::network::PENALTY_LEFT;
 
 /// The share of the possible savings that may be left unproven: at first, and on a hard day.
-const SAVINGS_LEFT: [f64; 2] = [4e-4, 6e-3];
+pub const SAVINGS_LEFT: [f64; 2] = [4e-4, 6e-3];
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
 /// Below this share of the whole cost, differences are rounding.

@@ -6,6 +6,7 @@
 
 use crate::day::Candidate;
 use crate::network::Model;
+use crate::standing::SAVINGS_LEFT;
 use crate::{Ending, Outcome};
 
 /// What further solves multiply the penalties by. The last is hard to solve, and seldom needed.
@@ -40,7 +41,7 @@ impl Excess {
 pub fn least_violating(spread: f64, solve: impl Fn(f64) -> (Outcome, Excess)) -> Outcome {
     let for_dearest = Some(STRICTER[0] * spread).filter(|it| *it > STRICTER[1]);
     let (mut best, mut excess) = solve(1.0);
-    let mut is_proven = false;
+    let (on_plan, mut is_proven) = (best.costs.cost_on_plan, false);
     for strictness in STRICTER.into_iter().chain(for_dearest).chain(FURTHER) {
         let is_lawful = best.ending != Ending::Failed && excess.is_none();
         if is_lawful || is_proven && FURTHER.contains(&strictness) {
@@ -58,5 +59,22 @@ pub fn least_violating(spread: f64, solve: impl Fn(f64) -> (Outcome, Excess)) ->
     if !is_proven && !excess.is_none() {
         best.ending = Ending::Failed;
     }
+    if excess.is_none() {
+        restate_savings(&mut best, on_plan);
+    }
     best
+}
+
+/// A schedule that pays no penalty is compared with the plans at the ordinary ones, whichever solve
+/// found it, unless its relief cost more than those.
+fn restate_savings(outcome: &mut Outcome, on_plan: f64) {
+    let costs = &mut outcome.costs;
+    if costs.cost <= on_plan && on_plan < costs.cost_on_plan {
+        costs.cost_on_plan = on_plan;
+        let unproven = costs.cost - costs.cost_lower_bound;
+        if outcome.ending == Ending::Optimal && unproven > SAVINGS_LEFT[0] * (on_plan - costs.cost)
+        {
+            outcome.ending = Ending::Stopped;
+        }
+    }
 }

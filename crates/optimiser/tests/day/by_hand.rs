@@ -338,3 +338,21 @@ fn a_store_that_is_sold_counts_only_its_margin_as_savings() {
         0.1,
     );
 }
+
+#[test]
+fn raised_penalties_do_not_inflate_the_savings_of_a_lawful_schedule() {
+    // The cheap area can shed 30 MW. Only a dear one, for far more than the penalty, can shed more.
+    let on_plan = |rate_mva: f64| {
+        let mut fleet = pair(rate_mva, &[1.0]);
+        fleet.members.push(Member {
+            summary: summary(1, [1.0, 0.0], &rectangle([0.0, 1.0], [0.0, 1.0]), vec![]),
+            price: 1e4,
+            ..pair(0.0, &[1.0]).members.remove(0)
+        });
+        let outcome = fleet.solve();
+        assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
+        assert!(outcome.violations.is_none(), "{outcome}");
+        outcome.costs.cost_on_plan
+    };
+    assert_near(on_plan(70.9) / on_plan(71.1), 1.0, 0.02);
+}
