@@ -6,7 +6,7 @@ use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::network::{Dispatch, GridIterate, Model, Site};
 use crate::transmission::Conditions;
-use crate::{Area, Bus, GridState, Offer, Transmission};
+use crate::{Area, Bus, GridState, Offer, Transmission, starts};
 
 pub struct Day<'a> {
     pub crew: &'a Crew,
@@ -196,13 +196,21 @@ impl<'a> Day<'a> {
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
-    pub fn on_plan(&self, warmth: f64) -> (Candidate, Vec<GridIterate<'_>>) {
+    pub fn on_plan(
+        &self,
+        warmth: f64,
+        should_stop: &dyn Fn() -> bool,
+    ) -> (Candidate, Vec<GridIterate<'_>>) {
         let solve = |(period, outlook)| {
             let points = self.flexible.iter().map(|it| (it.site, it.set.nearest()));
             self.model
                 .dispatch(outlook, &self.exchanges(period, points), warmth)
         };
-        let solved = self.crew.map(self.outlooks.iter().enumerate(), solve);
+        let mut solved = self.crew.map(self.outlooks.iter().enumerate(), solve);
+        // In an ordinary solve, most violations are for the areas to relieve.
+        if self.model.strictness > 1.0 {
+            starts::try_others(self, &mut solved, warmth, should_stop);
+        }
         let (periods, starts) = solved.into_iter().unzip();
         let costs = self
             .crew

@@ -21,6 +21,7 @@ mod roster;
 mod search;
 mod sparse;
 mod standing;
+mod starts;
 mod strictness;
 mod transmission;
 

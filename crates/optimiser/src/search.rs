@@ -48,7 +48,7 @@ pub fn optimise(
         let solve = |outlooks: &[Conditions]| {
             least_violating(spread, |strictness| {
                 let day = Day::new(crew, grid, outlooks, areas, strictness);
-                let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
+                let (on_plan, starts) = day.on_plan(Joint::warmth(&day), should_stop);
                 let roster = Roster::new(&day, &on_plan);
                 let mut joint = Joint::new(&roster, starts);
                 let bound = joint.first_bound(&on_plan);

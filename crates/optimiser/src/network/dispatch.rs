@@ -102,15 +102,25 @@ impl Model<'_> {
         let (period, warm) = self.step_boldly(flat, warmth);
         let mut best = (period.dispatch(), warm.unwrap_or_else(|| period.clone()));
         if !best.0.is_solved() {
-            let barrier = RESUMING_MW * period.price_level();
-            descend(period, barrier, warmth, &mut best);
+            period.start_from(warmth, &mut best);
         }
-        // A violation may be only a local optimum. An ordinary solve leaves that to the stricter ones.
-        if !best.0.is_solved() || !best.0.is_lawful() && self.strictness > 1.0 {
-            let mw = AFRESH_MW * self.strictness;
-            descend(flat(mw), mw * self.dearest_mwh, warmth, &mut best);
+        if !best.0.is_solved() {
+            self.start_afresh(outlook, AFRESH_MW * self.strictness, warmth, &mut best);
         }
         best
+    }
+
+    /// Tries checked steps from a flat start, with a barrier of so many MW at the dearest price.
+    pub fn start_afresh<'a>(
+        &'a self,
+        outlook: &Conditions,
+        mw: f64,
+        warmth: f64,
+        best: &mut Solved<'a>,
+    ) {
+        let barrier = mw * self.dearest_mwh;
+        let flat = GridIterate::new(self, outlook, best.1.exchanges.clone(), barrier);
+        descend(flat, barrier, warmth, best);
     }
 
     /// Returns the last iterate, and the warm one.
@@ -161,7 +171,18 @@ impl Model<'_> {
     }
 }
 
-impl GridIterate<'_> {
+impl<'a> GridIterate<'a> {
+    /// Tries checked steps from here, for `best`'s loads and exchanges. Its equipment must be the same.
+    pub fn start_from(mut self, warmth: f64, best: &mut Solved<'a>) {
+        for (nodes, own) in self.nodes.iter_mut().zip(&best.1.nodes) {
+            nodes.load = own.load;
+        }
+        self.exchanges.clone_from(&best.1.exchanges);
+        self.measure();
+        let barrier = RESUMING_MW * self.price_level();
+        descend(self, barrier, warmth, best);
+    }
+
     pub(super) fn wanted_gap(&self) -> f64 {
         ACCURACY * self.cost().abs().max(1.0)
     }

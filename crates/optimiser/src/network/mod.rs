@@ -12,7 +12,7 @@ mod output;
 mod state;
 mod turn;
 
-pub(crate) use dispatch::{Dispatch, PENALTY_LEFT};
+pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved};
 pub(crate) use iterate::GridIterate;
 pub use state::{GridState, Violations};
 

@@ -71,6 +71,17 @@ pub(crate) struct Conditions<'a> {
     pub dc_ways_closed: Vec<Way>,
 }
 
+impl Conditions<'_> {
+    /// Whether the two differ only in their load.
+    pub fn has_equipment_of(&self, other: &Self) -> bool {
+        let unloaded = |it: &Outlook| Outlook {
+            load: 0.0,
+            ..it.clone()
+        };
+        self.dc_ways_closed == other.dc_ways_closed && unloaded(self) == unloaded(other)
+    }
+}
+
 impl<'a> From<&'a Outlook> for Conditions<'a> {
     fn from(outlook: &'a Outlook) -> Self {
         Self {

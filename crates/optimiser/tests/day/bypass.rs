@@ -112,3 +112,26 @@ fn with_every_area_on_fallback_there_is_a_schedule_and_no_savings() {
         assert_eq!(costs.cost, costs.cost_on_plan, "{seed}: {outcome}");
     }
 }
+
+#[test]
+fn a_period_that_keeps_its_limits_shows_the_others_how() {
+    for seed in [315, 505, 682, 2981] {
+        let outcome = solved(seed);
+        assert_ne!(outcome.ending, Ending::Failed, "{seed}: {outcome}");
+        assert!(outcome.violations.is_none(), "{seed}: {outcome}");
+    }
+}
+
+/// A known issue: `journal/bugs/distant-dispatch-missed.md`. The test above finds a lawful dispatch.
+#[test]
+#[should_panic(expected = "a violation could have been avoided")]
+fn with_no_such_period_a_distant_dispatch_is_missed() {
+    for seed in [315, 505, 682, 2981] {
+        for outlook in mesh(seed).outlooks {
+            let mut fleet = mesh(seed);
+            fleet.outlooks.fill(outlook);
+            let left = fleet.solve_with(1, &|| false).violations;
+            assert!(left.is_none(), "a violation could have been avoided");
+        }
+    }
+}
