@@ -123,9 +123,17 @@ impl Recovery {
             ballot: image.ballot,
             last: image.last(),
             voters: image.voters(),
+            members: self.log.addresses().into_keys().collect(),
             landmark,
             time: u64::try_from((self.clock)().as_second()).unwrap_or(0),
         }
+    }
+
+    /// Whether the replica at this address holds the log of a cluster that has none of this one's voters.
+    pub async fn is_of_another_cluster(&self, id: ReplicaId, address: &str) -> bool {
+        let ours = BTreeSet::from_iter(self.log.voters().into_iter().flatten());
+        let theirs = self.peers.call_at(address, id, Recover).await;
+        theirs.is_ok_and(|it| it.answer.last.is_some() && it.answer.members.is_disjoint(&ours))
     }
 
     /// Makes it join with the answers that it can get, though they are too few.
@@ -284,7 +292,12 @@ impl Recovery {
             let mut round = Round::new(self.id, boots, self.own_answer(false));
             let mut asked = BTreeSet::new();
             let mut calls = FuturesUnordered::new();
-            while self.safe_choice(&round).is_none() && self.peers.fingerprint() == boots {
+            // A log that doesn't name this replica may be another cluster's, so the rest are heard too.
+            let is_enough = |round: &Round| {
+                self.safe_choice(round)
+                    .is_some_and(|it| round.is_member(it))
+            };
+            while !is_enough(&round) && self.peers.fingerprint() == boots {
                 for id in self
                     .peers
                     .others()
@@ -296,10 +309,12 @@ impl Recovery {
                 }
                 match calls.next().await {
                     Some((id, Ok(theirs))) => {
-                        self.peers.learn_addresses(theirs.addresses);
                         self.log_bytes
                             .fetch_max(theirs.log_bytes, Ordering::Relaxed);
                         round.record(id, boots, theirs.answer);
+                        if round.has_heard(id) {
+                            self.peers.learn_addresses(theirs.addresses);
+                        }
                     }
                     Some(_) => {}
                     None => break,
@@ -374,7 +389,7 @@ impl Recovery {
         if let Some(doubt) = round.best_so_far().and_then(|best| round.doubt(best)) {
             tracing::warn!(
                 ?silent,
-                "waiting for a replica with a later log, since {doubt}: if there is none, see `admin force-join`"
+                "waiting, since {doubt}: if no other replica can start, see `admin force-join`"
             );
         } else if self.peers.others().is_empty() {
             tracing::warn!("waiting to be formed: `replicas` in the config lists no other to ask");

@@ -3,12 +3,13 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use disk::RealDisk;
 use protocol::{Revoked, Trunk};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::backup::is_backup;
 use crate::clock::Clock;
 use crate::{Config, Front, Lanes, Replica, Surroundings};
 
@@ -52,6 +53,11 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let disk = Arc::new(RealDisk::open(&config.state)?);
     let in_use = || format!("another replica is using {}", config.state.display());
     let _lock = disk.lock().with_context(in_use)?;
+    ensure!(
+        !is_backup(&*disk)?,
+        "{} is a backup: fill a new state folder from it with `admin restore`",
+        config.state.display()
+    );
     let listener = listen(&config).with_context(|| format!("can't listen on {}", config.listen))?;
     let (replica, running) = Replica::open(Surroundings {
         id: config.id,

@@ -132,6 +132,19 @@ fn a_replica_listed_twice_is_refused() {
 }
 
 #[test]
+fn a_backup_is_refused_as_a_state_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, _) = config(folder.path());
+    let state = folder.path().join("live");
+    let image = Image::founding([(1, config.listen.to_string())].into()).unwrap();
+    image.save(&disk::RealDisk::open(&state).unwrap()).unwrap();
+    flexgate_registry::back_up(&state, &config.state).unwrap();
+    // A replica that got past the folder would fail on its port, and not run for ever.
+    let _taken = std::net::TcpListener::bind(config.listen).unwrap();
+    assert!(refusal(config).contains("is a backup"));
+}
+
+#[test]
 fn a_log_of_another_version_is_refused_and_left_alone() {
     let folder = tempfile::tempdir().unwrap();
     let (config, _) = config(folder.path());

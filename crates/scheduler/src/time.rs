@@ -157,6 +157,17 @@ mod tests {
         assert_eq!(agreed(&time, &[12, 12]).await, 12);
     }
 
+    /// The true hour is 10. The same clocks could as well be a right one and a fast one.
+    #[tokio::test]
+    #[should_panic = "two-clocks-tie"]
+    async fn one_slow_clock_of_two_delays_no_gate_of_a_new_scheduler() {
+        assert_eq!(
+            agreed(&Time::default(), &[9, 10]).await,
+            10,
+            "two-clocks-tie"
+        );
+    }
+
     #[tokio::test]
     async fn beside_a_lone_replica_the_earlier_clock_wins() {
         for [replica, own] in [[10, 11], [11, 10]] {

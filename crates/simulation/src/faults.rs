@@ -170,6 +170,7 @@ impl Faults {
             world.machine(&twin).number = world.replicas + 1;
             // The disk that counted for the number is gone.
             world.harm(&first);
+            world.machine(&first).forgets_a_boot = true;
             repair(world, &first);
         }
     }
@@ -282,8 +283,7 @@ impl Faults {
                 self.damaged.insert(target.into());
             }
             Fault::WipeWhileRunning => {
-                world.harm(target).wipe();
-                world.doom(target);
+                world.wipe_while_running(target);
                 self.lost.insert(target.into());
             }
             Fault::Twin if self.replaced.is_none() && self.twin.is_none() => {

@@ -121,6 +121,8 @@ impl World {
     pub(crate) fn zero_unseen(&mut self, name: &str, pack: &str, span: Range<u64>) {
         self.rot(name);
         let Machine { disk, running, .. } = self.machine(name);
+        // One that has yet to read its disk will find the zeros.
+        let running = running.as_mut().filter(|it| it.server.get().is_some());
         let owed = Vec::from_iter(running.iter().flat_map(|it| it.owed.clone()));
         let before = absent(disk, owed.clone());
         _ = disk.erase(pack, span).and(disk.sync(pack));
@@ -140,8 +142,7 @@ impl World {
             if running.server.get().is_some_and(|(it, _)| it.has_joined()) {
                 let owed = Vec::from_iter(std::mem::take(&mut running.owed));
                 // A disk that is wiped after the replica's last look is one wiped just after it joined.
-                let since_start = |at: &Duration| at.as_nanos() > running.started_ns.into();
-                if (machine.harmed_at.filter(since_start)).is_some_and(|at| now < at + LAST_LOOK) {
+                if running.wiped_at.is_some_and(|at| now < at + LAST_LOOK) {
                     continue;
                 }
                 let mut lacking = absent(&machine.disk, owed).into_iter();

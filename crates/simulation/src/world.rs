@@ -25,6 +25,8 @@ use crate::site::BoxSite;
 pub const AREAS: [&str; 4] = ["a1", "a2", "a3", "a4"];
 const SCHEDULERS: [&str; 2] = ["scheduler-1", "scheduler-2"];
 const PROBE_EVERY_TICKS: u128 = 10;
+/// Word of every start has got round after this long without a cut, a pause or a twin.
+const CALM: Duration = Duration::from_secs(2);
 pub const RESERVE_BYTES: u64 = 200_000;
 
 pub fn replica_name(id: u64) -> String {
@@ -59,6 +61,8 @@ pub(crate) struct Machine {
     listed: BTreeMap<u64, String>,
     /// When its disk last lost something that was synced.
     pub harmed_at: Option<Duration>,
+    /// Whether a start under its number may be missing from its disk, and so take it by surprise.
+    pub forgets_a_boot: bool,
     /// Whether its disk has damage that shows only when it is read.
     pub has_rot: bool,
 }
@@ -77,6 +81,7 @@ impl Machine {
             // No config lists a spare, so its address must be learnt from the cluster.
             listed: (1..=replicas).map(|id| (id, replica_name(id))).collect(),
             harmed_at: None,
+            forgets_a_boot: false,
             has_rot: false,
         }
     }
@@ -90,6 +95,8 @@ pub(crate) struct Running {
     /// The payloads that a replica must hold before it votes. Emptied once that has been checked.
     pub owed: BTreeSet<Digest>,
     pub paused: bool,
+    /// When its disk was last wiped under it.
+    pub wiped_at: Option<Duration>,
     /// When its claim to lack no payload was last checked, if it has stood since.
     pub claim_checked_at: Option<Duration>,
     /// Set once a replica has read its disk.
@@ -114,6 +121,8 @@ pub struct World {
     pub(crate) on_disks: Vec<Violation>,
     /// What went wrong that no history shows.
     pub(crate) failures: Vec<String>,
+    /// When a replica was last kept from hearing of a start.
+    unrest_at: Duration,
     tuning: Tuning,
 }
 
@@ -137,6 +146,7 @@ impl World {
             saved: BTreeMap::new(),
             on_disks: Vec::new(),
             failures: Vec::new(),
+            unrest_at: Duration::ZERO,
             tuning: Tuning {
                 snapshot_every: [10, 40, 5000][random.random_range(0..3)],
                 log_room_bytes: random.random_range(0..4000),
@@ -209,6 +219,7 @@ impl World {
             started_ns,
             owed,
             paused: false,
+            wiped_at: None,
             claim_checked_at: None,
             server,
         });
@@ -226,7 +237,7 @@ impl World {
             Loss::Wipe => SimulatedDisk::new(seed).into(),
         };
         if matches!(loss, Loss::Rollback | Loss::Wipe) {
-            machine.harmed_at = Some(now);
+            (machine.harmed_at, machine.forgets_a_boot) = (Some(now), true);
         }
         self.network.lock().reset_connections(name);
     }
@@ -244,6 +255,12 @@ impl World {
         }
     }
 
+    /// Stops a machine, and gives it a copy of a disk from elsewhere.
+    pub fn swap_disk(&mut self, name: &str, disk: &SimulatedDisk) {
+        self.kill(name, Loss::Wipe);
+        self.machine(name).disk = disk.after_power_cut().into();
+    }
+
     /// Edits the replicas that a config lists, for the next start.
     pub fn config(&mut self, name: &str) -> &mut BTreeMap<u64, String> {
         &mut self.machine(name).listed
@@ -255,6 +272,7 @@ impl World {
         self.kill(&spare, Loss::Wipe);
         self.machine(&spare).number = id;
         self.harm(&replica_name(id));
+        self.machine(&replica_name(id)).forgets_a_boot = true;
         self.start(&spare);
         spare
     }
@@ -271,6 +289,17 @@ impl World {
     pub fn rot(&mut self, name: &str) -> &SimulatedDisk {
         self.machine(name).has_rot = true;
         self.harm(name)
+    }
+
+    pub(crate) fn wipe_while_running(&mut self, name: &str) {
+        let now = self.now();
+        self.harm(name).wipe();
+        self.doom(name);
+        let machine = self.machine(name);
+        machine.forgets_a_boot = true;
+        if let Some(running) = &mut machine.running {
+            running.wiped_at = Some(now);
+        }
     }
 
     /// Lets a process stop by itself, as one must that can't write its log.
@@ -418,7 +447,7 @@ impl World {
         for (name, cause) in stopped {
             let machine = &self.machines[&name];
             // One that has lost its disk can't tell late word of its last life from a twin.
-            let is_ousted = cause.contains("another process") && machine.harmed_at.is_some();
+            let is_ousted = cause.contains("another process") && machine.forgets_a_boot;
             let has_twin = (self.machines.iter()).any(|(other, it)| {
                 *other != name && it.number == machine.number && it.running.is_some()
             });
@@ -439,9 +468,32 @@ impl World {
             self.probe();
             self.note_saved();
             self.check_claims();
+            self.end_excuses();
             self.network.lock().cancel_abandoned();
         }
         self.network.lock().now += TICK;
+    }
+
+    /// A replica that has run through a calm knows every start under its number.
+    fn end_excuses(&mut self) {
+        let (now, network) = (self.now(), self.network.lock());
+        let is_unwell = |(name, it): (&String, &Machine)| {
+            let is_paused = it.running.as_ref().is_some_and(|it| it.paused);
+            it.role == Role::Replica && (is_paused || *name != replica_name(it.number))
+        };
+        if !(network.cuts.is_empty() && network.blocked.is_empty())
+            || self.machines.iter().any(is_unwell)
+        {
+            self.unrest_at = now;
+        }
+        for machine in self.machines.values_mut().filter(|it| !it.doomed) {
+            let Some(running) = &machine.running else {
+                continue;
+            };
+            let calm_since = Duration::from_nanos(running.started_ns).max(self.unrest_at);
+            let has_joined = running.server.get().is_some_and(|(it, _)| it.has_joined());
+            machine.forgets_a_boot &= !(has_joined && now > calm_since + CALM);
+        }
     }
 
     fn deliver(

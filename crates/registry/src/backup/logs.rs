@@ -22,6 +22,11 @@ pub fn every_log() -> impl Iterator<Item = &'static str> {
     [LOG_FILE].into_iter().chain(COPIES)
 }
 
+/// Whether this release has backed up to the folder. Any `raft.log` there is then out of date.
+pub fn is_backup(disk: &dyn Disk) -> Result<bool> {
+    Ok(disk.exists(COPIES[0])? || disk.exists(COPIES[1])?)
+}
+
 /// The folder's latest log, with its name. `None` if none can be read.
 pub fn best_log(disk: &dyn Disk) -> Result<Option<(&'static str, Image)>> {
     let earlier = Image::load_from(disk, LOG_FILE)?;

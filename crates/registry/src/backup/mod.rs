@@ -16,10 +16,11 @@ use protocol::Member;
 use summary::Digest;
 
 use crate::archive::{self, Page};
-use crate::consensus::{Image, LOG_FILE, State, addresses_of};
+use crate::consensus::{Image, LOG_FILE, addresses_of};
 use crate::peers::BOOTS_FILE;
 use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
 use copier::{Copier, Lacking};
+pub use logs::is_backup;
 use logs::{best_log, every_log, save_log};
 
 /// What a backup or a restore did.
@@ -127,7 +128,7 @@ fn copy_history(
 
 type Folder<'a> = (&'a dyn Disk, &'a Image);
 
-/// Fails unless the later log holds all that was committed in the earlier one.
+/// Fails unless the later log holds the earlier one's history.
 fn check_follows(later: Folder, earlier: Folder) -> Result<()> {
     let (Some(new), Some(old)) = (later.1.last(), earlier.1.last()) else {
         return Ok(());
@@ -138,31 +139,22 @@ fn check_follows(later: Folder, earlier: Folder) -> Result<()> {
         new.index,
         old.index
     );
-    let is_foreign = match new.written_under.era() == old.written_under.era() {
-        // Raft sees to the rest, provided that it is one exchange. A damaged page is soon mended.
-        true => lacks_event(later, earlier, surely_committed(earlier.1)?).unwrap_or(false),
-        false => lacks_event(later, earlier, u64::MAX)?,
+    // A page of the same exchange that is damaged in the backup is soon mended.
+    let is_same_era = new.written_under.era() == old.written_under.era();
+    let is_foreign = match lacks_last_event(later, earlier) {
+        Err(_) if is_same_era => false,
+        lacks => lacks?,
     };
+    // An entry that was never committed looks just like one that the disks have lost.
     ensure!(
         !is_foreign,
-        "the backup holds a history that this replica doesn't continue: use a new folder"
+        "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-1.log and backup-2.log away to give that history up"
     );
     Ok(())
 }
 
-/// The revision of the last event in a log's snapshot, or else that of the exchange's first.
-fn surely_committed(image: &Image) -> Result<u64> {
-    let snapshot = image.snapshot.as_ref().map(|it| State::decode(&it.state));
-    Ok(snapshot
-        .transpose()?
-        .map_or(0, |it| it.ledger.revision())
-        .max(1))
-}
-
-/// Whether the later log lacks the earlier one's newest event up to this revision.
-fn lacks_event(later: Folder, earlier: Folder, revision: u64) -> Result<bool> {
-    let is_early = |it: &Record| matches!(it, Record::Event(event) if event.revision <= revision);
-    match newest_event(earlier, is_early)? {
+fn lacks_last_event(later: Folder, earlier: Folder) -> Result<bool> {
+    match newest_event(earlier, |_| true)? {
         Some(last) => Ok(newest_event(later, |event| *event == last)?.is_none()),
         None => Ok(false),
     }

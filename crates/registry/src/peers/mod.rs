@@ -169,7 +169,17 @@ impl Peers {
 
     /// A call that is no part of any quorum of Raft's or of recovery's.
     pub async fn call<C: Call>(&self, to: ReplicaId, call: C) -> io::Result<C::Reply> {
-        self.exchange(None, to, call).await
+        self.exchange(None, &self.address(to)?, to, call).await
+    }
+
+    /// The same, to a replica whose address is not to be kept.
+    pub async fn call_at<C: Call>(
+        &self,
+        address: &str,
+        to: ReplicaId,
+        call: C,
+    ) -> io::Result<C::Reply> {
+        self.exchange(None, address, to, call).await
     }
 
     /// A call that counts only if both sides know exactly these boots.
@@ -179,12 +189,19 @@ impl Peers {
         to: ReplicaId,
         call: C,
     ) -> io::Result<C::Reply> {
-        self.exchange(Some(boots), to, call).await
+        self.exchange(Some(boots), &self.address(to)?, to, call)
+            .await
+    }
+
+    fn address(&self, id: ReplicaId) -> io::Result<String> {
+        let address = self.known().addresses.get(&id).cloned();
+        Ok(address.ok_or(io::ErrorKind::NotConnected)?)
     }
 
     async fn exchange<C: Call>(
         &self,
         under: Option<Fingerprint>,
+        address: &str,
         to: ReplicaId,
         call: C,
     ) -> io::Result<C::Reply> {
@@ -195,7 +212,7 @@ impl Peers {
             call,
         };
         loop {
-            let answer = self.send(&envelope).await?;
+            let answer = self.send(address, &envelope).await?;
             match postcard::from_bytes(&answer).map_err(io::Error::other)? {
                 Response::Reply(reply) => return Ok(reply),
                 Response::Failed(reason) => return Err(io::Error::other(reason)),
@@ -210,10 +227,8 @@ impl Peers {
     }
 
     /// The error is [`io::ErrorKind::NotConnected`] only if the request can't have arrived.
-    async fn send<C: Call>(&self, envelope: &Envelope<C>) -> io::Result<Bytes> {
+    async fn send<C: Call>(&self, address: &str, envelope: &Envelope<C>) -> io::Result<Bytes> {
         let to = envelope.to;
-        let address = self.known().addresses.get(&to).cloned();
-        let address = address.ok_or(io::ErrorKind::NotConnected)?;
         let lane = match C::LANE {
             Lane::Control => &self.lanes.control,
             Lane::Bulk => &self.lanes.bulk,
@@ -225,7 +240,7 @@ impl Peers {
             body.len() + envelope.call.reply_bytes(),
         );
         let limit = C::TIMEOUT + Duration::from_secs_f64(load.total as f64 / BYTES_A_SECOND);
-        let answer = match timeout(limit, lane.call(&address, C::METHOD, body)).await {
+        let answer = match timeout(limit, lane.call(address, C::METHOD, body)).await {
             Ok(answer) => answer.map_err(|error| match error {
                 Error::Unavailable(cause) => io::Error::new(io::ErrorKind::NotConnected, cause),
                 other => io::Error::other(other),

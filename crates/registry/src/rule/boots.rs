@@ -7,6 +7,10 @@ use summary::Digest;
 
 use super::ReplicaId;
 
+/// How many starts of each replica are remembered. One that kept failing would otherwise swell every
+/// exchange of boots without end.
+const REMEMBERED: usize = 1000;
+
 /// Stands for a set of boots in messages, which therefore don't grow with every restart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(u128);
@@ -20,7 +24,7 @@ pub struct Boot {
     process: u128,
 }
 
-/// The starts that a replica has heard of.
+/// The latest starts that a replica has heard of. It only ever moves up, so no set recurs.
 ///
 /// The set needn't be saved: a replica that forgets it has a new boot, which no earlier set holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,12 +53,33 @@ impl Boots {
         self.of(boot.replica).next_back() == Some(boot)
     }
 
-    fn insert(&mut self, boot: Boot) {
-        if self.all.insert(boot) {
-            let parts = [boot.replica.into(), boot.generation.into(), boot.process];
-            let hash = Digest::of(parts.map(u128::to_le_bytes).as_flattened()).0;
-            self.fingerprint.0 ^= u128::from_le_bytes(std::array::from_fn(|at| hash[at]));
+    /// Those of a replica below this one are forgotten.
+    fn floor(&self, replica: ReplicaId) -> Option<Boot> {
+        self.of(replica).nth_back(REMEMBERED - 1)
+    }
+
+    fn extend(&mut self, boots: impl IntoIterator<Item = Boot>) {
+        let mut grown = BTreeSet::new();
+        for boot in boots {
+            if self.all.insert(boot) {
+                self.fingerprint.toggle(boot);
+                grown.insert(boot.replica);
+            }
         }
+        for replica in grown {
+            for boot in Vec::from_iter(self.of(replica).rev().skip(REMEMBERED)) {
+                self.all.remove(&boot);
+                self.fingerprint.toggle(boot);
+            }
+        }
+    }
+}
+
+impl Fingerprint {
+    fn toggle(&mut self, boot: Boot) {
+        let parts = [boot.replica.into(), boot.generation.into(), boot.process];
+        let hash = Digest::of(parts.map(u128::to_le_bytes).as_flattened()).0;
+        self.0 ^= u128::from_le_bytes(std::array::from_fn(|at| hash[at]));
     }
 }
 
@@ -88,7 +113,7 @@ impl Life {
             boots: Boots::default(),
             is_settled: false,
         };
-        former.iter().for_each(|&boot| life.boots.insert(boot));
+        life.boots.extend(former.iter().copied());
         life.take_the_number();
         life
     }
@@ -108,14 +133,17 @@ impl Life {
     pub fn learn(&mut self, other: &Boots) -> Result<bool, Ousted> {
         let me = self.own.replica;
         let is_known = |boot: Boot| self.boots.of(me).any(|it| it.process == boot.process);
-        let mut news = other.of(me).filter(|it| !self.boots.all.contains(it));
+        let floor = self.boots.floor(me);
+        let mut news = other
+            .of(me)
+            .filter(|&it| Some(it) > floor && !self.boots.all.contains(&it));
         if self.is_settled && news.any(|boot| boot > self.own || !is_known(boot)) {
             return Err(Ousted(me));
         }
-        let before = self.boots.all.len();
-        other.all.iter().for_each(|&boot| self.boots.insert(boot));
+        let before = self.boots.fingerprint;
+        self.boots.extend(other.all.iter().copied());
         self.take_the_number();
-        Ok(self.boots.all.len() > before)
+        Ok(self.boots.fingerprint != before)
     }
 
     fn take_the_number(&mut self) {
@@ -123,6 +151,26 @@ impl Life {
         if let Some(latest) = latest.filter(|&it| it != self.own) {
             self.own.generation = latest.generation + 1;
         }
-        self.boots.insert(self.own);
+        self.boots.extend([self.own]);
     }
+}
+
+#[test]
+fn a_replica_that_keeps_failing_swells_no_set_and_is_not_ousted_by_its_forgotten_starts() {
+    let (mut witness, mut sleeper) = (Life::begin(1, 0, &[]), Life::begin(3, 0, &[]));
+    let mut failing = Life::begin(2, 0, &[]);
+    sleeper.learn(failing.boots()).unwrap();
+    for process in 1..2 * REMEMBERED as u128 {
+        failing = Life::begin(2, process, &[failing.own()]);
+        assert!(witness.learn(failing.boots()).unwrap());
+    }
+    assert_eq!(witness.boots.all.len(), REMEMBERED + 1);
+
+    failing.learn(witness.boots()).unwrap();
+    failing.is_settled = true;
+    failing.learn(sleeper.boots()).unwrap();
+    sleeper.learn(failing.boots()).unwrap();
+    assert_eq!(sleeper.boots(), failing.boots());
+    let twin = Life::begin(2, u128::MAX, &[failing.own()]);
+    assert!(failing.learn(twin.boots()).is_err());
 }

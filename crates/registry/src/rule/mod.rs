@@ -112,13 +112,15 @@ pub struct Answer {
     pub last: Option<Position>,
     /// The voters according to its log: one set, or two while they are being changed.
     pub voters: Vec<BTreeSet<ReplicaId>>,
+    /// Every replica that its log names, voter or not.
+    pub members: BTreeSet<ReplicaId>,
     /// A position that it once saw committed, which it keeps apart from its log.
     pub landmark: Option<Position>,
     /// Its own time of day, in seconds.
     pub time: u64,
 }
 
-/// Why answers that are enough in number may yet come from a cluster that has since moved on.
+/// Why answers that are enough in number may yet lead to the wrong history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
     #[error(
@@ -127,6 +129,10 @@ pub enum Doubt {
     Outdated(ReplicaId),
     #[error("most replicas have lost all that they knew, and the rest may have been removed")]
     MostAreBlank,
+    #[error(
+        "replica {0} has a history from a restore, an override or a forming that most replicas never saw (empty its state folder if that was a rehearsal or a trial)"
+    )]
+    LaterEra(ReplicaId),
 }
 
 /// The log to copy and the ballot to adopt.
@@ -170,7 +176,26 @@ impl Round {
     pub fn record(&mut self, from: ReplicaId, boots: Fingerprint, answer: Answer) {
         if boots == self.boots {
             self.answers.insert(from, answer);
+            self.drop_other_clusters();
         }
+    }
+
+    /// A replica that is listed, or being added, may have formed a cluster of its own. It then
+    /// counts as silent, which is always safe.
+    fn drop_other_clusters(&mut self) {
+        let voters = |it: &Answer| BTreeSet::from_iter(it.voters.iter().flatten().copied());
+        let all = self.answers.values().map(voters);
+        let ours = Vec::from_iter(all.filter(|it| it.contains(&self.me)));
+        self.answers.retain(|&id, it| {
+            let is_other =
+                |ours: &BTreeSet<_>| ours.is_disjoint(&it.members) && !ours.contains(&id);
+            id == self.me || it.members.is_empty() || ours.is_empty() || !ours.iter().all(is_other)
+        });
+    }
+
+    /// Whether the chosen log names this replica.
+    pub fn is_member(&self, choice: Choice) -> bool {
+        self.answers[&choice.source].members.contains(&self.me)
     }
 
     pub fn has_heard(&self, replica: ReplicaId) -> bool {
@@ -198,6 +223,17 @@ impl Round {
         };
         if let Some(id) = (voters.iter().flatten().copied().chain([self.me])).find(knows_better) {
             return Some(Doubt::Outdated(id));
+        }
+        // An era is elected by a majority, so it takes lost disks for a majority never to have heard of it.
+        let served_before = |id| {
+            self.answers.get(&id).is_some_and(|it| {
+                let era = it.ballot.era();
+                it.last.is_some_and(|last| last.written_under.era() == era)
+                    && era < choice.last.written_under.era()
+            })
+        };
+        if !self.answers[&choice.source].running && is_majority(voters, served_before) {
+            return Some(Doubt::LaterEra(choice.source));
         }
         let is_blank = |id| {
             (self.answers.get(&id)).is_some_and(|it| it.last.is_none() && it.landmark.is_none())
@@ -238,13 +274,37 @@ impl Round {
 
     /// The best of the answers, enough or not. `None` if none has a log.
     pub fn best_so_far(&self) -> Option<Choice> {
-        let answers = self.answers.iter();
-        let (&source, best) = answers.max_by_key(|(id, answer)| (answer.last, **id == self.me))?;
+        let (source, best) = self.best_of(|id, _| !self.is_stray(id))?;
+        let mut ballot = self.answers.values().map(|answer| answer.ballot).max()?;
+        // So that no other disk from the same place can outrank this history.
+        if self.answers.keys().any(|&id| self.is_stray(id)) {
+            ballot = ballot.in_a_new_era(0);
+        }
         Some(Choice {
             source,
             last: best.last?,
-            ballot: self.answers.values().map(|answer| answer.ballot).max()?,
+            ballot,
         })
+    }
+
+    /// Whether a starting voter has a log of a later era than a running majority has.
+    ///
+    /// That majority holds all that its cluster has acknowledged. So the log is from elsewhere, such
+    /// as a rehearsed restore, or else nothing of its era was committed.
+    fn is_stray(&self, id: ReplicaId) -> bool {
+        let era = |it: &Answer| it.last.map(|last| last.written_under.era());
+        let is_running = |id| self.answers.get(&id).is_some_and(|it| it.running);
+        self.best_of(|_, it| it.running).is_some_and(|(_, live)| {
+            era(&self.answers[&id]) > era(live)
+                && live.voters.iter().any(|set| set.contains(&id))
+                && is_majority(&live.voters, is_running)
+        })
+    }
+
+    fn best_of(&self, counts: impl Fn(ReplicaId, &Answer) -> bool) -> Option<(ReplicaId, &Answer)> {
+        let answers = self.answers.iter().map(|(&id, answer)| (id, answer));
+        (answers.filter(|&(id, answer)| counts(id, answer)))
+            .max_by_key(|&(id, answer)| (answer.last, id == self.me))
     }
 }
 

@@ -36,6 +36,8 @@ struct Cluster {
     /// Who may start again, in turn, with or without its disk.
     restarts: &'static [ReplicaId],
     flaw: Flaw,
+    /// How far each election raises the term.
+    stride: u64,
 }
 
 /// The ballot and boot under which each entry was written. An empty log is a wiped disk.
@@ -173,7 +175,7 @@ impl Cluster {
         let node = state.node(id);
         node.is_running().then_some(())?;
         node.ballot = Ballot {
-            term: node.ballot.term + 1,
+            term: node.ballot.term + self.stride,
             candidate: self.number(id),
         };
         node.role = Role::Candidate([self.number(id)].into());
@@ -404,7 +406,8 @@ impl Model for Cluster {
     /// Twins that start together can take the number from each other for ever.
     fn within_boundary(&self, state: &State) -> bool {
         let draws = |node: &Node| node.life.boots().of(self.replicas).count();
-        state.nodes.iter().all(|node| draws(node) <= 5)
+        let has_twin = state.nodes.len() as u64 > self.replicas;
+        !has_twin || state.nodes.iter().all(|node| draws(node) <= 5)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -438,6 +441,7 @@ fn cluster(
         candidates,
         restarts,
         flaw: Flaw::None,
+        stride: 1,
     }
 }
 
@@ -456,6 +460,15 @@ fn five_replicas_lose_nothing_when_a_voter_is_wiped() {
     assert!(!cluster(5, &[1, 2], &[3]).loses_data());
 }
 
+/// A starting replica's own log may then be passed over as a stray.
+#[test]
+fn nothing_is_lost_if_each_election_begins_an_era() {
+    let stride = 1 << super::ERA_BITS;
+    for plain in [cluster(3, &[1, 2], &[2, 1]), cluster(5, &[1, 2], &[2])] {
+        assert!(!Cluster { stride, ..plain }.loses_data());
+    }
+}
+
 #[test]
 fn a_twin_never_counts_beside_the_process_that_it_replaces() {
     let twins = cluster(3, &[1, 2], &[4]);
@@ -465,32 +478,27 @@ fn a_twin_never_counts_beside_the_process_that_it_replaces() {
 }
 
 #[test]
-#[ignore = "takes minutes of processor time"]
 fn twins_lose_nothing_though_they_start_together() {
     assert!(!cluster(3, &[1, 2], &[4, 3]).loses_data());
 }
 
 #[test]
-#[ignore = "takes minutes of processor time"]
 fn twins_lose_nothing_though_both_stand() {
     assert!(!cluster(3, &[3, 4, 1], &[4]).loses_data());
 }
 
 #[test]
-#[ignore = "takes minutes of processor time"]
 fn twins_lose_nothing_though_the_first_is_forgotten() {
     assert!(!cluster(3, &[4, 3], &[1, 2, 4]).loses_data());
 }
 
 #[test]
-#[ignore = "takes minutes of processor time"]
 fn five_replicas_lose_nothing_when_two_are_wiped() {
     assert!(!cluster(5, &[1], &[3, 4]).loses_data());
     assert!(!cluster(5, &[1], &[3, 1]).loses_data());
 }
 
 #[test]
-#[ignore = "takes minutes of processor time"]
 fn each_part_of_the_rule_is_needed() {
     for flaw in [
         Flaw::NoBoots,

@@ -16,14 +16,14 @@ use crate::members::add_replica;
 use crate::payloads::{damage, latest_summary, remove};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
-fn backup_of(world: &mut World) -> SimulatedDisk {
+pub fn backup_of(world: &mut World) -> SimulatedDisk {
     world.run_for(Duration::from_secs(2));
     let backup = SimulatedDisk::new(0);
     copy_state(world.disk(REPLICAS[0]), &backup).unwrap();
     backup
 }
 
-fn restore(world: &mut World, backup: &SimulatedDisk, names: &[&str]) {
+pub fn restore(world: &mut World, backup: &SimulatedDisk, names: &[&str]) {
     for name in names {
         world.kill(name, Loss::Wipe);
         restore_state(backup, world.disk(name)).unwrap();
@@ -241,6 +241,50 @@ fn a_backup_never_goes_back_nor_to_another_history() {
 
     let swapped = copy_state(&backup, world.disk(REPLICAS[0])).unwrap_err();
     assert!(swapped.to_string().contains("not a backup"));
+}
+
+#[test]
+fn a_backup_outlasts_a_rollback_of_every_disk() {
+    for seed in 65..69 {
+        let mut world = world(seed, 3);
+        world.run_for(Duration::from_secs(2));
+        REPLICAS[..3].iter().for_each(|name| world.back_up(name));
+        world.run_cycle().unwrap();
+        let backup = backup_of(&mut world);
+        let reached = reach(&backup);
+        restart(&mut world, &REPLICAS[..3], Loss::Rollback);
+        for _ in 0..4 {
+            restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+            assert!(serves_within(&mut world, REPLICAS[0], LONG));
+        }
+        let refusal = copy_state(world.disk(REPLICAS[0]), &backup).unwrap_err();
+        assert!(
+            refusal.to_string().contains("doesn't continue"),
+            "{refusal}"
+        );
+        assert_eq!(reach(&backup), reached);
+    }
+}
+
+#[test]
+#[should_panic = "survivor-stops-restored"]
+fn a_replica_that_ran_on_through_a_restore_stops_no_restored_one() {
+    let mut world = world(58, 3);
+    let backup = backup_of(&mut world);
+    world.set_cut(REPLICAS[2], true);
+    world.doom(REPLICAS[2]);
+    restore(&mut world, &backup, &REPLICAS[..2]);
+    force_join(&mut world, REPLICAS[0]);
+    world.set_cut(REPLICAS[2], false);
+    let has_stopped = |world: &World| {
+        let is_up = |name| world.replica(name).is_some_and(|it| it.has_joined());
+        (!is_up(REPLICAS[0]) || !is_up(REPLICAS[1])).then_some(())
+    };
+    assert_eq!(
+        world.run_until(LONG, has_stopped),
+        None,
+        "survivor-stops-restored"
+    );
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod polls;
 mod revocations;
 mod slow_disks;
 mod starts;
+mod strays;
 
 use std::time::Duration;
 

@@ -63,6 +63,12 @@ pub fn remove(world: &mut World, name: &str, digest: Digest) {
     records.iter().for_each(|it| disk.sync(&it.0).unwrap());
 }
 
+fn zero(world: &mut World, name: &str, digest: Digest) {
+    edit(world, name, digest, |disk, path, span| {
+        disk.erase(path, span)
+    });
+}
+
 /// Each record starts with this mark, and has its digest 20 bytes on.
 fn stored(world: &World, name: &str) -> Vec<Digest> {
     let disk = world.disk(name);
@@ -218,10 +224,19 @@ fn a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count() {
 
 #[test]
 fn a_payload_that_is_lost_everywhere_keeps_no_replica_out() {
+    lose_a_payload_everywhere(remove);
+}
+
+#[test]
+fn a_payload_that_is_zeros_everywhere_keeps_no_replica_out() {
+    lose_a_payload_everywhere(zero);
+}
+
+fn lose_a_payload_everywhere(lose: fn(&mut World, &str, Digest)) {
     let mut world = world(22, 5);
     let digest = latest_summary(&mut world);
     for name in REPLICAS {
-        remove(&mut world, name, digest);
+        lose(&mut world, name, digest);
     }
     for restarting in [&REPLICAS[..], &REPLICAS[..1]] {
         restart(&mut world, restarting, Loss::Unsynced);
@@ -234,11 +249,20 @@ fn a_payload_that_is_lost_everywhere_keeps_no_replica_out() {
 
 #[test]
 fn a_digest_is_not_found_only_if_no_silent_replica_can_have_it() {
+    fetch_beside_a_silent_replica(remove);
+}
+
+#[test]
+fn zeroed_copies_make_no_digest_unknown_that_a_silent_replica_can_have() {
+    fetch_beside_a_silent_replica(zero);
+}
+
+fn fetch_beside_a_silent_replica(lose: fn(&mut World, &str, Digest)) {
     let mut world = world(23, 5);
     let digest = latest_summary(&mut world);
     world.kill(REPLICAS[4], Loss::Unsynced);
     for name in &REPLICAS[..2] {
-        remove(&mut world, name, digest);
+        lose(&mut world, name, digest);
     }
     for name in &REPLICAS[2..4] {
         damage(&mut world, name, digest);
