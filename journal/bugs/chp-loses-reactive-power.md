@@ -1,10 +1,10 @@
 # chp-loses-reactive-power
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester, on `0e0760a`.
-- **How it showed:** A CHP plant that is off in one period offers no reactive power all day.
-- **Cause:** A device has one range of Q for the day.
-- **Fix:** None. The range must move into `Period`, which the witnesses, the tracer, the outer bound and dispatch all read.
-- **Cost:** None.
-- **Test:** `tests/bugs/sets/chp-loses-reactive-power.py` shows it.
+- **How it showed:** A CHP plant that is off in one period offered no reactive power all day.
+- **Cause:** A device had one range of Q for the day.
+- **Fix:** `Flexible::q_range` gives a period's range, and the witnesses, the tracer, the outer bound, dispatch and the judges all read that. Older proofs keep the old reading.
+- **Cost:** None measured.
+- **Test:** `crates/summariser/tests/summaries/machines.rs`. The script showed the bug before the fix, and held after it.

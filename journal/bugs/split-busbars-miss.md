@@ -1,11 +1,12 @@
 # split-busbars-miss
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, on `0e0760a`.
 - **How it showed:** With two busbars at 1.0 and 1.04 pu, each on the dispatch for its own voltage, the exchange missed by 225 kVA.
-- **Cause:** The proof has one voltage, and a witness may split the exchange between the sections differently at each end of the band.
-- **Fix:** None. Each section's own exchange would have to be the same across the band, which the tracer and the proof can't state. Refusing
-  split busbars would refuse ordinary grids, such as SimBench's urban ones.
-- **Cost:** None.
-- **Test:** `tests/bugs/sets/split-busbars-miss.py` shows it.
+- **Cause:** The proof had one voltage. A witness may split the exchange between the busbars differently at each end of the band.
+- **Fix:** The proof gives each busbar's own swing, the facets hold with each at its worse end, and `dispatch` takes a voltage for each ([the argument](../../docs/internals/substations.md#split-busbars)).
+  Joining two dispatches for single voltages can't be made exact: a busbar with only loads swings, and the other must know by how much.
+- **Cost:** SimBench's three split urban grids keep 99.9% of their day's area or more. In the one with no stores, the thin sets at night declare a tolerance of 0.8 to 2.4 kVA, where they
+  had none, and some are shorter. Older summaries of split areas are likely to get `check`'s warning.
+- **Test:** `crates/certificate/tests/split.rs` and `crates/summariser/tests/summaries/split_busbars.rs`. The script now asks for one dispatch at both voltages, and judges the limits too. As it was written it still shows a miss.

@@ -49,7 +49,7 @@ def plant(mutants: list[tuple[str, list[str]]]) -> None:
 def build() -> list[tuple[str, str]]:
     """Each test of the proof, with its program. The sharpest come first."""
     command = "cargo test -p flexgate-certificate --lib --test physics --test exclusion"
-    command += " --test shapes --no-run --message-format json-render-diagnostics"
+    command += " --test shapes --test split --no-run --message-format json-render-diagnostics"
     built = subprocess.run(command.split(), cwd=COPY, stdout=subprocess.PIPE, check=True)
     programs = [json.loads(line).get("executable") for line in built.stdout.splitlines()]
     tests = []

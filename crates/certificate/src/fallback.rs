@@ -3,11 +3,14 @@
 use grid::{Complex, Day, Period, narrow};
 use num_complex::Complex32;
 
-use crate::physics::{Model, Prover, Unproven};
+use crate::physics::{Model, Order, Prover, Unproven};
+use crate::polygon::dot;
 use crate::{ALLOWED_MISS, Failure};
 
 /// How far rounding may take a device, a store, a voltage or a loading past its limit, per unit.
 const ROUNDING: f64 = 1e-7;
+/// The steps in which the line between a dispatch's ends is judged.
+const STEPS: u8 = 8;
 
 /// Each flexible device's output in one period, per unit.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -90,13 +93,22 @@ impl<'a> Judge<'a> {
         for outputs in dispatch.ends.iter().flatten().chain([&dispatch.middle]) {
             self.check_devices(outputs)?;
         }
-        let made = self.flow(&dispatch.middle, day.middle_voltage())?;
-        self.check_exchange(made, Default::default())?;
+        let mut drawn = vec![self.flow(&dispatch.middle, day.middle_voltage())?];
+        let made = drawn[0].iter().sum();
+        self.check_exchange(&drawn, Default::default())?;
         for end in (0..2).filter(|_| day.band[0] < day.band[1]) {
-            self.flow(dispatch.at_end(end), day.band[end])?;
+            drawn.push(self.flow(dispatch.at_end(end), day.band[end])?);
+        }
+        // Outputs that follow the voltage can take a bus furthest anywhere on the way.
+        if let Some([low, high]) = &dispatch.ends {
+            for share in (1..STEPS).map(|step| f64::from(step) / f64::from(STEPS)) {
+                let outputs =
+                    Vec::from_iter(low.iter().zip(high).map(|(a, b)| a + (b - a) * share));
+                drawn.push(self.flow(&outputs, day.band[0] + (day.band[1] - day.band[0]) * share)?);
+            }
         }
         match self.prove(dispatch) {
-            Ok(drifts) => self.check_exchange(made, drifts).map(|()| made),
+            Ok(drifts) => self.check_exchange(&drawn, drifts).map(|()| made),
             Err(Unproven::Centre { name, .. }) => {
                 fail(format!("{name}, within the stated forecast error"), 0.0)
             }
@@ -104,13 +116,23 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Forecast error may move it by the `drifts`.
-    fn check_exchange(&self, made: Complex, drifts: [[f64; 2]; 2]) -> Result<(), Failure> {
+    /// Takes what each busbar draws at some voltages. Each may stand at its own worst, and forecast
+    /// error may move their sum by the `drifts`.
+    fn check_exchange(&self, drawn: &[Vec<Complex>], drifts: [[f64; 2]; 2]) -> Result<(), Failure> {
         let limits = &self.day.exchange;
-        match limits.narrowed(drifts).worst(made) {
-            (beyond, side) if beyond > ALLOWED_MISS => fail(limits.describe(side), beyond),
-            _ => Ok(()),
+        for (side, bound) in limits.narrowed(drifts).sides() {
+            let most = |busbar: usize| {
+                drawn
+                    .iter()
+                    .map(|it| dot(side, it[busbar]))
+                    .fold(f64::MIN, f64::max)
+            };
+            let beyond = (0..drawn[0].len()).map(most).sum::<f64>() - bound;
+            if beyond > ALLOWED_MISS {
+                return fail(limits.describe(side), beyond);
+            }
         }
+        Ok(())
     }
 
     /// Whether the devices themselves can give these outputs.
@@ -121,8 +143,9 @@ impl<'a> Judge<'a> {
         }
         let within = |value, least, most| (least - ROUNDING..=most + ROUNDING).contains(&value);
         for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
+            let [q_min, q_max] = device.q_range(figures.p_max[index]);
             if !(within(output.re, figures.p_min[index], figures.p_max[index])
-                && within(output.im, device.q_min, device.q_max)
+                && within(output.im, q_min, q_max)
                 && within(output.norm(), 0.0, device.s_max))
             {
                 return fail(format!("the rating of {}", device.id), 0.0);
@@ -137,14 +160,15 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    fn flow(&self, outputs: &[Complex], voltage: f64) -> Result<Complex, Failure> {
+    /// The exchange in MVA, by busbar.
+    fn flow(&self, outputs: &[Complex], voltage: f64) -> Result<Vec<Complex>, Failure> {
         let network = &self.day.network;
-        let Some((made, voltages)) = self.day.solve(&self.figures, outputs, voltage) else {
+        let Some(flow @ (_, voltages)) = &self.day.solve(&self.figures, outputs, voltage) else {
             return fail("voltage collapse".into(), 0.0);
         };
-        let worst = network.worst_limit(&voltages);
+        let worst = network.worst_limit(voltages);
         match worst.amount <= ROUNDING {
-            true => Ok(made * network.base_mva),
+            true => Ok(self.day.by_busbar(flow)),
             false => fail(network.describe(worst.limit), 0.0),
         }
     }
@@ -167,7 +191,7 @@ impl<'a> Judge<'a> {
         };
         let mut prover = Prover::new(model.as_ref().map_err(Clone::clone)?);
         let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
-        let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
+        let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), (&[], Order::Cut));
         quick.or_else(thorough).map(|proof| proof.drifts)
     }
 }

@@ -31,7 +31,7 @@ pub use checker::{
 };
 use decoder::Decoder;
 pub use dispatch::{
-    ALLOWED_MISS, Carried, Failure, Refusal, complete, dispatch, verify, verify_while,
+    ALLOWED_MISS, Carried, Failure, Refusal, complete, dispatch, dispatch_at, verify, verify_while,
 };
 pub use energy::{
     Accounts, Classes, Headroom, MOST_CLASSES, MOST_POLES, PerClass, PerPole, covers,

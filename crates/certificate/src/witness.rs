@@ -114,12 +114,17 @@ impl Ranges {
         for (index, (low, high)) in p_min.iter_mut().zip(&mut p_max).enumerate() {
             [*low, *high] = power_range(day, period, index).map(|power| power as f32);
         }
+        let in_q = |end: usize| {
+            devices()
+                .zip(&period.p_max)
+                .map(move |(it, &most)| it.q_range(most)[end] as f32)
+        };
         let s_squared = devices().map(|it| (it.s_max * CIRCLE_SHARE).powi(2) as f32);
         Self {
             p_min,
             p_max,
-            q_min: devices().map(|device| device.q_min as f32).collect(),
-            q_max: devices().map(|device| device.q_max as f32).collect(),
+            q_min: in_q(0).collect(),
+            q_max: in_q(1).collect(),
             s_squared: s_squared.collect(),
         }
     }

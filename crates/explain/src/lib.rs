@@ -148,7 +148,7 @@ fn saturated(
     for (index, device) in day.devices.iter().enumerate() {
         let ratings = [
             [period.p_min[index], period.p_max[index]],
-            [device.q_min, device.q_max],
+            device.q_range(period.p_max[index]),
         ];
         let (rating, span) = (ratings[axis][end], ratings[axis][1] - ratings[axis][0]);
         let store = device.store.filter(|_| axis == 0);

@@ -140,9 +140,9 @@ fn a_pandapower_file_becomes_an_area_and_then_a_fleet() {
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../grid/tests/data/pandapower/0.json");
     std::fs::copy(network, folder.path().join("grid.json")).unwrap();
     let run = |arguments: &str| flexgate(folder.path(), arguments);
-    let import = "import grid.json --out east --start 2027-06-01T00:00:00Z --band 1.01 1.02";
+    let import = "import grid.json --out east --start 2027-06-01T00:00:00Z --band 1.01 1.03";
     let (succeeded, said) = run(import);
-    assert!(succeeded && said.contains("at 1.01 to 1.02 pu"), "{said}");
+    assert!(succeeded && said.contains("at 1.01 to 1.03 pu"), "{said}");
     assert!(run("validate east").1.contains("east, run by op01"));
     assert!(run(import).1.contains("isn't empty"));
 

@@ -24,6 +24,9 @@ pub struct Day {
     /// Unlike the rest, in MW and Mvar.
     pub exchange: ExchangeLimits,
     pub network: Network,
+    /// For each split busbar, the branch from the interface through which alone it is fed. That has
+    /// no shunt and no limit. It is empty where all share one voltage.
+    pub split_busbars: Vec<usize>,
     pub outer_limits: OuterLimits,
     pub flow: PowerFlow,
     /// The devices that are on and can be controlled, in file order.
@@ -32,7 +35,7 @@ pub struct Day {
     pub stores: Vec<Store>,
     /// Zero where the area states none.
     pub forecast_error: ForecastError,
-    /// Whether plants are held below their forecast by its error, and so can't fall short.
+    /// Whether plants are held below their forecast by its error, so that only fixed devices can fall short.
     pub(crate) is_held_firm: bool,
     pub(crate) loads: Vec<Load>,
     /// One row a period.
@@ -48,9 +51,11 @@ pub struct Flexible {
     pub kind: Kind,
     /// It may be 0, the interface.
     pub bus: usize,
-    /// Both are finite, and may be equal.
+    /// While it runs. Both are finite, and may be equal.
     pub q_min: f64,
     pub q_max: f64,
+    /// Whether it is a machine that stands still at some time in the day. It then gives nothing at all.
+    pub stops: bool,
     /// Infinite where there is no such limit.
     pub s_max: f64,
     /// Its index among the day's stores.
@@ -115,6 +120,15 @@ impl Flexible {
         corner.norm_sqr().sqrt().min(self.s_max)
     }
 
+    /// Its least and most reactive power in a period in which it can give at most `p_max`.
+    #[inline]
+    pub fn q_range(&self, p_max: f64) -> [f64; 2] {
+        match self.stops && p_max <= 0.0 {
+            true => [0.0; 2],
+            false => [self.q_min, self.q_max],
+        }
+    }
+
     /// The most active power that it draws in any period.
     pub fn most_draw(&self) -> f64 {
         -self.p_min
@@ -133,14 +147,15 @@ impl Flexible {
     }
 
     /// Its planned reactive power, less whatever its rating leaves no room for beside `p`.
-    fn planned_reactive(&self, p: f64, profiles: &[f64]) -> f64 {
+    fn planned_reactive(&self, [p, p_max]: [f64; 2], profiles: &[f64]) -> f64 {
+        let [q_min, q_max] = self.q_range(p_max);
         if self.power.im == 0.0 {
-            return 0.0_f64.clamp(self.q_min, self.q_max);
+            return 0.0_f64.clamp(q_min, q_max);
         }
         let room = (self.s_max * self.s_max - p * p).max(0.0).sqrt();
         (self.power.im * self.q_profile.map_or(1.0, |it| profiles[it]))
             .clamp(-room, room)
-            .clamp(self.q_min, self.q_max)
+            .clamp(q_min, q_max)
     }
 
     /// A store's least and greatest active power, when it may draw this share of its rating.
@@ -219,7 +234,7 @@ impl Day {
                 (_, Kind::Chp) => (device.power.re * profiles[device.profile]).clamp(*least, *most),
                 _ => *most,
             };
-            Complex::new(p, device.planned_reactive(p, profiles))
+            Complex::new(p, device.planned_reactive([p, *most], profiles))
         });
         let plan = plan.collect();
         let uncertainty = self.uncertainty(profiles);
@@ -253,12 +268,16 @@ impl Day {
     }
 
     fn shortfall(&self, p_max: &[f64], profiles: &[f64]) -> Vec<f64> {
-        if self.forecast_error.solar == 0.0 || self.is_held_firm {
+        let is_all_firm = self.is_held_firm && !self.loads.iter().any(|it| it.may_fall_short);
+        if self.forecast_error.solar == 0.0 || is_all_firm {
             return Vec::new();
         }
-        self.lacking(profiles, |it| {
-            self.forecast_error.solar * p_max[it].max(0.0)
-        })
+        let share = if self.is_held_firm {
+            0.0
+        } else {
+            self.forecast_error.solar
+        };
+        self.lacking(profiles, |it| share * p_max[it].max(0.0))
     }
 
     /// The least that a solar or wind plant has under the stated error.

@@ -18,6 +18,8 @@ pub enum Edition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Current,
+    /// Its set holds, but its outer bound is of limits that ask more than the files do.
+    Understated,
     /// It holds only for the files as an earlier edition read them.
     Outdated,
 }
@@ -38,18 +40,26 @@ impl AreaFiles {
     ) -> Result<(T, Standing), E> {
         let then = self.day_as(edition, conditions)?;
         let proved = prove(&then)?;
-        let holds = |now: Day| now.asks_no_more_than(&then) || prove(&now).is_ok();
-        let is_current = edition == Edition::Current
-            || self.day_as(Edition::Current, conditions).is_ok_and(holds);
-        let standing = match is_current {
-            true => Standing::Current,
-            false => Standing::Outdated,
+        if edition == Edition::Current {
+            return Ok((proved, Standing::Current));
+        }
+        let holds = |now: &Day| now.asks_no_more_than(&then) || prove(now).is_ok();
+        let standing = match self.day_as(Edition::Current, conditions).ok().filter(holds) {
+            Some(now) if now.has_cautious_limits() => Standing::Understated,
+            Some(_) => Standing::Current,
+            None => Standing::Outdated,
         };
         Ok((proved, standing))
     }
 }
 
 impl Day {
+    /// Whether some limit stands in for a stated one, and asks more.
+    fn has_cautious_limits(&self) -> bool {
+        !self.outer_limits.currents.is_empty()
+            || self.outer_limits.exchange.ranges != self.exchange.ranges
+    }
+
     /// Whether whatever was proved of an `earlier` edition's day holds for this one.
     pub fn asks_no_more_than(&self, earlier: &Self) -> bool {
         // Only the current edition has limits on the exchange hold under forecast error.
@@ -62,9 +72,16 @@ impl Day {
 impl Standing {
     /// What to tell whoever relies on the proof.
     pub fn caveat(self) -> Option<&'static str> {
-        (self == Self::Outdated).then_some(
-            "it holds for the files as an earlier release read them, which passed over something \
-             that now counts: validate and summarize the area again before relying on it",
-        )
+        match self {
+            Self::Current => None,
+            Self::Understated => Some(
+                "its set holds, but an earlier release drew outer within the cautious limits that stand in \
+                 for a substation or an angle: the area may carry more than outer and error_mva say",
+            ),
+            Self::Outdated => Some(
+                "it holds for the files as an earlier release read them, which passed over something \
+                 that now counts: validate and summarize the area again before relying on it",
+            ),
+        }
     }
 }

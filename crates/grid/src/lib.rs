@@ -9,6 +9,7 @@
 //! positive into the network. The exchange is positive from the transmission grid into the area.
 
 mod area;
+mod band;
 mod circuit;
 mod day;
 mod device;

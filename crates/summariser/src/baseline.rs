@@ -47,12 +47,18 @@ pub fn find(
         outcome => outcome,
     };
     // A run that has classes is tried again without them.
-    if matches!(refusal, Err(Error::Infeasible { .. }))
-        && fleet.patterns.is_empty()
-        && let Some(outputs) = borrowed::stores_within_limits(checker, across.meter)?
-        && let Ok(baseline) = search(checker, across, (fleet, outputs), &[], &AIMS)
-    {
-        return Ok(baseline);
+    if matches!(refusal, Err(Error::Infeasible { .. })) && fleet.patterns.is_empty() {
+        for day in borrowed::days_within_limits(checker, across.meter)? {
+            let outputs = Vec::from_iter(day.iter().map(|it| it.baseline.to_vec()));
+            // Traced centres are better, where the search finds any.
+            for known in [Vec::new(), day.into_iter().map(Some).collect()] {
+                if let Ok(baseline) =
+                    search(checker, across, (fleet, outputs.clone()), &known, &AIMS)
+                {
+                    return Ok(baseline);
+                }
+            }
+        }
     }
     refusal
 }

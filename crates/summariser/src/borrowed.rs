@@ -3,12 +3,16 @@
 //! A set is convex, so a linear program finds whatever it holds. That costs a whole summary, so it
 //! is the last thing to try before a refusal.
 
-use certificate::{Carried, Certified, Checker, Dispatch, complete, verify_while};
+use certificate::{Carried, Certified, Checker, Dispatch, complete, verify, verify_while};
 use grid::{Complex, Day, ExchangeLimits};
 use summary::Summary;
+use tracer::{End, Status, Witness};
 
+use crate::across::Traced;
+use crate::centres::{self, Known};
 use crate::interface::Interface;
 use crate::progress::Meter;
+use crate::reserves::SURE_SLACK;
 use crate::{Error, Progress, Settings, WarmStart, summarise};
 
 /// The slack that a day seeks at the limits on the exchange, each tried until the set has it.
@@ -24,15 +28,12 @@ pub fn dispatch_for(day: &Day, exchange: Complex) -> Option<Dispatch> {
     Some(Dispatch { middle, ends })
 }
 
-/// For each period, the stores' outputs in a day that keeps the limits on the exchange. It is from
-/// the set that the area would have without those limits.
-pub fn stores_within_limits(
-    checker: &Checker,
-    meter: &Meter,
-) -> Result<Option<Vec<Vec<f64>>>, Error> {
+/// Days that keep the limits on the exchange, from the set that the area would have without those
+/// limits. The first is the nearest to the plan, and the second lies deep in what they leave.
+pub fn days_within_limits(checker: &Checker, meter: &Meter) -> Result<Vec<Vec<Known>>, Error> {
     let (day, interface) = (checker.day(), Interface::new(checker));
-    if day.exchange.sides().next().is_none() || day.stores.is_empty() {
-        return Ok(None);
+    if day.exchange.sides().next().is_none() {
+        return Ok(Vec::new());
     }
     let mut free = day.clone();
     (free.exchange, free.outer_limits.exchange) = Default::default();
@@ -41,23 +42,87 @@ pub fn stores_within_limits(
         Err(_) => std::ops::ControlFlow::Break(()),
     };
     let Ok(certified) = certified(&free, &pulse) else {
-        return meter.pulse().map(|()| None);
+        return meter.pulse().map(|()| Vec::new());
     };
     let plan = Vec::from_iter(certified.summary().periods.iter().map(|it| it.plan));
+    let follow = |setpoints: Vec<Vec<f64>>| {
+        let days = verify(day, certified.evidence(), &setpoints)
+            .ok()?
+            .into_iter()
+            .enumerate();
+        days.map(|(period, outputs)| known(checker, &interface, period, &outputs))
+            .collect()
+    };
     for aim in AIMS {
         meter.pulse()?;
         let summary = within(certified.summary(), |period| interface.aimed(period, aim));
-        let Some(setpoints) = complete(&summary, &plan) else {
-            continue;
-        };
-        let carried = verify_while(day, certified.evidence(), &setpoints);
-        if carried.failure.is_none() {
-            let stores =
-                |all: &Vec<Complex>| day.stores.iter().map(|it| all[it.device].re).collect();
-            return Ok(Some(carried.outputs.iter().map(stores).collect()));
+        if let Some(nearest) = complete(&summary, &plan).and_then(follow) {
+            let deep = deep(&summary, &plan).and_then(follow);
+            return Ok([nearest].into_iter().chain(deep).collect());
         }
     }
-    Ok(None)
+    Ok(Vec::new())
+}
+
+/// The mean of the series that go furthest from the plan in four directions.
+fn deep(summary: &Summary, plan: &[[f64; 2]]) -> Option<Vec<Vec<f64>>> {
+    let diameters = summary
+        .periods
+        .iter()
+        .map(|it| it.outer.slice(&[], 0.0).diameter());
+    let reach = diameters.fold(0.0, f64::max);
+    let towards = |[p, q]: [f64; 2]| {
+        let moved = plan.iter().map(|it| [it[0] + reach * p, it[1] + reach * q]);
+        complete(summary, &Vec::from_iter(moved))
+    };
+    let all = [[1.0, 0.0], [-1.0, 0.0], [0.0, 1.0], [0.0, -1.0]]
+        .into_iter()
+        .map(towards);
+    let all: Vec<_> = all.collect::<Option<_>>()?;
+    let mean =
+        |period: usize, column: usize| all.iter().map(|it| it[period][column]).sum::<f64>() / 4.0;
+    let setpoint = |period: usize| {
+        (0..all[0][period].len())
+            .map(|it| mean(period, it))
+            .collect()
+    };
+    Some((0..plan.len()).map(setpoint).collect())
+}
+
+/// A dispatch as a period's centre, with the slack that it has.
+fn known(
+    checker: &Checker,
+    interface: &Interface,
+    period: usize,
+    outputs: &[Complex],
+) -> Option<Known> {
+    let day = checker.day();
+    let (made, _) = day.solve(&day.period(period), outputs, day.band[0])?;
+    let (exchange, pairs) = (
+        [made.re, made.im],
+        outputs.iter().map(|it| [it.re as f32, it.im as f32]),
+    );
+    let ends = vec![End {
+        outputs: pairs.collect(),
+        exchange,
+    }];
+    let witness = Witness {
+        status: Status::Unsettled,
+        ends,
+        exchange,
+        slack: SURE_SLACK,
+    };
+    let mut held = Traced {
+        witness,
+        tightest: None,
+    };
+    centres::measure(checker, period, &mut held);
+    interface.judge(period, &mut held);
+    Some(Known {
+        baseline: day.stores.iter().map(|it| outputs[it.device].re).collect(),
+        held: held.into(),
+        low: None,
+    })
 }
 
 fn certified(day: &Day, progress: &dyn Progress) -> Result<Certified, Error> {

@@ -94,6 +94,7 @@ fn find(day: &Day, judge: &Judge, exchange: [f64; 2], reach: Reach) -> Result<He
 
 /// Tries each way of searching, from the plainest outputs on, until one makes the target.
 fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Safe, Error> {
+    let band_room = day.band_room(0);
     let search = |day: &Day, is_single, raise: f64| {
         let mut model = Model::new(day);
         let reserves = (judge.model()).map(|it| Reserves::of(day, it, judge.figures()));
@@ -108,8 +109,11 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
         };
         // The room at the limits on the exchange is an estimate too, so the target may need less.
         let room = reserves.map(|it| it.exchange.map(|ways| ways.map(|it| raise * it)));
-        let [lawful, roomy] = [Default::default(), room.unwrap_or_default()]
-            .map(|room| day.exchange.narrowed(room).nearest(target, 0.0));
+        let roomy = day
+            .exchange
+            .narrowed(room.unwrap_or_default())
+            .narrowed(band_room);
+        let [lawful, roomy] = [&day.exchange, &roomy].map(|limits| limits.nearest(target, 0.0));
         match search.thrifty(lawful) {
             Err(_) if roomy != lawful => search.thrifty(roomy),
             found => found,
@@ -264,10 +268,8 @@ pub(crate) fn lawful(
                 .map_or_else(|| power_range(day, figures, index), |store| powers[store]);
             let p = p.max(low).min(high);
             let most_q = (device.s_max.powi(2) - p * p).max(0.0).sqrt();
-            Complex::new(
-                p,
-                q.clamp(-most_q, most_q).clamp(device.q_min, device.q_max),
-            )
+            let [q_min, q_max] = device.q_range(figures.p_max[index]);
+            Complex::new(p, q.clamp(-most_q, most_q).clamp(q_min, q_max))
         };
         Vec::from_iter(day.devices.iter().enumerate().map(output))
     };

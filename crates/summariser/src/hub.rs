@@ -1,9 +1,9 @@
 //! Finds the hubs that a thin set shrinks towards: dispatches whose exchange hardly swings across
 //! the voltage band, because each end of it has outputs of its own.
 
-use certificate::polygon::length;
+use certificate::polygon::{dot, length};
 use certificate::{FREE_NUDGE_MVA, Frame, Role};
-use grid::Complex;
+use grid::{Complex, Day};
 use tracer::{Goal, LANES, Status, Task};
 
 use crate::across::{Across, Traced};
@@ -97,7 +97,17 @@ impl<'a> Hubs<'a> {
         let flows = flows(self.run.day, scribe.stage.figures(), witness);
         Hub {
             point: scribe.exact_point(role, witness),
-            swing: flows.map_or(f64::INFINITY.into(), |[low, high]| (high.0 - low.0) / 2.0),
+            swing: flows.map_or(f64::INFINITY.into(), |ends| swing(self.run.day, ends)),
         }
     }
+}
+
+/// Split busbars each swing on their own, so they may all swing about the same way.
+fn swing(day: &Day, ends: [(Complex, Vec<Complex>); 2]) -> Complex {
+    let [low, high] =
+        ends.map(|(mva, voltages)| day.by_busbar(&(mva / day.network.base_mva, voltages)));
+    let swings = low.iter().zip(&high).map(|(low, high)| (high - low) / 2.0);
+    swings
+        .reduce(|sum, own| sum + own * dot(sum, own).signum())
+        .unwrap_or_default()
 }

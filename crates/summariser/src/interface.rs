@@ -55,7 +55,11 @@ impl<'a> Interface<'a> {
     fn room(&self, period: usize) -> [[f64; 2]; 2] {
         let first = self.day.exchange.sides().next();
         let reserves = first.and_then(|_| Reserves::new(self.checker, period));
-        reserves.map(|it| it.exchange).unwrap_or_default()
+        let [error, band] = [
+            reserves.map(|it| it.exchange).unwrap_or_default(),
+            self.checker.band_room(period),
+        ];
+        [0, 1].map(|axis| [0, 1].map(|way| error[axis][way] + band[axis][way]))
     }
 
     /// A period's limits, less that room.
@@ -103,6 +107,12 @@ impl<'a> Interface<'a> {
         (-worst.0 / self.unit, worst.1)
     }
 
+    /// Lowers a centre's slack to what it has at these limits.
+    pub fn judge(&self, period: usize, centre: &mut Traced) {
+        let (slack, _) = self.slack(period, &centre.witness);
+        centre.witness.slack = centre.witness.slack.min(slack);
+    }
+
     fn admits(&self, period: usize, centre: &Traced) -> bool {
         self.slack(period, &centre.witness).0 >= AMPLE_SLACK
     }
@@ -128,14 +138,10 @@ impl<'a> Interface<'a> {
         centres: &mut [Traced],
         task: impl Fn(usize) -> Task<'t>,
     ) -> Result<(), Error> {
-        let judge = |place: usize, centre: &mut Traced| {
-            let (slack, _) = self.slack(periods[place], &centre.witness);
-            centre.witness.slack = centre.witness.slack.min(slack);
-        };
         let is_near = |place: &usize| !self.admits(periods[*place], &centres[*place]);
         let mut short: Vec<usize> = (0..periods.len()).filter(is_near).collect();
         for &place in &short {
-            judge(place, &mut centres[place]);
+            self.judge(periods[place], &mut centres[place]);
         }
         for aim in AIMS {
             short.retain(|&place| centres[place].slack() < aim);
@@ -147,7 +153,7 @@ impl<'a> Interface<'a> {
             })?;
             for (&place, mut moved) in short.iter().zip(moved) {
                 centres::confirm(self.checker, periods[place], &mut moved);
-                judge(place, &mut moved);
+                self.judge(periods[place], &mut moved);
                 if moved.slack() > centres[place].slack() {
                     centres[place] = moved;
                 }

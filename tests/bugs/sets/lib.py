@@ -169,6 +169,7 @@ class Model:
         self.smax = np.array([d.get("s_mva", np.inf) for d in self.dev], float)
         self.eta = np.array([d.get("efficiency", 1.0) for d in self.dev], float)
         self.weather = np.array([d["kind"] in ("solar", "wind") for d in self.dev], bool)
+        self.runs = np.ones((T, D))
         self.pmin, self.pmax, self.plan = np.zeros((3, T, D))
         self.emin, self.emax, self.e0 = (
             np.full((T, D), -np.inf),
@@ -211,8 +212,7 @@ class Model:
                 self.pmin[:, i] = on * d["p_min_mw"]
                 self.pmax[:, i] = on * np.minimum(np.maximum(d["p_min_mw"], p * most), self.smax[i])
                 self.plan[:, i] = np.clip(p * share, self.pmin[:, i], self.pmax[:, i])
-                self.qmax[i] *= on.all()
-                self.qmin[i] *= on.all()
+                self.runs[:, i] = on
             elif d["kind"] == "battery":
                 p, e = min(p, self.smax[i]), d["e_mwh"]
                 self.pmin[:, i], self.pmax[:, i], self.e0[i] = -p, p, e * d["soc"]
@@ -324,7 +324,11 @@ class Model:
                 1.001e-3,
             ),
             ("p", np.maximum(out.real - self.pmax, self.pmin - out.real), 1e-6),
-            ("q", np.maximum(out.imag - self.qmax, self.qmin - out.imag), 1e-6),
+            (
+                "q",
+                np.maximum(out.imag - self.qmax * self.runs, self.qmin * self.runs - out.imag),
+                1e-6,
+            ),
             ("s", abs(out) - self.smax, 1e-6),
             ("energy", np.maximum(energy - self.emax, self.emin - energy), 1e-6),
         ]:
@@ -384,7 +388,7 @@ def run(*args, timeout=120, env=None, program=None):
         return None, "timed out"
 
 
-def dispatch(model, area, summary, series, v, **more):
+def dispatch(model, area, summary, series, *voltages, **more):
     """The outputs by period and device, or None, and what was printed."""
     points, out = Path(summary) / "setpoints.csv", Path(summary) / "outputs.csv"
     points.write_text(
@@ -401,7 +405,7 @@ def dispatch(model, area, summary, series, v, **more):
         "--out",
         out,
         "--interface-voltage",
-        repr(float(v)),
+        ",".join(repr(float(v)) for v in voltages),
         **more,
     )
     if code != 0:

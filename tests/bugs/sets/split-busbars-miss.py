@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two regulated busbars, each at its own voltage within the band and each with the dispatch for that voltage, must make the exchange.
+"""Two regulated busbars, each at its own voltage within the band, must make the exchange with the dispatch for those voltages.
 
 In the control they have the same voltage.
 """
@@ -23,14 +23,15 @@ def test(folder, is_control):
     sections = np.array([[0, 1, 0, 1], [0, 0, 1, 0]])
     for angle in np.radians(np.arange(0, 360, 30)):
         series = summary.series(summary.extreme(np.exp([1j * angle])))
-        made = {}
-        for v in BAND:
-            outputs, text = dispatch(model, folder / "area", folder / "summary", series, v)
-            if outputs is None:
-                raise NoVerdict(text)
-            made[v] = model.flow((model.fixed + outputs @ model.C) * sections, v)[2]
         for one, other in zip(BAND, BAND if is_control else BAND[::-1]):
-            miss = abs(made[one][0] + made[other][1] - series[0])
+            outputs, text = dispatch(model, folder / "area", folder / "summary", series, one, other)
+            if outputs is None:
+                return True, f"with the busbars at {one} and {other} pu: {text}"
+            parts = (model.fixed + outputs @ model.C) * sections
+            excesses, made = zip(*map(model.excess, parts[:, None], (one, other)))
+            if max(excesses[0][0, [2, 5, 6, 8]].max(), excesses[1][0, 7]) > 1e-6:
+                return True, f"with the busbars at {one} and {other} pu, a limit is broken"
+            miss = abs(sum(made)[0] - series[0])
             worst = max(
                 worst,
                 (

@@ -11,6 +11,11 @@ use crate::polygon::{Polygon, dot};
 const ROUNDING: f64 = 1e-6;
 
 impl Checker<'_> {
+    /// What a period's set leaves free at each limit on the exchange, for the band's sake.
+    pub fn band_room(&self, period: usize) -> [[f64; 2]; 2] {
+        self.band_rooms[period]
+    }
+
     /// Some facets, and those that keep them within the limits on the exchange under forecast error.
     pub fn cut(&self, proven: &ProvenTriangulation, facets: &[Facet]) -> Vec<Facet> {
         // Under the earlier editions, such a limit bound only the setpoint.
@@ -22,7 +27,11 @@ impl Checker<'_> {
         let mut facets = facets.to_vec();
         cut(
             &mut facets,
-            &self.day.exchange.narrowed(room),
+            &self
+                .day
+                .exchange
+                .narrowed(room)
+                .narrowed(self.band_rooms[proven.period]),
             tolerance_mva,
         );
         facets

@@ -62,6 +62,7 @@ pub struct Checker<'a> {
     /// By period.
     curbed: Vec<Vec<Curbed>>,
     plans: Vec<Planned>,
+    band_rooms: Vec<[[f64; 2]; 2]>,
     /// For each period, a hash of all that its proof depends on.
     inputs: Vec<Digest>,
     /// For each period, whether its plants are held firm.
@@ -85,6 +86,7 @@ impl<'a> Checker<'a> {
         let efficiencies: Vec<f64> = day.stores.iter().map(|store| store.efficiency).collect();
         let lasting = postcard::to_stdvec(&(
             &day.network,
+            &day.split_busbars,
             &day.exchange,
             &day.outer_limits,
             day.band,
@@ -112,6 +114,10 @@ impl<'a> Checker<'a> {
                 });
             }
         }
+        let band_room = |period| match edition {
+            Edition::Current => day.band_room(period),
+            _ => Default::default(),
+        };
         let model = Model::of_edition(day, edition)?;
         let bounder = Bounder::of_edition(day, edition)?;
         Ok(Self {
@@ -120,6 +126,7 @@ impl<'a> Checker<'a> {
             bounder,
             curbed: curbed(day, edition),
             plans,
+            band_rooms: (0..day.periods).map(band_room).collect(),
             inputs,
             firm: vec![false; day.periods],
             spool: Spool::default(),

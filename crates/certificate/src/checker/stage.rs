@@ -9,7 +9,7 @@ use summary::Digest;
 use super::outer::hinted_outputs;
 use super::{Checker, Draft, proved_powers};
 use crate::energy::Gains;
-use crate::physics::{Proof, Prover, prefetch};
+use crate::physics::{Order, Proof, Prover, prefetch};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Triangulation};
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
@@ -104,7 +104,7 @@ impl<'a> Stage<'a> {
         &mut self,
         prover: &mut Prover,
         draft: Draft,
-        pulls: Option<&[f64]>,
+        pulls: Option<(&[f64], Order)>,
     ) -> Result<ProvenTriangulation, Rejected> {
         let (day, period) = (self.checker.day, self.period);
         if !prover.is_for(&self.checker.model) {
@@ -167,6 +167,7 @@ fn triangulation(draft: &Draft, proof: &Proof) -> Triangulation {
     };
     let mut corners = vec![Corner::default(); draft.witnesses.len()];
     let mut to_poles = vec![Edge::default(); corners.len() * draft.poles.len()];
+    let mut swings = Vec::new();
     for slot in draft.used() {
         let (witness, vertex) = (&draft.witnesses[slot], proof.vertex(slot));
         corners[slot] = Corner {
@@ -175,6 +176,10 @@ fn triangulation(draft: &Draft, proof: &Proof) -> Triangulation {
             share: (1.0 - vertex.pull) * witness.role.energy_use(),
             pull: vertex.pull,
         };
+        if !proof.swings(slot).is_empty() {
+            swings.resize(corners.len(), Vec::new());
+            swings[slot] = proof.swings(slot).to_vec();
+        }
         for (place, &pole) in draft
             .poles
             .iter()
@@ -190,6 +195,7 @@ fn triangulation(draft: &Draft, proof: &Proof) -> Triangulation {
         triangles: draft.triangles.clone(),
         poles: draft.poles.clone(),
         to_poles,
+        swings,
         sides: draft.triangles.iter().map(sides).collect(),
     }
 }

@@ -126,7 +126,39 @@ impl<'a> Opened<'a> {
     }
 }
 
-/// Blends at one voltage and one set of pole weights, decoding each witness when first needed.
+/// Where the voltage stands in the band, from 0 to 1.
+pub struct Stand {
+    /// The interface's own, per unit.
+    pub voltage: f64,
+    /// Over the busbars. It only guides the search.
+    pub mean: f64,
+    /// At each device's busbar.
+    pub devices: Vec<f32>,
+}
+
+impl Stand {
+    pub fn new(day: &Day, voltages: &[f64]) -> Self {
+        let [low, high] = day.band;
+        let along = |voltage: f64| match low < high {
+            true => ((voltage - low) / (high - low)).clamp(0.0, 1.0),
+            false => 0.0,
+        };
+        let busbars = match voltages.len() {
+            1 => vec![0; day.devices.len()],
+            _ => day.busbars_of_devices(),
+        };
+        Self {
+            voltage: voltages[0],
+            mean: voltages.iter().map(|&it| along(it)).sum::<f64>() / voltages.len() as f64,
+            devices: busbars
+                .iter()
+                .map(|&it| along(voltages[it]) as f32)
+                .collect(),
+        }
+    }
+}
+
+/// Blends at one stand and one set of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
     triangulation: &'a Triangulation,
     opened: &'a Opened<'a>,
@@ -135,12 +167,13 @@ pub struct Blender<'a> {
     decoded: Vec<Option<Vec<Complex32>>>,
     /// Whether a witness that a blend needed could not be read.
     pub is_damaged: bool,
-    along_band: f64,
+    /// For each device.
+    along_band: Vec<f32>,
     poles: PerPole,
 }
 
 impl<'a> Blender<'a> {
-    pub fn new(day: &'a Day, opened: &'a Opened, along_band: f64, poles: PerPole) -> Self {
+    pub fn new(day: &'a Day, opened: &'a Opened, along_band: Vec<f32>, poles: PerPole) -> Self {
         Self {
             triangulation: &opened.triangulation,
             opened,
@@ -153,8 +186,13 @@ impl<'a> Blender<'a> {
     }
 
     /// The same at another voltage.
-    pub fn moved(&self, day: &'a Day, along_band: f64) -> Self {
-        Self::new(day, self.opened, along_band, self.poles)
+    pub fn moved(&self, day: &'a Day, along_band: f32) -> Self {
+        Self::new(
+            day,
+            self.opened,
+            vec![along_band; day.devices.len()],
+            self.poles,
+        )
     }
 
     /// The outputs at a spot, per unit, and what the imaginary device adds, in MVA.
@@ -185,10 +223,14 @@ impl<'a> Blender<'a> {
             let witness = self.opened.witness(slot);
             self.is_damaged |= witness.is_none();
             let Witness { role, ends, .. } = witness?;
-            let (ranges, along_band) = (self.decoder.ranges(role), self.along_band as f32);
+            let ranges = self.decoder.ranges(role);
             let mut outputs = ranges.decode(ends.first()?);
             if let Some(end) = ends.get(1) {
-                for (low, high) in outputs.iter_mut().zip(ranges.decode(end)) {
+                for ((low, high), along_band) in outputs
+                    .iter_mut()
+                    .zip(ranges.decode(end))
+                    .zip(&self.along_band)
+                {
                     *low += (high - *low) * along_band;
                 }
             }

@@ -1,6 +1,5 @@
 //! Holds every device to its exact limits, which takes out the rounding of a blend.
 
-use grid::lanes::dispatch;
 use grid::{Complex, Day, Period, Store};
 
 use super::lane::Lane;
@@ -11,8 +10,6 @@ pub type Spent = Result<Option<String>, Failure>;
 
 pub struct Devices<'a> {
     day: &'a Day,
-    q_min: Vec<f64>,
-    q_max: Vec<f64>,
     /// Each store's, after the periods so far.
     energies: Vec<f64>,
 }
@@ -21,8 +18,7 @@ impl<'a> Devices<'a> {
     pub fn new(day: &'a Day) -> Self {
         Self {
             day,
-            q_min: day.devices.iter().map(|it| it.q_min).collect(),
-            q_max: day.devices.iter().map(|it| it.q_max).collect(),
+
             energies: day.stores.iter().map(|it| it.energy).collect(),
         }
     }
@@ -79,13 +75,13 @@ impl<'a> Devices<'a> {
 
     fn keep_powers(&self, figures: &Period, outputs: &mut [Complex]) {
         let in_p = figures.p_min.iter().zip(&figures.p_max);
-        let ranges = in_p.zip(self.q_min.iter().zip(&self.q_max));
-        dispatch!(_simd => {
-            for (output, ((&p_min, &p_max), (&q_min, &q_max))) in outputs.iter_mut().zip(ranges) {
-                output.re = output.re.max(p_min).min(p_max);
-                output.im = output.im.max(q_min).min(q_max);
-            }
-        });
+        for ((output, device), (&p_min, &p_max)) in
+            outputs.iter_mut().zip(&self.day.devices).zip(in_p)
+        {
+            let [q_min, q_max] = device.q_range(p_max);
+            output.re = output.re.max(p_min).min(p_max);
+            output.im = output.im.max(q_min).min(q_max);
+        }
     }
 }
 

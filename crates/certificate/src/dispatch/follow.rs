@@ -2,8 +2,8 @@
 
 use grid::{Complex, Day};
 
-use super::blender::{self, Opened};
-use super::devices::{Devices, lawful};
+use super::blender::{self, Opened, Stand};
+use super::devices::Devices;
 use super::lane::{self, Lane};
 use super::{ALLOWED_MISS, Carried, Failure, Outputs, ROUNDING};
 use crate::flows::{Flows, LANES};
@@ -11,13 +11,14 @@ use crate::{Evidence, fit_stores};
 
 const REACH: &str = "the reach of its devices";
 
-/// A series to follow at one interface voltage.
+/// A series to follow at some interface voltage.
 #[derive(Clone, Copy)]
 pub struct Course<'a> {
     pub day: &'a Day,
     pub evidence: &'a Evidence,
     pub setpoints: &'a [Vec<f64>],
-    pub voltage: f64,
+    /// The interface's, or each split busbar's. The day must then have [its busbars at those](Day::with_busbars_at).
+    pub voltages: &'a [f64],
     /// The share of its proved power that a plant may lack, without the exchange having to make up for it.
     pub overlooked: f64,
 }
@@ -91,7 +92,10 @@ impl Course<'_> {
         mut visit: impl FnMut(usize, Vec<Lane>, &mut Flows) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let Self { day, evidence, .. } = *self;
-        let mut flows = Flows::new(day, self.voltage);
+        let (mut flows, stand) = (
+            Flows::new(day, self.voltages[0]),
+            Stand::new(day, self.voltages),
+        );
         let places = blender::places(day, evidence);
         let mut buffers = <[Vec<u8>; LANES]>::default();
         for first in (from..day.periods).step_by(LANES) {
@@ -103,7 +107,7 @@ impl Course<'_> {
             let opened = opened.collect::<Result<Vec<_>, _>>()?;
             let lanes = opened.iter().zip(&self.setpoints[first..]);
             let mut lanes: Vec<Lane> = lanes
-                .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, self.voltage))
+                .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, &stand))
                 .collect();
             lane::aim(&mut lanes, &mut flows);
             if let Some(lane) = lanes.iter().position(Lane::is_damaged) {
@@ -190,7 +194,7 @@ impl Course<'_> {
                     }
                     Some(_) => {
                         if period == 0 {
-                            done.ends = lane.ends().map(|it| it.map(|end| lawful(day, end)));
+                            done.ends = self.ends(&mut lane);
                         }
                         done.outputs.push(lane.outputs);
                         continue;

@@ -3,7 +3,7 @@
 use grid::{Complex, Day, Period};
 
 use super::ALLOWED_MISS;
-use super::blender::{Blender, Opened};
+use super::blender::{Blender, Opened, Stand};
 use super::search::{self, Spot, Surface};
 use crate::FREE_NUDGE_MVA;
 use crate::energy::{POLES, PerPole};
@@ -76,20 +76,14 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
 }
 
 impl<'a> Lane<'a> {
-    pub fn new(day: &'a Day, opened: &'a Opened, setpoint: &[f64], voltage: f64) -> Self {
-        let [low, high] = day.band;
-        let along_band = if low < high {
-            ((voltage - low) / (high - low)).clamp(0.0, 1.0)
-        } else {
-            0.0
-        };
+    pub fn new(day: &'a Day, opened: &'a Opened, setpoint: &[f64], stand: &Stand) -> Self {
         let poles = pole_weights(setpoint, opened.triangulation.poles.len());
         Self {
             day,
-            voltage,
+            voltage: stand.voltage,
             figures: &opened.figures,
-            blender: Blender::new(day, opened, along_band, poles),
-            surface: Surface::new(&opened.triangulation, along_band, poles),
+            blender: Blender::new(day, opened, stand.devices.clone(), poles),
+            surface: Surface::new(&opened.triangulation, stand.mean, poles),
             target: Complex::new(setpoint[0], setpoint[1]),
             best: (Spot::default(), f64::INFINITY),
             is_stuck: false,

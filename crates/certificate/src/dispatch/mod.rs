@@ -3,6 +3,7 @@
 mod blender;
 mod columns;
 mod devices;
+mod ends;
 mod follow;
 mod lane;
 mod search;
@@ -58,6 +59,11 @@ pub enum Refusal {
     Periods { found: usize, expected: usize },
     #[error("the interface voltage is outside the band, {} to {} pu", .0[0], .0[1])]
     Voltage([f64; 2]),
+    #[error("give one interface voltage{}", match .0.is_empty() {
+        true => ", since the area has no split busbars".into(),
+        false => format!(", or one for each of {}", .0.join(", ")),
+    })]
+    Busbars(Vec<String>),
     #[error(
         "the series is outside the certified set: the nearest one inside differs by {mva:.4} MVA, in period {period}"
     )]
@@ -76,6 +82,17 @@ pub fn dispatch(
     exchanges: &[[f64; 2]],
     interface_voltage: f64,
 ) -> Result<Outputs, Refusal> {
+    dispatch_at(day, summary, evidence, exchanges, &[interface_voltage])
+}
+
+/// The same at one voltage, or at one for each of the day's split busbars.
+pub fn dispatch_at(
+    day: &Day,
+    summary: &Summary,
+    evidence: &Evidence,
+    exchanges: &[[f64; 2]],
+    voltages: &[f64],
+) -> Result<Outputs, Refusal> {
     if summary.validate().is_err() || Digest::of(&summary.encode()) != evidence.summary {
         return Err(Refusal::OtherSummary);
     }
@@ -84,9 +101,25 @@ pub fn dispatch(
         return Err(Refusal::Periods { found, expected });
     }
     let band = summary.interface_voltage_pu;
-    if !(band[0] - 1e-12..=band[1] + 1e-12).contains(&interface_voltage) {
+    if !voltages
+        .iter()
+        .all(|it| (band[0] - 1e-12..=band[1] + 1e-12).contains(it))
+    {
         return Err(Refusal::Voltage(band));
     }
+    let apart = match voltages.len() {
+        1 => None,
+        count if count > 1 && count == day.split_busbars.len() => Some(
+            day.with_busbars_at(voltages)
+                .ok_or(Refusal::Voltage(band))?,
+        ),
+        _ => {
+            let name = |&head: &usize| day.network.branches[head].name.clone();
+            return Err(Refusal::Busbars(
+                day.split_busbars.iter().map(name).collect(),
+            ));
+        }
+    };
     let setpoints = columns::complete(summary, exchanges).ok_or(Refusal::FarOutside)?;
     let moves = setpoints
         .iter()
@@ -100,10 +133,10 @@ pub fn dispatch(
         return Err(Refusal::Outside { period, mva });
     }
     let course = Course {
-        day,
+        day: apart.as_ref().unwrap_or(day),
         evidence,
         setpoints: &setpoints,
-        voltage: interface_voltage,
+        voltages,
         overlooked: 0.0,
     };
     // These must make the exchanges, even where plants have lost power.
@@ -142,7 +175,7 @@ pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> C
         day,
         evidence,
         setpoints,
-        voltage: day.middle_voltage(),
+        voltages: &[day.middle_voltage()],
         overlooked: 0.0,
     };
     course.follow(&exchanges)

@@ -178,16 +178,22 @@ impl Enclosure {
         Err(Unproven::Centre { limit, name })
     }
 
-    pub fn exchanges(&self, skeleton: &Skeleton) -> Exchanges {
+    pub fn exchanges(&self, model: &Model, skeleton: &Skeleton) -> Exchanges {
         let disc = |(centre, radius): (_, f32)| (widen(centre), f64::from(radius));
         let term = |lane: usize| disc(self.tops[lane / LANES].lane(lane % LANES));
         let arriving = |place: usize| {
             let flows = &self.witnesses.batches[place / LANES].trunk.arriving;
             flows.each_ref().map(|flow| widen(flow.lane(place % LANES)))
         };
+        let at_heads = |place: usize| {
+            let trunk = &self.witnesses.batches[place / LANES].trunk;
+            let passed = |&(row, _): &(usize, _)| trunk.passed(model, row, place % LANES);
+            model.heads.iter().map(passed).collect()
+        };
         let (vertices, first_edge) = (0..skeleton.vertices.len(), self.witnesses.batches() * LANES);
         Exchanges {
             arriving: vertices.clone().map(arriving).collect(),
+            at_heads: vertices.clone().map(at_heads).collect(),
             vertices: vertices.map(term).collect(),
             edges: (first_edge..)
                 .take(skeleton.edges.len())

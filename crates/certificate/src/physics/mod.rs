@@ -38,7 +38,7 @@ use num_complex::Complex32;
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
 pub(crate) use lanes::{prefetch, prefetch_one};
-pub use model::{Model, Piece};
+pub use model::{Model, Order, Piece};
 pub(crate) use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
 pub use skeleton::CENTRE;
@@ -55,8 +55,8 @@ const LEAST_PULLS: [f64; 9] = [0.0, 0.04, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 
 pub struct Prover<'a> {
     model: &'a Model<'a>,
     space: Enclosure,
-    /// The model in full and its own space, once [`Self::confirm`] has needed them.
-    in_full: Option<Box<(Model<'a>, Enclosure)>>,
+    /// The model in full and its own space in each order, once [`Self::confirm`] has needed them.
+    in_full: [Option<Box<(Model<'a>, Enclosure)>>; 2],
 }
 
 impl<'a> Prover<'a> {
@@ -64,7 +64,7 @@ impl<'a> Prover<'a> {
         Self {
             model,
             space: Enclosure::default(),
-            in_full: None,
+            in_full: [None, None],
         }
     }
 
@@ -105,11 +105,11 @@ impl<'a> Prover<'a> {
         period: &Period,
         outputs: Outputs,
         (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
-        pulls: &[f64],
+        (pulls, order): (&[f64], Order),
     ) -> Result<Proof, Unproven> {
-        let (model, space) = &mut **match &mut self.in_full {
+        let (model, space) = &mut **match &mut self.in_full[order as usize] {
             Some(built) => built,
-            none => none.insert(Box::new((self.model.in_full()?, Enclosure::default()))),
+            none => none.insert(Box::new((self.model.in_full(order)?, Enclosure::default()))),
         };
         let skeleton = &Skeleton::new(faces, poles);
         let claim = Claim {
@@ -159,7 +159,10 @@ fn attempt(
     if space.find(claim, &mut pulled)?.is_none() {
         return Ok(None);
     }
-    let (odds, exchanges) = (space.odds(claim)?, space.exchanges(claim.skeleton));
+    let (odds, exchanges) = (
+        space.odds(claim)?,
+        space.exchanges(claim.model, claim.skeleton),
+    );
     Ok(Some(Proof::new(
         claim.model,
         claim.skeleton,

@@ -7,11 +7,13 @@ use super::model::Model;
 use super::model::disc::abs;
 use super::skeleton::{CENTRE, Edge, Skeleton};
 
-/// The flow at the interface, per unit. All but the first are discs, as a centre and a radius.
+/// The flow at the interface, per unit. All but `arriving` are discs, as a centre and a radius.
 pub struct Exchanges {
     /// For each vertex: its own, and what its term adds in the middle of the band.
     pub arriving: Vec<Ends<Complex>>,
     pub vertices: Vec<(Complex, f64)>,
+    /// For each vertex, the part of its own that each of the model's heads passes on.
+    pub at_heads: Vec<Vec<Ends<(Complex, f64)>>>,
     /// What each edge's term adds, and what rounding and forecast error do.
     pub edges: Vec<(Complex, f64)>,
     pub noise: (Complex, f64),
@@ -27,11 +29,16 @@ pub struct Exchanges {
 /// limit, which moves continuously with the weights. Its exchange is within
 /// `sum of l_k error_k + sum over j < k of l_j l_k error_jk` of
 /// `sum of l_k exchange_k + sum over j < k of l_j l_k bend_jk`.
+///
+/// Each split busbar may stand at its own share of the band, with its own devices blended to match.
+/// Take the exchanges at the first one's share. Each other busbar then adds its blended
+/// [swing](Proof::swings), times how much further up the band it is.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Proof {
     /// For each slot, its place in `vertices`.
     places: Vec<Option<usize>>,
     vertices: Vec<VertexProof>,
+    swings: Vec<Vec<Complex>>,
     /// For each two vertices, their place in `edges`.
     pairs: Vec<u32>,
     edges: Vec<EdgeProof>,
@@ -61,6 +68,12 @@ impl Proof {
     /// A witness of any cell, by its slot. Panics for another slot.
     pub fn vertex(&self, slot: usize) -> VertexProof {
         self.vertices[self.place(slot)]
+    }
+
+    /// For each split busbar but the first, what its part of a witness's exchange gains from the
+    /// band's low end to its high end, in MVA.
+    pub fn swings(&self, slot: usize) -> &[Complex] {
+        &self.swings[self.place(slot)]
     }
 
     /// Two different witnesses of one cell, in either order. Panics for another pair.
@@ -99,11 +112,23 @@ impl Proof {
         let plain_edge = |index: usize| term(found.edges[index]);
         let half_band = 0.5 * (day.band[1] - day.band[0]);
         let idling = abs(idle.centre) * half_band.powi(2) + idle.radius * day.band[1].powi(2);
+        // A busbar's no-load current is taken out at the first one's voltage, and put in at its own.
+        let rise = day.band[1].powi(2) - day.band[0].powi(2);
+        let plain_swings = |k: usize| {
+            let heads = model.heads.iter().zip(&found.at_heads[k]);
+            heads.map(move |((_, idle), [low, high])| {
+                let swing = idle.centre * rise - (high.0 - low.0);
+                let idling =
+                    abs(idle.centre) * half_band.powi(2) + 2.0 * idle.radius * day.band[1].powi(2);
+                (base * swing.conj(), base * (idling + low.1 + high.1))
+            })
+        };
         let plain_vertex = |k: usize| {
             let (own, noise) = (term(with_zero(found.vertices[k])), term(found.noise));
             let drawn = |end: usize| idle.centre * day.band[end].powi(2) - found.arriving[k][end];
             let exchange = [0, 1].map(|end| base * drawn(end).conj() + own.bend + noise.bend);
-            (exchange, own.error_mva + noise.error_mva + base * idling)
+            let error = own.error_mva + noise.error_mva + base * idling;
+            (exchange, plain_swings(k).fold(error, |sum, it| sum + it.1))
         };
         let others = (0..odds.len() - 1).map(plain_edge);
         let spokes: Vec<EdgeProof> = [EdgeProof::default()].into_iter().chain(others).collect();
@@ -119,6 +144,12 @@ impl Proof {
                     .map(|end| t * central[end] + rest * own[end] + both * spokes[k].bend),
                 error_mva: t * central_error + rest * error + both * spokes[k].error_mva,
             }
+        });
+        let swings = (0..odds.len()).map(|k| {
+            let pairs = plain_swings(CENTRE).zip(plain_swings(k));
+            pairs
+                .map(|(central, own)| pull(k) * central.0 + (1.0 - pull(k)) * own.0)
+                .collect()
         });
         let edges = skeleton.edges.iter().enumerate().map(|(index, edge)| {
             let [j, k] = edge.ends;
@@ -145,6 +176,7 @@ impl Proof {
             places: skeleton.places.clone(),
             pairs,
             vertices: vertices.collect(),
+            swings: swings.collect(),
             edges: edges.collect(),
             drift_mva: base * (abs(found.doubt.0) + found.doubt.1),
             // The exchange is the conjugate of the flow's negative.

@@ -33,7 +33,7 @@ pub struct Corner {
 }
 
 impl Corner {
-    /// The least that `normal · exchange - slope × energy_use` can be here.
+    /// The least that `normal · exchange - slope × energy_use` can be here, at one voltage.
     #[inline(always)]
     pub fn height(&self, normal: Complex, slope: f64) -> f64 {
         let [low, high] = self.exchange;
@@ -107,6 +107,10 @@ pub struct Triangulation {
     pub poles: Vec<u8>,
     /// For each corner in turn, its edge to each pole.
     pub(crate) to_poles: Vec<Edge>,
+    /// For each corner, its [swings](crate::physics::Proof::swings), if busbars are split. Only a
+    /// fresh proof has them.
+    #[serde(skip)]
+    pub(crate) swings: Vec<Vec<Complex>>,
 }
 
 impl Triangulation {
@@ -153,10 +157,43 @@ impl Triangulation {
         boundary
     }
 
+    /// How much lower a corner can be along a normal, with each split busbar at its own worse end
+    /// of the band.
+    fn lowered(&self, slot: usize, normal: Complex) -> f64 {
+        let fall = |swing: Complex| dot(normal, swing).min(0.0);
+        match self.swings.is_empty() {
+            true => 0.0,
+            false => fall(self.swings(slot).sum()) - self.swings(slot).map(fall).sum::<f64>(),
+        }
+    }
+
+    /// What each split busbar's part of a corner's exchange gains across the band.
+    fn swings(&self, slot: usize) -> impl Iterator<Item = Complex> {
+        self.swings.get(slot).into_iter().flat_map(move |others| {
+            let [low, high] = self.corners[slot].exchange;
+            let first = high - low - others.iter().sum::<Complex>();
+            others.iter().copied().chain([first])
+        })
+    }
+
+    /// The least height of a corner, whatever voltage each busbar has.
+    pub fn corner_height(&self, slot: u8, normal: Complex, slope: f64) -> f64 {
+        self.corner(slot).height(normal, slope) - self.lowered(slot.into(), normal)
+    }
+
+    /// Whether it is the one that was `stored`.
+    pub(crate) fn is_same(&self, stored: &Self) -> bool {
+        let swings = Vec::new();
+        Self {
+            swings,
+            ..self.clone()
+        } == *stored
+    }
+
     /// The least height over a cell, with no pole in play.
     pub fn height(&self, cell: &Cell, normal: Complex, slope: f64) -> f64 {
         least_on_triangle(
-            cell.corners.map(|k| self.corner(k).height(normal, slope)),
+            cell.corners.map(|k| self.corner_height(k, normal, slope)),
             cell.sides.map(|side| side.sag(normal, normal.l1_norm())),
         )
     }
@@ -171,6 +208,15 @@ impl Triangulation {
                 *height = corner.height(Complex::new(p, q), slope);
             }
         });
+        for (slot, row) in heights
+            .chunks_mut(count.max(1))
+            .enumerate()
+            .take(self.swings.len())
+        {
+            for (height, (&p, &q)) in row.iter_mut().zip(planes.in_p.iter().zip(&planes.in_q)) {
+                *height -= self.lowered(slot, Complex::new(p, q));
+            }
+        }
         heights
     }
 }

@@ -38,7 +38,7 @@ impl Triangulation {
         let mut sags = [PerPole::default(); MOST_POLES];
         let (mut heights, mut axis) = ([f64::INFINITY; MOST_POLES], ([0; 2], 0.0));
         for (pole, &slot) in self.poles.iter().enumerate() {
-            heights[pole] = self.corner(slot).height(normal, 0.0);
+            heights[pole] = self.corner_height(slot, normal, 0.0);
             for (other, edge) in self.to_poles(slot)[..pole].iter().enumerate() {
                 let sag = edge.sag(normal, normal.l1_norm());
                 (sags[pole][other], sags[other][pole]) = (sag, sag);
@@ -134,6 +134,7 @@ mod tests {
                 corners: vec![Corner::default(); count],
                 triangles: Vec::new(),
                 sides: Vec::new(),
+                swings: Vec::new(),
                 poles: (1..count as u8).collect(),
                 to_poles: (0..count).flat_map(|j| (1..count).map(move |k| edge(j, k))).collect(),
             };

@@ -131,6 +131,7 @@ mod tests {
             triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
             sides: vec![[Edge::default(); 3]; 4],
             poles: vec![5, 6],
+            swings: Vec::new(),
             to_poles: vec![Edge::new(Complex::ZERO, 0.05); 14],
         }
     }

@@ -8,7 +8,7 @@ use super::{ROUNDER, Ranges, TOP};
 const LANES: usize = F32s::LANES;
 
 impl Ranges {
-    /// What [`Ranges::encode`] gives in each lane, with that lane's ranges, which are for one day.
+    /// What [`Ranges::encode`] gives in each lane, with that lane's ranges, which are for one period.
     /// `read` fills a list with the outputs of the devices from a given one on.
     pub(crate) fn encode_lanes(
         ranges: &[&Self],

@@ -91,11 +91,12 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<
             .remove(id)
             .with_context(|| format!("{id} has no output"))?
             / base;
+        let [q_min, q_max] = device.q_range(period.p_max[place]);
         let excesses = [
             period.p_min[place] - output.re,
             output.re - day.available(index, place),
-            device.q_min - output.im,
-            output.im - device.q_max,
+            q_min - output.im,
+            output.im - q_max,
             output.norm() - device.s_max,
         ];
         let mva = excesses.into_iter().fold(0.0, f64::max) * base;

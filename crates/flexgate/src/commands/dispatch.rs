@@ -19,16 +19,19 @@ pub struct Args {
     /// Where to write time,id,p_mw,q_mvar, positive when the device gives power
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// The interface voltage at which the outputs make the exchange and keep the limits. Another voltage may need others [default: the middle of the band]
-    #[arg(long, value_name = "PU")]
-    interface_voltage: Option<f64>,
+    /// The interface voltage at which the outputs make the exchange and keep the limits. Another voltage may need others. For split busbars, give one for each, in the order that `validate` lists them [default: the middle of the band]
+    #[arg(long, value_name = "PU[,PU...]", value_delimiter = ',')]
+    interface_voltage: Vec<f64>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (day, summary, evidence) = args.folders.read()?;
     let exchanges = read_setpoints(&args.setpoints, &day)?;
-    let voltage = args.interface_voltage.unwrap_or(day.middle_voltage());
-    let outputs = certificate::dispatch(&day, &summary, &evidence, &exchanges, voltage)?;
+    let mut voltages = args.interface_voltage;
+    if voltages.is_empty() {
+        voltages.push(day.middle_voltage());
+    }
+    let outputs = certificate::dispatch_at(&day, &summary, &evidence, &exchanges, &voltages)?;
     write_outputs(&args.out, &day, &outputs)
         .with_context(|| format!("can't write {}", args.out.display()))
 }

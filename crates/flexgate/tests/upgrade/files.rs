@@ -75,7 +75,16 @@ fn an_old_summary_is_judged_by_its_own_rules_and_outdated_only_if_unsafe(
     let output = check.output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{said}");
-    assert_eq!(said.contains("an earlier release"), is_outdated, "{said}");
+    assert_eq!(
+        said.contains("summarize the area again"),
+        is_outdated,
+        "{said}"
+    );
+    assert_eq!(
+        said.contains("may carry more than outer"),
+        !is_outdated,
+        "{said}"
+    );
     let series = "time,p_mw,q_mvar\n2027-06-01T00:00:00Z,1,1\n";
     std::fs::write(stored.path("series.csv"), series).unwrap();
     let mut dispatch = stored.command(&format!(

@@ -22,15 +22,17 @@ impl Area {
         let row = |period: usize| series.iter().map(|column| column[period]).collect();
         let profiles: Vec<Vec<f64>> = (0..conditions.periods).map(row).collect();
         let mut devices = wiring.devices.clone();
-        // A range of reactive power holds all day, and a machine that stands still has none to offer.
+        // A machine that stands still has no reactive power to offer.
         for device in devices.iter_mut().filter(|it| it.kind == Kind::Chp) {
             let is_off = |row: &Vec<f64>| {
                 row[device.profile] <= 0.0 || (device.p_min > 0.0 && device.range(row).1 == 0.0)
             };
-            if profiles.iter().any(is_off) {
+            device.stops = profiles.iter().any(is_off);
+            // The earlier editions gave it none all day.
+            if device.stops && self.circuit.edition != Edition::Current {
                 let planned = device.q_profile.map_or(device.power.im, |_| 0.0);
                 device.q_min = planned.clamp(device.q_min, device.q_max);
-                device.q_max = device.q_min;
+                (device.q_max, device.stops) = (device.q_min, false);
             }
         }
         let base = wiring.network.base_mva;
@@ -67,6 +69,7 @@ impl Area {
             band: self.band(),
             exchange: wiring.exchange.clone(),
             network: wiring.network.clone(),
+            split_busbars: wiring.split_busbars.clone(),
             outer_limits: wiring.outer_limits.clone(),
             flow: wiring.flow.clone(),
             stores: wiring.stores.iter().map(store).collect(),

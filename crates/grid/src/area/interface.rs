@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Area, SETTINGS};
-use crate::circuit::{Energised, Infeed, Regulation, Scene};
+use crate::circuit::{Energised, Regulation, Scene, Substation};
 use crate::{Complex, Edition, Error, ExchangeLimits, Result};
 
 /// The narrowest range of exchange that is accepted, in MW or Mvar: a few times the 1 kVA by which
@@ -62,21 +62,32 @@ impl Area {
             })
     }
 
-    /// The ranges that hold every exchange which keeps the stated limits, whatever the `infeeds` lose.
-    pub(super) fn outer_exchange(&self, infeeds: &[Infeed]) -> [[f64; 2]; 2] {
+    /// The ranges that hold every exchange which keeps the stated limits, whatever the substation loses.
+    pub(super) fn outer_exchange(&self, substation: &Substation) -> [[f64; 2]; 2] {
+        let (infeeds, [least_idle, most_idle]) = (
+            &substation.infeeds,
+            substation.idle.map(|it| [it.re, it.im]),
+        );
         let [idle, most] = [0, 1].map(|load| {
             let lost: Complex = infeeds.iter().map(|it| it.outer_losses[load]).sum();
             [lost.re, lost.im].map(|it| if it >= 0.0 { it } else { f64::INFINITY })
         });
         [0, 1].map(|axis| {
             let ([low, high], base) = (self.circuit.exchange.ranges[axis], self.circuit.base_mva);
-            (self.settings.exchange[axis])
-                .unwrap_or([low - most[axis] * base, high + idle[axis] * base])
+            (self.settings.exchange[axis]).unwrap_or([
+                low - (most[axis] + most_idle[axis]) * base,
+                high + (idle[axis] - least_idle[axis]) * base,
+            ])
         })
     }
 
-    /// The network file's limits are on the high side, so they must also cover the `infeeds`' losses.
-    pub(super) fn exchange_limits(&self, infeeds: &[Infeed]) -> Result<ExchangeLimits> {
+    /// The network file's limits are on the high side, so they must also cover the substation's losses,
+    /// and what its idle branches draw.
+    pub(super) fn exchange_limits(&self, substation: &Substation) -> Result<ExchangeLimits> {
+        let (infeeds, idle) = (
+            &substation.infeeds,
+            substation.idle.map(|it| it * self.circuit.base_mva),
+        );
         let mut limits = self.circuit.exchange.clone();
         let lost: Complex = infeeds
             .iter()
@@ -87,8 +98,12 @@ impl Area {
             if let Some(stated) = self.settings.exchange[axis] {
                 *range = stated;
                 limits.sources[axis] = format!("{SETTINGS}, {key}");
-            } else if range[1].is_finite() {
-                range[1] -= lost;
+            } else {
+                let [least, most] = idle.map(|it| [it.re, it.im][axis]);
+                range[0] -= least;
+                if range[1].is_finite() {
+                    range[1] -= lost + most;
+                }
             }
             if !(LEAST_RANGE..=f64::INFINITY).contains(&(range[1] - range[0])) {
                 let cause = format!(

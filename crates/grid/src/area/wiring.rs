@@ -20,6 +20,7 @@ pub(super) struct Wiring {
     branches: BTreeMap<usize, bool>,
     out_of_service: BTreeSet<String>,
     pub network: Network,
+    pub split_busbars: Vec<usize>,
     pub flow: PowerFlow,
     pub exchange: ExchangeLimits,
     pub outer_limits: OuterLimits,
@@ -56,7 +57,7 @@ impl Area {
         let energised = self.energise(&conditions.branches)?;
         let (network, exchange) = (
             energised.network,
-            self.exchange_limits(&energised.substation.infeeds)?,
+            self.exchange_limits(&energised.substation)?,
         );
         let flow = PowerFlow::new(&network).map_err(|bus| {
             let cause = "the admittances that meet here cancel, so there is no power flow";
@@ -93,12 +94,10 @@ impl Area {
             digest: digest_of(&(&network, &exchange, &loads, &devices)),
             outer_limits: OuterLimits {
                 currents: energised.outer_limits,
-                exchange: ExchangeLimits::new(
-                    self.outer_exchange(&energised.substation.infeeds),
-                    "",
-                ),
+                exchange: ExchangeLimits::new(self.outer_exchange(&energised.substation), ""),
             },
             network,
+            split_busbars: energised.split_busbars,
             flow,
             exchange,
             loads,
@@ -141,6 +140,7 @@ fn per_unit<'a>(
         bus,
         q_min: within(device.q_min, device.s_max),
         q_max: within(device.q_max, device.s_max),
+        stops: false,
         s_max: device.s_max / base,
         store: None,
         power: Complex::new(device.power.re / base, device.power.im / base),

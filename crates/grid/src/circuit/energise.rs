@@ -10,6 +10,8 @@ pub(crate) struct Energised {
     pub network: Network,
     /// As [`crate::OuterLimits::currents`].
     pub outer_limits: BTreeMap<usize, [f64; 2]>,
+    /// As [`crate::Day::split_busbars`].
+    pub split_busbars: Vec<usize>,
     /// Each node's bus in it. Nodes joined by couplers share a bus.
     pub positions: Vec<Option<usize>>,
     /// Empty unless it is regulated.
@@ -90,6 +92,7 @@ impl Circuit {
                 (false, [false, true], [_, Some(bus)]) => (bus, open(branch, 1)),
                 _ => continue,
             };
+            // The substation has allowed for it.
             if bus == 0 && is_regulated {
                 continue;
             }
@@ -117,6 +120,11 @@ impl Circuit {
             (outer != it.limits).then_some((at, outer))
         });
         let outer_limits = looser.collect();
+        let head = |&node: &usize| {
+            let is_head = |(it, _): &(Branch, _)| it.from == 0 && Some(it.to) == positions[node];
+            branches.iter().position(is_head)
+        };
+        let split_busbars = substation.heads.iter().filter_map(head).collect();
         let network = Network {
             base_mva: self.base_mva,
             buses,
@@ -125,6 +133,7 @@ impl Circuit {
         };
         Ok(Energised {
             network,
+            split_busbars,
             outer_limits,
             positions,
             substation,
@@ -198,11 +207,11 @@ fn placed(branch: &Branch, from: usize, to: usize, base_mva: f64) -> Branch {
 /// The admittance of a branch that hangs on one bus.
 pub(super) struct Drawn {
     pub total: Complex,
-    ends: [Complex; 2],
+    pub ends: [Complex; 2],
 }
 
 /// With both its ends on the bus.
-fn bridged(branch: &Branch, base_mva: f64) -> Drawn {
+pub(super) fn bridged(branch: &Branch, base_mva: f64) -> Drawn {
     let (turn, impedance) = (branch.tap.inv(), placed(branch, 0, 0, base_mva).impedance);
     let [near, far] = [branch.shunts[0] / branch.tap.norm_sqr(), branch.shunts[1]];
     let series = (turn - 1.0) / impedance;

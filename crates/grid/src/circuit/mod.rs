@@ -91,6 +91,14 @@ pub(crate) struct Taps {
 }
 
 impl Taps {
+    /// The most that one step changes the ratio by, as a share of it.
+    pub fn widest_step(&self) -> f64 {
+        let sizes = self
+            .range
+            .map(|position| (1.0 + position * self.step).norm());
+        self.step.re.abs() / sizes[0].min(sizes[1])
+    }
+
     /// What moving them to a position multiplies that end's rated voltage by.
     fn factor(&self, position: f64) -> Complex {
         (1.0 + position * self.step) / (1.0 + self.saved * self.step)

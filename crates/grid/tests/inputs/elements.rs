@@ -259,7 +259,9 @@ fn chp(cells: &str) -> Day {
 fn a_chp_plant_never_passes_its_limit_which_is_a_share_of_its_rating() {
     assert_near(&[chp("4,1,sun,sun").range(0, 0).1], &[0.25], 1e-12);
     let held = chp(",2,plugged,cars");
-    assert_eq!((held.range(0, 0), held.devices[0].q_max), ((0.0, 0.0), 0.0));
+    let q_range = |period| held.devices[0].q_range(held.range(period, 0).1);
+    assert_eq!((held.range(0, 0), q_range(0)), ((0.0, 0.0), [0.0; 2]));
+    assert_eq!(q_range(2), [-0.1, 0.1]);
     assert_near(
         &[held.range(2, 0).0, held.range(2, 0).1],
         &[0.2, 0.25],
@@ -348,4 +350,17 @@ fn what_changes_no_power_flow_is_not_refused() {
     assert_eq!(net.area().day().digest(), town().area().day().digest());
     let pumps = own(json!({"bus": {"('a', 0)": 1}, "in_service": {"('a', 0)": true}}));
     town().entry("pumps", pumps).area().is_refused(&["pumps"]);
+}
+
+#[test]
+fn a_chp_plant_that_stands_still_gives_none_of_its_planned_reactive_power() {
+    let header = "id,bus,kind,p_mw,q_mvar,q_plan_mvar,p_min_mw,profile";
+    let stops = devices(&format!("{header}\na,2,chp,5,2,1.5,1,sun"));
+    let day = stops.with("0.9,0.6,", "0.9,0,").day();
+    let plans = Vec::from_iter((0..day.periods).map(|it| day.period(it).plan[0]));
+    let is_off = |it: &flexgate_grid::Complex| it.re == 0.0;
+    assert!(plans.iter().any(is_off) && !plans.iter().all(is_off));
+    for plan in &plans {
+        assert_near(&[plan.im], &[if is_off(plan) { 0.0 } else { 0.15 }], 1e-12);
+    }
 }

@@ -15,10 +15,8 @@ fn assert_consistent(day: &Day) {
                 least.is_finite() && most.is_finite() && (least..=most).contains(&plan.re),
                 "{device:?}"
             );
-            assert!(
-                (device.q_min..=device.q_max).contains(&plan.im),
-                "{device:?}"
-            );
+            let [q_min, q_max] = device.q_range(most);
+            assert!((q_min..=q_max).contains(&plan.im), "{device:?}");
         }
     }
     assert!(

@@ -184,7 +184,7 @@ fn a_load_may_have_a_profile_for_its_reactive_power_and_a_chp_a_minimum() {
         [
             idle.period(1).p_min[0],
             idle.period(1).p_max[0],
-            idle.devices[0].q_max
+            idle.devices[0].q_range(0.0)[1]
         ],
         [0.0; 3]
     );

@@ -289,3 +289,35 @@ fn closing_a_cable_that_ends_at_a_dead_bus_keeps_its_charging() {
     conditions.branches.insert(2, true);
     assert_eq!(area.day(&conditions).unwrap().plan_exchange(0), saved);
 }
+
+#[test]
+fn a_band_narrower_than_a_step_is_refused_and_never_imported() {
+    let net = bank(&[json!({"tap_step_percent": 2.5, "tap_min": -6, "tap_max": 6})]);
+    regulated(&net).is_refused(&["trafo 0", "widen interface_voltage_pu"]);
+    let import = flexgate_grid::Import {
+        start: Some("2027-06-01T00:00:00Z".parse().unwrap()),
+        ..plain()
+    };
+    let day = imported(&import, &loaded(&net, Complex::ONE)).unwrap();
+    assert_near(&day.band, &[1.005, 1.035], 1.1e-3);
+}
+
+#[test]
+fn a_standby_cable_on_the_high_side_counts_towards_the_grids_limits_and_its_own() {
+    let net = bank(&[json!({})]).set("ext_grid", "min_q_mvar", -8);
+    let standby = |kiloamperes: f64| {
+        let cable = json!({"from_bus": 0, "to_bus": 4, "length_km": 10, "c_nf_per_km": 144, "max_i_ka": kiloamperes});
+        let net = net
+            .clone()
+            .with("bus", json!({"vn_kv": 110}))
+            .with("line", cable);
+        regulated(&net.add(
+            "switch",
+            json!({"bus": 4, "element": 0, "et": "l", "closed": false}),
+        ))
+    };
+    let charging = (110.0 * SUPPLY[1]).powi(2) * 100.0 * std::f64::consts::PI * 144e-8;
+    let least = standby(0.6).day().exchange.ranges[1][0];
+    assert_near(&[least], &[charging - 8.0], 0.01);
+    standby(0.02).is_refused(&["line 0", "more current than its limit"]);
+}

@@ -61,10 +61,10 @@ impl Reserves {
         }
         let [error, shortfall] =
             [flows[0].error, flows[0].shortfall].map(|it| f64::from(it) * network.base_mva);
-        // Through a mesh, the proof has only a disc round the shortfall.
+        // A mesh turns a shortfall a little, by about as much as its voltages spread.
         let aside = error
             + if network.core > 1 {
-                0.5 * shortfall
+                0.05 * shortfall
             } else {
                 0.0
             };

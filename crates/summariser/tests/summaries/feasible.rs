@@ -19,7 +19,7 @@ pub fn certified(day: &Day) -> Certified {
 }
 
 /// The corner of a period's whole reach that goes furthest one way.
-fn furthest(period: &summary::Period, way: Complex) -> Complex {
+pub fn furthest(period: &summary::Period, way: Complex) -> Complex {
     let mut further = vec![0.0; period.columns.len() - 2];
     further[0] = 1.0;
     let corners = slice(period, &further).0.into_iter();

@@ -1,12 +1,15 @@
 //! Limits on the exchange itself, a regulated substation, and a plant with a minimum output.
 
 use certificate::polygon::Polygon;
-use certificate::{Certified, Spool, check, dispatch, verify};
+use certificate::{Certified, Spool, check, complete, dispatch, verify, verify_while};
 use flexgate_summariser::{Run, hold};
+use grid::testing::newton;
 use grid::{Complex, Day};
 
+use crate::feasible::furthest;
 use crate::feeder::{self, BATTERY, CHARGER, RUSH, SOLAR};
 use crate::judge::{assert_safe, full, slice};
+use crate::town::Town;
 
 fn with(settings: &str, devices: &[&str]) -> Day {
     let mut files = feeder::files(devices);
@@ -163,4 +166,34 @@ fn a_plant_with_a_minimum_output_keeps_it_and_stays_off_when_planned_so() {
             "{least} {most}"
         );
     }
+}
+
+#[test]
+fn the_first_periods_outputs_keep_the_limits_across_the_band() {
+    let limits =
+        "interface_voltage_pu = [1, 1.04]\nexchange_mw = [-20, 6]\nexchange_mvar = [-1, 20]";
+    let town = Town {
+        shunts: vec![0.0, 4.0, 0.0],
+        periods: 48..49,
+        ..Town::new(limits, &["store,3,battery,4,3,400,0.5,,"])
+    };
+    let day = town.day();
+    let certified = full(&day).unwrap();
+    let corner = furthest(&certified.summary().periods[0], Complex::new(1.0, -1.0));
+    assert!((corner - Complex::new(6.0, -1.0)).norm() < 0.01, "{corner}");
+    let corner = [corner.re, corner.im];
+    let setpoints = complete(certified.summary(), &[corner]).unwrap();
+    let blended = verify_while(&day, certified.evidence(), &setpoints)
+        .ends
+        .unwrap();
+    let held = hold(&day, corner).unwrap();
+    assert!(held.exact, "{held:?}");
+    for (end, voltage) in day.band.into_iter().enumerate() {
+        for outputs in [&blended[end], held.outputs.at_end(end)] {
+            let injections = day.injections(&day.period(0), outputs);
+            let made = newton(&day.network, &injections, voltage).unwrap().exchange * 100.0;
+            assert!(day.exchange.worst(made).0 <= 1e-3, "{made} at {voltage} pu");
+        }
+    }
+    assert_safe(&day, &certified, 12);
 }

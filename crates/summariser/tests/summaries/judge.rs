@@ -144,10 +144,8 @@ fn replay(
                 figures.p_min[index],
                 figures.p_max[index]
             );
-            assert!(
-                (device.q_min..=device.q_max).contains(&output.im),
-                "{place}"
-            );
+            let [q_min, q_max] = device.q_range(figures.p_max[index]);
+            assert!((q_min..=q_max).contains(&output.im), "{place}");
             assert!(output.norm() <= device.s_max + ROUNDING, "{place}");
         }
         for (store, energy) in day.stores.iter().zip(&mut energies) {

@@ -9,7 +9,7 @@ pub struct Town {
     pub voltages: [f64; 2],
     /// The two buses, and r, x and the rating.
     pub branches: Vec<([usize; 2], [f64; 3])>,
-    /// `id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile`
+    /// `id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile`, and for a CHP plant `p_min_mw`
     pub devices: Vec<String>,
     pub settings: String,
     /// Texts to replace in the network file.
@@ -74,13 +74,15 @@ impl Town {
             let time = Timestamp::constant(1_811_808_000, 0) + PERIOD * period as i32;
             format!("{time},{demand:.6},{sun:.6},{wind:.6},{cycle:.4}\n")
         };
-        let header = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile";
+        let header = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile,p_min_mw";
+        let whole = |it: &String| it.clone() + if it.contains(",chp,") { "\n" } else { ",\n" };
+        let devices = String::from_iter(self.devices.iter().map(whole));
         let names = "id = 'town'\noperator = 'op'\nnetwork = 'network.m'";
         let rows = String::from_iter(self.periods.clone().map(row));
         let area = Area::parse(&AreaFiles {
             settings: format!("{names}\n{}\n", self.settings).into(),
             network: network.into(),
-            devices: Some(format!("{header}\n{}\n", self.devices.join("\n")).into()),
+            devices: Some(format!("{header}\n{devices}").into()),
             profiles: format!("time,demand,sun,wind,cycle\n{rows}").into(),
         });
         let area = area.unwrap();

@@ -81,13 +81,19 @@ impl Devices {
                 if let Some(store) = device.store {
                     p_range = narrowed(p_range, store as usize, &bounds);
                 }
-                let (found, s_max) = if device.is_boxed {
+                let (mut found, s_max) = if device.is_boxed {
                     (rectangle(p_range, C32::splat(simd, device.q_range)), None)
                 } else if hasty & device.is_small {
                     (squared_off(device, p_range, cosine), None)
                 } else {
                     exact(device, p_range)
                 };
+                if device.stops {
+                    let stands = p_range.im.simd_le(0.0);
+                    for q in [&mut found.middle.im, &mut found.half.im] {
+                        q.store(stands.select(splat(simd, 0.0), q.load(simd)));
+                    }
+                }
                 *range = found;
                 let is_single = s_max.is_some() | (costed & device.store.is_some());
                 other.slot = if is_single {

@@ -74,7 +74,10 @@ impl Plain {
     #[inline(always)]
     fn of(device: &Device, p_range: Complex32) -> Option<Self> {
         let (least, most) = (p_range.re, p_range.im);
-        let (q_least, q_most) = (device.q_range.re, device.q_range.im);
+        let (q_least, q_most) = match device.stops && most <= 0.0 {
+            true => (0.0, 0.0),
+            false => (device.q_range.re, device.q_range.im),
+        };
         let half = Complex32::new(most - least, q_most - q_least) * 0.5;
         let middle = Complex32::new(least, q_least) + half;
         let fits = (most <= device.p_at_full_q) & (-least <= device.p_at_full_q);

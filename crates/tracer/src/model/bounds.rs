@@ -84,7 +84,7 @@ impl Bounds {
 
     /// Whether the line to a node could reach its rating.
     pub fn is_loaded(&self, node: usize, line: &Line) -> bool {
-        HEADROOM * self.power[node] > line.rating
+        HEADROOM * self.power[node] > line.sure
     }
 
     /// The percentage of the area's flexibility that lies at or below a node.

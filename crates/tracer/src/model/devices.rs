@@ -17,6 +17,8 @@ pub struct Device {
     pub store: Option<u32>,
     /// Its least and most Q.
     pub q_range: Complex32,
+    /// Whether it has no Q while it can give no P.
+    pub stops: bool,
     pub s_max: f32,
     /// The most P at which it still has all its range of Q.
     pub p_at_full_q: f32,
@@ -51,6 +53,7 @@ pub fn place(
             section: places[device.bus].1,
             store: device.store.map(|store| store as u32),
             q_range: Complex32::new(device.q_min as f32, device.q_max as f32),
+            stops: device.stops,
             s_max: device.s_max as f32,
             p_at_full_q,
             is_boxed: widest[index].im.max(-widest[index].re) <= p_at_full_q,

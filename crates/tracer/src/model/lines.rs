@@ -30,9 +30,12 @@ pub struct Line {
     pub impedance: Complex32,
     /// Its ends, unless their currents are so alike that its rating will do for both.
     pub ends: Option<[LineEnd; 2]>,
-    /// The series current that is sure to be within both limits. It may be infinite.
+    /// The series current that is sure to be within both limits. It may be infinite, or next to
+    /// nothing if the line's own shunt fills a limit.
+    pub sure: f32,
+    /// The same, but never so small that it is a poor scale for the search.
     pub rating: f32,
-    /// One over its square.
+    /// One over the square of the first.
     pub inverse_rating: f32,
 }
 
@@ -51,6 +54,7 @@ impl Default for Line {
             site: 0.0,
             impedance: Complex32::ZERO,
             ends: None,
+            sure: f32::INFINITY,
             rating: f32::INFINITY,
             inverse_rating: 0.0,
         }
@@ -67,20 +71,25 @@ impl Line {
         ];
         let limits = [branch.limits[0] * branch.tap.norm(), branch.limits[1]]
             .map(|limit| limit * ratio.sqrt());
-        let sure = |end: usize| (limits[end] - 1.2 * charging[end].norm()).max(0.1 * limits[end]);
+        let at_least = |share: f64| {
+            let left =
+                |end: usize| (limits[end] - 1.2 * charging[end].norm()).max(share * limits[end]);
+            left(0).min(left(1))
+        };
         let end = |end: usize| LineEnd {
             charging: narrow(charging[end]),
             inverse_limit: limits[end].powi(-2) as f32,
         };
-        let rating = sure(0).min(sure(1));
+        let (sure, rating) = (at_least(1e-6), at_least(0.1));
         let are_alike = rating >= (1.0 - NEGLIGIBLE) * limits[0].min(limits[1]);
         Self {
             branch: index,
             site: index as f32,
             impedance: narrow(branch.impedance / ratio),
             ends: (!are_alike).then(|| [end(0), end(1)]),
+            sure: sure as f32,
             rating: rating as f32,
-            inverse_rating: rating.powi(-2) as f32,
+            inverse_rating: sure.powi(-2) as f32,
         }
     }
 }

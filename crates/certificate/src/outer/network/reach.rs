@@ -1,7 +1,7 @@
 //! How far a device's output can go in a given direction.
 
-use grid::Day;
 use grid::lanes::{C32, F32, Simd, prelude::*};
+use grid::{Day, Period};
 use num_complex::Complex32;
 
 use super::{ROUNDING, least, up};
@@ -18,6 +18,7 @@ pub struct Range {
     pub size: f32,
     p: [f32; 2],
     q: [f32; 2],
+    stops: bool,
     /// The most apparent power, and whether that cuts a corner off the box.
     rating: f32,
 
@@ -35,6 +36,7 @@ impl Range {
                 size: 0.0,
                 p: [0.0; 2],
                 q: [-up(-device.q_min), up(device.q_max)],
+                stops: device.stops,
                 rating: device.s_max as f32,
                 is_cut: false,
             };
@@ -44,7 +46,7 @@ impl Range {
     }
 
     #[inline(always)]
-    pub fn with_power(&self, p_min: f64, p_max: f64) -> Self {
+    fn with_power(&self, p_min: f64, p_max: f64) -> Self {
         let p = [-up(-p_min), up(p_max)];
         let [most_p, most_q] = [p, self.q].map(|[low, high]| -least(low, -high));
         Self {
@@ -53,6 +55,18 @@ impl Range {
             is_cut: most_p * most_p + most_q * most_q > self.rating * self.rating,
             ..*self
         }
+    }
+
+    /// The same in a period.
+    #[inline(always)]
+    pub fn during(&self, period: &Period) -> Self {
+        let (p_min, p_max) = (period.p_min[self.device], period.p_max[self.device]);
+        let q = if self.stops && p_max <= 0.0 {
+            [0.0; 2]
+        } else {
+            self.q
+        };
+        Self { q, ..*self }.with_power(p_min, p_max)
     }
 
     /// The centre and radius of a disc that holds it, but for rounding.

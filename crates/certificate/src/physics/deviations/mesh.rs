@@ -5,10 +5,10 @@ use std::ops::Range;
 use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::below::Below;
-use super::sources::Sources;
+use super::sources::{DOUBT, Sources};
 use super::strand::Carried;
 use super::sum::{Discs, Span, Sum};
-use crate::physics::lanes::{fit, fused, size, warm};
+use crate::physics::lanes::{UNIT, fit, fused, size, warm};
 use crate::physics::model::sweep::Sweep;
 use crate::physics::model::{Mesh, Outline, Reading};
 use crate::physics::terms::{Sums, unpack};
@@ -73,6 +73,8 @@ pub struct Response {
     sizes: Vec<F32s>,
     bounds: Vec<F32s>,
     strands: Vec<Carried>,
+    /// The most that the e add to the kept buses' currents, in all.
+    fed_back: F32s,
 }
 
 impl Response {
@@ -171,7 +173,7 @@ impl Response {
             self.currents[strand.ends[0]].accumulate(added[0]);
             self.currents[strand.ends[1]].accumulate(added[1]);
         }
-        self.radii[0] = self.currents[0];
+        (self.radii[0], self.fed_back) = (self.currents[0], F32s::ZERO);
         for (bus, slot) in (0..outline.kept).zip(1..) {
             let gain = &pass.buses[bus];
             let bound = fused(largest, gain.feedback, self.radii[slot].load(simd));
@@ -181,6 +183,7 @@ impl Response {
                 self.sizes[slot].load(simd) + bound,
             );
             self.bounds[slot].store(bound);
+            self.fed_back.accumulate(moved * (scale * gain.per_rise));
             self.radii[slot].store(fused(
                 moved,
                 scale * gain.per_rise,
@@ -251,10 +254,42 @@ impl Response {
         }
     }
 
-    /// What reaches the root.
+    /// What reaches the root. Only forecast error between two states keeps its box.
     #[inline(always)]
-    pub fn passed(&self, pass: &Pass) -> Discs {
-        self.at(pass.sweep.interface)
+    pub fn passed<S: Simd>(&self, simd: S, pass: &Pass, below: &Below) -> Sum {
+        let mut passed = Sum::round(self.at(pass.sweep.interface));
+        if pass.sources.kind == 1 && pass.sources.group.is_none() {
+            for (own, boxed) in passed
+                .half_widths
+                .iter_mut()
+                .zip(self.boxed(simd, pass, below))
+            {
+                own.0[DOUBT] = own.0[DOUBT].min(F32s::from(boxed).0[DOUBT]);
+            }
+        }
+        passed
+    }
+
+    /// A box that holds it too, if every bus is kept. Each flow arrives nearly as it is, so the
+    /// boxes add up, and only how it is turned on the way needs a disc. The drift needs this, or a
+    /// shortfall in P would count as one in Q.
+    #[inline(always)]
+    fn boxed<S: Simd>(&self, simd: S, pass: &Pass, below: &Below) -> [F32<S>; 2] {
+        let (mesh, mut turned) = (pass.mesh, self.fed_back.load(simd));
+        let (mut widths, mut radii) = ([F32::splat(simd, 0.0); 2], F32::splat(simd, 0.0));
+        for (row, gain) in mesh.rows.clone().zip(pass.buses) {
+            let (flow, turn) = (below.flow(simd, pass.sources, row), &gain.turns[1]);
+            let radius = flow.disc.radius.load(simd);
+            for (sum, own) in widths.iter_mut().zip(&flow.half_widths) {
+                *sum += own.load(simd);
+            }
+            radii += radius;
+            turned = fused(radius, (turn.centre - 1.0).l1_norm(), turned);
+            turned = fused(flow.disc.most(simd), turn.radius, turned);
+        }
+        let rest = fused(turned, 1.0 + mesh.skew, radii * mesh.skew);
+        let round_up = 1.0 + 2.0 * (2 * mesh.rows.len() + 16) as f32 * UNIT as f32;
+        [(widths[0] + rest) * round_up, (widths[1] + rest) * round_up]
     }
 
     #[inline(always)]

@@ -146,6 +146,7 @@ impl Follower {
         } else {
             (0.25 * (model.day.band[1] - model.day.band[0]).powi(2)) as f32
         };
+        let least_dip = if model.is_split() { 0.0 } else { dip };
         let is_twice = is_thorough || of_edges && self.unit.strength() > STRONG_UNIT;
         let sources = Sources {
             reads_currents: !is_twice,
@@ -154,7 +155,7 @@ impl Follower {
             kind: 0,
             group: Some(Group::new(terms, group)),
             given: None,
-            top: [dip * model.round_up(), -dip / model.round_up()].map(F32s::splat),
+            top: [dip * model.round_up(), -least_dip / model.round_up()].map(F32s::splat),
         };
         self.sweeper.run(&sources, &mut self.found);
         dispatch!(simd => self.unit.close(simd, &mut self.found, &[F32s::ZERO; 2]));

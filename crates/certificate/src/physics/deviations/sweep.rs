@@ -8,7 +8,7 @@ use super::below::Below;
 use super::mesh::{Pass, Response};
 use super::ring;
 use super::sources::Sources;
-use super::sum::{Discs, Span, Sum};
+use super::sum::{Discs, Span};
 use crate::physics::lanes::{fit, resize};
 use crate::physics::model::{Model, Part};
 use crate::physics::tube::Place;
@@ -128,7 +128,8 @@ impl Sweeper {
         dispatch!(simd => {
             found.meshes[index] = response.steps(simd, &pass, &mut found.voltages).into();
             response.read(simd, &pass, &mut found.flows);
-            self.below.pass_on(simd, Sum::round(response.passed(&pass)), pass.mesh.outlet);
+            let passed = response.passed(simd, &pass, &self.below);
+            self.below.pass_on(simd, passed, pass.mesh.outlet);
         });
     }
 }

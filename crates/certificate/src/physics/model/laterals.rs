@@ -53,6 +53,9 @@ pub fn estimates(day: &Day, layout: &Layout, ratings: &[f64], wanted: bool) -> V
         is_lateral: wanted && bus >= day.network.core,
     };
     let mut estimates: Vec<Estimate> = (0..buses.len()).map(empty).collect();
+    for &head in &day.split_busbars {
+        estimates[day.network.branches[head].to].is_lateral = false;
+    }
     for device in &day.devices {
         let own = &mut estimates[device.bus];
         (own.devices, own.size) = (own.devices + 1, own.size + device.size());

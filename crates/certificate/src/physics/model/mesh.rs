@@ -14,10 +14,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use grid::Day;
+use grid::{Complex, Day};
 
 use super::circuit::{Circuit, Link, pivots};
 use super::cuts::{Burden, Path};
+use super::disc::abs;
 use super::layout::Layout;
 use super::outline::Outline;
 use super::rating::Rated;
@@ -40,6 +41,8 @@ pub struct Mesh {
     /// It serves the terms, unless a proof takes the mesh as a ring.
     pub outline: Outline,
     pub ring: Option<Ring>,
+    /// The most by which the share of any bus's current that reaches the root differs from 1.
+    pub skew: f32,
 }
 
 impl Mesh {
@@ -116,6 +119,10 @@ pub fn meshes(
         rings += usize::from(ring.is_some());
         let (first, count) = (row_of[buses[1]], buses.len() - 1);
         meshed += count;
+        let shares = whole.sweep.weights_in(whole.sweep.interface);
+        let off =
+            |&(share, most): &(Complex, f64)| abs(share - 1.0) + 2.0 * whole.sweep.rounding * most;
+        let skew = (shares[1..=count].iter().map(off).fold(0.0, f64::max) as f32).next_up();
         Ok(Mesh {
             root: row_of[buses[0]],
             rows: first..first + count,
@@ -125,6 +132,7 @@ pub fn meshes(
             whole,
             outline,
             ring,
+            skew,
         })
     };
     indices.into_iter().map(mesh).collect()

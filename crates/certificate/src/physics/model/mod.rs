@@ -53,6 +53,16 @@ pub use trunk::Part;
 /// A network whose sweeps may round by more than this share is refused.
 const MOST_ROUNDING: f32 = 0.1;
 
+/// The order in which a thorough proof eliminates a mesh's buses. Each gives a true M, and neither
+/// is always the tighter.
+#[derive(Clone, Copy, Debug)]
+pub enum Order {
+    /// That of the strands.
+    Cut,
+    /// The network's own, which the first edition's proofs had.
+    Uncut,
+}
+
 /// A day's network, ready for proofs. Build it once and share it between threads.
 #[derive(Clone, Debug)]
 pub struct Model<'a> {
@@ -87,6 +97,8 @@ pub struct Model<'a> {
     pub(super) sites: usize,
     /// The current that the network draws with no injections, at an interface voltage of 1.
     pub(super) idle_current: Disc,
+    /// For each split busbar but the first: the row of its head, and its part of that current.
+    pub(super) heads: Vec<(usize, Disc)>,
     /// The most that rounding changes a sweep up and down, as a share of that sweep on magnitudes.
     pub(super) rounding: f32,
 }
@@ -102,10 +114,10 @@ impl<'a> Model<'a> {
     }
 
     /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
-    pub(super) fn in_full(&self) -> Result<Self, Unproven> {
-        let edition = match self.edition {
-            Edition::First => Edition::First,
-            _ => Edition::Current,
+    pub(super) fn in_full(&self, order: Order) -> Result<Self, Unproven> {
+        let edition = match order {
+            Order::Uncut => Edition::First,
+            Order::Cut => Edition::Current,
         };
         Self::build(self.day, edition, false)
     }
@@ -142,6 +154,13 @@ impl<'a> Model<'a> {
             &row_of,
         )?;
         let parts = trunk::parts(rows.len(), &meshes);
+        let head = |&branch: &usize| {
+            let branch = &day.network.branches[branch];
+            (
+                row_of[branch.to],
+                circuit::terminals(branch, &circuit.no_load)[0].idle,
+            )
+        };
         let mut model = Self {
             day,
             edition,
@@ -162,6 +181,7 @@ impl<'a> Model<'a> {
             moments: vec![0.0],
             sites: 1,
             idle_current: circuit.leaks[0],
+            heads: day.split_busbars.iter().skip(1).map(head).collect(),
         };
         model.attach((&layout, &estimates), (&of_buses, &row_of));
         model.find_sources(&circuit, &layout)?;
@@ -175,6 +195,13 @@ impl<'a> Model<'a> {
     #[inline(always)]
     pub(super) fn is_fifth(&self) -> bool {
         self.edition == Edition::Second
+    }
+
+    /// Whether parts of the network may stand at different voltages of the band. A vertex's term then
+    /// has a weight of its own in each, so its bounds must hold any share of it.
+    #[inline(always)]
+    pub(super) fn is_split(&self) -> bool {
+        !self.heads.is_empty()
     }
 
     /// Makes a sweep on magnitudes an upper bound, whatever its rounding.

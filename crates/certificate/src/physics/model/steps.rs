@@ -1,6 +1,7 @@
 //! Lists of steps `x[to] = x[base] + factor * x[from]`, on complex numbers or on magnitudes.
 
 use grid::lanes::{C32s, F32s, Simd};
+use grid::{Complex, widen};
 use num_complex::Complex32;
 
 use crate::physics::lanes::{add_product, fused};
@@ -66,6 +67,23 @@ impl Steps {
             x[step.to as usize] = x[step.base as usize] + step.factor * x[step.from as usize];
         }
         x
+    }
+
+    /// For each slot, the weight that its start has in the end of the slot `last`, and the same in M.
+    pub fn weights_in(&self, last: usize) -> Vec<(Complex, f64)> {
+        let mut weights = vec![(Complex::ZERO, 0.0); self.slots];
+        weights[last] = (Complex::ONE, 1.0);
+        for step in self.list.iter().rev() {
+            let (own, size) = std::mem::take(&mut weights[step.to as usize]);
+            for (slot, factor, most) in [
+                (step.base, Complex::ONE, 1.0),
+                (step.from, widen(step.factor), step.size),
+            ] {
+                weights[slot as usize].0 += own * factor;
+                weights[slot as usize].1 += size * f64::from(most);
+            }
+        }
+        weights
     }
 
     /// [`Self::bound`] for one case.

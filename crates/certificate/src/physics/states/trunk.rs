@@ -1,11 +1,12 @@
 //! Solves the trunk's power flow, for a batch of witnesses.
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
+use grid::{Complex, widen};
 
 use super::injections::Injected;
 use super::mesh::MeshStates;
 use super::sweeps::{Extremes, Squares, down, up};
-use crate::physics::lanes::{Ends, LANES, dot, fit, prefetch_one};
+use crate::physics::lanes::{Ends, LANES, UNIT, dot, fit, prefetch_one};
 use crate::physics::model::{Mesh, Model, Part};
 
 const MOST_ROUNDS: usize = 60;
@@ -72,6 +73,18 @@ impl Trunk {
             }
         });
         extremes
+    }
+
+    /// What a branch's row passes on in one witness, and how far its state's own may be from that.
+    pub fn passed(&self, model: &Model, row: usize, lane: usize) -> Ends<(Complex, f64)> {
+        let state = self.states[row].map(|it| f64::from(it.0[lane]));
+        [0, 1].map(|end| {
+            let ratio = Complex::new(state[2 * end], state[2 * end + 1]);
+            let flow = ratio * state[4 + end];
+            let loss = widen(model.rows[row].branch().passed) * ratio.norm_sqr() * state[4 + end];
+            let rounding = 4.0 * flow.l1_norm() + 16.0 * loss.l1_norm();
+            (flow + loss, rounding * UNIT)
+        })
     }
 
     #[inline(always)]

@@ -8,6 +8,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use super::rows::{Swing, weighted};
 use super::table::Term;
 use crate::physics::lanes::{Ends, FORMULA_ROUNDING, LANES, conj_times, dot, fit, fused, size};
+use crate::physics::model::Model;
 use crate::physics::skeleton::CENTRE;
 use crate::physics::states::{Batch, rest};
 
@@ -26,6 +27,7 @@ pub struct Blocks {
     inverse: [F32s; 2],
     swing: Swing,
     round_up: f32,
+    is_split: bool,
 }
 
 /// One term, in a block.
@@ -44,12 +46,13 @@ impl Blocks {
     pub fn take<S: Simd>(
         &mut self,
         simd: S,
-        (batches, round_up): (&[Batch], f32),
+        (batches, model): (&[Batch], &Model),
         roots: &[usize; LANES],
         places: &[[usize; LANES]],
     ) {
         let (height, witnesses) = (places.len(), batches.len() * LANES);
-        (self.height, self.round_up) = (height, round_up);
+        let round_up = model.round_up();
+        (self.height, self.round_up, self.is_split) = (height, round_up, model.is_split());
         fit(&mut self.squares, witnesses);
         fit(&mut self.points, witnesses * height);
         for (index, Batch { trunk, .. }) in batches.iter().enumerate() {
@@ -133,10 +136,12 @@ impl Blocks {
                 for (block, ends) in of(k).iter().enumerate().rev() {
                     let across = Change::new(simd, [&ends[0], &ends[1]], high - low);
                     let variance = [zero, dot(across.u, across.u) * per_square];
-                    each(
-                        block,
-                        self.residual(simd, (across.form() * 0.25, zero), variance),
-                    );
+                    let whole = across.form() * 0.25;
+                    let disc = match self.is_split {
+                        true => (whole * 0.5, size(whole) * 0.5),
+                        false => (whole, zero),
+                    };
+                    each(block, self.residual(simd, disc, variance));
                 }
                 return;
             }

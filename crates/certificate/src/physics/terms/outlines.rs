@@ -52,7 +52,7 @@ impl Outlines {
         self.strands
             .begin(terms, outlines().map(|it| it.strands.len()).sum());
 
-        let (given, packer) = ((batches, model.round_up()), Packer::new(model, 0.0));
+        let (given, packer) = ((batches, model), Packer::new(model, 0.0));
         for (own, first) in kept.chunks(LANES).zip((0..).step_by(LANES)) {
             let lanes: [_; LANES] = std::array::from_fn(|lane| own[lane % own.len()]);
             let (roots, places) = (lanes.map(|it| it.0), [lanes.map(|it| it.1)]);
@@ -74,7 +74,7 @@ impl Outlines {
             let roots = lanes.map(|(mesh, _)| mesh.root);
             dispatch!(simd => self.blocks.take(simd, given, &roots, &self.at_hand.places));
             dispatch!(simd => self.strands.fill(simd, terms, first..first + LANES, #[inline(always)] |term| {
-                self.at_hand.sums(simd, (&self.blocks, term), (&mut space, given.1))
+                self.at_hand.sums(simd, (&self.blocks, term), (&mut space, model.round_up()))
             }));
         }
     }

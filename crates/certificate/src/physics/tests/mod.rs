@@ -171,7 +171,7 @@ fn the_noise_reaches_the_exact_states() {
     with_all_pairs(300, 12, |pair| {
         let (model, name) = (pair.claim.model, &pair.case.name);
         let (exchanges, noise) = (
-            pair.space.exchanges(pair.claim.skeleton),
+            pair.space.exchanges(model, pair.claim.skeleton),
             &pair.space.follower.noise,
         );
         for (witness, ends) in pair.tube.blends.witnesses.iter().enumerate() {

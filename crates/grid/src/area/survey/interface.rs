@@ -35,6 +35,19 @@ impl Survey {
             holds.join(" and ")
         );
         self.note("substation", text);
+        let head = |&node: &usize| {
+            substation.guards[node - circuit.nodes.len()]
+                .branch
+                .name
+                .as_str()
+        };
+        let split = Vec::from_iter(substation.heads.iter().map(head));
+        if !split.is_empty() {
+            self.note(
+                "split busbars",
+                format!("each of {} may have its own voltage", split.join(", ")),
+            );
+        }
         for link in infeeds.iter().map(|it| &circuit.links[it.links[0]]) {
             let [bottom, top] = regulation.band;
             if let Some([low, high]) = link.held.filter(|it| it[0] < bottom || top < it[1]) {

@@ -7,11 +7,12 @@ use crate::{Area, Day, Device, Kind, Problem, Profile, limits};
 impl Survey {
     pub(super) fn warn_of_network(&mut self, area: &Area, day: &Day) {
         let (file, network) = (&area.circuit.file, &day.network);
-        let unrated = network.branches.iter().filter(|branch| !branch.is_rated());
+        let branches = network.branches.iter().enumerate();
+        let unrated = branches.filter(|(at, it)| !it.is_rated() && !day.split_busbars.contains(at));
         self.warn_of(
             file,
             "unrated branches, which may carry any current",
-            unrated.map(|branch| &branch.name),
+            unrated.map(|(_, branch)| &branch.name),
         );
         let [lowest, highest] = limits::VOLTAGE;
         let unlimited = area

@@ -1,10 +1,11 @@
 //! The transformers that leave the high side, each with the breakers and windings that belong to it.
 
 use super::chain::{Chain, Disc};
+use super::idle::Idle;
 use super::{Regulation, Scene};
 use crate::circuit::energise::open;
 use crate::circuit::{Equipment, Groups, Link, Taps};
-use crate::{Complex, Edition, Result, limits};
+use crate::{Complex, Edition, Error, Result, limits};
 
 /// Each takes a pass over the high side.
 const MOST_BREAKERS: usize = 1000;
@@ -205,7 +206,12 @@ impl Scene<'_> {
 
     /// Gives each rated breaker's limit to the transformers behind it, whose currents sum to no
     /// less than its own. Returns the breakers, which then only join their ends.
-    pub(super) fn high_breakers(&self, zone: &[bool], feeds: &mut [Feed]) -> Result<Vec<usize>> {
+    pub(super) fn high_breakers(
+        &self,
+        zone: &[bool],
+        idle: &[Idle],
+        feeds: &mut [Feed],
+    ) -> Result<Vec<usize>> {
         let (circuit, links) = (self.circuit, &self.circuit.links);
         let within = |at: &usize| self.is_switch(*at) && zone[links[*at].branch.from];
         let switches: Vec<usize> = (0..links.len()).filter(within).collect();
@@ -231,11 +237,19 @@ impl Scene<'_> {
                 let cause = "it is rated, and has a device behind it on the high side";
                 return Err(self.not_regulated(&branch.name, cause));
             }
+            let idle = idle
+                .iter()
+                .filter(|it| it.nodes.iter().any(|&node| is_behind(node)));
+            let idle: f64 = idle.map(|it| it.current).sum();
             let mut behind: Vec<_> = feeds
                 .iter_mut()
                 .filter(|it| is_behind(it.ends[0]))
                 .collect();
             let (rating, count) = (branch.limits[0].min(branch.limits[1]), behind.len() as f64);
+            if idle >= rating {
+                let cause = "the idle branches behind it draw more current than its limit";
+                return Err(Error::new(&circuit.file, &branch.name, cause));
+            }
             let sum: f64 = behind.iter().map(|it| it.limits[0]).sum();
             for feed in &mut behind {
                 let share = if sum.is_finite() {
@@ -243,9 +257,9 @@ impl Scene<'_> {
                 } else {
                     1.0 / count
                 };
-                feed.limits[0] = feed.limits[0].min(rating * share);
+                feed.limits[0] = feed.limits[0].min((rating - idle) * share);
                 if count == 1.0 && !is_in_ring {
-                    feed.stated[0] = feed.stated[0].min(rating);
+                    feed.stated[0] = feed.stated[0].min(rating + idle);
                 }
             }
         }

@@ -184,6 +184,23 @@ impl<'a> Positions<'a> {
         moved.chain(self.runs.is_empty().then_some(&self.saved))
     }
 
+    /// The most that one step moves the idle busbar, if it could then be on either side of the band.
+    pub fn step_past_the_band(&self) -> Option<f64> {
+        let ([lowest, highest], [bottom, top]) = (self.regulation.supply, self.regulation.band);
+        let in_use = |run: &[Bank]| {
+            // A longer range has positions between those.
+            let is_whole = run.len() as f64 <= MOST_POSITIONS;
+            let pairs = run.windows(2).map(|it| [it[0].a.norm(), it[1].a.norm()]);
+            let pairs = pairs
+                .filter(move |it| is_whole && it[1] * top >= lowest && it[0] * bottom <= highest);
+            pairs
+                .map(|[lower, higher]| bottom * (higher / lower - 1.0))
+                .fold(0.0, f64::max)
+        };
+        let step = self.runs.iter().map(|run| in_use(run)).fold(0.0, f64::max);
+        (step > top - bottom + ROUNDING).then_some(step)
+    }
+
     /// Each stand-in's share of the whole current.
     pub fn shares(&self) -> impl Iterator<Item = Complex> {
         let admittances = self.feeds.iter().map(|it| it.chain.impedance().inv());

@@ -9,12 +9,13 @@ mod chain;
 mod coupler;
 mod feeds;
 mod guards;
+mod idle;
 mod scene;
 
 use std::collections::BTreeMap;
 
 use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Groups};
-use crate::{Branch, Complex, Edition, Result};
+use crate::{Branch, Complex, Edition, Error, Result};
 use chain::{Chain, Disc};
 use feeds::Feed;
 use guards::{Allowed, Guard, Positions};
@@ -51,8 +52,13 @@ pub(crate) struct Substation {
     pub infeeds: Vec<Infeed>,
     /// The first ends at a node after the circuit's own, the second at the next, and so on.
     pub guards: Vec<StandIn>,
+    /// With split busbars, each one's guards start with a head, which keeps nothing. These are the
+    /// nodes that those end at, in the order of the file's transformers.
+    pub heads: Vec<usize>,
     /// The names of those that keep the ends of the taps, and are no equipment's rating.
     pub tap_ranges: Vec<String>,
+    /// The least and the most P and Q, per unit, of the branches that hang on the high side and feed nothing.
+    pub idle: [Complex; 2],
     /// The rated switches whose limits the stand-ins keep, so that their ends are one bus.
     pub absorbed: Vec<usize>,
     /// Each rated coupler between two transformers' busbars, by its link, and what stands in for it.
@@ -79,7 +85,12 @@ impl Scene<'_> {
         let mut substation = Substation::default();
         let sections = self.sections(&zone, &feeds)?;
         if is_current {
-            substation.absorbed = self.high_breakers(&zone, &mut feeds)?;
+            let idle = self.idle_branches(&zone, regulation.supply[1])?;
+            let drawn: Complex = idle.iter().map(|it| it.admittance.conj()).sum();
+            let [low, high] = regulation.supply.map(|it| drawn * it * it);
+            substation.idle = [f64::min, f64::max]
+                .map(|pick| Complex::new(pick(low.re, high.re), pick(low.im, high.im)));
+            substation.absorbed = self.high_breakers(&zone, &idle, &mut feeds)?;
             for &member in sections.iter().filter(|it| it.len() > 1).flatten() {
                 substation
                     .absorbed
@@ -109,6 +120,12 @@ impl Scene<'_> {
                 continue;
             }
             let positions = Positions::new(&bank, regulation);
+            if let Some(step) = positions.step_past_the_band() {
+                let cause = format!(
+                    "a step of its taps moves the busbar by {step:.4} pu, so they can't keep a narrower band: widen interface_voltage_pu"
+                );
+                return Err(Error::new(&circuit.file, &bank[0].name, cause));
+            }
             let (mut kept, allowed) = (positions.kept_by_stand_ins(), positions.allowed());
             // A coupler changes the stand-ins' shares.
             let shares = positions.shares().filter(|_| coupler.is_none());
@@ -139,11 +156,19 @@ impl Scene<'_> {
                         ([Complex::ZERO; 2], it.limits.map(|it| it + coupler.limit));
                 }
             }
-            let last = self.add_guards(
-                (positions.guards(kept, lifted), &allowed),
-                least / 10.0,
-                &mut substation,
-            )?;
+            let (mut guards, busbar) = (positions.guards(kept, lifted), bank[0].ends[1]);
+            if sections.len() > 1 {
+                substation
+                    .heads
+                    .push(circuit.nodes.len() + substation.guards.len());
+                let head = Guard {
+                    name: circuit.nodes[busbar].bus.name.clone(),
+                    discs: [None; 2],
+                    is_rating: true,
+                };
+                guards.insert(0, head);
+            }
+            let last = self.add_guards((guards, &allowed), least / 10.0, &mut substation)?;
             for &member in members {
                 substation.infeeds[member].stand_in.branch.from = last;
             }
@@ -253,7 +278,9 @@ impl Scene<'_> {
                 .or_default()
                 .push(member);
         }
-        Ok(sections.into_values().collect())
+        let mut sections = Vec::from_iter(sections.into_values());
+        sections.sort_by_key(|members| members.iter().map(|&it| feeds[it].links[0]).min());
+        Ok(sections)
     }
 
     /// A section's transformers must feed one busbar, in phase. Any other loop carries a current

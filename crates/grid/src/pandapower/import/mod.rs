@@ -88,12 +88,19 @@ impl Import {
 
 /// About the voltages that the tap changers which feed the area are set to hold, or else about the grid's.
 fn usual_band(circuit: &Circuit) -> [f64; 2] {
-    let about = |[low, high]: [f64; 2]| {
-        let middle = low.midpoint(high);
-        [low.min(middle - HALF_BAND), high.max(middle + HALF_BAND)]
-    };
     let states = circuit.saved_states();
     let changers = Scene::new(circuit, &states, std::iter::empty()).tap_changers();
+    let steps = changers
+        .iter()
+        .filter_map(|it| it.taps)
+        .map(|it| it.widest_step());
+    let step = steps.fold(0.0, f64::max);
+    let about = |[low, high]: [f64; 2]| {
+        let middle = low.midpoint(high);
+        // Taps can't keep a band that is narrower than their step.
+        let half = HALF_BAND.max((500.0 * step * middle).ceil() / 1000.0);
+        [low.min(middle - half), high.max(middle + half)]
+    };
     let bands = changers.iter().filter_map(|it| it.held).map(about);
     let band = bands.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
     band.unwrap_or(about([circuit.setpoint; 2]))

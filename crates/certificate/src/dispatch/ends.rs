@@ -1,0 +1,67 @@
+//! What the first period's outputs become at the ends of the band.
+
+use grid::Complex;
+
+use super::blender::{self, Opened, Stand};
+use super::devices::lawful;
+use super::follow::Course;
+use super::lane::{self, Lane};
+use crate::flows::Flows;
+use crate::{Dispatch, Judge};
+
+type Ends = [Vec<Complex>; 2];
+
+/// Forecast error moves the exchange by less than this many times its own size.
+const MOST_DRIFT: f64 = 2.0;
+
+impl Course<'_> {
+    /// Those of the lane's own blend, which the proof covers. Its exchange moves with the voltage
+    /// though, so at a limit on the exchange each end is aimed on its own.
+    pub fn ends(&self, lane: &mut Lane) -> Option<Ends> {
+        let own = lane.ends()?.map(|end| lawful(self.day, end));
+        if !self.may_pass_a_limit(lane, &own) {
+            return Some(own);
+        }
+        let judge = Judge::new(self.day);
+        let is_kept = |ends: &Ends| {
+            let (middle, ends) = (lane.outputs.clone(), Some(ends.clone()));
+            judge.keeps(&Dispatch { middle, ends }).is_ok()
+        };
+        let steady = (!is_kept(&own)).then(|| self.steady(&lane.outputs));
+        Some(steady.flatten().filter(is_kept).unwrap_or(own))
+    }
+
+    /// It only spares most areas the judge.
+    fn may_pass_a_limit(&self, lane: &Lane, ends: &Ends) -> bool {
+        let (day, figures) = (self.day, lane.figures);
+        let errors: f64 = figures.uncertainty.iter().chain(&figures.shortfall).sum();
+        let is_near = |(outputs, voltage): (&Vec<Complex>, f64)| {
+            let (made, _) = day.solve(figures, outputs, voltage).unwrap_or_default();
+            let base = day.network.base_mva;
+            day.exchange.worst(made * base).0 + MOST_DRIFT * errors * base > 0.0
+        };
+        day.exchange.sides().next().is_some() && ends.iter().zip(day.band).any(is_near)
+    }
+
+    /// The ends of a line through `middle`, as steep as that between the blends that make the
+    /// setpoint at each end.
+    fn steady(&self, middle: &[Complex]) -> Option<Ends> {
+        let Self { day, evidence, .. } = *self;
+        let (places, mut buffer) = (blender::places(day, evidence), Vec::new());
+        let page = (0, &mut buffer);
+        let opened = Opened::new(day, evidence, places.as_deref(), page, self.overlooked)?;
+        let [low, high] = day.band.map(|voltage| {
+            let stand = Stand::new(day, &[voltage]);
+            let mut lanes = [Lane::new(day, &opened, &self.setpoints[0], &stand)];
+            lane::aim(&mut lanes, &mut Flows::new(day, voltage));
+            std::mem::take(&mut lanes[0].outputs)
+        });
+        Some([-0.5, 0.5].map(|share| {
+            let changes = low
+                .iter()
+                .zip(&high)
+                .map(|(low, high)| (high - low) * share);
+            lawful(day, changes.zip(middle).map(|(by, it)| it + by).collect())
+        }))
+    }
+}

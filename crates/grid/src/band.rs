@@ -1,0 +1,86 @@
+//! A day across its band. Split busbars, which nothing joins in a regulated substation, each have a
+//! voltage of their own within it.
+
+use crate::{Complex, Day, PowerFlow};
+
+/// Half of the 1 kVA by which any exchange may pass a limit.
+const FREE_CURVE_MVA: f64 = 5e-4;
+
+impl Day {
+    /// For each device, the place of its busbar among the split ones. Any other counts as the first's.
+    pub fn busbars_of_devices(&self) -> Vec<usize> {
+        let network = &self.network;
+        let mut neighbours = vec![Vec::new(); network.buses.len()];
+        for branch in network.branches.iter().filter(|it| it.from != 0) {
+            neighbours[branch.from].push(branch.to);
+            neighbours[branch.to].push(branch.from);
+        }
+        let mut places = vec![0; network.buses.len()];
+        for (place, &head) in self.split_busbars.iter().enumerate().skip(1) {
+            let mut due = vec![network.branches[head].to];
+            while let Some(bus) = due.pop() {
+                places[bus] = place;
+                due.extend(std::mem::take(&mut neighbours[bus]));
+            }
+        }
+        self.devices.iter().map(|it| places[it.bus]).collect()
+    }
+
+    /// The same day for power flows alone. With the interface at the first of `voltages`, each split
+    /// busbar has its own.
+    pub fn with_busbars_at(&self, voltages: &[f64]) -> Option<Self> {
+        let mut day = self.clone();
+        for (&head, voltage) in self.split_busbars.iter().zip(voltages) {
+            day.network.branches[head].tap = (voltages[0] / voltage).into();
+        }
+        day.flow = PowerFlow::new(&day.network).ok()?;
+        Some(day)
+    }
+
+    /// A solved power flow's exchange in MVA: what each split busbar draws, or else the whole.
+    pub fn by_busbar(&self, (exchange, voltages): &(Complex, Vec<Complex>)) -> Vec<Complex> {
+        let mut drawn = vec![*exchange];
+        for &head in self.split_busbars.iter().skip(1) {
+            let head = &self.network.branches[head];
+            let [current, _] = head.two_port().currents(voltages[0], voltages[head.to]);
+            let own = voltages[0] * current.conj();
+            drawn[0] -= own;
+            drawn.push(own);
+        }
+        drawn.iter().map(|it| it * self.network.base_mva).collect()
+    }
+
+    /// About how far inside each limit on the exchange a setpoint must lie, in MVA, for a running area
+    /// to keep that limit across the band. Its outputs follow a straight line in the voltage, which
+    /// can't undo a curve, and they don't know another busbar's voltage. No safety rests on this.
+    pub fn band_room(&self, period: usize) -> [[f64; 2]; 2] {
+        let mut room = [[0.0_f64; 2]; 2];
+        if self.band[0] == self.band[1] || self.exchange.sides().next().is_none() {
+            return room;
+        }
+        // A proof is kept while the plan changes, so this mustn't depend on the plan.
+        let figures = self.period(period);
+        let of_plants = self.devices.iter().zip(&figures.p_max);
+        let most =
+            Vec::from_iter(of_plants.map(|(it, &p)| Complex::from(it.store.map_or(p, |_| 0.0))));
+        for outputs in [vec![Complex::ZERO; most.len()], most] {
+            let at = |voltage| Some(self.by_busbar(&self.solve(&figures, &outputs, voltage)?));
+            let voltages = [self.band[0], self.middle_voltage(), self.band[1]];
+            let [Some(low), Some(middle), Some(high)] = voltages.map(at) else {
+                continue;
+            };
+            for (axis, ways) in room.iter_mut().enumerate() {
+                let part = |it: Complex| [it.re, it.im][axis];
+                for (way, sign) in ways.iter_mut().zip([-1.0, 1.0]) {
+                    let needed = (0..low.len()).map(|it| {
+                        let curve = sign * part(low[it] + high[it] - 2.0 * middle[it]);
+                        let swing = part(high[it] - low[it]).abs();
+                        curve.max(0.0) + if low.len() > 1 { swing } else { 0.0 }
+                    });
+                    *way = way.max(needed.sum::<f64>() - FREE_CURVE_MVA);
+                }
+            }
+        }
+        room
+    }
+}

@@ -1,0 +1,10 @@
+# first-release-ignores-fixed-solar
+
+State: fixed. Rank 1.
+
+- **Found by:** a model tester, on this round's fixes.
+- **How it showed:** `check` gave no warning for a summary of 0.1.0 whose outputs loaded a line to 120% when fixed roofs gave 30% less.
+- **Cause:** That release's proofs hold plants firm, and a day that is held firm had no shortfall at all, even when read as today.
+- **Fix:** Such a day keeps the fixed devices' shortfall.
+- **Cost:** More of 0.1.0's summaries get the warning.
+- **Test:** `tests/bugs/sets/first-release-ignores-fixed-solar.py`.
