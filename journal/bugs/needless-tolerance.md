@@ -4,6 +4,9 @@ State: open. Rank 3.
 
 - **Found by:** a model tester, on `0e0760a`.
 - **How it showed:** A city mesh with only solar plants declared a tolerance of up to 2.4 kVA at night, even with no band.
-- **Cause:** Not the doubling of the nudge, as was first thought. The proof's own bound on the exchange's error is 0.79 kVA in this mesh, however small the set, and the free nudge is 0.8.
-- **Fix:** None. It needs a tighter bound on a mesh's rounding, in trusted code. The declared tolerance is true.
+- **Cause:** The proof's allowance for rounding in this mesh is 0.65 kVA however small the set, and the free nudge is 0.8. Nearly all of it is the worst case of the mesh's sweep in `f32`,
+  on 11 MVA of currents. The injections add 0.007 kVA, and the residuals 0.002.
+- **Fix:** None. Settling the witnesses' flows 200 times further left the allowance and the tolerance as they were. It needs the flow that reaches a mesh's root in `f64`, and a noise that
+  moves the mesh's voltages but not that flow.
+- **Cost:** None. The declared tolerance is true.
 - **Test:** `tests/bugs/sets/needless-tolerance.py`, an expected failure that may hold by chance.

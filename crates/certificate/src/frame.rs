@@ -25,6 +25,10 @@ pub struct Frame {
     /// They are the same in every period, so the evidence stores them once.
     #[serde(skip)]
     pub patterns: Patterns,
+    /// The energy that any share may move either way beyond its allowance, so that even a centre's
+    /// stores can follow the voltage. It is the same in every period too, and usually empty.
+    #[serde(skip)]
+    pub play: Arc<[f32]>,
 }
 
 impl Frame {
@@ -39,6 +43,7 @@ impl Frame {
             list.len() == stores && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
         };
         (self.baseline.len() == stores && is_whole(&self.up) && is_whole(&self.down))
+            && (self.play.is_empty() || is_whole(&self.play))
             && self.patterns.len() <= MOST_CLASSES
             && self.patterns.iter().all(|pattern| is_whole(pattern))
     }
@@ -88,7 +93,11 @@ impl Leeway<'_> {
     /// Every store's range of power under a role, within its own range.
     pub fn powers(&self, role: Role) -> Vec<[f64; 2]> {
         let Frame {
-            baseline, up, down, ..
+            baseline,
+            up,
+            down,
+            play,
+            ..
         } = self.frame;
         let mut powers = self.own.clone();
         let stores = (powers.iter_mut()).zip(baseline.iter().zip(&self.efficiencies));
@@ -96,9 +105,10 @@ impl Leeway<'_> {
         let within = |[low, high]: [f64; 2], power: f64| power.max(low).min(high);
         dispatch!(_simd => match role {
             Role::Share(share) => {
-                for ((own, (&baseline, &efficiency)), (&up, &down)) in stores.zip(up.iter().zip(&**down)) {
-                    let low = baseline - times(share, down) / slope(efficiency, baseline);
-                    let high = after(efficiency, baseline, times(share, up));
+                for (index, ((own, (&baseline, &efficiency)), (&up, &down))) in stores.zip(up.iter().zip(&**down)).enumerate() {
+                    let play = play.get(index).map_or(0.0, |&it| f64::from(it));
+                    let low = baseline - (times(share, down) + play) / slope(efficiency, baseline);
+                    let high = after(efficiency, baseline, times(share, up) + play);
                     *own = [within(*own, low), within(*own, high)];
                 }
             }

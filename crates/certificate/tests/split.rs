@@ -2,7 +2,7 @@
 
 mod sampling;
 
-use flexgate_certificate::physics::{CENTRE, Model, Prover};
+use flexgate_certificate::physics::{CENTRE, Model, Order, Prover};
 use grid::{Area, AreaFiles, Complex, Conditions, Day};
 use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
@@ -54,7 +54,7 @@ fn day(random: &mut impl Rng) -> Day {
 #[test]
 fn the_exchange_is_within_its_bound_at_any_voltage_of_each_busbar() {
     let mut nearest = 0.0_f64;
-    for seed in 0..24 {
+    for seed in 0..48 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let day = day(&mut random);
         let (period, [low, high]) = (day.period(0), day.band);
@@ -66,7 +66,12 @@ fn the_exchange_is_within_its_bound_at_any_voltage_of_each_busbar() {
             outputs.copy_from_slice(&narrow(ends[end]));
         };
         let model = Model::new(&day).unwrap();
-        let proof = Prover::new(&model).prove(&period, &mut outputs, &[[CENTRE]], &[]);
+        // Only the thorough proof takes such small loops as meshes, and not as rings.
+        let (mut prover, faces) = (Prover::new(&model), [[CENTRE]]);
+        let proof = match seed % 4 < 2 {
+            true => prover.prove(&period, &mut outputs, &faces, &[]),
+            false => prover.confirm(&period, &mut outputs, (&faces, &[]), (&[], Order::Cut)),
+        };
         let proof = proof.unwrap();
         let vertex = proof.vertex(CENTRE);
         let shares = [0.0, 0.5, 1.0];

@@ -38,8 +38,9 @@ const SPACING_PRICE: f64 = 0.03;
 /// Each period's frame, given each period's baseline.
 ///
 /// A store in no class may use all the headroom that it has for the rest of the day.
-pub fn frames(day: &Day, fleet: &Fleet, baselines: Vec<Vec<f64>>) -> Vec<Frame> {
-    let mut headroom = Headroom::new(day, &baselines.iter().map(|it| &it[..]).collect::<Vec<_>>());
+pub fn frames(day: &Day, fleet: &Fleet, baselines: Vec<Vec<f64>>, play: &Arc<[f32]>) -> Vec<Frame> {
+    let mut headroom =
+        Headroom::new(day, &baselines.iter().map(|it| &it[..]).collect::<Vec<_>>()).less(play);
     let classes = Classes::new(&fleet.patterns);
     let mut shares = class_shares(fleet, &classes, &headroom);
     for (period, shares) in shares.iter_mut().enumerate() {
@@ -70,6 +71,7 @@ pub fn frames(day: &Day, fleet: &Fleet, baselines: Vec<Vec<f64>>) -> Vec<Frame> 
         up: allowances(period, 0),
         down: allowances(period, 1),
         patterns: fleet.patterns.clone(),
+        play: play.clone(),
     };
     baselines.into_iter().enumerate().map(frame).collect()
 }

@@ -17,7 +17,7 @@ use crate::interface::Interface;
 use crate::{Error, borrowed, level};
 
 /// The slack that troubled periods aim for. Each is tried until it stops helping.
-const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
+pub const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
 const MOST_ROUNDS: usize = 24;
 /// How much more readily a store changes in an untroubled period.
 const GIVE: f64 = 200.0;

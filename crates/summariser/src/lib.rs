@@ -28,6 +28,7 @@ mod layout;
 mod level;
 mod outer;
 mod pace;
+mod play;
 mod point;
 mod poles;
 mod progress;

@@ -107,7 +107,9 @@ impl WarmStart {
         if open > LONGEST_STEP.min(day.periods / 2) {
             self.endings = Default::default();
         }
-        self.centres = (0..day.periods).map(|period| run.known(period)).collect();
+        // A centre that has play doesn't keep to its baseline.
+        let known = (0..day.periods).filter(|&period| frames[period].play.is_empty());
+        self.centres = known.map(|period| run.known(period)).collect();
         self.levelling.clone_from(&run.levelling);
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
     }
@@ -121,7 +123,7 @@ impl WarmStart {
 
 fn is_as_good(old: &Frame, fresh: &Frame) -> bool {
     let patterns = old.patterns.iter().zip(&*fresh.patterns);
-    old.baseline == fresh.baseline
+    (&old.baseline, &old.play) == (&fresh.baseline, &fresh.play)
         && (0..2).all(|side| offered(old.allowances(side), fresh.allowances(side)) >= ENOUGH)
         && old.patterns.len() == fresh.patterns.len()
         && patterns

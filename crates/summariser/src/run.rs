@@ -10,7 +10,7 @@ use crate::centres::{Centre, Known};
 use crate::classes::Fleet;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
-use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, reserves};
+use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, play, reserves};
 
 /// A centre with less slack could lose it all when its positions are rounded.
 const ROUNDED_SLACK: f64 = 0.1;
@@ -56,6 +56,35 @@ impl<'a> Run<'a> {
         let checker = Arc::new(checker);
         Self::prepare(checker.clone(), model, meter.clone(), warm)
             .or_else(|refusal| Self::all_firm(&checker, &meter, refusal, warm))
+            .or_else(|refusal| match refusal {
+                Error::Infeasible { .. } => {
+                    Self::with_play(checker, meter.again().into())?.ok_or(refusal)
+                }
+                other => Err(other),
+            })
+    }
+
+    /// A day whose stores may follow the voltage even in a centre, if that gives every period one.
+    fn with_play(checker: Arc<Checker<'a>>, meter: Arc<Meter<'a>>) -> Result<Option<Self>, Error> {
+        let day = checker.day();
+        let Some(frames) = play::frames(day) else {
+            return Ok(None);
+        };
+        let model = Arc::new(reserves::model(&checker));
+        let centres = play::centres(&checker, &mut Across::new(&model, &meter), &frames)?;
+        Ok(centres.map(|centres| Self {
+            low: vec![None; day.periods],
+            calm: Vec::new().into(),
+            day,
+            checker,
+            model,
+            meter,
+            centres,
+            frames,
+            fleet: Fleet::default(),
+            levelling: Vec::new(),
+            steps: point::steps(day),
+        }))
     }
 
     /// Starts afresh with every period held firm, unless that can't mend the `refusal`.
@@ -150,7 +179,7 @@ impl<'a> Run<'a> {
             model,
             meter,
             centres: baseline.centres,
-            frames: allowances::frames(day, &fleet, baseline.outputs),
+            frames: allowances::frames(day, &fleet, baseline.outputs, &Arc::default()),
             fleet,
             levelling: baseline.levelling,
             steps: point::steps(day),

@@ -121,6 +121,10 @@ impl<'a> Opened<'a> {
             baseline: baseline.collect(),
             up: allowances(&old.up).into(),
             down: allowances(&old.down).into(),
+            play: match old.play.is_empty() {
+                true => old.play.clone(),
+                false => allowances(&old.play).into(),
+            },
             patterns: old.patterns.iter().map(|it| allowances(it)).collect(),
         };
     }

@@ -154,7 +154,9 @@ impl<'a> Stores<'a> {
         let classes = Classes::new(patterns);
         let sizes = sizes(day, &classes);
         if sizes[..patterns.len()].contains(&0.0)
-            || frames.iter().any(|it| it.patterns != *patterns)
+            || frames
+                .iter()
+                .any(|it| it.patterns != *patterns || it.play != frames[0].play)
         {
             return Err(Rejected::Differs("its periods don't share their classes"));
         }
@@ -164,7 +166,7 @@ impl<'a> Stores<'a> {
             frames,
             classes,
             sizes,
-            headroom: Headroom::new(day, &baselines),
+            headroom: Headroom::new(day, &baselines).less(&frames[0].play),
         })
     }
 

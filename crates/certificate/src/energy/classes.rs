@@ -26,6 +26,16 @@ impl Headroom {
         Self([stocks, rooms])
     }
 
+    /// Sets aside each store's `play` in every period, on both sides.
+    pub fn less(mut self, play: &[f32]) -> Self {
+        for (figures, periods) in self.0.iter_mut().flat_map(|side| side.iter_mut().zip(1..)) {
+            for (figure, &play) in figures.iter_mut().zip(play) {
+                *figure -= f64::from(periods) * f64::from(play);
+            }
+        }
+        self
+    }
+
     /// Lowers each figure to the least that its store has from then on.
     pub fn make_lasting(&mut self) {
         for side in &mut self.0 {

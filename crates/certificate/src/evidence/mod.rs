@@ -3,6 +3,7 @@
 mod fourth;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use grid::{Day, Edition};
 use serde::{Deserialize, Serialize};
@@ -35,9 +36,11 @@ pub struct Evidence {
     pub(crate) pages: Vec<Blob>,
     /// For each period, whether its plants were held firm. It is empty before version 6.
     firm: Vec<bool>,
+    /// The frames' play. So is this.
+    play: Arc<[f32]>,
 }
 
-/// From version 5 on, the patterns follow, and from version 6 on, the firm periods.
+/// From version 5 on, the patterns follow, and from version 6 on, the firm periods and the play.
 type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
@@ -100,6 +103,7 @@ impl Evidence {
                 .map(|it| (it.id.clone(), it.store))
                 .collect(),
             patterns: Some(frame.patterns.clone()),
+            play: frame.play.clone(),
             pages,
             firm,
         }
@@ -130,7 +134,7 @@ impl Evidence {
     /// `None` if it is lost or damaged.
     pub(crate) fn page(&self, period: usize, with_hints: bool) -> Option<Page> {
         let bytes = self.pages[period].read()?;
-        Page::decode(&bytes, self.patterns.as_ref(), with_hints)
+        self.decode(&bytes, with_hints)
     }
 
     /// The same with no hints, and with its witnesses left in `buffer`.
@@ -140,7 +144,13 @@ impl Evidence {
         buffer: &'a mut Vec<u8>,
     ) -> Option<Page<&'a Bytes>> {
         let bytes = self.pages[period].read_into(buffer)?;
-        Page::decode(bytes, self.patterns.as_ref(), false)
+        self.decode(bytes, false)
+    }
+
+    fn decode<'a, B: Deserialize<'a>>(&self, bytes: &'a [u8], with_hints: bool) -> Option<Page<B>> {
+        let mut page = Page::decode(bytes, self.patterns.as_ref(), with_hints)?;
+        page.frame.play = self.play.clone();
+        Some(page)
     }
 
     /// Each period's frame, unless a page is lost or doesn't fit the day.
@@ -183,7 +193,7 @@ impl Evidence {
         let header = [&MAGIC[..], &[version.expect("each edition has one").0]].concat();
         let bytes = match &self.patterns {
             Some(patterns) if self.edition > Edition::Second => {
-                postcard::to_extend(&(stored, patterns, &self.firm), header)
+                postcard::to_extend(&(stored, patterns, &self.firm, &self.play), header)
             }
             Some(patterns) => postcard::to_extend(&(stored, patterns), header),
             None => postcard::to_extend(&stored, header),
@@ -207,10 +217,10 @@ impl Evidence {
             }
             _ => return Err(DAMAGED),
         };
-        let (patterns, firm) = match edition {
-            Edition::First => Ok((None, Vec::new())),
-            Edition::Second => postcard::from_bytes(rest).map(|it| (Some(it), Vec::new())),
-            _ => postcard::from_bytes(rest).map(|(it, firm)| (Some(it), firm)),
+        let (patterns, (firm, play)) = match edition {
+            Edition::First => Ok((None, Default::default())),
+            Edition::Second => postcard::from_bytes(rest).map(|it| (Some(it), Default::default())),
+            _ => postcard::from_bytes(rest).map(|(it, rest)| (Some(it), rest)),
         }
         .map_err(|_| DAMAGED)?;
         let pages: Option<_> = pages.into_iter().map(|page| page.open(folder)).collect();
@@ -220,6 +230,7 @@ impl Evidence {
             devices,
             patterns,
             firm,
+            play,
             pages: pages.ok_or(Rejected::Unreadable("its pages are lost"))?,
         })
     }

@@ -178,16 +178,12 @@ impl<'a> Bounder<'a> {
         if slack > MOST_SLACK * hull.diameter() {
             let aims = aims::widest(hints, &exchanges, &hull);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            // A line of the core takes several times as long as another.
-            let cost = 1.0 + 4.0 * self.lines.core_lines as f64 / self.lines.lines.len() as f64;
-            let (outline, mut stages) = (Polygon(exchanges), 0);
-            let directions = Vec::from_iter(hints.iter().map(|(hint, _)| hint.unit()));
+            let outline = Polygon(exchanges);
             self.refine(&problem, &aims, |curves| {
                 let cut = polygon::cut(hull.clone(), curves);
                 let before = std::mem::replace(&mut hull, cut);
 
-                stages += 1;
-                aims::is_worth_more([&before, &hull], (&outline, &directions), (stages, cost))
+                aims::is_worth_more([&before, &hull], &outline)
             });
         }
         if !disputed.is_empty() {

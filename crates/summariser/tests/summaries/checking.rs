@@ -108,6 +108,7 @@ fn damaged_evidence_is_unreadable() {
 
 fn frame() -> Frame {
     Frame {
+        play: Default::default(),
         baseline: [0.0].into(),
         up: [0.1].into(),
         down: [0.1].into(),

@@ -15,6 +15,7 @@ mod judge;
 mod machines;
 mod outer;
 mod pace;
+mod play;
 mod properties;
 mod small_region;
 mod split_busbars;

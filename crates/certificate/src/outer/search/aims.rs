@@ -12,15 +12,9 @@ const ALIKE: f64 = 0.9999;
 
 /// A stage pays if it takes this share off the hull's area.
 const LEAST_AREA: f64 = 0.01;
-/// It also pays if a wide gap to the hints' outline narrows by a step. Both are shares of the diameter.
-const WIDE_GAP: f64 = 0.05;
-const LEAST_STEP: f64 = 0.001;
-/// Or if that gap's cosine to every hint's direction is below this. Prices that start so far off take
-/// many stages to gain anything.
-const UNHINTED: f64 = 0.93;
-/// A vast gap is rare, and gets some stages whatever they gain.
-const VAST_GAP: f64 = 0.08;
-const PATIENCE: usize = 5;
+/// While the hull is this share of its diameter beyond the hints' outline, it goes on whatever it gains.
+/// Prices that start far off take several stages to gain anything.
+const WIDE_GAP: f64 = 0.04;
 
 /// The directions in which the hull reaches furthest beyond the hints' exchanges, each with the hint
 /// to start from. They are the hints' own, and those from the exchanges' outline to the hull's corners.
@@ -79,31 +73,12 @@ pub fn towards<'a>(
     aims
 }
 
-/// Whether a further stage is worth its time, when the last of some `stages` has cut one hull down to another.
-/// The `outline` has the hints' exchanges, and `directions` their own. On a tree a stage has a `cost` of 1.
-pub fn is_worth_more(
-    [before, after]: [&Polygon; 2],
-    (outline, directions): (&Polygon, &[Complex]),
-    (stages, cost): (usize, f64),
-) -> bool {
-    let widest = |hull: &Polygon| {
-        let ways = hull
-            .0
-            .iter()
-            .filter_map(|&corner| outwards(&outline.0, corner));
-        ways.max_by(|one, other| one.norm_sqr().total_cmp(&other.norm_sqr()))
-            .unwrap_or_default()
-    };
-    let (way, diameter) = (widest(after), after.diameter());
-    let (gap, step) = (abs(way), abs(widest(before)) - abs(way));
-    let hinted = directions
-        .iter()
-        .map(|&it| dot(it, way))
-        .fold(0.0, f64::max);
+/// Whether a further stage is worth its time, when the last has cut one hull down to another.
+/// The `outline` has the hints' exchanges.
+pub fn is_worth_more([before, after]: [&Polygon; 2], outline: &Polygon) -> bool {
+    let ways = after.0.iter().filter_map(|&it| outwards(&outline.0, it));
     after.area() < (1.0 - LEAST_AREA) * before.area()
-        || gap > VAST_GAP * diameter && stages < PATIENCE
-        || gap > cost * WIDE_GAP * diameter
-            && (step > LEAST_STEP * diameter || hinted < UNHINTED * gap)
+        || ways.map(abs).fold(0.0, f64::max) > WIDE_GAP * after.diameter()
 }
 
 /// The shortest way from a closed path to a point.

@@ -154,7 +154,7 @@ pub fn random_prices(random: &mut impl Rng) -> Vec<(Limit, f32)> {
 }
 
 #[test]
-fn the_careful_pass_goes_on_while_a_wide_gap_may_narrow() {
+fn the_careful_pass_goes_on_while_a_gap_is_wide_though_it_gains_nothing() {
     let spiked = |tip: f64| {
         let corners = [
             (0.0, 0.0),
@@ -167,22 +167,8 @@ fn the_careful_pass_goes_on_while_a_wide_gap_may_narrow() {
         ];
         Polygon(corners.map(|(p, q)| Complex::new(p, q)).into())
     };
-    let goes_on = |hinted, tips: [f64; 2]| {
-        is_worth_more(
-            tips.map(spiked).each_ref(),
-            (&spiked(0.0), &[hinted]),
-            (9, 1.0),
-        )
-    };
-    let vast = spiked(0.2);
-    assert!(is_worth_more(
-        [&vast; 2],
-        (&spiked(0.0), &[Complex::I]),
-        (1, 5.0)
-    ));
-    let (along, across) = (Complex::I, Complex::ONE);
-    assert!(goes_on(across, [0.2, 0.2]) && goes_on(along, [0.1, 0.09]));
-    assert!(!goes_on(along, [0.2, 0.2]) && !goes_on(across, [0.04, 0.03]));
+    let goes_on = |tips: [f64; 2]| is_worth_more(tips.map(spiked).each_ref(), &spiked(0.0));
+    assert!(goes_on([0.2, 0.2]) && goes_on([0.07, 0.07]) && !goes_on([0.05, 0.04]));
 }
 
 /// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.

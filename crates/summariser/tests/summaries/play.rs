@@ -1,0 +1,55 @@
+//! Stores that must give at the band's low end and take at its high end.
+
+use certificate::{Spool, covers, dispatch};
+use flexgate_summariser::{Run, Settings, WarmStart, summarise};
+use grid::Day;
+
+use crate::feasible::certified;
+use crate::judge::{assert_safe, full};
+use crate::town::Town;
+
+/// The far bus's limits are narrower than the band, and only its battery's P can hold it there.
+fn day(mwh: f64) -> Day {
+    let far = format!("far,3,battery,3,0,{mwh},0.5,0.9,");
+    let town = Town {
+        branches: vec![([1, 2], [0.003, 0.01, 0.0]), ([2, 3], [1.2, 0.6, 0.0])],
+        edits: vec![[
+            "3 1 0 0 0 0 1 1 0 20 1 1.1 0.9",
+            "3 1 0 0 0 0 1 1 0 20 1 1.025 0.975",
+        ]],
+        periods: 0..12,
+        ..Town::new(
+            "interface_voltage_pu = [0.97, 1.03]",
+            &["near,2,battery,6,6,8,0.5,,", &far],
+        )
+    };
+    town.day()
+}
+
+#[test]
+fn the_day_is_certified_and_no_store_runs_out_at_either_end() {
+    let day = day(8.0);
+    assert_safe(&day, &certified(&day), 12);
+    let coarse = Run::new(&day, Spool::default(), &()).unwrap().coarse();
+    assert_safe(&day, &coarse.unwrap(), 6);
+    let warm = &mut WarmStart::default();
+    for _ in 0..2 {
+        summarise(&day, &Settings::default(), warm, &()).unwrap();
+    }
+}
+
+#[test]
+fn the_play_is_booked_though_no_energy_use_is_declared() {
+    let day = day(8.0);
+    let certified = certified(&day);
+    let (summary, evidence) = (certified.summary(), certified.evidence());
+    let setpoints = crate::judge::on_the_edge(summary, &mut rand::SeedableRng::seed_from_u64(0));
+    let series = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
+    let outputs = dispatch(&day, summary, evidence, &series, 0.97).unwrap();
+    assert!(outputs.iter().all(|it| it[1].re > 0.0));
+    // Half of its charge would still cover its allowances.
+    let mut emptier = day.clone();
+    emptier.stores[1].energy /= 2.0;
+    assert!(covers(&day, summary, evidence) && !covers(&emptier, summary, evidence));
+    assert!(full(&self::day(1.0)).is_err());
+}
