@@ -16,6 +16,8 @@ const MOST_AIMS: usize = 4;
 const SWAPS: [f64; 2] = [0.97, 0.5];
 /// The room for forecast error is only an estimate. It is raised by this where it proves too little.
 const RAISE: f64 = 2.0;
+/// A miss of this share of the area's size is more than any finer aim could mend.
+const FAR: f64 = 0.1;
 
 /// What an area can do about its fallback in the first period.
 #[derive(Clone, Debug, PartialEq)]
@@ -122,6 +124,8 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
     let miss = |found: &Result<Safe, Error>| {
         (found.as_ref()).map_or(f64::INFINITY, |safe| (safe.exchange - target).norm())
     };
+    let far = far(day, judge.figures());
+    let is_far = |found: &Result<Safe, Error>| found.is_ok() && miss(found) > far;
     let may_err = judge.model().is_some();
     // Plants that are held to what no error can take away need no room for it.
     let firm =
@@ -141,14 +145,19 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
         if miss(&best) <= ALLOWED_MISS {
             break;
         }
+        if is_far(&best) && raise == RAISE {
+            continue;
+        }
         let other = search(day, is_single, raise);
         if miss(&other) <= ALLOWED_MISS || miss(&other) < miss(&best) - ALLOWED_MISS {
             best = other;
         }
     }
     // Some exchanges take losses on purpose, which no search downhill from the plan finds.
+    let imports_too_much = |it: &Safe| it.exchange.re + it.exchange.im > target.re + target.im;
     if reach == Reach::Borrowed
         && miss(&best) > ALLOWED_MISS
+        && !(is_far(&best) && best.as_ref().is_ok_and(imports_too_much))
         && let Some(blend) = borrowed::dispatch_for(day, target)
     {
         let ways = [blend.middle.clone().into(), blend];
@@ -158,6 +167,20 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
         }
     }
     best
+}
+
+/// The sum of the devices' ranges, per unit.
+fn range(day: &Day, figures: &grid::Period) -> f64 {
+    let spans = (day.devices.iter()).zip(figures.p_min.iter().zip(&figures.p_max));
+    spans
+        .map(|(device, (low, high))| (high - low).max(device.q_max - device.q_min))
+        .sum()
+}
+
+/// In MVA. Loads count too, since losses and the room for error grow with them.
+fn far(day: &Day, figures: &grid::Period) -> f64 {
+    let fixed: f64 = figures.fixed.iter().map(|it| it.norm()).sum();
+    FAR * (range(day, figures) + fixed) * day.network.base_mva
 }
 
 struct Search<'a> {
@@ -207,13 +230,7 @@ impl Search<'_> {
     fn search(&self, powers: &[[f64; 2]], target: Complex) -> Result<Safe, Error> {
         let (day, figures) = (self.day, &self.day.period(0));
         let planned: Vec<f64> = day.stores.iter().map(|store| store.plan[0]).collect();
-        let spans = day
-            .devices
-            .iter()
-            .zip(figures.p_min.iter().zip(&figures.p_max));
-        let range: f64 = spans
-            .map(|(device, (low, high))| (high - low).max(device.q_max - device.q_min))
-            .sum();
+        let range = range(day, figures);
         let task = |aim: Complex, helper: usize| {
             let turn = Complex::cis(std::f64::consts::TAU * helper as f64 / HELPERS as f64);
             let reach = if helper == 0 {
@@ -245,7 +262,7 @@ impl Search<'_> {
             let trimmed = trim(self.judge, target, first, &found);
             let miss = target - trimmed.exchange;
             (aim, best) = (aim + miss, Some(trimmed));
-            if miss.norm() <= ALLOWED_MISS {
+            if miss.norm() <= ALLOWED_MISS || miss.norm() > far(day, figures) {
                 break;
             }
         }
@@ -323,6 +340,44 @@ fn trim(judge: &Judge, target: Complex, mut best: Safe, candidates: &[Safe]) -> 
 }
 
 fn try_out(judge: &Judge, outputs: Dispatch) -> Option<Safe> {
+    #[cfg(test)]
+    tests::TRIES.set(tests::TRIES.get() + 1);
     let exchange = judge.keeps(&outputs).ok()?;
     Some(Safe { outputs, exchange })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use grid::{Area, AreaFiles, Conditions};
+
+    use super::*;
+
+    thread_local! {
+        /// Each is a proof, which takes a tenth of a second on a city's mesh.
+        pub static TRIES: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn a_search_for_an_exchange_far_out_of_reach_ends_soon() {
+        let files = AreaFiles {
+            settings:
+                "id = 'a'\noperator = 'o'\nnetwork = 'n.m'\ninterface_voltage_pu = [0.99, 1.01]
+                forecast_error = { load = 0.02, solar = 0.05 }"
+                    .into(),
+            network: "mpc.version = '2'; mpc.baseMVA = 10;
+                mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 1 0 0 0 1 1 0 20 1 1.1 0.9];
+                mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+                mpc.branch = [1 2 0.001 0.001 0 9 0 0 0 0 1 -360 360];"
+                .into(),
+            devices: Some("id,bus,kind,p_mw,q_mvar\nfarm,2,solar,2,1".into()),
+            profiles: "time,spare\n2027-06-01T12:00:00Z,1".into(),
+        };
+        let area = Area::parse(&files).unwrap();
+        let day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
+        let held = hold(&day, [-5.0, 0.0]).unwrap();
+        assert!((held.exchange[0] + 1.0).abs() < 0.01, "{held:?}");
+        assert!(TRIES.get() <= 6 * (HELPERS + 1), "{}", TRIES.get());
+    }
 }

@@ -1,5 +1,6 @@
 //! From a schedule, and the newest input, to what the devices can be told.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use certificate::{ALLOWED_MISS, Carried, Dispatch, Failure};
@@ -158,14 +159,27 @@ fn search(day: &Day, schedule: &Schedule, stand: Option<&First>, must_stay: bool
     };
     // The proof's own dispatches are not the only way to make an exchange.
     let has_blend = blend.is_some();
-    let (first, failure) = match again().map_or_else(|| First::hold(day, exchange, blend), Ok) {
+    let on_forecast = LazyCell::new(|| first::on_forecast(day, exchange).map(|it| it.exact));
+    // A search with no room for error is far quicker, and the alarm waits for the answer.
+    let is_lost = |_: &Failure| schedule.has_passed && !has_blend && *on_forecast == Some(false);
+    let hold = || match cause
+        .clone()
+        .filter(|it| it.shortfall_mw > 0.0)
+        .filter(is_lost)
+    {
+        Some(failure) => Err(first::Unheld {
+            failure: failure.into(),
+            safest: None,
+        }),
+        None => First::hold(day, exchange, blend),
+    };
+    let (first, failure) = match again().map_or_else(hold, Ok) {
         Ok(first) => (Some(first), cause.map(|it| Failure { period: 1, ..it })),
         Err(first::Unheld { failure, safest }) => {
             let mut failure = cause.filter(|it| it.shortfall_mw > 0.0).unwrap_or(*failure);
             failure.period = 0;
             // Outputs that only lack room for error are better replaced than withdrawn.
-            let is_in_reach =
-                || has_blend || first::on_forecast(day, exchange).is_some_and(|it| it.exact);
+            let is_in_reach = || has_blend || *on_forecast == Some(true);
             let safest = safest.filter(|_| !schedule.has_passed || is_in_reach());
             let safest = safest.map(|new| {
                 let is_as_good = |old: &&First| {
