@@ -67,3 +67,11 @@ mpc.gencost = [
   2 0 0 3 0.02 42 0;
 ];
 """
+LOADED_PAIR = """function mpc = grid
+mpc.version = '2';
+mpc.baseMVA = 100;
+mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.06 0.95; 2 1 100 10 0 0 1 1 0 110 1 1.06 0.95];
+mpc.gen = [1 0 0 300 -300 1.02 100 1 400 -100];
+mpc.branch = [1 2 0.005 0.02 0 300 0 0 0 0 1 -360 360];
+mpc.gencost = [2 0 0 3 0.01 40 0];
+"""

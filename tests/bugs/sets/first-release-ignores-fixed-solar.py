@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A summary of 0.1.0 that doesn't hold as the files are read today must get a warning from `check`, and be refused by `dispatch`.
 
 With a solar error, all fixed generation may now fall short. 0.1.0 left no room for that. The archive holds its summary of this area.
@@ -6,8 +5,13 @@ The control summarizes with the program under test.
 """
 
 import tarfile
+from pathlib import Path
 
-from lib import *
+import numpy as np
+from harness import CONTROL, TOP, main
+from harness.model import Model
+from harness.networks import battery, town, write_area
+from harness.summaries import Summary, certified, dispatch, must
 
 STORED = Path(__file__).with_suffix(".tar.xz")
 
@@ -23,28 +27,28 @@ def area():
     return s
 
 
-def test(folder, is_control):
+def check():
     s = area()
-    if is_control:
-        certified(s, folder)
+    if CONTROL:
+        certified(s, TOP)
     else:
-        write_area(s, folder / "area")
+        write_area(s, TOP / "area")
         with tarfile.open(STORED) as stored:
-            stored.extractall(folder)
-    checked = must("check", folder / "area", "--summary", folder / "summary")
-    summary, model = Summary(folder / "summary"), Model(s)
+            stored.extractall(TOP)
+    checked = must("check", TOP / "area", "--summary", TOP / "summary")
+    summary, model = Summary(TOP / "summary"), Model(s)
     series = summary.series(summary.extreme(np.array([1 + 0j])))
-    outputs, text = dispatch(model, folder / "area", folder / "summary", series, 1.0)
+    outputs, text = dispatch(model, TOP / "area", TOP / "summary", series, 1.0)
     if outputs is None:
-        return "warning" not in checked, f"dispatch refused it, and check said: {checked}"
+        return "warning" in checked, f"dispatch refused it, and check said: {checked}"
     injected = model.fixed + outputs @ model.C
     injected[0, 2] -= 0.3 * 4
     loading = model.flow(injected, 1.0)[1][0, 0] / 6
     said = "warned" if "warning" in checked else "gave no warning"
     return (
-        loading > 1 + 1e-6,
+        loading <= 1 + 1e-6,
         f"check {said}, dispatch gave outputs for {series[0].real:.3f} MW, and with 30% less from the roofs they load the first line to {loading:.1%}",
     )
 
 
-main(test)
+main(check)

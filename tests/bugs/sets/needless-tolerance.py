@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`tolerance_mva` may appear only in a period too rigid to hold an exchange across the band. An area with no band has no such period.
 
 The area is a generated city mesh with only its loads and solar plants, at night. The control keeps its stores.
@@ -6,13 +5,14 @@ The area is a generated city mesh with only its loads and solar plants, at night
 
 import re
 
-from lib import *
+from harness import CONTROL, TOP, main
+from harness.summaries import Summary, generated, must
 
 
-def test(folder, is_control):
-    area = generated(folder, "--areas", 380, "--seed", 1, name="a125")
+def check():
+    area = generated(TOP, "--areas", 380, "--seed", 1, name="a125")
     devices, settings = area / "devices.csv", area / "area.toml"
-    if not is_control:
+    if not CONTROL:
         devices.write_text(
             "".join(
                 line for line in devices.open() if line.split(",")[2] in ("kind", "load", "solar")
@@ -24,7 +24,7 @@ def test(folder, is_control):
             "summarize",
             area,
             "--out",
-            folder / "summary",
+            TOP / "summary",
             "--periods",
             4,
             "--start",
@@ -33,15 +33,15 @@ def test(folder, is_control):
             1,
             *more,
         )
-        return 1000 * Summary(folder / "summary").tolerance.max()
+        return 1000 * Summary(TOP / "summary").tolerance.max()
 
     full, coarse = declared(), declared("--coarse")
     settings.write_text(re.sub(r"(interface|supply)_voltage_pu.*\n", "", settings.read_text()))
     bare = declared()
     return (
-        bare > 0 or (coarse > 0 and full == 0),
+        not (bare > 0 or (coarse > 0 and full == 0)),
         f"with no band it declares {bare:.1f} kVA. With its band, the full summary declares {full:.1f} and the coarse one {coarse:.1f}",
     )
 
 
-main(test)
+main(check)

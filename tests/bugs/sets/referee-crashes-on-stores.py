@@ -1,21 +1,23 @@
-#!/usr/bin/env python3
 """`referee reference` must trace a generated area with unlike stores, or give no verdict (2). It must not crash, which reads as a fail (1).
 
 The control is a generated radial area.
 """
 
-from lib import *
+import sys
+
+from harness import CONTROL, TOP, Stuck, main
+from harness.summaries import generated, run
 
 
-def test(folder, is_control):
+def check():
     area = generated(
-        folder,
+        TOP,
         "--areas",
         1,
         "--seed",
         1,
         "--mix",
-        "radial" if is_control else "mixed-stores",
+        "radial" if CONTROL else "mixed-stores",
         "--buses",
         "30-40",
     )
@@ -28,12 +30,12 @@ def test(folder, is_control):
         "--rays",
         8,
         "--out",
-        folder / "reference.json",
+        TOP / "reference.json",
     ]
     code, text = run(*words, program=sys.executable)
     if code is None or "ModuleNotFoundError" in text:
-        raise NoVerdict(text.splitlines()[-1])
-    return "Traceback" in text, f"it exits with {code}: {text.splitlines()[-1]}"
+        raise Stuck(text.splitlines()[-1])
+    return "Traceback" not in text, f"it exits with {code}: {text.splitlines()[-1]}"
 
 
-main(test)
+main(check)

@@ -1,13 +1,16 @@
-#!/usr/bin/env python3
 """A town with 10 MW of fixed roofs, a solar error of 20% and a battery must keep its exchange within 1 Mvar either way.
 
 The error moves Q by under 0.05 Mvar, so it must get a summary. Its three buses form a ring. The control has the ring open.
 """
 
-from lib import *
+import numpy as np
+from harness import CONTROL, TOP, Stuck, main
+from harness.model import Model
+from harness.networks import battery, town
+from harness.summaries import summarize
 
 
-def test(folder, is_control):
+def check():
     roofs = dict(id="roofs", bus=3, kind="load", p_mw=-10.0, q_mvar=0.0)
     s = town(
         [roofs, battery("store", 3, 4, 4, 400)],
@@ -16,17 +19,17 @@ def test(folder, is_control):
     )
     s["profiles"]["demand"] = [1.0]
     ring = [(1, 2), (2, 3), (3, 1)]
-    s["branches"] = [[*ends, 0.01, 0.02, 0.0, 0.0, 0.0, 0.0] for ends in ring[: 3 - is_control]]
+    s["branches"] = [[*ends, 0.01, 0.02, 0.0, 0.0, 0.0, 0.0] for ends in ring[: 3 - CONTROL]]
     model = Model(s)
     injected = model.fixed + np.array([[2j]]) @ model.C - np.outer(np.linspace(0, 2, 5), [0, 0, 1])
     excess, made = model.excess(injected, 1.0)
     if excess.max() > -0.05 or abs(made.imag).max() > 0.1:
-        raise NoVerdict("the battery's 2 Mvar are not enough")
-    code, text = summarize(s, folder)
+        raise Stuck("the battery's 2 Mvar are not enough")
+    code, text = summarize(s, TOP)
     return (
-        code != 0,
+        code == 0,
         f"with 2 Mvar from the battery, Q stays from {made.imag.min():.3f} to {made.imag.max():.3f} under any shortfall. summarize said: {text[:110]}",
     )
 
 
-main(test)
+main(check)
