@@ -14,6 +14,7 @@ use disk::Disk;
 use ledger::{Command, Cycle, Ledger, Record, Shelf};
 use protocol::{Health, Revoked};
 use summary::Digest;
+use tokio::time::timeout;
 
 use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Node};
@@ -33,6 +34,8 @@ use crate::{Tuning, Unavailable};
 
 /// How long a starting replica that can't write to its disk still answers, since others may wait for it.
 const LAST_ANSWERS: Duration = Duration::from_secs(3);
+/// How long an ousted replica waits for its disk.
+const LAST_WRITE: Duration = Duration::from_secs(1);
 
 /// Everything that a replica takes from the world, so that a simulation can stand in for it.
 pub struct Surroundings {
@@ -157,7 +160,11 @@ impl Replica {
             let log_writer = tokio::spawn(log_writer);
             let error = tokio::select! {
                 biased;
-                ousted = own.peers.ousted() => return ousted,
+                ousted = own.peers.ousted() => {
+                    // Or else the same word would stop the next start too.
+                    _ = timeout(LAST_WRITE, own.peers.save_boots(&disk)).await;
+                    return ousted;
+                }
                 stopped = log_writer => stopped.unwrap_or_else(io::Error::other),
                 crash = writers.crash() => crash,
                 Err(error) = own.run(boot as u64, &tuning) => error,

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep_until};
 
-use super::{LEASE, LogId, Node, Raft, Types, Vote, addresses_of, ballot_of};
+use super::{LEASE, LogId, Node, Raft, Types, Vote, addresses_of, ballot_of, position_of};
 use crate::peers::Peers;
 use crate::rule::{Ballot, ReplicaId};
 
@@ -118,13 +118,19 @@ async fn renew(node: &Node, raft: &Raft, void: Ballot) -> Result<(), Fatal<Types
 async fn failure(raft: &Raft, peers: &Peers) -> Fatal<Types> {
     let mut server = raft.server_metrics();
     let mut leader = None;
-    while server.changed().await.is_ok() {
+    loop {
         let state = server.borrow_watched().clone();
-        peers.learn_addresses(addresses_of(state.membership_config.membership()));
+        let members = addresses_of(state.membership_config.membership());
+        let set_by = state.membership_config.log_id().map(position_of);
+        peers.set_members(members.keys().copied().collect(), set_by);
+        peers.learn_addresses(members);
         let now = state.current_leader;
         if now.is_some() && now != leader {
             leader = now;
             tracing::info!(leader, "a new leader");
+        }
+        if server.changed().await.is_err() {
+            break;
         }
     }
     let stopped = raft.metrics().borrow_watched().running_state.clone();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::rule::{Boots, Fingerprint, ReplicaId};
+use crate::rule::{Boots, Fingerprint, Position, ReplicaId};
 
 /// Starts the name of every call. The version of the messages follows it.
 pub const PREFIX: &str = "/flexgate.peer.";
@@ -58,6 +58,9 @@ pub struct Envelope<C> {
 
 #[derive(Serialize, Deserialize)]
 pub struct News {
+    pub from: ReplicaId,
+    /// The entry that sets the members in the sender's log.
+    pub members_set_by: Option<Position>,
     pub boots: Boots,
     /// The members' addresses. An empty replica's config may list only replicas that have gone.
     pub addresses: BTreeMap<ReplicaId, String>,

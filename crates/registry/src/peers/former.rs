@@ -22,14 +22,13 @@ pub async fn begin_life(disk: &Arc<dyn Disk>, me: ReplicaId, process: u128) -> i
         // The folder may be a copy of another replica's.
         former.retain(|boot| boot.replica == me);
         let life = Life::begin(me, process, &former);
-        _ = save(disk, &life);
+        _ = save(disk, life.boots().of(me));
         Ok(life)
     })
     .await
 }
 
 /// No promise rests on the file, so a disk that can't take it need stop no start.
-pub(super) fn save(disk: &dyn Disk, life: &Life) -> io::Result<()> {
-    let own = life.boots().of(life.own().replica);
+pub(super) fn save(disk: &dyn Disk, own: impl DoubleEndedIterator<Item = Boot>) -> io::Result<()> {
     FORMAT.save(disk, BOOTS_FILE, &Vec::from_iter(own.rev().take(KEPT)))
 }

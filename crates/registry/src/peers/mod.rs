@@ -21,7 +21,7 @@ pub(crate) use call::call;
 pub use call::{Call, Lane, PREFIX};
 pub use former::{BOOTS_FILE, begin_life};
 
-use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Ousted, ReplicaId};
+use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Ousted, Position, ReplicaId};
 use call::{Envelope, News, Response};
 
 /// A call's timeout allows for a link as slow as this. A connection notices by itself when its far
@@ -52,6 +52,10 @@ struct Known {
     addresses: BTreeMap<ReplicaId, String>,
     /// The addresses as the cluster holds them, whatever the config says.
     members: BTreeMap<ReplicaId, String>,
+    /// The members according to the running Raft, and the entry that set them.
+    present: (BTreeSet<ReplicaId>, Option<Position>),
+    /// The starts under this replica's number that have ousted it.
+    rivals: Vec<Boot>,
     /// The replicas whose latest call failed.
     out_of_touch: BTreeSet<ReplicaId>,
     /// The bytes of the calls under way on each connection, which a new call may wait behind.
@@ -67,6 +71,8 @@ impl Peers {
             known: Mutex::new(Known {
                 life,
                 members: BTreeMap::new(),
+                present: Default::default(),
+                rivals: Vec::new(),
                 campaign: Campaign::default(),
                 addresses,
                 out_of_touch: BTreeSet::new(),
@@ -102,6 +108,10 @@ impl Peers {
             }
             known.members.insert(id, address);
         }
+    }
+
+    pub fn set_members(&self, members: BTreeSet<ReplicaId>, set_by: Option<Position>) {
+        self.known().present = (members, set_by);
     }
 
     pub fn is_in_touch(&self, id: ReplicaId) -> bool {
@@ -141,8 +151,11 @@ impl Peers {
 
     /// Keeps this replica's boots for its next start.
     pub async fn save_boots(&self, disk: &Arc<dyn Disk>) {
-        let life = self.known().life.clone();
-        _ = offload(disk, move |disk| former::save(disk, &life)).await;
+        let own = {
+            let Known { life, rivals, .. } = &*self.known();
+            BTreeSet::from_iter(life.boots().of(self.me).chain(rivals.iter().copied()))
+        };
+        _ = offload(disk, move |disk| former::save(disk, own.into_iter())).await;
     }
 
     /// Waits until another process has taken this one's number.
@@ -262,7 +275,7 @@ impl Peers {
     ) -> Result<Bytes, Error> {
         let envelope: Envelope<C> = postcard::from_bytes(&body).map_err(Error::invalid)?;
         drop(body);
-        if let Some(news) = envelope.news {
+        if let Some(news) = envelope.news.filter(|it| !self.is_hearsay(it)) {
             self.learn_boots(&news.boots);
             let known = &mut self.known().addresses;
             for (id, address) in news.addresses {
@@ -292,19 +305,39 @@ impl Peers {
         encode(&refusal().unwrap_or(response)).map_err(Error::invalid)
     }
 
+    /// A removed replica that runs on remembers starts that the members have forgotten, and would
+    /// oust one that has lost its disk. Not to listen is as safe as a cut.
+    fn is_hearsay(&self, news: &News) -> bool {
+        let Known {
+            life,
+            present: (members, set_by),
+            ..
+        } = &*self.known();
+        !members.contains(&news.from)
+            && news.members_set_by.is_some()
+            && news.members_set_by < *set_by
+            && life.boots().lacks_any_but(news.from, &news.boots)
+    }
+
     fn news(&self) -> News {
         let known = self.known();
         News {
+            from: self.me,
+            members_set_by: known.present.1,
             boots: known.life.boots().clone(),
             addresses: known.members.clone(),
         }
     }
 
     fn learn_boots(&self, boots: &Boots) {
-        match self.known().life.learn(boots) {
+        let mut known = self.known();
+        match known.life.learn(boots) {
             Ok(true) => self.new_boot.notify_one(),
             Ok(false) => {}
-            Err(ousted) => _ = self.ousted.set(ousted),
+            Err(ousted) => {
+                known.rivals = boots.of(self.me).collect();
+                _ = self.ousted.set(ousted);
+            }
         }
     }
 

@@ -59,3 +59,19 @@ async fn a_void_ballot_is_reported_until_it_is_given_up() {
     peers.tag(ballot(2)).unwrap();
     assert!(void().await.is_err());
 }
+
+#[tokio::test]
+async fn a_forgotten_start_ousts_only_once() {
+    let disk: Arc<dyn Disk> = Arc::new(disk::SimulatedDisk::new(0));
+    let forgotten = Life::begin(1, 9, &[]);
+    for (process, is_ousted) in [(1, true), (2, false)] {
+        let link = Arc::new(SlowLink::default());
+        let (control, bulk) = (link.clone(), link);
+        let life = begin_life(&disk, 1, process).await.unwrap();
+        let peers = Peers::new(life, [].into(), Lanes { control, bulk });
+        assert!(peers.settle(peers.fingerprint()));
+        peers.learn_boots(forgotten.boots());
+        assert_eq!(peers.ousted.initialized(), is_ousted);
+        peers.save_boots(&disk).await;
+    }
+}

@@ -53,6 +53,11 @@ impl Boots {
         self.of(boot.replica).next_back() == Some(boot)
     }
 
+    /// Whether the other set has starts that this one lacks, beside those of this replica.
+    pub fn lacks_any_but(&self, replica: ReplicaId, other: &Self) -> bool {
+        (other.all.difference(&self.all)).any(|boot| boot.replica != replica)
+    }
+
     /// Those of a replica below this one are forgotten.
     fn floor(&self, replica: ReplicaId) -> Option<Boot> {
         self.of(replica).nth_back(REMEMBERED - 1)

@@ -75,3 +75,33 @@ fn the_last_replica_starts_without_those_that_were_removed() {
     assert!(serves_within(&mut world, REPLICAS[0], LONG));
     assert_clean(world);
 }
+
+/// Replica 3 is cut off and replaced, and so is 2. Only 3 then remembers the first start of 1.
+#[test]
+fn a_removed_replica_that_runs_on_stops_no_member() {
+    let mut world = world(74, 3);
+    world.add_spare(5);
+    world.set_cut(REPLICAS[2], true);
+    for (old, new) in [(3, 4), (2, 5)] {
+        add_replica(&mut world, new).unwrap();
+        remove_replica(&mut world, old).unwrap();
+    }
+    world.kill(REPLICAS[1], Loss::Wipe);
+    world.kill(REPLICAS[0], Loss::Wipe);
+    restart(
+        &mut world,
+        &[REPLICAS[0], REPLICAS[3], REPLICAS[4]],
+        Loss::Unsynced,
+    );
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    world.run_for(LONG);
+
+    world.set_cut(REPLICAS[2], false);
+    let has_stopped = |world: &World| {
+        let is_up = world.replica(REPLICAS[0]).is_some_and(|it| it.has_joined());
+        (!is_up).then_some(())
+    };
+    assert_eq!(world.run_until(LONG, has_stopped), None);
+    world.kill(REPLICAS[2], Loss::Wipe);
+    assert_clean(world);
+}
