@@ -72,6 +72,8 @@ pub struct Ledger {
     readings: BTreeMap<String, Reading>,
     /// By identity.
     revoked_identities: BTreeMap<String, Vec<RevokeAll>>,
+    /// Those that had switched, until one of the same name is added.
+    removed_ties: BTreeMap<String, Tie>,
 }
 
 impl Ledger {

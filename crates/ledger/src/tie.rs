@@ -99,7 +99,17 @@ impl Tie {
 
     /// A switch in an older log left a token or a time, but no spells.
     pub(crate) fn has_switched(&self) -> bool {
-        !self.spells.is_empty() || self.token != 0 || self.switched_at != Timestamp::UNIX_EPOCH
+        let has_time = self.switched_at != Timestamp::UNIX_EPOCH;
+        self.spells.len() > 1 || self.token != 0 || self.spells.is_empty() && has_time
+    }
+
+    /// Takes over from a removed tie of its name, whose last switches the plants still have on file.
+    /// Those stay known, and other news from before `now` can only dispute this one.
+    pub(crate) fn succeed(&mut self, removed: Self, now: Option<Timestamp>) {
+        let reports = removed.reports.into_iter();
+        self.reports = reports.filter(|(area, _)| self.joins(area)).collect();
+        self.switched_at = removed.switched_at.max(now.unwrap_or_default());
+        self.spells = vec![Spell::new(&self.feeder, None)];
     }
 
     pub(crate) fn other(&self, area: &str) -> &str {
@@ -109,28 +119,47 @@ impl Tie {
         }
     }
 
-    /// Whether this switch is known, so that reporting it does nothing.
+    /// Whether `area` has nothing to add by reporting this switch.
     pub fn has_report(&self, area: &str, feeder: &str, at: Option<Timestamp>) -> bool {
-        let Some(at) = at else {
+        let Some((last, at)) = self.reports.get(area).zip(at) else {
             return false;
         };
-        let last = self.reports.get(area);
-        let is_last = last.is_some_and(|last| last.feeder == feeder && last.at == at);
-        let names = |spell: &&Spell| {
+        last.at == at && last.feeder == feeder || last.at >= at && self.knows(area, feeder, at)
+    }
+
+    /// Whether it is a known switch, so that a report of it changes neither feeder nor dispute.
+    pub(crate) fn knows(&self, area: &str, feeder: &str, at: Timestamp) -> bool {
+        let is_open = self.is_last_date(at) && (self.feeder != feeder || self.disputed);
+        let has_moved_on = self.reports.get(area).is_some_and(|last| last.at > at);
+        self.has_spell(area, feeder, at) && (has_moved_on || !is_open)
+    }
+
+    fn has_spell(&self, area: &str, feeder: &str, at: Timestamp) -> bool {
+        self.spells.iter().any(|spell| {
             let is_comparable = spell.is_by(area) || spell.since == spell.dated;
             spell.feeder == feeder && spell.dated == Some(at) && is_comparable
-        };
-        // With coarse dates, a switch there, back and there again has one date throughout.
-        let is_undone_at_once = |spell: &Spell| {
-            self.spells.last().is_some_and(|last| {
-                last.feeder != feeder && (&last.reporter, last.dated) == (&spell.reporter, Some(at))
-            })
-        };
-        let is_kept = (self.spells.iter().rfind(names)).is_some_and(|it| !is_undone_at_once(it));
-        let oldest = self.spells.first().and_then(|it| it.since);
-        let is_forgotten = self.spells.len() == KEPT
-            && oldest.is_some_and(|oldest| oldest.duration_since(at) > PERIOD);
-        is_last || is_kept || is_forgotten
+        })
+    }
+
+    fn is_last_date(&self, at: Timestamp) -> bool {
+        (self.spells.last()).map_or(self.switched_at == at, |last| last.dated == Some(at))
+    }
+
+    /// Whether a report with the last switch's date leaves the feeder in doubt. `None` if it has no
+    /// bearing on that.
+    ///
+    /// Coarse dates don't order such switches, but each neighbour reports its own in order. So the
+    /// last of them is one neighbour's last word, and the feeder is known if both say the same. From
+    /// one alone, a switch there, back and there again looks just like a disk that was rolled back.
+    pub(crate) fn doubt(&self, area: &str, feeder: &str, at: Timestamp) -> Option<bool> {
+        if !self.is_last_date(at) {
+            return None;
+        }
+        match self.reports.get(self.other(area)).filter(|it| it.at == at) {
+            Some(theirs) if theirs.feeder != feeder => Some(true),
+            Some(_) => (at >= self.switched_at).then_some(false),
+            None => self.has_spell(area, feeder, at).then_some(true),
+        }
     }
 
     pub fn dispute(&self, id: &str) -> String {

@@ -44,7 +44,12 @@ impl Ledger {
             self.meet_section(&feeder, &id);
             // Above any that a removed tie of this name had, so its late switches are refused.
             let revision = self.last_order(&about_tie(&id));
-            self.ties.entry(id).and_modify(|it| it.revision = revision);
+            let now = self.cycle.as_ref().and_then(|it| self.now(it, step));
+            let tie = self.ties.get_mut(&id).expect("it was just added");
+            tie.revision = revision;
+            if let Some(removed) = self.removed_ties.remove(&id) {
+                tie.succeed(removed, now);
+            }
         }
         Ok(reply)
     }
@@ -75,7 +80,17 @@ impl Ledger {
             area.ties.remove(&id);
             area.note_ties(name, step, format!("tie {id} was removed: {note}"));
         }
+        if tie.switched_at != Timestamp::UNIX_EPOCH {
+            let spells = Vec::new();
+            self.removed_ties.insert(id, Tie { spells, ..tie });
+        }
         Ok(Reply::Done)
+    }
+
+    /// A study of some past day has no present. A live exchange that has been down does.
+    fn now(&self, cycle: &Cycle, step: &Step) -> Option<Timestamp> {
+        (cycle.keeps_time(step.at) || self.settings.live || cycle.start > step.at)
+            .then_some(step.at)
     }
 
     pub(crate) fn join(&mut self, add: AddTie, step: &mut Step) -> Outcome {
@@ -116,23 +131,21 @@ impl Ledger {
         switch: Switch,
         step: &mut Step,
     ) -> Outcome {
-        let is_known = |tie: &Tie| {
-            (by.as_ref()).is_some_and(|area| tie.has_report(area, &switch.feeder, switch.at))
-        };
-        if self.ties.get(&switch.tie).is_some_and(is_known) {
+        let dated = by.as_deref().zip(switch.at);
+        if dated.is_some_and(|(area, at)| self.take_known(area, &switch, at, step)) {
             return Ok(Reply::Repeat);
         }
         let Some(tie) = self.tie_to_switch(&switch)? else {
             return Ok(Reply::Repeat);
         };
         let (id, feeder, was_disputed) = (&switch.tie, &switch.feeder, tie.disputed);
+        let doubt = dated.and_then(|(area, at)| tie.doubt(area, feeder, at));
         let mut tie = tie.with_spells();
         let at = self.judge(&mut tie, by.as_deref(), &switch, Cycle::no_later_than, step)?;
+        tie.disputed = doubt.unwrap_or(tie.disputed);
         let cycle = self.present(step.cycle)?;
         let at = at.map(|at| cycle.no_later_than(at, step.at));
-        let keeps_time = cycle.keeps_time(step.at);
-        // A study of some past day has no present. A live exchange that has been down does.
-        let now = (keeps_time || self.settings.live || cycle.start > step.at).then_some(step.at);
+        let (keeps_time, now) = (cycle.keeps_time(step.at), self.now(cycle, step));
         // Without a time an administrator speaks for the present, so older news and readings no longer count.
         if let (None, Some(at)) = (&by, at.or(now)) {
             tie.switched_at = at;
@@ -162,6 +175,24 @@ impl Ledger {
         }
         self.keeping_readings(id, &mut tie, Tie::forget_old_spells);
         self.set_tie(switch.tie, tie, step)
+    }
+
+    /// Whether the switch is known. It still counts as the area's last word, though no summary goes stale.
+    fn take_known(&mut self, id: &str, switch: &Switch, at: Timestamp, step: &mut Step) -> bool {
+        let (name, feeder) = (&switch.tie, switch.feeder.clone());
+        let (Some(tie), Some(area)) = (self.ties.get_mut(name), self.areas.get_mut(id)) else {
+            return false;
+        };
+        if tie.has_report(id, &feeder, Some(at)) {
+            return true;
+        }
+        let is_known = tie.joins(id) && tie.knows(id, &feeder, at);
+        if is_known {
+            let detail = format!("reported a known switch of tie {name}, to {feeder} at {at}");
+            tie.reports.insert(id.to_owned(), Sighting { feeder, at });
+            area.tell(id, step, EventKind::Upkeep, detail);
+        }
+        is_known
     }
 
     /// Where a report's time contradicts the order of the log, either a clock is wrong or the news

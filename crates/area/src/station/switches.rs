@@ -4,10 +4,11 @@
 //! knows a report that it has had before, so the file does no harm where it can't be moved.
 //! Elsewhere it is renamed and still watched, so a writer that has it open loses nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use disk::{Disk, Format};
@@ -32,17 +33,28 @@ const FORMAT: Format = Format {
     version: 1,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Switch {
     pub tie: String,
     pub at: Timestamp,
     pub feeder: String,
 }
 
+/// A switch and its place in the order of arrival. With coarse dates, two switches can look the same.
+#[derive(Clone)]
+struct Arrival {
+    serial: u64,
+    switch: Switch,
+    is_receipt: bool,
+}
+
+/// The serials below it are for the switches that were waiting at the start.
+static NEXT_SERIAL: AtomicU64 = AtomicU64::new(1 << 32);
+
 /// What the files have said.
 pub struct Delivered {
-    /// Each tie's last few, in order of arrival.
-    recent: Vec<Switch>,
+    /// Each tie's last few.
+    recent: Vec<Arrival>,
     /// What `ties.csv` says now.
     pub new: Vec<Switch>,
     /// What its renamed copy says now.
@@ -52,71 +64,89 @@ pub struct Delivered {
 impl Delivered {
     pub fn after(
         earlier: Option<&Self>,
-        mut saved: BTreeMap<String, Switch>,
+        saved: BTreeMap<String, Switch>,
         new: BTreeMap<String, Switch>,
     ) -> Self {
-        saved.retain(|tie, _| !new.contains_key(tie));
-        let [saved, new] = [saved, new].map(|it| Vec::from_iter(it.into_values()));
-        let recent = earlier.into_iter().flat_map(|it| &it.recent);
+        let is_changed = |row: &Switch| earlier.is_none_or(|it| !it.saved.contains(row));
+        let receipts = (saved.values()).filter(|it| !new.contains_key(&it.tie) && is_changed(it));
+        let rows = receipts.chain(new.values()).map(|switch| Arrival {
+            serial: NEXT_SERIAL.fetch_add(1, SeqCst),
+            switch: switch.clone(),
+            is_receipt: !new.contains_key(&switch.tie),
+        });
+        let recent = earlier.into_iter().flat_map(|it| it.recent.clone());
         Self {
-            recent: last_few(recent.chain(&saved).chain(&new)),
-            new,
-            saved,
+            recent: last_few(recent.chain(rows)),
+            new: new.into_values().collect(),
+            saved: saved.into_values().collect(),
         }
     }
 
     /// Whether the plant has since reported another switch of the same tie.
-    fn replaces(&self, switch: &Switch, waiting_behind: &[Switch]) -> bool {
-        let later = waiting_behind.iter().filter(|it| !self.saved.contains(it));
-        !self.new.contains(switch) && later.chain(&self.new).any(|it| it.tie == switch.tie)
+    fn replaces(&self, switch: &Switch, waiting_behind: &[Arrival]) -> bool {
+        let later = waiting_behind.iter().filter(|it| !it.is_receipt);
+        let mut later = later.map(|it| &it.switch).chain(&self.new);
+        !self.new.contains(switch) && later.any(|it| it.tie == switch.tie)
     }
 }
 
-fn last_few<'a>(switches: impl Iterator<Item = &'a Switch>) -> Vec<Switch> {
-    let (mut seen, mut counts) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
-    let mut once = Vec::from_iter(switches.filter(|it| seen.insert(*it)));
-    once.reverse();
-    once.retain(|it| *counts.entry(&it.tie).and_modify(|n| *n += 1).or_insert(1) <= MOST_WAITING);
-    once.into_iter().rev().cloned().collect()
+/// A row that repeats its tie's last is no new switch.
+fn last_few(arrivals: impl Iterator<Item = Arrival>) -> Vec<Arrival> {
+    let mut by_tie = BTreeMap::<_, Vec<Arrival>>::new();
+    for arrival in arrivals {
+        let few = by_tie.entry(arrival.switch.tie.clone()).or_default();
+        if few.last().is_none_or(|it| it.switch != arrival.switch) {
+            few.push(arrival);
+            few.drain(..few.len().saturating_sub(MOST_WAITING));
+        }
+    }
+    let mut all = Vec::from_iter(by_tie.into_values().flatten());
+    all.sort_by_key(|it| it.serial);
+    all
+}
+
+fn rows(arrivals: &[Arrival]) -> Vec<Switch> {
+    arrivals.iter().map(|it| it.switch.clone()).collect()
 }
 
 /// What this process has told the registry.
 #[derive(Default)]
 pub struct Switches {
     /// What was waiting when it started.
-    inherited: Vec<Switch>,
-    /// Those that the registry has, and those that it refused and another has replaced.
-    done: BTreeSet<Switch>,
+    inherited: Vec<Arrival>,
+    /// By tie, the serial of the last that the registry has, or has refused for good.
+    done: BTreeMap<String, u64>,
     /// A view of the ties from before this revision lacks one of them.
     revision: u64,
 }
 
 impl Switches {
     pub fn load(state: &dyn Disk) -> Self {
-        let inherited = FORMAT.load(state, FILE).unwrap_or_else(|error| {
+        let queue: Option<Vec<Switch>> = FORMAT.load(state, FILE).unwrap_or_else(|error| {
             tracing::error!(%error, "the switches that were waiting are lost");
             None
         });
+        let inherited = (0..).zip(queue.unwrap_or_default());
+        let inherited = inherited.map(|(serial, switch)| Arrival {
+            serial,
+            switch,
+            is_receipt: false,
+        });
         Self {
-            inherited: inherited.unwrap_or_default(),
+            inherited: inherited.collect(),
             ..Self::default()
         }
     }
 
-    fn waiting(&self, inputs: &Inputs) -> Vec<Switch> {
+    fn waiting(&self, inputs: &Inputs) -> Vec<Arrival> {
         let all = self.inherited.iter().chain(&inputs.switches.recent);
-        last_few(all.filter(|it| !self.done.contains(it)))
-    }
-
-    fn finish(&mut self, switch: Switch, inputs: &Inputs) {
-        self.inherited.retain(|it| *it != switch);
-        self.done.retain(|it| inputs.switches.recent.contains(it));
-        self.done.insert(switch);
+        let waits = |it: &&Arrival| self.done.get(&it.switch.tie) < Some(&it.serial);
+        last_few(all.filter(waits).cloned())
     }
 
     /// Whether the plant has reported a switch that `setting` lacks.
     pub fn are_ahead(&self, inputs: &Inputs, setting: &Setting) -> bool {
-        let is_known = |switch: &Switch| {
+        let is_known = |Arrival { switch, .. }: &Arrival| {
             let tie = setting.ties.get(&switch.tie);
             let area = &inputs.area.settings.id;
             tie.is_some_and(|tie| tie.has_report(area, &switch.feeder, Some(switch.at)))
@@ -145,10 +175,10 @@ impl Station {
     /// Runs beside the sending, which a cut can hold up for any time.
     async fn keep_queue(self: &Arc<Self>) -> Infallible {
         let mut snapshots = self.inbox.subscribe();
-        let mut kept = lock(&self.switches).inherited.clone();
+        let mut kept = rows(&lock(&self.switches).inherited);
         loop {
             let inputs = snapshots.borrow_and_update().value.clone();
-            let waiting = inputs.map(|inputs| lock(&self.switches).waiting(&inputs));
+            let waiting = inputs.map(|inputs| rows(&lock(&self.switches).waiting(&inputs)));
             let waiting = waiting.unwrap_or_else(|_| kept.clone());
             if waiting != kept {
                 let queue = waiting.clone();
@@ -199,26 +229,32 @@ impl Station {
         }
     }
 
-    /// A switch that is refused holds up no other.
+    /// Each tie's switches go in order. One that is refused holds up no other tie.
     async fn save_switches(&self, client: &Client, inputs: &Inputs) -> Result<(), Error> {
         let (waiting, mut outcome) = (lock(&self.switches).waiting(inputs), Ok(()));
-        for (switch, next) in waiting.iter().zip(1..) {
+        let mut held_up = Vec::new();
+        for (Arrival { serial, switch, .. }, next) in waiting.iter().zip(1..) {
             let Switch { tie, at, feeder } = switch;
+            if held_up.contains(&tie) {
+                continue;
+            }
             let is_void = inputs.switches.replaces(switch, &waiting[next..])
                 || !self.config.ties.iter().any(|it| it.tie == *tie);
+            let is_refusal = |it: &Error| it.rule().is_some() || matches!(it, Error::NotFound(_));
             match client.switch(&self.area, tie, feeder, Some(*at)).await {
                 Ok(()) => {}
-                Err(error) if error.rule().is_some() && is_void => {
-                    tracing::warn!(%error, "a switch that has since been replaced was refused");
+                Err(error) if is_refusal(&error) && is_void => {
+                    tracing::warn!(%error, "a switch that no longer matters was refused");
                 }
                 Err(error) => {
                     outcome = outcome.and(Err(error));
+                    held_up.push(tie);
                     continue;
                 }
             }
             let revision = client.view(&self.area).await?.ties_revision;
             let mut switches = lock(&self.switches);
-            switches.finish(switch.clone(), inputs);
+            switches.done.insert(tie.clone(), *serial);
             switches.revision = revision;
             self.input_changed();
         }

@@ -332,6 +332,34 @@ async fn a_restart_with_saved_switches_costs_no_result_and_replays_none() {
 }
 
 #[tokio::test]
+async fn a_switch_that_looks_like_an_earlier_one_is_reported_too() {
+    let rig = Rig::start().await;
+    for (feeder, revision) in [("b", 1), ("a", 2), ("b", 3)] {
+        rig.report(feeder, before_noon(9));
+        rig.view_once(|it| it.ties["t"].revision == revision).await;
+    }
+    rig.switch("b", before_noon(9)).await;
+    let tie = &rig.view_once(|_| true).await.ties["t"];
+    assert_eq!((&*tie.feeder, tie.disputed), ("b", false));
+}
+
+#[tokio::test]
+async fn a_waiting_switch_of_a_tie_that_has_gone_is_dropped() {
+    let mut rig = Rig::start().await;
+    let (tie, note) = ("t".into(), String::new());
+    let admin = rig.client("admin:admin");
+    admin.call(ledger::RemoveTie { tie, note }).await.unwrap();
+    rig.report("b", before_noon(9));
+    until(|| rig.path("state/switches").exists()).await;
+    rig.stop_area().await;
+    std::fs::rename(rig.path("ties.csv"), rig.path("ties.saved.csv")).unwrap();
+    rig.run_area_with(Vec::new());
+    let has_no_tie = |it: &ledger::Version| it.ties.is_empty();
+    rig.view_once(|it| it.status.last_version.as_ref().is_some_and(has_no_tie))
+        .await;
+}
+
+#[tokio::test]
 async fn a_receipt_that_a_power_cut_blanked_costs_nothing() {
     let mut rig = Rig::start().await;
     rig.stop_area().await;

@@ -257,6 +257,11 @@ impl Rig {
     }
 
     pub fn run_area(&mut self) {
+        let tie = "t".into();
+        self.run_area_with(vec![Tie { tie, branch: 2 }]);
+    }
+
+    pub fn run_area_with(&mut self, ties: Vec<Tie>) {
         let folder = self.folder.path();
         let unused = Connection {
             replicas: Vec::new(),
@@ -265,8 +270,7 @@ impl Rig {
             sync_history: false,
         };
         let mut config = Config::new(folder.into(), folder.join(self.state), unused);
-        let tie = "t".into();
-        config.ties = vec![Tie { tie, branch: 2 }];
+        config.ties = ties;
         let client = Self::client_on(self.line("area:a", self.traffic.clone()));
         let serve = async move { flexgate_area::serve("a", &client, &config).await.unwrap() };
         self.area = Some(tokio::spawn(serve));

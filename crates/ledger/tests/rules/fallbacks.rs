@@ -3,6 +3,7 @@
 use crate::commands::*;
 use flexgate_ledger::*;
 use jiff::{SignedDuration, Timestamp};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -58,6 +59,30 @@ fn plant(random: &mut ChaCha8Rng, is_prompt: bool) -> (Vec<(i64, i64, News)>, [f
     news.sort_by_key(|it| it.0);
     own_mw[feeder] += SECTION_MW;
     (news, own_mw)
+}
+
+/// Switches that often share a date, as either neighbour or both report them, and who feeds the tie
+/// at the end. Each neighbour's reports come in order, and its last comes again, as at a restart.
+fn coarse_plant(random: &mut ChaCha8Rng) -> (Vec<(i64, i64, News)>, usize) {
+    let (mut feeder, mut now, mut queues) = (0, 0, [Vec::new(), Vec::new()]);
+    for _ in 0..random.random_range(1..7) {
+        (feeder, now) = (1 - feeder, now + PACE * random.random_range(0..2));
+        for &area in [&[0][..], &[1], &[0, 1]][random.random_range(0..3)] {
+            queues[area].push((now, feeder));
+        }
+    }
+    let mut turns = [vec![0; queues[0].len()], vec![1; queues[1].len()]].concat();
+    turns.shuffle(random);
+    let (mut news, mut sent) = (Vec::new(), [0; 2]);
+    for area in turns {
+        sent[area] += 1;
+        for area in [area, random.random_range(0..2)] {
+            if let Some(&(at, feeder)) = queues[area][..sent[area]].last() {
+                news.push((now + 1, at, News::Switch(area, feeder)));
+            }
+        }
+    }
+    (news, feeder)
 }
 
 fn registry(news: Vec<(i64, i64, News)>, fast_s: [i64; 2]) -> Ledger {
@@ -167,4 +192,29 @@ fn one_fast_clock_leaves_the_true_exchange() {
     for seed in 0..2000 {
         check(seed, [0, 1 + seed as i64 % 280]);
     }
+}
+
+#[test]
+fn switches_that_share_a_date_leave_the_true_feeder_or_a_dispute() {
+    let mut settled = 0;
+    for seed in 0..4000 {
+        let (news, feeder) = coarse_plant(&mut ChaCha8Rng::seed_from_u64(seed));
+        let ledger = registry(news, [0; 2]);
+        let tie = ledger.tie("t").unwrap();
+        if !tie.disputed {
+            assert_eq!(tie.feeder, AREAS[feeder], "seed {seed}: {tie:#?}");
+            let found = AREAS.map(|area| ledger.view(area).unwrap().status.fallback[0]);
+            assert_eq!(found, [[10.5, 20.0], [10.0, 20.5]][feeder], "seed {seed}");
+            settled += 1;
+        }
+    }
+    assert!(settled > 2000, "only {settled} have no dispute");
+}
+
+#[test]
+fn a_clock_that_is_reset_disputes_a_tie_however_many_switches_it_has_had() {
+    let switch = |step: i64, at| (step, at, News::Switch(0, step as usize % 2));
+    let news = (1..=40).map(|step| switch(step, step));
+    let ledger = registry(news.chain([switch(41, -100_000)]).collect(), [0; 2]);
+    assert!(ledger.tie("t").unwrap().disputed);
 }

@@ -28,6 +28,7 @@ transcripts! {
     promise_5_results,
     promise_6_ties,
     news_of_a_switch,
+    shared_dates,
     late_writes_and_twins,
     refreezing,
     administration,
