@@ -129,7 +129,11 @@ impl Tie {
 
     /// Whether it is a known switch, so that a report of it changes neither feeder nor dispute.
     pub(crate) fn knows(&self, area: &str, feeder: &str, at: Timestamp) -> bool {
-        let is_open = self.is_last_date(at) && (self.feeder != feeder || self.disputed);
+        let is_open = match self.is_last_date(at) {
+            true => self.feeder != feeder || self.disputed,
+            // It may be another switch with the same date, which readings have seen.
+            false => self.fills_gap(feeder, at),
+        };
         let has_moved_on = self.reports.get(area).is_some_and(|last| last.at > at);
         self.has_spell(area, feeder, at) && (has_moved_on || !is_open)
     }
@@ -209,13 +213,9 @@ impl Tie {
     /// clock. It is taken for late news if the known switches leave a place for it.
     pub(crate) fn file(&mut self, area: &str, report: &Sighting, at: Timestamp) {
         let spell = Spell::reported(area, report, at);
-        let place = self.spells.iter().rposition(|it| it.since <= Some(at));
-        let place = place.map_or(0, |before| before + 1);
-        let around = self.spells.get(place.saturating_sub(1)..=place);
-        let has_place = around.is_some_and(|around| {
-            around.iter().all(|it| it.feeder != spell.feeder)
-                || around.iter().any(|it| it.echoes(&spell, SAME_SWITCH))
-        });
+        let (place, around) = self.place(at);
+        let is_echo = around.iter().any(|it| it.echoes(&spell, SAME_SWITCH));
+        let has_place = is_echo || self.fills_gap(&spell.feeder, at);
         match spell.feeder == self.feeder || self.disputed && has_place {
             true => self.spells.insert(place, spell),
             false => self.begin(Spell {
@@ -223,6 +223,19 @@ impl Tie {
                 ..spell
             }),
         }
+    }
+
+    /// Where a spell that begins `at` belongs, and those on either side, unless it would be the last.
+    fn place(&self, at: Timestamp) -> (usize, &[Spell]) {
+        let place = self.spells.iter().rposition(|it| it.since <= Some(at));
+        let place = place.map_or(0, |before| before + 1);
+        let around = self.spells.get(place.saturating_sub(1)..=place);
+        (place, around.unwrap_or_default())
+    }
+
+    fn fills_gap(&self, feeder: &str, at: Timestamp) -> bool {
+        let (_, around) = self.place(at);
+        !around.is_empty() && around.iter().all(|it| it.feeder != feeder)
     }
 
     pub(crate) fn last_began(&self) -> Option<Timestamp> {
