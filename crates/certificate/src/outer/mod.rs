@@ -52,6 +52,9 @@ const LATERAL_SHARE: f64 = 0.05;
 const MOST_SLACK: f64 = 0.006;
 /// The careful pass needs this many only where the hints leave out a whole side of the region.
 const MOST_STAGES: usize = 10;
+/// Across a wider band a hint's own end may reach well beyond what the other does, which hides a gap.
+/// So half of the stages run whatever they gain.
+const WIDE_BAND: f64 = 0.045;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,12 +181,15 @@ impl<'a> Bounder<'a> {
         if slack > MOST_SLACK * hull.diameter() {
             let aims = aims::widest(hints, &exchanges, &hull);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            let outline = Polygon(exchanges);
+            let (outline, mut stages) = (Polygon(exchanges), 0);
+            let is_wide = self.day.band[1] - self.day.band[0] > WIDE_BAND;
             self.refine(&problem, &aims, |curves| {
                 let cut = polygon::cut(hull.clone(), curves);
                 let before = std::mem::replace(&mut hull, cut);
 
-                aims::is_worth_more([&before, &hull], &outline)
+                stages += 1;
+                (is_wide && stages < MOST_STAGES / 2)
+                    || aims::is_worth_more([&before, &hull], &outline)
             });
         }
         if !disputed.is_empty() {
