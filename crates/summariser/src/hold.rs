@@ -97,6 +97,8 @@ fn find(day: &Day, judge: &Judge, exchange: [f64; 2], reach: Reach) -> Result<He
 /// Tries each way of searching, from the plainest outputs on, until one makes the target.
 fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Safe, Error> {
     let band_room = day.band_room(0);
+    // Other searches can go on to a dispatch for each end if their first aim finds nothing.
+    let lead = (reach == Reach::Single).then(|| lead(day, judge.figures()));
     let search = |day: &Day, is_single, raise: f64| {
         let mut model = Model::new(day);
         let reserves = (judge.model()).map(|it| Reserves::of(day, it, judge.figures()));
@@ -108,6 +110,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
             judge,
             model,
             is_single,
+            lead: lead.flatten().unwrap_or_default(),
         };
         // The room at the limits on the exchange is an estimate too, so the target may need less.
         let room = reserves.map(|it| it.exchange.map(|ways| ways.map(|it| raise * it)));
@@ -169,6 +172,13 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
     best
 }
 
+/// The tracer aims a single dispatch at the band's low end. This is how far the planned exchange there
+/// is from that at the middle, in MVA.
+fn lead(day: &Day, figures: &grid::Period) -> Option<Complex> {
+    let at = |voltage| Some(day.solve(figures, &figures.plan, voltage)?.0);
+    Some((at(day.band[0])? - at(day.middle_voltage())?) * day.network.base_mva)
+}
+
 /// The sum of the devices' ranges, per unit.
 fn range(day: &Day, figures: &grid::Period) -> f64 {
     let spans = (day.devices.iter()).zip(figures.p_min.iter().zip(&figures.p_max));
@@ -189,6 +199,8 @@ struct Search<'a> {
     model: Model,
     /// Whether one dispatch must serve the whole band.
     is_single: bool,
+    /// How far beside the target it aims first.
+    lead: Complex,
 }
 
 impl Search<'_> {
@@ -250,7 +262,7 @@ impl Search<'_> {
             }
         };
         let (mut tracer, mut ring) = (Tracer::new(&self.model), Ring::default());
-        let (mut aim, mut found, mut best) = (target, Vec::new(), None);
+        let (mut aim, mut found, mut best) = (target + self.lead, Vec::new(), None);
         for _ in 0..MOST_AIMS {
             let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
             let safe = |witness| try_out(self.judge, lawful(day, figures, powers, &witness));

@@ -2,7 +2,10 @@
 
 A town with a 4 Mvar capacitor may import at most 6 MW and export at most 1 Mvar. Its plan passes both, so its schedule lies at those limits.
 Then it is held there, on fallback. The control replays at the middle of the band.
+With `--plain` the plant ignores the columns for the band's ends.
 """
+
+import sys
 
 import numpy as np
 from harness import CONTROL, TOP, Stuck, cases, expect, main
@@ -59,7 +62,7 @@ def check():
         if not schedule["schedule_id"]:
             return False, f"the schedule on {basis} did not pass"
         middle = schedule["outputs"][0]
-        ends = schedule.get("ends") or [middle, middle]
+        ends = [middle] * 2 if "--plain" in sys.argv else schedule.get("ends") or [middle] * 2
         for v, given in [(sum(BAND) / 2, middle)] if CONTROL else zip(BAND, ends):
             outputs = np.array([[complex(*it) for it in given]])
             made = model.flow(model.fixed[t : t + 1] + outputs @ model.C, v)[2][0]

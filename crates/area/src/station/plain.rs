@@ -12,6 +12,8 @@ const AS_SAFE: f64 = 1.05;
 /// Stores leave their schedule only for a miss that is under this share of the one without.
 const NEARER: f64 = 0.5;
 const NARROWINGS: usize = 16;
+/// Other outputs swing a little differently.
+const SWING_MARGIN: f64 = 1.1;
 
 /// One dispatch for the whole band, per unit.
 #[derive(Clone, Debug)]
@@ -43,11 +45,17 @@ impl Plain {
                 .into_iter()
                 .skip(day.stores.is_empty().into())
         };
+        let inside = inside_limits(day, judge, middle, first.made).filter(|it| *it != exchange);
+        let hold = |day| {
+            let aims = [Some(exchange), inside].into_iter().flatten();
+            aims.flat_map(|aim| summariser::hold_singly(day, judge, aim))
+                .next()
+        };
         let mut safe: Option<Self> = None;
         for day in days() {
             let allowed = safe.as_ref().map_or(f64::INFINITY, |it| it.miss * NEARER);
             if allowed > ALLOWED_MISS
-                && let Ok(held) = summariser::hold_singly(day, judge, exchange)
+                && let Some(held) = hold(day)
             {
                 let other = Some(judged(held.outputs.middle));
                 safe = other.filter(|it| it.miss < allowed).or(safe);
@@ -94,6 +102,21 @@ impl Plain {
             _ => None,
         }
     }
+}
+
+/// The exchange nearest to `made` that keeps its limits while it swings with the voltage as it does
+/// under `outputs`. The search for outputs doesn't know of those limits.
+fn inside_limits(day: &Day, judge: &Judge, outputs: &[Complex], made: Complex) -> Option<[f64; 2]> {
+    let mut room = [[0.0_f64; 2]; 2];
+    for voltage in day.band {
+        let there = day.solve(judge.figures(), outputs, voltage)?.0 * day.network.base_mva;
+        let swing = (there - made) * SWING_MARGIN;
+        for ([below, above], part) in room.iter_mut().zip([swing.re, swing.im]) {
+            (*below, *above) = (below.max(-part), above.max(part));
+        }
+    }
+    let inside = day.exchange.narrowed(room).nearest(made, 0.0);
+    Some([inside.re, inside.im])
 }
 
 /// The safest outputs on the line between those for the ends.
