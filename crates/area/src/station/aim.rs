@@ -117,19 +117,37 @@ pub fn split(
 }
 
 /// Carries a schedule for as many periods as it can. Outputs that `stand` stay if none are better
-/// or, if they `must_stay`, whenever they are right.
-pub fn carry(day: &Day, schedule: &Schedule, stand: Option<&First>, must_stay: bool) -> Found {
-    let mut found = search(day, schedule, stand, must_stay);
+/// or, if they `must_stay`, whenever they are right. If the proof can't carry the first period, `warn`
+/// hears why before the slow search for other outputs.
+pub fn carry(
+    day: &Day,
+    schedule: &Schedule,
+    stand: Option<&First>,
+    must_stay: bool,
+    warn: impl FnOnce(&Failure),
+) -> Found {
+    let setpoints = &schedule.delivery.part.setpoints;
+    let carried =
+        (schedule.evidence.as_ref()).map(|it| certificate::verify_while(day, it, setpoints));
+    let carried = carried.unwrap_or_default();
+    if let Some(failure) = carried.failure.as_ref().filter(|it| it.period == 0) {
+        warn(failure);
+    }
+    let mut found = search(day, schedule, carried, stand, must_stay);
     found.first = found.first.map(|it| it.with_plain(day, must_stay));
     found
 }
 
-fn search(day: &Day, schedule: &Schedule, stand: Option<&First>, must_stay: bool) -> Found {
+fn search(
+    day: &Day,
+    schedule: &Schedule,
+    carried: Carried,
+    stand: Option<&First>,
+    must_stay: bool,
+) -> Found {
     let setpoints = &schedule.delivery.part.setpoints;
     let exchange = [setpoints[0][0], setpoints[0][1]];
-    let carried =
-        (schedule.evidence.as_ref()).map(|it| certificate::verify_while(day, it, setpoints));
-    let (blend, mut found) = split(carried.unwrap_or_default());
+    let (blend, mut found) = split(carried);
     let again = || stand.and_then(|it| it.again(day, exchange));
     if let Some(blend) = blend.as_ref().filter(|_| must_stay)
         && let Some(first) = again()

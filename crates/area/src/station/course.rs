@@ -1,14 +1,15 @@
 //! Keeps one period's outputs true to the newest input. A search for new ones has its own thread,
 //! so that nothing slow stands between wrong outputs and their withdrawal.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use super::Station;
 use super::aim::{self, Aim};
 use super::orders::Orders;
 use super::study::Case;
+use crate::Alarm;
 use crate::agent::Setting;
 use crate::turns::Urgency;
 
@@ -22,6 +23,8 @@ struct Search {
     case: Case,
     began: Instant,
     answer: Receiver<Aim>,
+    /// Why the proof's outputs won't do, which is known long before the answer.
+    cause: Arc<OnceLock<Alarm>>,
 }
 
 /// One cycle's orders, and how they are being carried out.
@@ -63,6 +66,17 @@ impl Course {
             aim.output = last.output.clone();
         }
         (self.aim, self.doubt) = (Some(aim.into()), None);
+    }
+
+    /// Gives the alarm of outputs that went for want of an answer as much as is known by now.
+    fn explain_stopgap(&mut self, case: &Case) {
+        let search = self.searches.iter().rfind(|it| it.case.is_same(case));
+        if let Some(cause) = search.and_then(|it| it.cause.get())
+            && let Some(aim) = self.aim.as_mut().filter(|it| it.is_stopgap)
+            && aim.shortfall.as_ref().is_some_and(|it| it != cause)
+        {
+            Arc::make_mut(aim).shortfall = Some(cause.clone());
+        }
     }
 
     /// Judges its outputs by the newest input, and starts a search if they are not for that.
@@ -112,6 +126,7 @@ impl Course {
                 self.take(offer);
             }
         }
+        self.explain_stopgap(&case);
         let has_room = match &self.searches[..] {
             [] => true,
             [old] => !old.case.is_same(&case) && old.began.elapsed() >= HEAD_START,
@@ -130,7 +145,9 @@ impl Course {
                 && station.passed(&case, orders.is_live).is_some();
             let (station, day, case) = (station.clone(), Arc::clone(&day), case.clone());
             let (orders, (sender, answer)) = (orders.clone(), mpsc::channel());
+            let cause = Arc::new(OnceLock::new());
             self.searches.push(Search {
+                cause: cause.clone(),
                 case: case.clone(),
                 began: Instant::now(),
                 answer,
@@ -138,7 +155,8 @@ impl Course {
             std::thread::spawn(move || {
                 let turn = station.await_turn(Urgency::Verification);
                 let schedule = orders.schedule.as_ref().expect("it has one");
-                let found = aim::carry(&day, schedule, stand.as_ref(), is_echo);
+                let warn = |failure: &_| _ = cause.set(Alarm::of(orders.cycle, &day, failure));
+                let found = aim::carry(&day, schedule, stand.as_ref(), is_echo, warn);
                 drop(turn);
                 sender.send(Aim::new(&orders, case, found)).ok();
                 station.stir.notify_one();
@@ -149,9 +167,17 @@ impl Course {
 
 #[cfg(test)]
 impl Course {
+    /// As if each search that is running had found this so far.
+    pub fn warn_of(&self, cause: &Alarm) {
+        for search in &self.searches {
+            search.cause.set(cause.clone()).unwrap();
+        }
+    }
+
     /// As if a search for its present input were running.
     pub fn wait_for(&mut self, answer: Receiver<Aim>) {
         self.searches.push(Search {
+            cause: Arc::default(),
             case: self.case.clone().expect("it has been reviewed"),
             began: Instant::now(),
             answer,

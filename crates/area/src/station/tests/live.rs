@@ -382,3 +382,23 @@ async fn a_search_for_older_input_holds_up_no_new_one() {
         std::thread::sleep(Duration::from_millis(10));
     }
 }
+
+#[tokio::test]
+async fn an_alarm_has_its_shortfall_before_a_slow_search_ends() {
+    let mut plant = draining([1.0; 2]).await;
+    let station = plant.rig.station.clone();
+    // A search needs this to ask for its turn.
+    let _held_up = lock(&station.last_case);
+    plant.load.insert(0, 6.0);
+    plant.forecast(-1);
+    station.steer();
+    std::thread::sleep(course::PATIENCE);
+    station.steer();
+    let cause = Alarm {
+        shortfall_mw: 1.5,
+        ..plant.rig.status().alarm.unwrap()
+    };
+    lock(&station.steering).courses[0].warn_of(&cause);
+    station.steer();
+    assert_eq!(plant.rig.status().alarm, Some(cause));
+}
