@@ -53,7 +53,7 @@ const MOST_SLACK: f64 = 0.006;
 /// The careful pass needs this many only where the hints leave out a whole side of the region.
 const MOST_STAGES: usize = 10;
 /// Across a wider band a hint's own end may reach well beyond what the other does, which hides a gap.
-/// So half of the stages run whatever they gain.
+/// So each end gets a careful pass, and half of its stages run whatever they gain.
 const WIDE_BAND: f64 = 0.045;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
@@ -178,15 +178,21 @@ impl<'a> Bounder<'a> {
         let tangents = problem.feed_tangents(&hull.0);
         hull = polygon::cut(hull, &tangents);
 
-        if slack > MOST_SLACK * hull.diameter() {
-            let aims = aims::widest(hints, &exchanges, &hull);
+        let is_wide = self.day.band[1] - self.day.band[0] > WIDE_BAND;
+        let outline = Polygon(exchanges);
+        for pass in 0..if is_wide {
+            2
+        } else {
+            usize::from(slack > MOST_SLACK * hull.diameter())
+        } {
+            let mut aims = aims::widest(hints, &outline.0, &hull);
+            // Far from any hint, the other end of the band may be the one that binds.
+            aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            let (outline, mut stages) = (Polygon(exchanges), 0);
-            let is_wide = self.day.band[1] - self.day.band[0] > WIDE_BAND;
+            let mut stages = 0;
             self.refine(&problem, &aims, |curves| {
                 let cut = polygon::cut(hull.clone(), curves);
                 let before = std::mem::replace(&mut hull, cut);
-
                 stages += 1;
                 (is_wide && stages < MOST_STAGES / 2)
                     || aims::is_worth_more([&before, &hull], &outline)
