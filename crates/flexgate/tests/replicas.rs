@@ -290,6 +290,31 @@ async fn keeping_a_revoked_certificate_revokes_no_other() {
     eve.overview().await.unwrap();
 }
 
+#[tokio::test]
+async fn keeping_a_certificate_that_its_date_revoked_revokes_no_other() {
+    let cluster = Cluster::formed().await;
+    let folder = cluster.folder.path();
+    let authority = Authority::open(&folder.join("authority")).unwrap();
+    let identity = "admin:eve".parse().unwrap();
+    let old = folder.join("old");
+    authority.issue(&identity, &old).unwrap();
+    let issued = protocol::Credentials(old).holder().unwrap().issued;
+    let order = ledger::RevokeAll {
+        identity: identity.to_string(),
+        issued_before: issued + jiff::SignedDuration::from_secs(1),
+        keep: None,
+        keep_issued: None,
+        note: String::new(),
+        notice: None,
+    };
+    cluster.client("admin:admin").call(order).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let eve = cluster.client("admin:eve");
+    let said = cluster.revoke("admin:eve --keep old/identity.pem");
+    assert!(said.contains("revoked already"), "{said}");
+    eve.overview().await.unwrap();
+}
+
 /// Replicas of an earlier release refuse the order that covers the rest.
 #[tokio::test]
 async fn a_revoked_area_is_on_fallback_before_its_unrecorded_certificates_are_revoked() {

@@ -22,7 +22,7 @@ impl Command {
             Self::Switch(_, switch) | Self::SwitchV4(_, switch) => {
                 check_name(&switch.tie).and(check_name(&switch.feeder))
             }
-            Self::Submit(submit) => {
+            Self::Submit(submit, _) | Self::SubmitV4(submit) => {
                 let ties = &submit.version.ties;
                 require!(
                     ties.len() <= MAX_TIES_PER_AREA,

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::{Digest, Quality, ScheduleId};
 
-use crate::Terms;
+use crate::{Limits, Terms};
 
 /// A command, and when the registry took it. Times explain history; no promise rests on them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ impl Entry {
     /// The payload that a majority must hold before this entry is proposed.
     pub fn payload(&self) -> Option<Digest> {
         match &self.command {
-            Command::Submit(submit) => Some(submit.version.digest),
+            Command::Submit(submit, _) | Command::SubmitV4(submit) => Some(submit.version.digest),
             Command::OldSubmit(_, version) => Some(version.digest),
             Command::Publish(publish, _) | Command::PublishV4(publish) => Some(publish.payload),
             _ => None,
@@ -60,10 +60,10 @@ pub enum Command {
     Delay(Delay),
     CloseV4(Close),
     PublishV4(Publish),
-    Skip(Skip),
+    SkipV4(Skip),
     EnrolV4(Enrol),
     DeclareV4(Declare),
-    Submit(Submit),
+    SubmitV4(Submit),
     /// Takes the place of a submit that failed [`crate::Ledger::vet`], and says why.
     Reject(Stamp, String),
     SwitchV4(Option<String>, Switch),
@@ -86,6 +86,9 @@ pub enum Command {
     RemoveTie(RemoveTie, u64),
     /// With the gate's delay, as its sender saw it.
     Close(Close, u32),
+    Skip(Skip),
+    /// With the limits that its summary was checked against.
+    Submit(Submit, Option<Limits>),
 }
 
 /// Opens cycle 1.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
 
@@ -21,8 +21,8 @@ pub(crate) struct Reading {
     stamp: Option<Stamp>,
     /// Its date, or when it was declared if that is earlier.
     at: Timestamp,
-    /// Its date was plainly not in the future, so no earlier reading may replace it.
-    is_past: bool,
+    /// No earlier reading may replace it, once the clock is near its date.
+    is_firm: bool,
     /// Its base is the meter's own figure.
     is_whole: bool,
     /// Its base is an enrolment's, which holds no section whenever the ties switched.
@@ -31,6 +31,8 @@ pub(crate) struct Reading {
     taken_out: BTreeMap<String, i32>,
 }
 
+/// A reading that is dated less far ahead than this may be right.
+const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_mins(1);
 /// No more sections are tried in every combination.
 const MOST_COMBINED: usize = 10;
 
@@ -72,8 +74,10 @@ impl Ledger {
         let counter = declare.stamp.counter;
         require!(is_fresh, Overtaken, "write {counter} does not stand");
         let held = self.areas[id].fallback.metered_at;
+        let is_firm = self.readings.get(id).is_some_and(|it| it.is_firm)
+            && held.duration_since(step.at) < CLOCK_TOLERANCE;
         require!(
-            fallback.metered_at >= held || !self.readings.get(id).is_some_and(|it| it.is_past),
+            fallback.metered_at >= held || !is_firm,
             Overtaken,
             "the meter reading is dated {}, and a later one stands, from {held}",
             fallback.metered_at
@@ -83,7 +87,7 @@ impl Ledger {
         let mut reading = Reading {
             stamp: Some(declare.stamp.clone()),
             at: cycle.no_later_than(dated, step.at),
-            is_past: dated <= step.at && dated.duration_since(cycle.start) <= PERIOD,
+            is_firm: self.settings.live || dated.duration_since(cycle.start) <= PERIOD,
             is_whole,
             is_bare: false,
             taken_out: BTreeMap::new(),
@@ -163,7 +167,7 @@ impl Ledger {
         let reading = Reading {
             stamp: None,
             at: self.areas[id].fallback.metered_at,
-            is_past: false,
+            is_firm: false,
             is_whole: false,
             is_bare,
             taken_out: BTreeMap::new(),

@@ -321,6 +321,20 @@ impl Ledger {
     }
 
     pub(crate) fn skip(&mut self, skip: Skip, step: &mut Step) -> Outcome {
+        let advance = skip.advance;
+        let reply = self.take_skip(skip, step)?;
+        let skipped = &self.last_ended.as_ref().expect("it has ended").cycle;
+        let next = self.present(skipped.number + 1)?.start;
+        require!(
+            next >= next_start(skipped, advance)?,
+            Cycle,
+            "cycle {} was skipped already, by fewer periods: the next starts at {next}",
+            skipped.number
+        );
+        Ok(reply)
+    }
+
+    pub(crate) fn take_skip(&mut self, skip: Skip, step: &mut Step) -> Outcome {
         check_text(&skip.cause)?;
         let skipped = |last: &Ended| last.cycle.number == skip.cycle && last.schedule.is_none();
         if self.last_ended.as_ref().is_some_and(skipped) {

@@ -118,7 +118,7 @@ impl Ledger {
             Command::Start(start) => self.start(start, step),
             Command::Declare(declare, is_whole) => self.declare(declare, is_whole, step),
             Command::Withdraw(withdraw) => self.withdraw(withdraw, step),
-            Command::Submit(submit) => self.submit(submit, step),
+            Command::Submit(submit, checked) => self.submit(submit, checked, step),
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
             Command::SetAlarms(set) => self.set_alarms(set, step),
@@ -137,6 +137,8 @@ impl Ledger {
             Command::DeclareV4(declare) => self.declare_v4(declare, step),
             Command::SwitchV4(by, switch) => self.switch_v4(by, switch, step),
             Command::ReportV4(report) => self.take_report(report, true, step),
+            Command::SubmitV4(submit) => self.submit(submit, None, step),
+            Command::SkipV4(skip) => self.take_skip(skip, step),
             Command::CloseV4(close) => self.close(close, u32::MAX, step),
             Command::PublishV4(publish) => self.take_schedule(publish, false, step),
         }

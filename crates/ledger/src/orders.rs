@@ -8,8 +8,8 @@ use summary::FallbackReason;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
-    AddTie, Command, Enrol, EventKind, Ledger, Outcome, RemoveTie, Reply, SetStanding, Standing,
-    Terms,
+    AddTie, Command, Enrol, EventKind, Ledger, Limits, Outcome, RemoveTie, Reply, SetStanding,
+    Standing, Terms,
 };
 
 pub(crate) fn about_tie(id: &str) -> String {
@@ -153,15 +153,18 @@ impl Change for Enrol {
 impl Terms {
     /// Whether a summary that was saved under `made_for` holds under these.
     fn cover(&self, made_for: &Self) -> bool {
-        let (now, then) = (self.limits(), made_for.limits());
-        let corner = |end: usize| [then.p_mw[end], then.q_mvar[end]];
         let limits = self.limits;
-        now.admit(&corner(0))
-            && now.admit(&corner(1))
+        self.limits().cover(&made_for.limits())
             && *self
                 == Self {
                     limits,
                     ..*made_for
                 }
+    }
+}
+
+impl Limits {
+    pub(crate) fn cover(&self, other: &Self) -> bool {
+        (0..2).all(|end| self.admit(&[other.p_mw[end], other.q_mvar[end]]))
     }
 }

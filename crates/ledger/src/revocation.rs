@@ -19,6 +19,8 @@ pub struct RevokeAll {
     pub issued_before: Timestamp,
     /// The serial number of one that this order spares.
     pub keep: Option<String>,
+    /// When that one was issued, since an earlier order may have revoked it by its date.
+    pub keep_issued: Option<Timestamp>,
     pub note: String,
     /// For a replica: the authority's signed word, which clients can check.
     pub notice: Option<String>,
@@ -45,9 +47,8 @@ impl Ledger {
         let (serial, rest) = certificate.split_once(' ').unwrap_or((certificate, ""));
         let is_covered = || {
             let (second, identity) = rest.split_once(' ')?;
-            let orders = self.revoked_identities.get(identity)?;
             let issued = Timestamp::from_second(second.parse().ok()?).ok()?;
-            Some(orders.iter().any(|it| it.covers(serial, issued)))
+            Some(self.is_covered(identity, serial, issued))
         };
         require!(
             !self.is_revoked(serial) && is_covered() != Some(true),
@@ -55,6 +56,11 @@ impl Ledger {
             "certificate {serial} is revoked"
         );
         Ok(())
+    }
+
+    fn is_covered(&self, identity: &str, serial: &str, issued: Timestamp) -> bool {
+        let mut orders = self.revoked_identities.get(identity).into_iter().flatten();
+        orders.any(|it| it.covers(serial, issued))
     }
 
     /// Orders add up, so a later one never spares what an earlier one revoked.
@@ -67,8 +73,12 @@ impl Ledger {
             Malformed,
             "a notice may have {MAX_NOTICE_BYTES} bytes at most"
         );
+        let is_gone = |serial: &str| {
+            let is_covered = |issued| self.is_covered(&order.identity, serial, issued);
+            self.is_revoked(serial) || order.keep_issued.is_some_and(is_covered)
+        };
         require!(
-            !order.keep.as_ref().is_some_and(|it| self.is_revoked(it)),
+            !order.keep.as_deref().is_some_and(is_gone),
             Malformed,
             "the certificate to keep is revoked already, so {} would have none",
             order.identity

@@ -42,7 +42,12 @@ impl Ledger {
         Ok(area.terms.limits())
     }
 
-    pub(crate) fn submit(&mut self, submit: Submit, step: &mut Step) -> Outcome {
+    pub(crate) fn submit(
+        &mut self,
+        submit: Submit,
+        checked: Option<Limits>,
+        step: &mut Step,
+    ) -> Outcome {
         let (id, version) = (submit.stamp.area.clone(), &submit.version);
         let last = self.caller(&id)?.last_version.as_ref();
         let last = last.map_or(0, |last| last.number);
@@ -65,6 +70,12 @@ impl Ledger {
             area.needs_proof |= submit.names_proof;
             area.bytes_in += bytes;
             area.refused_summary = None;
+            // It ends as it would have if it had come just before the enrolment that overtook it.
+            if checked.is_some_and(|checked| !area.terms.limits().cover(&checked)) {
+                area.stale = Some(FallbackReason::Withdrawn);
+                let detail = "its limits were narrowed while its summary was being saved";
+                area.tell(&id, step, EventKind::Withdrew, detail.into());
+            }
         }
         Ok(reply)
     }

@@ -5,6 +5,7 @@ use ledger::{Refusal, Rule};
 use crate::Identity;
 
 const OVER_LIMIT: &str = "is over its limit of calls";
+const UNKNOWN_CALL: &str = "there is no such call";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -45,6 +46,15 @@ impl Error {
 
     pub fn is_over_limit(&self) -> bool {
         matches!(self, Self::Unavailable(text) | Self::Unknown(text) if text.ends_with(OVER_LIMIT))
+    }
+
+    pub fn unknown_call() -> Self {
+        Self::invalid(UNKNOWN_CALL)
+    }
+
+    /// Whether the replica is of a release that lacks the call.
+    pub fn is_unknown_call(&self) -> bool {
+        matches!(self, Self::Invalid(text) if text.ends_with(UNKNOWN_CALL))
     }
 
     pub fn invalid(cause: impl ToString) -> Self {

@@ -208,7 +208,7 @@ structs! {
     Skip = SkipRequest { cycle, advance, cause }
     Begin = BeginRequest { start, settings }
     Revoke = RevokeRequest { serial, expires, note, notice }
-    RevokeAll = RevokeAllRequest { identity, issued_before, keep, note, notice }
+    RevokeAll = RevokeAllRequest { identity, issued_before, keep, keep_issued, note, notice }
 
     Done = Done {}
     Ping = PingRequest {}

@@ -153,6 +153,7 @@ async fn a_notice_for_a_whole_replica_covers_its_earlier_certificates_but_the_on
         identity: "replica:1".into(),
         issued_before: stolen.issued + Duration::from_secs(1),
         keep: Some(kept.serial.clone()),
+        keep_issued: None,
         note: String::new(),
         notice: None,
     };

@@ -74,7 +74,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
                 $(<$kind>::METHOD => {
                     own.peers.answer(body, move |$call: $kind| async move { Ok($reply) }).boxed()
                 })*
-                _ => async { Err(Error::invalid("there is no such call")) }.boxed(),
+                _ => async { Err(Error::unknown_call()) }.boxed(),
             }
         };
     }

@@ -127,11 +127,16 @@ impl<S: Site> Work<'_, S> {
         let mut views = self.agent.views.subscribe();
         let earlier = self.sent.version.load(Relaxed);
         let moved_on = views.wait_for(|view| {
-            // A new enrolment can withdraw what this work has saved.
+            // A new enrolment can withdraw what this work has saved. So can a revocation, of which
+            // an area that was cut off hears only after the release.
             let is_own = (view.status.last_version.as_ref()).is_some_and(|it| it.number > earlier);
+            let is_undone = match view.status.basis.reason() {
+                Some(FallbackReason::Revoked) => view.status.standing == ledger::Standing::Active,
+                reason => reason == Some(FallbackReason::Withdrawn),
+            };
             view.cycle.number != self.task.cycle
                 || view.ties_revision != self.task.ties
-                || is_own && view.status.basis == Basis::Fallback(FallbackReason::Withdrawn)
+                || is_own && is_undone
         });
         let changed = async {
             let mut changes = self.agent.site.changes();

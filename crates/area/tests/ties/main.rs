@@ -409,3 +409,28 @@ async fn a_new_enrolment_brings_back_a_refused_reading_and_a_withdrawn_summary()
         4.5,
     );
 }
+
+#[tokio::test]
+async fn a_revocation_and_release_that_a_cut_hid_cost_no_summary() {
+    use ledger::Standing::{Active, Revoked};
+    let rig = Rig::start().await;
+    let admin = rig.client("admin:admin");
+    let order = |standing| ledger::SetStanding {
+        area: "a".into(),
+        standing,
+        note: String::new(),
+    };
+    let is_full = |view: &AreaView| view.status.waiting_since.is_none();
+    rig.view_once(is_full).await;
+    // The watch that is under way brings this view, and the next waits for the cut to heal.
+    rig.hold_watch();
+    admin.call(order(Active)).await.unwrap();
+    rig.traffic_once(|it| !it.held.is_empty()).await;
+    rig.traffic.send_modify(|it| it.is_cut = true);
+    for standing in [Revoked, Active] {
+        admin.call(order(standing)).await.unwrap();
+    }
+    rig.release_watch();
+    rig.traffic.send_modify(|it| it.is_cut = false);
+    rig.view_once(is_full).await;
+}

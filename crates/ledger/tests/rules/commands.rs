@@ -57,11 +57,14 @@ pub fn version(number: u64, cycle: u64, ties: BTreeMap<String, String>) -> Versi
 }
 
 pub fn submit(stamp: Stamp, version: Version) -> Command {
-    Command::Submit(Submit {
-        stamp,
-        version,
-        names_proof: true,
-    })
+    Command::Submit(
+        Submit {
+            stamp,
+            version,
+            names_proof: true,
+        },
+        None,
+    )
 }
 
 /// The schedule's ID and its scheduler both come from `name`.

@@ -72,7 +72,7 @@ impl Witness {
                 self.last_write[index(&start.area)] = (start.previous + 1, 0);
             }
             Command::Withdraw(withdraw) => self.current[self.write(&withdraw.stamp)] = false,
-            Command::Submit(Submit { stamp, version, .. }) => {
+            Command::Submit(Submit { stamp, version, .. }, _) => {
                 let area = self.write(stamp);
                 self.expect(
                     version.number > self.highest[area].0,

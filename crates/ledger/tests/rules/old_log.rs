@@ -93,7 +93,7 @@ fn an_area_from_an_old_log_needs_to_name_proofs_once_it_has_named_one() {
             version: version(number, 1, [].into()),
             names_proof,
         };
-        apply(&mut ledger, Command::Submit(submit)).is_ok()
+        apply(&mut ledger, Command::Submit(submit, None)).is_ok()
     };
     assert!(save(1, false) && save(2, true) && !save(3, false));
     let limits = ledger.view("a").unwrap().status.terms.limits;

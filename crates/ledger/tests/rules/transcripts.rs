@@ -33,6 +33,7 @@ transcripts! {
     refreezing,
     administration,
     late_orders,
+    narrowed_limits,
     removed_ties,
     a_long_lead,
     administered_ties,
@@ -230,11 +231,15 @@ impl Player {
                 version.periods = words.get("periods", version.periods);
                 version.bytes = words.get("size", version.bytes);
                 version.terms = words.terms();
-                Command::Submit(Submit {
-                    stamp: stamp(area),
-                    version,
-                    names_proof: words.get("proof", true),
-                })
+                let checked = words.options.get("checked");
+                Command::Submit(
+                    Submit {
+                        stamp: stamp(area),
+                        version,
+                        names_proof: words.get("proof", true),
+                    },
+                    checked.map(|_| Limits::either_way(words.get("checked", 0.0))),
+                )
             }
             ["alarms", area, ref topics @ ..] => Command::SetAlarms(SetAlarms {
                 stamp: stamp(area),
@@ -285,6 +290,7 @@ impl Player {
                 identity: identity.into(),
                 issued_before: Timestamp::from_second(second.parse().unwrap()).unwrap(),
                 keep: None,
+                keep_issued: None,
                 note: "lost".into(),
                 notice: None,
             }),

@@ -92,6 +92,7 @@ pub fn read_notice(credentials: &Credentials, notice: &str, revoked: &Revoked) -
             identity: Identity::new(Role::Replica, name).to_string(),
             issued_before: Timestamp::from_second(list.last_update().timestamp())?,
             keep: (!keep.is_empty()).then(|| keep.to_owned()),
+            keep_issued: None,
             note: String::new(),
             notice: None,
         });

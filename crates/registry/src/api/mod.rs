@@ -80,7 +80,7 @@ impl Handler for Service {
 }
 
 fn permitted(caller: &Caller, path: &str) -> Result<Method, Error> {
-    let method = Method::from_path(path).ok_or_else(|| Error::invalid("there is no such call"))?;
+    let method = Method::from_path(path).ok_or_else(Error::unknown_call)?;
     access::check_role(&caller.identity, method)?;
     Ok(method)
 }

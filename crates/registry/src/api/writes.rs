@@ -127,16 +127,19 @@ impl Visit<'_> {
             version,
             names_proof: Summary::named_proof(&payload).is_some(),
         };
-        let command = Command::Submit(submit.clone());
+        let command = Command::Submit(submit.clone(), None);
         command.check_size()?;
         if !may_accept {
             // No gate opens again, so the log will refuse it, or find it a repeat.
             return self.propose(command, None).await.map(|_| Done {});
         }
-        if let Err(refusal) = self.vet(&submit, summary).await? {
-            let reject = Command::Reject(submit.stamp, refusal.detail);
-            return self.propose(reject, None).await.map(|_| Done {});
-        }
+        let command = match self.vet(&submit, summary).await? {
+            Ok(limits) => Command::Submit(submit, Some(limits)),
+            Err(refusal) => {
+                let reject = Command::Reject(submit.stamp, refusal.detail);
+                return self.propose(reject, None).await.map(|_| Done {});
+            }
+        };
         self.spend(Write::Upload(payload.len()))?;
         // A majority holds the bytes before the log hears of them.
         let stored = (self.replica).store_payload(payload, Purpose::Summary, &cycle);
@@ -145,11 +148,17 @@ impl Visit<'_> {
     }
 
     /// This replica's own copy may pass a summary, but only a linearizable read may refuse one.
-    async fn vet(self, submit: &Submit, summary: Summary) -> Result<Result<(), Refusal>, Error> {
+    async fn vet(
+        self,
+        submit: &Submit,
+        summary: Summary,
+    ) -> Result<Result<Limits, Refusal>, Error> {
         let look = |ledger: &Ledger| Ok(ledger.vet(submit));
-        let check = |limits: Result<Limits, Refusal>| ledger::check_summary(&summary, &limits?);
+        let check = |limits: Result<Limits, Refusal>| {
+            limits.and_then(|limits| ledger::check_summary(&summary, &limits).map(|()| limits))
+        };
         match check(self.peek(look)?) {
-            Ok(()) => Ok(Ok(())),
+            Ok(limits) => Ok(Ok(limits)),
             Err(_) => self.read(look).await.map(check),
         }
     }

@@ -239,6 +239,7 @@ async fn an_identity_is_revoked_without_a_list_of_its_certificates() {
         identity: "viewer:v".into(),
         issued_before: jiff::Timestamp::now() + jiff::SignedDuration::from_secs(seconds),
         keep: Some(keys.holder().unwrap().serial),
+        keep_issued: None,
         note: String::new(),
         notice: None,
     };

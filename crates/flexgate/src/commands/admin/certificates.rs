@@ -166,12 +166,13 @@ impl Revocation {
             // The authority's folder may be a copy that lacks some.
             let mut rest = all_until_now(identity, note).await?;
             rest.keep = kept.as_ref().map(|it| it.serial.clone());
+            rest.keep_issued = kept.as_ref().map(|it| it.issued);
             rest.notice = authority.notice_of(&rest)?;
-            // Nothing may be revoked if the registry refuses the one to keep. Replicas of an
+            // Nothing may be revoked until the registry accepts the one to keep. Replicas of an
             // earlier release don't know this call, and still take the others.
             let sent = match kept {
                 Some(_) => match client.call(rest.clone()).await {
-                    Err(refusal) if refusal.rule().is_some() => return Err(refusal.into()),
+                    Err(error) if !error.is_unknown_call() => return Err(error.into()),
                     outcome => Some(outcome),
                 },
                 None => None,
@@ -228,6 +229,7 @@ pub async fn all_until_now(identity: &Identity, note: &str) -> Result<RevokeAll>
         identity: identity.to_string(),
         issued_before,
         keep: None,
+        keep_issued: None,
         note: note.to_owned(),
         notice: None,
     })
