@@ -13,6 +13,7 @@ mod evidence;
 mod exact;
 mod fallback;
 mod figures;
+mod first;
 mod fit;
 mod flows;
 mod frame;

@@ -7,8 +7,8 @@ use summary::Facets;
 use super::{Checker, ProvenPeriod};
 use crate::evidence::Page;
 use crate::outer::{Curbed, Hint};
-use crate::polygon::{dot, length};
-use crate::{Decoder, Witness};
+use crate::polygon::{Polygon, dot, length};
+use crate::{Decoder, Witness, first};
 
 #[derive(Clone, Debug)]
 pub(super) struct Outer {
@@ -106,9 +106,13 @@ impl Checker<'_> {
             .map(|((_, hint), outputs)| (hint, &outputs[..]))
             .collect();
         let curbed = self.curbed[period].clone();
-        let (facets, hull) = self
+        let (facets, mut hull) = self
             .bounder
             .enclose(figures, &curbed, &hinted, nudge_mva, disputed);
+        if !disputed.is_empty() && self.model.is_first() && first::covers(self.day, figures) {
+            let sides = first::outer_sides(self.day, figures, &hinted, nudge_mva);
+            hull = Polygon(hull).cut(sides).0;
+        }
         Outer {
             facets,
             hull,

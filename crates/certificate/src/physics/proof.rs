@@ -101,6 +101,26 @@ impl Proof {
         self.places[slot].expect("the slot is in a cell")
     }
 
+    /// One with no split busbars and no forecast error, whose parts another prover has found by slot.
+    pub(crate) fn of_parts(
+        (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
+        vertex: impl Fn(usize) -> VertexProof,
+        edge: impl Fn(usize, usize) -> EdgeProof,
+    ) -> Self {
+        let skeleton = Skeleton::new(faces, poles);
+        let slots = &skeleton.vertices;
+        let edge = |it: &Edge| edge(slots[it.ends[0]], slots[it.ends[1]]);
+        Self {
+            vertices: slots.iter().copied().map(vertex).collect(),
+            swings: vec![Vec::new(); slots.len()],
+            pairs: pairs(&skeleton),
+            edges: skeleton.edges.iter().map(edge).collect(),
+            places: skeleton.places,
+            drift_mva: 0.0,
+            drifts: Default::default(),
+        }
+    }
+
     /// The exchange and its error are quadratics in the weights, and so they are again in the
     /// weights of the pulled witnesses.
     pub(super) fn new(model: &Model, skeleton: &Skeleton, found: &Exchanges, odds: &[f64]) -> Self {
@@ -168,13 +188,9 @@ impl Proof {
                 error_mva: error.max(0.0),
             }
         });
-        let mut pairs = vec![u32::MAX; odds.len() * odds.len()];
-        for (&Edge { ends: [j, k], .. }, index) in skeleton.edges.iter().zip(0..) {
-            [pairs[j * odds.len() + k], pairs[k * odds.len() + j]] = [index; 2];
-        }
         Self {
             places: skeleton.places.clone(),
-            pairs,
+            pairs: pairs(skeleton),
             vertices: vertices.collect(),
             swings: swings.collect(),
             edges: edges.collect(),
@@ -184,6 +200,15 @@ impl Proof {
                 .map(|ways| ways.map(|way| base * f64::from(way.max(0.0)))),
         }
     }
+}
+
+fn pairs(skeleton: &Skeleton) -> Vec<u32> {
+    let count = skeleton.vertices.len();
+    let mut pairs = vec![u32::MAX; count * count];
+    for (&Edge { ends: [j, k], .. }, index) in skeleton.edges.iter().zip(0..) {
+        [pairs[j * count + k], pairs[k * count + j]] = [index; 2];
+    }
+    pairs
 }
 
 /// The least disc that holds another, and 0.

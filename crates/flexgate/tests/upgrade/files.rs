@@ -28,17 +28,10 @@ fn an_old_summary_that_todays_reading_makes_unsafe_checks_but_is_not_dispatched(
         .map(limited)
         .collect();
     std::fs::write(stored.path("east/input/devices.csv"), devices).unwrap();
-    let run = |arguments: &str| {
-        let output = stored.command(arguments).output().unwrap();
-        (
-            output.status.success(),
-            String::from_utf8(output.stderr).unwrap(),
-        )
-    };
-    let (is_proved, said) = run("check east/input --summary summarized");
+    let (is_proved, said) = stored.run("check east/input --summary summarized");
     assert!(is_proved && said.contains("an earlier release"), "{said}");
-    let (succeeded, said) =
-        run("dispatch east/input --summary summarized --setpoints setpoints.csv --out new.csv");
+    let (succeeded, said) = stored
+        .run("dispatch east/input --summary summarized --setpoints setpoints.csv --out new.csv");
     assert!(
         !succeeded && said.contains("summarize the area again"),
         "{said}"
@@ -63,6 +56,63 @@ fn old_summaries_of_every_shape_are_proved_again(
     let stored = Stored::shapes(release);
     let said = stored.succeed(&format!("check {area} --summary {area}/summarized"));
     assert!(said.contains("Proved the full summary"), "{said}");
+}
+
+/// Only the substations mean more today than they did.
+#[rstest]
+fn the_first_releases_tightest_summaries_are_proved_again(
+    #[values(
+        "mesh-order",
+        "current-limit",
+        "rounding",
+        "outer",
+        "doubted-outer",
+        "substation-edges",
+        "substation-rounding"
+    )]
+    area: &str,
+) {
+    let stored = Stored::close_calls();
+    let (is_proved, said) = stored.run(&format!("check {area} --summary {area}/summarized"));
+    assert!(is_proved, "{said}");
+    assert_eq!(said.is_empty(), !area.starts_with("substation"), "{said}");
+}
+
+/// One raises the least voltage, and one cuts a lawful exchange off `outer`.
+#[rstest]
+#[case("current-limit", "network.m", " 0.93;", " 0.995;", "is not proved")]
+#[case(
+    "outer",
+    "summarized/summary.json",
+    "4.884765625",
+    "4.8",
+    "leaves too much out"
+)]
+fn the_first_releases_rules_refuse_what_is_untrue(
+    #[case] area: &str,
+    #[case] file: &str,
+    #[case] from: &str,
+    #[case] to: &str,
+    #[case] cause: &str,
+) {
+    let (stored, file) = (Stored::close_calls(), format!("{area}/{file}"));
+    std::fs::write(stored.path(&file), stored.read(&file).replace(from, to)).unwrap();
+    let (is_proved, said) = stored.run(&format!("check {area} --summary {area}/summarized"));
+    assert!(!is_proved && said.contains(cause), "{said}");
+}
+
+/// If its roofs give 30% less, its set loads a line to 120%.
+#[test]
+fn a_first_release_summary_with_no_room_for_fixed_generation_to_fall_short_is_outdated() {
+    let stored = Stored::close_calls();
+    let (is_proved, said) = stored.run("check roofs --summary roofs/summarized");
+    let advice = "summarize the area again";
+    assert!(is_proved && said.contains(advice), "{said}");
+    let series = "time,p_mw,q_mvar\n2027-06-01T00:00:00Z,1,1\n";
+    std::fs::write(stored.path("series.csv"), series).unwrap();
+    let (succeeded, said) = stored
+        .run("dispatch roofs --summary roofs/summarized --setpoints series.csv --out new.csv");
+    assert!(!succeeded && said.contains(advice), "{said}");
 }
 
 /// One has an `outer` from its stand-in's limits, and the other leaves no room for error at `exchange_mw`.

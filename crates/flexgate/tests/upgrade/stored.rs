@@ -51,6 +51,12 @@ impl Stored {
         Self::of(release.shapes, "")
     }
 
+    /// Small random areas whose summaries by the first release are tighter than a later prover's, each
+    /// named for where. `roofs` is one with fixed generation. Each has its `summarized` too.
+    pub fn close_calls() -> Self {
+        Self::of(include_bytes!("fc1ba1d/close-calls.tar.xz"), "")
+    }
+
     /// Every file gets the present time, so no input is past its age limit.
     fn of(archive: &[u8], history: &'static str) -> Self {
         let stored = Self {
@@ -87,6 +93,13 @@ impl Stored {
         let mut command = Command::new(env!("CARGO_BIN_EXE_flexgate"));
         command.args(arguments.split(' ')).current_dir(&self.folder);
         command
+    }
+
+    /// Whether it succeeded, and its warnings or its error.
+    pub fn run(&self, arguments: &str) -> (bool, String) {
+        let output = self.command(arguments).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        (output.status.success(), said)
     }
 
     /// Returns what it printed.

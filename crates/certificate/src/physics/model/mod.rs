@@ -190,6 +190,11 @@ impl<'a> Model<'a> {
             .ok_or(Unproven::IllConditioned)
     }
 
+    /// Whether it is to find the proofs of evidence 4.
+    pub(crate) fn is_first(&self) -> bool {
+        self.edition == Edition::First
+    }
+
     /// Whether it rounds and guesses as the release that made evidence 5 did. That is as sound but
     /// looser, and only the same bits are sure to find that release's proofs again.
     #[inline(always)]

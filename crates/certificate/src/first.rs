@@ -1,0 +1,81 @@
+//! Hands the periods of evidence 4 to the prover that made them.
+//!
+//! Neither prover is always the tighter, so only that one is sure to find its proofs again.
+
+use first_prover::{outer, physics as first};
+use grid::{Complex, Day, Edition, Period};
+
+use crate::outer::Hinted;
+use crate::physics::{EdgeProof, Outputs, Proof, Unproven, VertexProof};
+
+/// Whether that prover knows all that a period asks.
+pub fn covers(day: &Day, period: &Period) -> bool {
+    // Only today's reading has limits on the exchange hold under forecast error.
+    let needs_drifts = day.edition != Edition::First
+        && day.forecast_error != Default::default()
+        && day.exchange.sides().next().is_some();
+    day.split_busbars.is_empty()
+        && !day.devices.iter().any(|device| device.stops)
+        && period.shortfall.iter().all(|&lack| lack == 0.0)
+        && !needs_drifts
+}
+
+/// As [`crate::physics::Prover::prove`], for a period that it [`covers`].
+pub fn prove(
+    (day, model): (&Day, &first::Model),
+    period: &Period,
+    outputs: Outputs,
+    (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
+) -> Result<Proof, Unproven> {
+    let found = first::Prover::new(model).prove(period, outputs, faces, poles)?;
+    let vertex = |slot| {
+        let own = found.vertex(slot);
+        VertexProof {
+            pull: own.pull,
+            exchange: own.exchange,
+            error_mva: own.error_mva,
+        }
+    };
+    let edge = |one, other| {
+        let own = found.edge(one, other);
+        EdgeProof {
+            bend: own.bend,
+            error_mva: own.error_mva,
+        }
+    };
+    let mut proof = Proof::of_parts((faces, poles), vertex, edge);
+    // It has no bound on the drifts, so they leave no room at any limit on the exchange.
+    if day.forecast_error != Default::default() {
+        (proof.drift_mva, proof.drifts) = (found.drift_mva, [[f64::MAX; 2]; 2]);
+    }
+    Ok(proof)
+}
+
+/// Sides that hold every exchange of a period that it [`covers`], in MVA.
+pub fn outer_sides(
+    day: &Day,
+    period: &Period,
+    hints: &[Hinted],
+    tolerance_mva: f64,
+) -> Vec<(Complex, f64)> {
+    let restated = Vec::from_iter(hints.iter().map(|(hint, _)| outer::Hint {
+        direction: hint.direction,
+        end: hint.end,
+        prices: hint.prices.clone(),
+    }));
+    let hints = Vec::from_iter(restated.iter().zip(hints.iter().map(|it| it.1)));
+    let facets = outer::Bounder::new(day).map(|it| it.facets(period, &hints, tolerance_mva));
+    let side = |[p, q, bound]: [f64; 3]| (Complex::new(p, q), bound);
+    facets.into_iter().flatten().map(side).collect()
+}
+
+impl From<first::Unproven> for Unproven {
+    fn from(cause: first::Unproven) -> Self {
+        match cause {
+            first::Unproven::IllConditioned => Self::IllConditioned,
+            first::Unproven::NoPowerFlow(slot) => Self::NoPowerFlow(slot),
+            first::Unproven::NearCollapse => Self::NearCollapse,
+            first::Unproven::Centre { limit, name } => Self::Centre { limit, name },
+        }
+    }
+}
