@@ -31,6 +31,8 @@ pub struct Clock {
     /// What the machine said when it was last looked at for a jump.
     mark: Mutex<Option<(Timestamp, Instant)>>,
     compared_at: Mutex<Option<Instant>>,
+    /// Whether one replica has agreed with it since its last jump, and the rest have yet to be heard.
+    pub has_seemed_right: Mutex<bool>,
 }
 
 /// A time that was `ago` before `now`.
@@ -48,6 +50,7 @@ impl Clock {
             correction: Mutex::default(),
             mark: Mutex::default(),
             compared_at: Mutex::default(),
+            has_seemed_right: Mutex::default(),
         }
     }
 
@@ -132,20 +135,31 @@ impl Station {
     pub async fn check_jump(&self, client: &Client) {
         let clock = &self.clock;
         if !self.config.trial && clock.has_jumped() {
-            // No time that really passes takes it back, so it was wrong before or is now.
-            if clock.jump().is_some_and(|it| it < -WRONG) {
-                self.distrust_record();
-            }
-            *lock(&clock.compared_at) = None;
-            *lock(&clock.mark) = Some(((clock.machine)(), Instant::now()));
+            self.note_jump();
             // A replica that is down makes a survey slow, so one that agrees will do until that comes.
             let check = async {
-                if !clock.seems_right(client).await {
+                let seems_right = clock.seems_right(client).await;
+                *lock(&clock.has_seemed_right) = seems_right;
+                if !seems_right {
                     self.compare_clocks(client).await;
                 }
             };
             _ = timeout(PAUSE, check).await;
         }
+    }
+
+    pub(super) fn note_jump(&self) {
+        let clock = &self.clock;
+        // The next check is of the new time, and says nothing against what was dated before.
+        if std::mem::take(&mut *lock(&clock.has_seemed_right)) {
+            self.confirm_dates(SignedDuration::ZERO);
+        }
+        // No time that really passes takes it back, so it was wrong before or is now.
+        if clock.jump().is_some_and(|it| it < -WRONG) {
+            self.distrust_record();
+        }
+        *lock(&clock.compared_at) = None;
+        *lock(&clock.mark) = Some(((clock.machine)(), Instant::now()));
     }
 
     async fn compare_clocks(&self, client: &Client) {
@@ -173,13 +187,8 @@ impl Station {
         self.input_changed();
     }
 
-    /// Goes by a machine that is `lag` behind, and mends what it has dated since the last check.
-    pub(super) fn correct_clock(&self, lag: SignedDuration) {
-        let shift = lag - std::mem::replace(&mut *lock(&self.clock.correction), lag);
-        if shift.abs() > WRONG {
-            self.distrust_record();
-        }
-        *lock(&self.clock.compared_at) = Some(Instant::now());
+    /// Takes what is unchecked as checked, once files' arrivals are moved by `shift`.
+    fn confirm_dates(&self, shift: SignedDuration) {
         if std::mem::take(&mut lock(&self.followed).is_unchecked) {
             self.ask(Job::Book);
         }
@@ -188,6 +197,17 @@ impl Station {
         {
             self.ask(Job::Readings);
         }
+    }
+
+    /// Goes by a machine that is `lag` behind, and mends what it has dated since the last check.
+    pub(super) fn correct_clock(&self, lag: SignedDuration) {
+        let shift = lag - std::mem::replace(&mut *lock(&self.clock.correction), lag);
+        if shift.abs() > WRONG {
+            self.distrust_record();
+        }
+        *lock(&self.clock.compared_at) = Some(Instant::now());
+        *lock(&self.clock.has_seemed_right) = false;
+        self.confirm_dates(shift);
         if !shift.is_zero() {
             let inbox = self.inbox.clone();
             std::thread::spawn(move || inbox.judge_again());

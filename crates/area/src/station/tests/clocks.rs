@@ -128,3 +128,13 @@ fn a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up() {
         Ok(())
     );
 }
+
+#[tokio::test]
+async fn a_jump_that_is_checked_at_once_casts_no_doubt_on_what_came_before() {
+    let plant = draining([1.0; 2]).await;
+    *lock(&plant.rig.station.clock.has_seemed_right) = true;
+    plant.set_clock_ahead(60);
+    plant.rig.station.note_jump();
+    plant.compare_clocks();
+    assert_knows(&plant);
+}
