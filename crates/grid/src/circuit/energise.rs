@@ -29,7 +29,7 @@ impl Circuit {
         let (is_regulated, substation) = (substation.is_some(), substation.unwrap_or_default());
         let mut leaders = self.busbars(states, &substation.absorbed);
         leaders.extend(self.nodes.len()..self.nodes.len() + substation.guards.len());
-        let mut replaced = HashMap::new();
+        let mut replaced: HashMap<_, _> = substation.spurs.iter().map(|&at| (at, None)).collect();
         for infeed in &substation.infeeds {
             replaced.extend(infeed.links.iter().map(|&at| (at, None)));
             replaced.insert(infeed.links[0], Some(&infeed.stand_in));

@@ -115,7 +115,8 @@ fn what_the_stand_ins_would_misread_is_refused() {
     regulated(&shunt).is_refused(&["bus 0", "shunt"]);
     let onward = town()
         .with("bus", json!({"vn_kv": 110}))
-        .with("line", json!({"from_bus": 0, "to_bus": 4}));
+        .with("line", json!({"from_bus": 0, "to_bus": 4}))
+        .with("load", json!({"bus": 4}));
     regulated(&onward)
         .setting("regulated_substation = true")
         .is_refused(&["line 1"]);

@@ -321,3 +321,64 @@ fn a_standby_cable_on_the_high_side_counts_towards_the_grids_limits_and_its_own(
     assert_near(&[least], &[charging - 8.0], 0.01);
     standby(0.02).is_refused(&["line 0", "more current than its limit"]);
 }
+
+/// The most by which a step of the real taps jumps over the band, at any supply.
+fn widest_jump(net: &Net) -> f64 {
+    let at = |tap: i32| net.clone().set("trafo", "tap_pos", tap).area().day();
+    let mut days = Vec::from_iter((-9..=9).map(at));
+    days.sort_by(|a, b| state(a, 1.0).0.total_cmp(&state(b, 1.0).0));
+    let jump = |pair: &[Day]| {
+        let supply = (0..20).fold(1.0, |it, _| it + 0.6 * (BAND[0] - state(&pair[0], it).0));
+        let supply = f64::clamp(supply, SUPPLY[0], SUPPLY[1]);
+        let [below, above] = [0, 1].map(|it| state(&pair[it], supply).0);
+        (above - BAND[1]).min(if below < BAND[0] + 1e-7 { 1.0 } else { 0.0 })
+    };
+    days.windows(2).map(jump).fold(0.0, f64::max)
+}
+
+#[test]
+fn no_step_jumps_over_the_band_under_load() {
+    let net = bank(&[json!({"vk_percent": 16, "tap_step_percent": 1.78})]);
+    let edge = Vec::from_iter(edge(&net));
+    for &power in &edge {
+        let jump = widest_jump(&loaded(&net, power));
+        assert!(jump < 1e-6, "{jump} at {power}");
+    }
+    assert!(widest_jump(&loaded(&net, edge[3] * 1.3)) > 1e-5);
+}
+
+#[test]
+fn a_standby_cable_counts_alike_if_it_has_joints_or_ends_at_an_empty_bus() {
+    let net = bank(&[json!({})]).set("ext_grid", "min_q_mvar", -8);
+    let net = (0..3).fold(net, |net, _| {
+        net.with("bus", json!({"vn_kv": 110, "max_vm_pu": 1.1}))
+    });
+    let cable = |net: Net, [from, to]: [usize; 2]| {
+        let cells = json!({"from_bus": from, "to_bus": to, "length_km": 5, "c_nf_per_km": 144, "max_i_ka": 0.6});
+        net.with("line", cells)
+    };
+    let ended = breaker(cable(cable(net, [0, 4]), [5, 4]), [5, 6], 1.0);
+    let open = json!({"bus": 5, "element": 1, "et": "l", "closed": false});
+    let charging = (110.0 * SUPPLY[1]).powi(2) * 100.0 * std::f64::consts::PI * 144e-8;
+    for net in [ended.clone().add("switch", open), ended.clone()] {
+        let day = regulated(&net).day();
+        assert_near(&[day.exchange.ranges[1][0]], &[charging - 8.0], 0.01);
+        assert_near(&[state(&day, 1.01).0], &[1.01], 1e-7);
+        // Each half alone draws 0.015 kA.
+        regulated(&net.clone().set("line", "max_i_ka", 0.02))
+            .is_refused(&["line 0", "more current than its limit"]);
+        regulated(&net.set("bus", "max_vm_pu", SUPPLY[1])).is_refused(&["bus 4", "voltage"]);
+    }
+    regulated(&ended.with("load", json!({"bus": 6})))
+        .setting("regulated_substation = true")
+        .is_refused(&["line 0"]);
+}
+
+#[test]
+fn a_spare_transformer_counts_towards_the_breaker_in_front_of_it() {
+    let spare = json!({"hv_bus": 4, "lv_bus": 2, "i0_percent": 5});
+    let open = json!({"bus": 2, "element": 1, "et": "t", "closed": false});
+    let net = bank(&[json!({"hv_bus": 4}), spare]).with("bus", json!({"vn_kv": 110}));
+    let (_, loading) = worst(&breaker(net.add("switch", open), [0, 4], 0.03));
+    assert!((0.95..1.0 + 1e-6).contains(&loading), "{loading}");
+}

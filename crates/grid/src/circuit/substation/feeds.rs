@@ -101,7 +101,7 @@ impl Scene<'_> {
             .filter(is_near)
             .any(Link::has_taps);
         let mut feeds = Vec::new();
-        for (at, link, high) in self.leaving(zone) {
+        for (at, link, high) in self.feeding(zone) {
             let (branch, low) = (&link.branch, 1 - high);
             let feed = match link.equipment {
                 Equipment::Winding { .. } if is_current && high == 0 => {

@@ -1,9 +1,10 @@
 //! The limits on a busbar's whole current that its transformers' stand-ins don't already keep:
-//! the ends of the taps, and the ratings under the current that circulates between unlike ratios.
+//! the ends and the steps of the taps, and the ratings under the current that circulates between unlike ratios.
 
 use super::Regulation;
 use super::chain::{Chain, Disc};
 use super::feeds::Feed;
+use super::travel::{gapless, tap_range};
 use crate::Complex;
 
 /// A disc counts as within another that it passes by this share of its radius.
@@ -19,11 +20,11 @@ pub(super) struct Guard {
 }
 
 /// Transformers in parallel, at one position of their taps.
-struct Bank {
+pub(super) struct Bank {
     chains: Vec<Chain>,
     /// With a current i into the busbar in all, the high side has `a v + b i`.
-    a: Complex,
-    b: Complex,
+    pub a: Complex,
+    pub b: Complex,
 }
 
 impl Bank {
@@ -51,9 +52,9 @@ fn runs(feeds: &[&Feed]) -> Option<Vec<Vec<Bank>>> {
                 .map(move |(it, by)| it.range[end] - by)
         };
         let (first, last) = (ends(0).reduce(f64::max)?, ends(1).reduce(f64::min)?);
-        let steps = (last - first).ceil().clamp(1.0, MOST_POSITIONS);
+        let steps = (last - first).ceil().min(MOST_POSITIONS);
         let bank = |step: usize| {
-            let position = first + (last - first) * step as f64 / steps;
+            let position = first + (last - first) * step as f64 / steps.max(1.0);
             let chains = feeds.iter().zip(&offsets);
             Bank::new(chains.map(|(it, by)| it.at(position + by)).collect())
         };
@@ -62,6 +63,11 @@ fn runs(feeds: &[&Feed]) -> Option<Vec<Vec<Bank>>> {
     let saved = taps.iter().map(|it| it.saved - taps[0].saved).collect();
     let runs = [vec![0.0; taps.len()], saved].into_iter().filter_map(run);
     Some(runs.collect::<Vec<_>>()).filter(|it| !it.is_empty())
+}
+
+/// Whether a run has every position. A longer range has more between them.
+fn is_whole(run: &[Bank]) -> bool {
+    run.len() as f64 <= MOST_POSITIONS
 }
 
 /// Two discs whose common part lies within all of `discs`. A blend of two discs holds their common
@@ -94,23 +100,6 @@ fn lens(discs: &[Disc], voltage: f64) -> Option<[Disc; 2]> {
         radius: it.radius - excess,
         ..it
     }))
-}
-
-/// The currents at which the first of a run still lifts the busbar to `lifted` from the lowest
-/// supply, and those at which its last still lowers it to the top of the band from the highest.
-fn tap_range(run: &[Bank], regulation: &Regulation, lifted: f64) -> [Disc; 2] {
-    let ([lowest, highest], top) = (regulation.supply, regulation.band[1]);
-    let (first, last, share) = (&run[0], &run[run.len() - 1], lifted / top);
-    [
-        Disc {
-            shunt: first.a / first.b * share * share,
-            radius: lowest / first.b.norm() * share,
-        },
-        Disc {
-            shunt: -last.a / last.b,
-            radius: (2.0 * last.a.norm() * top - highest) / last.b.norm(),
-        },
-    ]
 }
 
 /// The positions of a run at which some current up to `most` leaves the busbar in the band, and
@@ -188,8 +177,7 @@ impl<'a> Positions<'a> {
     pub fn step_past_the_band(&self) -> Option<f64> {
         let ([lowest, highest], [bottom, top]) = (self.regulation.supply, self.regulation.band);
         let in_use = |run: &[Bank]| {
-            // A longer range has positions between those.
-            let is_whole = run.len() as f64 <= MOST_POSITIONS;
+            let is_whole = is_whole(run);
             let pairs = run.windows(2).map(|it| [it[0].a.norm(), it[1].a.norm()]);
             let pairs = pairs
                 .filter(move |it| is_whole && it[1] * top >= lowest && it[0] * bottom <= highest);
@@ -294,6 +282,14 @@ impl<'a> Positions<'a> {
                 if let Some(pair) = broken.map(|&it| [it; 2]).or_else(|| lens(&discs, top)) {
                     add(format!("{} across its taps", feed.name), pair, true);
                 }
+            }
+        }
+        for run in self.runs.iter().filter(|it| is_whole(it)) {
+            let name = format!("the tap step of {}", feeds[0].name);
+            let (part, steps) = gapless(run, regulation, lifted);
+            add(name.clone(), tap_range(part, regulation, lifted), false);
+            for pair in steps.chunks(2) {
+                add(name.clone(), [pair[0], pair[pair.len() - 1]], false);
             }
         }
         guards

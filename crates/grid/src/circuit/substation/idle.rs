@@ -3,7 +3,7 @@
 
 use super::Scene;
 use crate::circuit::energise::{bridged, open};
-use crate::{Complex, Error, Result};
+use crate::{Branch, Complex, Error, Result};
 
 pub(super) struct Idle {
     pub nodes: Vec<usize>,
@@ -27,10 +27,7 @@ impl Scene<'_> {
                 _ => continue,
             };
             let currents = drawn.ends.map(|it| it.norm() * highest);
-            if (0..2).any(|end| currents[end] > branch.limits[end]) {
-                let cause = "it joins no two buses, yet draws more current than its limit";
-                return Err(Error::new(&self.circuit.file, &branch.name, cause));
-            }
+            self.check_idle(branch, currents)?;
             found.extend((currents != [0.0; 2]).then(|| Idle {
                 nodes,
                 admittance: drawn.total,
@@ -38,5 +35,13 @@ impl Scene<'_> {
             }));
         }
         Ok(found)
+    }
+
+    pub(super) fn check_idle(&self, branch: &Branch, currents: [f64; 2]) -> Result<()> {
+        if (0..2).any(|end| currents[end] > branch.limits[end]) {
+            let cause = "it feeds nothing, yet draws more current than its limit";
+            return Err(Error::new(&self.circuit.file, &branch.name, cause));
+        }
+        Ok(())
     }
 }

@@ -11,6 +11,8 @@ mod feeds;
 mod guards;
 mod idle;
 mod scene;
+mod spur;
+mod travel;
 
 use std::collections::BTreeMap;
 
@@ -55,10 +57,12 @@ pub(crate) struct Substation {
     /// With split busbars, each one's guards start with a head, which keeps nothing. These are the
     /// nodes that those end at, in the order of the file's transformers.
     pub heads: Vec<usize>,
-    /// The names of those that keep the ends of the taps, and are no equipment's rating.
+    /// The names of those that keep the ends and the steps of the taps, and are no equipment's rating.
     pub tap_ranges: Vec<String>,
     /// The least and the most P and Q, per unit, of the branches that hang on the high side and feed nothing.
     pub idle: [Complex; 2],
+    /// The closed links among those, which the network leaves out.
+    pub spurs: Vec<usize>,
     /// The rated switches whose limits the stand-ins keep, so that their ends are one bus.
     pub absorbed: Vec<usize>,
     /// Each rated coupler between two transformers' busbars, by its link, and what stands in for it.
@@ -85,7 +89,13 @@ impl Scene<'_> {
         let mut substation = Substation::default();
         let sections = self.sections(&zone, &feeds)?;
         if is_current {
-            let idle = self.idle_branches(&zone, regulation.supply[1])?;
+            let mut idle = self.idle_branches(&zone, regulation.supply[1])?;
+            for (at, _, high) in self.leaving(&zone) {
+                if let Some(spur) = self.spur(&zone, at, high) {
+                    idle.push(self.idle_spur(&spur, regulation.supply)?);
+                    substation.spurs.push(at);
+                }
+            }
             let drawn: Complex = idle.iter().map(|it| it.admittance.conj()).sum();
             let [low, high] = regulation.supply.map(|it| drawn * it * it);
             substation.idle = [f64::min, f64::max]

@@ -10,8 +10,8 @@ pub(crate) struct Scene<'a> {
     pub(super) occupied: Vec<bool>,
     /// For each node, the closed links that end there.
     incident: Vec<Vec<usize>>,
-    /// For each node, whether a link hangs there with its other end open.
-    has_open_link: Vec<bool>,
+    /// For each node, the links that hang there with their other end open.
+    pub(super) hanging: Vec<Vec<usize>>,
 }
 
 impl<'a> Scene<'a> {
@@ -24,12 +24,12 @@ impl<'a> Scene<'a> {
         let mut occupied = vec![false; circuit.nodes.len()];
         devices.for_each(|node| occupied[node] = true);
         let mut incident = vec![Vec::new(); circuit.nodes.len()];
-        let mut has_open_link = vec![false; circuit.nodes.len()];
+        let mut hanging = vec![Vec::new(); circuit.nodes.len()];
         for (at, link) in circuit.links.iter().enumerate() {
             for (node, is_connected) in link.ends().into_iter().zip(states[at]) {
                 match circuit.joins(link, states[at]) {
                     true => incident[node].push(at),
-                    false => has_open_link[node] |= is_connected,
+                    false => hanging[node].extend(is_connected.then_some(at)),
                 }
             }
         }
@@ -38,7 +38,7 @@ impl<'a> Scene<'a> {
             states,
             occupied,
             incident,
-            has_open_link,
+            hanging,
         }
     }
 
@@ -63,7 +63,7 @@ impl<'a> Scene<'a> {
     pub(super) fn is_bare(&self, node: usize) -> bool {
         !self.occupied[node]
             && self.circuit.nodes[node].bus.shunt == Complex::ZERO
-            && !self.has_open_link[node]
+            && self.hanging[node].is_empty()
     }
 
     /// The switches in a row that carry on from `node` just the current that came by the links
@@ -120,11 +120,17 @@ impl<'a> Scene<'a> {
             .map(|(at, link)| (at, link, usize::from(zone[link.branch.to])))
     }
 
+    /// Those that leave the high side, but for lines that lead to nothing.
+    pub(super) fn feeding(&self, zone: &[bool]) -> impl Iterator<Item = (usize, &'a Link, usize)> {
+        self.leaving(zone)
+            .filter(|&(at, _, high)| self.spur(zone, at, high).is_none())
+    }
+
     /// The on-load tap changers that feed the area, unless something else does too.
     pub fn tap_changers(&self) -> Vec<&'a Link> {
         let zone = self.high_side();
         let leaving = self
-            .leaving(&zone)
+            .feeding(&zone)
             .map(|(_, link, high)| link.changes_taps(high).then_some(link));
         leaving.collect::<Option<_>>().unwrap_or_default()
     }

@@ -89,7 +89,8 @@ impl Import {
 /// About the voltages that the tap changers which feed the area are set to hold, or else about the grid's.
 fn usual_band(circuit: &Circuit) -> [f64; 2] {
     let states = circuit.saved_states();
-    let changers = Scene::new(circuit, &states, std::iter::empty()).tap_changers();
+    let devices = circuit.devices.iter().map(|it| it.node);
+    let changers = Scene::new(circuit, &states, devices).tap_changers();
     let steps = changers
         .iter()
         .filter_map(|it| it.taps)
