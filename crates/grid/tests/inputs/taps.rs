@@ -299,7 +299,7 @@ fn a_band_narrower_than_a_step_is_refused_and_never_imported() {
         ..plain()
     };
     let day = imported(&import, &loaded(&net, Complex::ONE)).unwrap();
-    assert_near(&day.band, &[1.005, 1.035], 1.1e-3);
+    assert_near(&day.band, &[1.003, 1.037], 1e-6);
 }
 
 #[test]

@@ -21,6 +21,8 @@ use forecast::Profiles;
 
 /// Half of the usual band: a little more than half a tap changer's usual step.
 const HALF_BAND: f64 = 0.01;
+/// A band has room for this many steps of the taps, so that usual loads make none jump over it.
+const LOADED_STEP: f64 = 1.1;
 
 /// What a network file doesn't say.
 #[derive(Clone, Debug)]
@@ -98,8 +100,8 @@ fn usual_band(circuit: &Circuit) -> [f64; 2] {
     let step = steps.fold(0.0, f64::max);
     let about = |[low, high]: [f64; 2]| {
         let middle = low.midpoint(high);
-        // Taps can't keep a band that is narrower than their step.
-        let half = HALF_BAND.max((500.0 * step * middle).ceil() / 1000.0);
+        // Taps can't keep a band that is narrower than their step, which a load widens.
+        let half = HALF_BAND.max((500.0 * LOADED_STEP * step * middle).ceil() / 1000.0);
         [low.min(middle - half), high.max(middle + half)]
     };
     let bands = changers.iter().filter_map(|it| it.held).map(about);
