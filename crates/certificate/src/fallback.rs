@@ -3,7 +3,7 @@
 use grid::{Complex, Day, Period, narrow};
 use num_complex::Complex32;
 
-use crate::physics::{Model, Order, Prover, Unproven};
+use crate::physics::{Model, Prover, Unproven};
 use crate::polygon::dot;
 use crate::{ALLOWED_MISS, Failure};
 
@@ -191,7 +191,7 @@ impl<'a> Judge<'a> {
         };
         let mut prover = Prover::new(model.as_ref().map_err(Clone::clone)?);
         let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
-        let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), (&[], Order::Cut));
+        let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
         quick.or_else(thorough).map(|proof| proof.drifts)
     }
 }

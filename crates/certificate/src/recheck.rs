@@ -10,11 +10,10 @@ use summary::{Encoded, Summary};
 
 use crate::energy::{Accounts, upgraded};
 use crate::evidence::Page;
-use crate::physics::{Order, Prover};
+use crate::physics::Prover;
 use crate::polygon::length;
 use crate::{
-    Certified, Checker, Corner, Draft, Evidence, Facet, ProvenPeriod, ProvenTriangulation,
-    Rejected, Triangulation,
+    Certified, Checker, Corner, Draft, Evidence, Facet, ProvenPeriod, Rejected, Triangulation,
 };
 
 /// Each thread needs a prover's working space. With more, reading the files takes most of the time.
@@ -116,24 +115,21 @@ fn prove(
     if page.proved_powers != stage.proved_powers() {
         return Err(Rejected::period(index, CHANGED));
     }
-    let facets = (claimed.facets.iter())
-        .filter_map(|row| Facet::from_row(row, page.triangulation.poles.len()));
-    let facets = Vec::from_iter(facets);
-    let bound =
-        |proven: ProvenTriangulation| match agree(&page.triangulation, proven.triangulation()) {
-            true => checker.bound(proven, facets.clone()),
-            false => Err(Rejected::period(index, CHANGED)),
-        };
     // The release that made a triangulation finds the same one. Another must prove its pulls afresh.
     let proven = match stage.prove(prover, draft.clone()) {
-        Ok(proven) if proven.triangulation().is_same(&page.triangulation) => bound(proven)?,
+        Ok(proven) if proven.triangulation().is_same(&page.triangulation) => proven,
         _ => {
             let pulls = Vec::from_iter(page.triangulation.corners.iter().map(|it| it.pull));
-            let mut confirm =
-                |order| bound(stage.prove_with(prover, draft.clone(), Some((&pulls, order)))?);
-            confirm(Order::Cut).or_else(|_| confirm(Order::Uncut))?
+            stage.prove_with(prover, draft, Some(&pulls))?
         }
     };
+    if !agree(&page.triangulation, proven.triangulation()) {
+        return Err(Rejected::period(index, CHANGED));
+    }
+    let facets = (claimed.facets.iter())
+        .filter_map(|row| Facet::from_row(row, page.triangulation.poles.len()))
+        .collect();
+    let proven = checker.bound(proven, facets)?;
     (checker.with_outer(index, proven, &claimed.outer, (SLACK_MVA, slack)))
         .ok_or(Rejected::Differs("its outer bound leaves too much out"))
 }

@@ -2,7 +2,7 @@
 
 mod sampling;
 
-use flexgate_certificate::physics::{CENTRE, Model, Order, Proof, Prover, Unproven};
+use flexgate_certificate::physics::{CENTRE, Model, Proof, Prover, Unproven};
 use grid::testing::{Solution, newton, random_day};
 use grid::{Area, Complex, Conditions, Day, ForecastError, Limit, Network, Period, PowerFlow};
 use num_complex::Complex32;
@@ -486,12 +486,7 @@ fn only_pulls_that_are_enough_are_confirmed() {
             let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
                 outputs.copy_from_slice(&narrow(&case.witnesses[slot][end]));
             };
-            Prover::new(&model).confirm(
-                &case.period,
-                &mut outputs,
-                (&case.faces, &POLES),
-                (pulls, Order::Cut),
-            )
+            Prover::new(&model).confirm(&case.period, &mut outputs, (&case.faces, &POLES), pulls)
         };
         let breaks_a_limit = |[low, _]: &[Vec<Complex>; 2]| {
             let found = solve(&case.day, &case.period, low, case.day.band[0]).unwrap();

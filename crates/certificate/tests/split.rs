@@ -2,7 +2,7 @@
 
 mod sampling;
 
-use flexgate_certificate::physics::{CENTRE, Model, Order, Prover};
+use flexgate_certificate::physics::{CENTRE, Model, Prover};
 use grid::{Area, AreaFiles, Complex, Conditions, Day};
 use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
@@ -70,7 +70,7 @@ fn the_exchange_is_within_its_bound_at_any_voltage_of_each_busbar() {
         let (mut prover, faces) = (Prover::new(&model), [[CENTRE]]);
         let proof = match seed % 4 < 2 {
             true => prover.prove(&period, &mut outputs, &faces, &[]),
-            false => prover.confirm(&period, &mut outputs, (&faces, &[]), (&[], Order::Cut)),
+            false => prover.confirm(&period, &mut outputs, (&faces, &[]), &[]),
         };
         let proof = proof.unwrap();
         let vertex = proof.vertex(CENTRE);

@@ -9,7 +9,7 @@ use summary::Digest;
 use super::outer::hinted_outputs;
 use super::{Checker, Draft, proved_powers};
 use crate::energy::Gains;
-use crate::physics::{Order, Proof, Prover, prefetch};
+use crate::physics::{Proof, Prover, prefetch};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Triangulation};
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
@@ -104,7 +104,7 @@ impl<'a> Stage<'a> {
         &mut self,
         prover: &mut Prover,
         draft: Draft,
-        pulls: Option<(&[f64], Order)>,
+        pulls: Option<&[f64]>,
     ) -> Result<ProvenTriangulation, Rejected> {
         let (day, period) = (self.checker.day, self.period);
         if !prover.is_for(&self.checker.model) {

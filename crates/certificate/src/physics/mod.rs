@@ -39,7 +39,7 @@ use crate::first;
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
 pub(crate) use lanes::{prefetch, prefetch_one};
-pub use model::{Model, Order, Piece};
+pub use model::{Model, Piece};
 pub(crate) use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
 pub use skeleton::CENTRE;
@@ -56,8 +56,8 @@ const LEAST_PULLS: [f64; 9] = [0.0, 0.04, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 
 pub struct Prover<'a> {
     model: &'a Model<'a>,
     space: Enclosure,
-    /// The model in full and its own space in each order, once [`Self::confirm`] has needed them.
-    in_full: [Option<Box<(Model<'a>, Enclosure)>>; 2],
+    /// The model in full and its own space, once [`Self::confirm`] has needed them.
+    in_full: Option<Box<(Model<'a>, Enclosure)>>,
     /// The first release's model, once one of its proofs has needed it.
     first: Option<Box<first_prover::physics::Model<'a>>>,
 }
@@ -67,7 +67,7 @@ impl<'a> Prover<'a> {
         Self {
             model,
             space: Enclosure::default(),
-            in_full: [None, None],
+            in_full: None,
             first: None,
         }
     }
@@ -117,11 +117,11 @@ impl<'a> Prover<'a> {
         period: &Period,
         outputs: Outputs,
         (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
-        (pulls, order): (&[f64], Order),
+        pulls: &[f64],
     ) -> Result<Proof, Unproven> {
-        let (model, space) = &mut **match &mut self.in_full[order as usize] {
+        let (model, space) = &mut **match &mut self.in_full {
             Some(built) => built,
-            none => none.insert(Box::new((self.model.in_full(order)?, Enclosure::default()))),
+            none => none.insert(Box::new((self.model.in_full()?, Enclosure::default()))),
         };
         let skeleton = &Skeleton::new(faces, poles);
         let claim = Claim {

@@ -5,7 +5,7 @@ mod network;
 #[path = "../sampling/mod.rs"]
 mod sampling;
 
-use flexgate_certificate::physics::{CENTRE, Model, Order, Proof, Prover, Unproven};
+use flexgate_certificate::physics::{CENTRE, Model, Proof, Prover, Unproven};
 use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
@@ -95,9 +95,7 @@ impl Cell {
         };
         let (model, faces) = (Model::new(day)?, [[CENTRE, 1, 2]]);
         match is_thorough {
-            true => {
-                Prover::new(&model).confirm(period, &mut outputs, (&faces, &[]), (&[], Order::Cut))
-            }
+            true => Prover::new(&model).confirm(period, &mut outputs, (&faces, &[]), &[]),
             false => Prover::new(&model).prove(period, &mut outputs, &faces, &[]),
         }
     }

@@ -53,16 +53,6 @@ pub use trunk::Part;
 /// A network whose sweeps may round by more than this share is refused.
 const MOST_ROUNDING: f32 = 0.1;
 
-/// The order in which a thorough proof eliminates a mesh's buses. Each gives a true M, and neither
-/// is always the tighter.
-#[derive(Clone, Copy, Debug)]
-pub enum Order {
-    /// That of the strands.
-    Cut,
-    /// The network's own, which the first edition's proofs had.
-    Uncut,
-}
-
 /// A day's network, ready for proofs. Build it once and share it between threads.
 #[derive(Clone, Debug)]
 pub struct Model<'a> {
@@ -114,23 +104,15 @@ impl<'a> Model<'a> {
     }
 
     /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
-    pub(super) fn in_full(&self, order: Order) -> Result<Self, Unproven> {
-        let edition = match order {
-            Order::Uncut => Edition::First,
-            Order::Cut => Edition::Current,
-        };
-        Self::build(self.day, edition, false)
+    pub(super) fn in_full(&self) -> Result<Self, Unproven> {
+        Self::build(self.day, Edition::Current, false)
     }
 
     fn build(day: &'a Day, edition: Edition, has_laterals: bool) -> Result<Self, Unproven> {
         let (buses, circuit) = (day.network.buses.len(), Circuit::new(day, edition));
         let mut layout = Layout::new(buses, &circuit.links);
         let burdens = cuts::burdens(day, &layout);
-        // M depends on the order of a mesh's buses, and the first edition's proofs had no cuts to change it.
-        let cuts = match has_laterals || edition != Edition::First {
-            true => cuts::cut(&circuit.links, &mut layout, &burdens),
-            false => Vec::new(),
-        };
+        let cuts = cuts::cut(&circuit.links, &mut layout, &burdens);
         let rated = Rated::new(&day.network, &circuit.no_load, &layout)?;
         let most_flows =
             Vec::from_iter((0..buses).map(|bus| f64::from(rated.screen(bus)[0]).recip()));

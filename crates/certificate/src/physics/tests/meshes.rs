@@ -79,7 +79,7 @@ fn a_coupler_in_a_ring_of_loads_leaves_the_exchange_sharp() {
 fn the_junctions_bound_holds_every_response() {
     let day = cases::street_grid();
     let model = Model::new(&day).unwrap();
-    for model in [model.in_full(crate::physics::Order::Cut).unwrap(), model] {
+    for model in [model.in_full().unwrap(), model] {
         let mesh = model.meshes.iter().max_by_key(|it| it.rows.len()).unwrap();
         let (outline, sweep, mut totals) = (&mesh.outline, &mesh.outline.sweep, [0.0; 2]);
         for bus in 1..=outline.kept {

@@ -30,7 +30,7 @@ pub fn with_pair<T>(
 ) -> Option<T> {
     let (mut model, skeleton) = (Model::new(&case.day).unwrap(), &cases::skeleton());
     if is_thorough {
-        model = model.in_full(crate::physics::Order::Cut).unwrap();
+        model = model.in_full().unwrap();
     }
     let claim = Claim {
         model: &model,
