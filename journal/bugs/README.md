@@ -11,24 +11,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | open |
-| [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | open |
-| [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | open |
-| [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | open |
-| [band-ends-move-charge](band-ends-move-charge.md) | 2 | open |
-| [coupler-out-overload](coupler-out-overload.md) | 2 | open |
+| [former-cluster-returns](former-cluster-returns.md) | 1 | open, and no fix is possible |
+| [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
+| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
-| [split-busbars-miss](split-busbars-miss.md) | 2 | open |
-| [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | open |
-| [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
-| [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | open |
-| [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | open |
-| [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | open |
-| [strained-error-too-large](strained-error-too-large.md) | 3 | open |
-| [title-with-number-refused](title-with-number-refused.md) | 3 | open |
+| [survivor-stops-restored](survivor-stops-restored.md) | 3 | open |
+| [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
@@ -37,12 +27,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [backup-goes-back](backup-goes-back.md) | 1 | fixed |
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
+| [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
 | [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
 | [check-passes-changed-limits](check-passes-changed-limits.md) | 1 | fixed |
 | [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
 | [clock-blip-drops-running](clock-blip-drops-running.md) | 1 | fixed |
+| [clock-jump-while-cut-off](clock-jump-while-cut-off.md) | 1 | fixed |
 | [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
 | [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
+| [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
 | [dangling-link-drops-input](dangling-link-drops-input.md) | 1 | fixed |
 | [dead-bus-shown-live](dead-bus-shown-live.md) | 1 | fixed |
 | [dear-area-spoils-all](dear-area-spoils-all.md) | 1 | fixed |
@@ -62,16 +55,22 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
 | [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
+| [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | fixed |
+| [first-release-ignores-fixed-solar](first-release-ignores-fixed-solar.md) | 1 | fixed |
+| [first-release-proofs-refused](first-release-proofs-refused.md) | 1 | fixed |
 | [fixed-solar-has-no-error](fixed-solar-has-no-error.md) | 1 | fixed |
 | [folder-gone-drops-outages](folder-gone-drops-outages.md) | 1 | fixed |
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
+| [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
+| [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed, but for `former-cluster-returns` |
 | [half-changed-members-forget](half-changed-members-forget.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
 | [idle-connections-kill-replicas](idle-connections-kill-replicas.md) | 1 | fixed |
+| [idle-high-side-ignored](idle-high-side-ignored.md) | 1 | fixed |
 | [import-band-ignores-tap-control](import-band-ignores-tap-control.md) | 1 | fixed |
 | [import-charge-offset](import-charge-offset.md) | 1 | fixed |
 | [import-commands-fixed-plant](import-commands-fixed-plant.md) | 1 | fixed |
@@ -99,6 +98,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [one-link-skips-all](one-link-skips-all.md) | 1 | fixed |
 | [one-store-overloads-grid](one-store-overloads-grid.md) | 1 | fixed |
 | [one-summary-stops-all](one-summary-stops-all.md) | 1 | fixed |
+| [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
 | [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
 | [outputs-only-safe-mid-band](outputs-only-safe-mid-band.md) | 1 | fixed |
 | [outputs-overwrite-devices](outputs-overwrite-devices.md) | 1 | fixed |
@@ -109,7 +109,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
 | [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
+| [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
+| [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
 | [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
@@ -127,18 +129,24 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [revoke-unretires](revoke-unretires.md) | 1 | fixed |
 | [revoked-area-keeps-outputs](revoked-area-keeps-outputs.md) | 1 | fixed |
 | [revoked-key-locks-out](revoked-key-locks-out.md) | 1 | fixed |
+| [rollback-overwrites-backup](rollback-overwrites-backup.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
 | [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
+| [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
+| [self-formed-replica-erases](self-formed-replica-erases.md) | 1 | fixed |
 | [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
 | [shortage-passes-capability-curve](shortage-passes-capability-curve.md) | 1 | fixed |
+| [slow-clock-restart-unbooks](slow-clock-restart-unbooks.md) | 1 | fixed |
 | [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
 | [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
+| [standby-and-back](standby-and-back.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
+| [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
@@ -162,22 +170,26 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [alarms-vanish-when-silent](alarms-vanish-when-silent.md) | 2 | fixed |
 | [api-hides-running-period](api-hides-running-period.md) | 2 | fixed |
 | [archive-keeps-damage](archive-keeps-damage.md) | 2 | fixed |
+| [area-runs-through-restore](area-runs-through-restore.md) | 2 | fixed |
 | [areas-share-state](areas-share-state.md) | 2 | fixed |
 | [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
+| [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
 | [chp-limit-outside-outer](chp-limit-outside-outer.md) | 2 | fixed |
 | [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
 | [console-misses-late-opening](console-misses-late-opening.md) | 2 | fixed |
 | [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
+| [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
+| [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
 | [export-limit-empties-set](export-limit-empties-set.md) | 2 | fixed |
@@ -187,16 +199,22 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fallback-fails-inside-set](fallback-fails-inside-set.md) | 2 | fixed |
 | [far-scheduler-idle](far-scheduler-idle.md) | 2 | fixed |
 | [fast-clock-lifts-deadline](fast-clock-lifts-deadline.md) | 2 | fixed |
+| [fast-clock-move-idles-batteries](fast-clock-move-idles-batteries.md) | 2 | fixed |
 | [fast-clock-overdraws](fast-clock-overdraws.md) | 2 | fixed |
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
+| [feasible-day-refused](feasible-day-refused.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
 | [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
 | [form-again-claims-all](form-again-claims-all.md) | 2 | fixed |
+| [fuelled-plant-taken-for-wind](fuelled-plant-taken-for-wind.md) | 2 | fixed |
 | [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
 | [future-charge-believed](future-charge-believed.md) | 2 | fixed |
+| [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
+| [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
+| [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
 | [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
 | [import-cuts-plant](import-cuts-plant.md) | 2 | fixed |
@@ -219,6 +237,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
 | [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 2 | fixed |
+| [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
@@ -228,12 +247,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
+| [one-replica-confirms-wrong-clock](one-replica-confirms-wrong-clock.md) | 2 | fixed |
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
 | [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [phantom-revocation](phantom-revocation.md) | 2 | fixed |
+| [plain-outputs-pass-exchange-limit](plain-outputs-pass-exchange-limit.md) | 2 | fixed |
 | [power-cut-stops-schedulers](power-cut-stops-schedulers.md) | 2 | fixed |
 | [pp2-other-meaning](pp2-other-meaning.md) | 2 | fixed |
 | [pp3-second-tap](pp3-second-tap.md) | 2 | fixed |
@@ -242,19 +263,24 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [put-accepts-refused-input](put-accepts-refused-input.md) | 2 | fixed |
 | [put-accepts-unknown-feeder](put-accepts-unknown-feeder.md) | 2 | fixed |
 | [put-holds-up-folder](put-holds-up-folder.md) | 2 | fixed |
+| [put-takes-older-reading](put-takes-older-reading.md) | 2 | fixed |
+| [python-short-timeout-sticks](python-short-timeout-sticks.md) | 2 | fixed |
 | [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
 | [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
 | [rated-coupler-refused](rated-coupler-refused.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
+| [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
+| [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
+| [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
@@ -262,10 +288,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
 | [slow-aim-leaves-other-unguarded](slow-aim-leaves-other-unguarded.md) | 2 | fixed |
+| [slow-clock-restart-idles-batteries](slow-clock-restart-idles-batteries.md) | 2 | fixed |
 | [slow-clock-skips](slow-clock-skips.md) | 2 | fixed |
 | [slow-file-server-idles-batteries](slow-file-server-idles-batteries.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
+| [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
@@ -274,6 +302,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
 | [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
 | [switching-drops-charging](switching-drops-charging.md) | 2 | fixed |
+| [tap-range-refuses-area](tap-range-refuses-area.md) | 2 | fixed |
+| [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
@@ -287,36 +317,56 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
+| [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
+| [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
+| [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
+| [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
+| [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
+| [enrol-hides-standing](enrol-hides-standing.md) | 3 | fixed |
+| [explain-ignores-trial](explain-ignores-trial.md) | 3 | fixed |
+| [explain-misses-skip](explain-misses-skip.md) | 3 | fixed |
+| [explain-says-it-held](explain-says-it-held.md) | 3 | fixed |
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
 | [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
+| [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
+| [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | fixed |
 | [import-refuses-wind-series](import-refuses-wind-series.md) | 3 | fixed |
 | [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
 | [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
+| [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
 | [quick-readings-starve-summary](quick-readings-starve-summary.md) | 3 | fixed |
+| [raised-penalties-inflate-savings](raised-penalties-inflate-savings.md) | 3 | fixed |
 | [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
+| [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
+| [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
+| [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
+| [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
+| [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
+| [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
+| [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |
 | [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
