@@ -16,6 +16,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
+| [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
@@ -78,6 +79,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-row-labels](import-row-labels.md) | 1 | fixed |
 | [import-scale-factor](import-scale-factor.md) | 1 | fixed |
 | [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
+| [late-echo-flips-tie](late-echo-flips-tie.md) | 1 | fixed |
 | [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
 | [late-order](late-order.md) | 1 | fixed |
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
@@ -109,6 +111,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
 | [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
+| [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
@@ -150,6 +153,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
+| [switch-taken-for-known](switch-taken-for-known.md) | 1 | fixed |
 | [switched-battery-keeps-old-charge](switched-battery-keeps-old-charge.md) | 1 | fixed |
 | [switched-in-battery-keeps-old-charge](switched-in-battery-keeps-old-charge.md) | 1 | fixed |
 | [switched-spare-counts-as-regulating](switched-spare-counts-as-regulating.md) | 1 | fixed |
@@ -227,6 +231,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
 | [late-news-clamped](late-news-clamped.md) | 2 | fixed |
 | [late-pass-counts-lost-minutes](late-pass-counts-lost-minutes.md) | 2 | fixed |
+| [late-reading-undoes-fast-meter](late-reading-undoes-fast-meter.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
 | [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
@@ -273,6 +278,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
+| [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
@@ -294,12 +300,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
 | [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
+| [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
 | [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
 | [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
+| [submit-outruns-enrolment](submit-outruns-enrolment.md) | 2 | fixed |
 | [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
 | [switching-drops-charging](switching-drops-charging.md) | 2 | fixed |
 | [tap-range-refuses-area](tap-range-refuses-area.md) | 2 | fixed |
@@ -342,6 +350,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
 | [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
+| [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
@@ -360,6 +369,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
+| [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
@@ -370,5 +380,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
+| [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
