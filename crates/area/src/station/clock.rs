@@ -1,13 +1,17 @@
 //! The time that says which period is running. It is the machine's, unless most replicas agree
 //! that that is wrong.
+//!
+//! What is dated before they have been heard notes the clock's *origin*: when it would say that the
+//! machine booted. Any jump or correction moves that. The date is right only if they confirm that origin.
 
 use std::convert::Infallible;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use jiff::{SignedDuration, Timestamp};
-use protocol::calls::Ping;
-use protocol::{Client, Survey};
+use protocol::Client;
 use tokio::time::{sleep, timeout};
 
 use super::guard::Job;
@@ -27,12 +31,12 @@ const EVERY: Duration = Duration::from_mins(1);
 
 pub struct Clock {
     machine: Box<dyn Fn() -> Timestamp + Send + Sync>,
+    /// How long the machine has run. Nothing sets it.
+    uptime: Box<dyn Fn() -> Duration + Send + Sync>,
     correction: Mutex<SignedDuration>,
-    /// What the machine said when it was last looked at for a jump.
-    mark: Mutex<Option<(Timestamp, Instant)>>,
+    /// The machine's own origin, when it was last looked at for a jump.
+    mark: Mutex<Option<Timestamp>>,
     compared_at: Mutex<Option<Instant>>,
-    /// Whether one replica has agreed with it since its last jump, and the rest have yet to be heard.
-    pub has_seemed_right: Mutex<bool>,
 }
 
 /// A time that was `ago` before `now`.
@@ -40,17 +44,33 @@ pub struct Clock {
 pub struct Stamp {
     pub now: Timestamp,
     pub ago: Duration,
-    pub is_checked: bool,
+    /// The clock's origin, if that has yet to be confirmed.
+    pub unchecked: Option<Timestamp>,
+}
+
+/// Where the system doesn't say, it counts from the process's start, and a restart looks like a boot.
+fn uptime() -> impl Fn() -> Duration {
+    let text = std::fs::read_to_string("/proc/uptime").unwrap_or_default();
+    let seconds = text.split(['.', ' ']).next().and_then(|it| it.parse().ok());
+    let (before, started) = (Duration::from_secs(seconds.unwrap_or(0)), Instant::now());
+    move || before + started.elapsed()
 }
 
 impl Clock {
     pub fn new(machine: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
+        Self::with_uptime(machine, uptime())
+    }
+
+    pub fn with_uptime(
+        machine: impl Fn() -> Timestamp + Send + Sync + 'static,
+        uptime: impl Fn() -> Duration + Send + Sync + 'static,
+    ) -> Self {
         Self {
             machine: Box::new(machine),
+            uptime: Box::new(uptime),
             correction: Mutex::default(),
             mark: Mutex::default(),
             compared_at: Mutex::default(),
-            has_seemed_right: Mutex::default(),
         }
     }
 
@@ -66,20 +86,28 @@ impl Clock {
         Stamp {
             now: self.now(),
             ago,
-            is_checked: self.is_checked(),
+            unchecked: self.unchecked(),
         }
     }
 
-    /// Whether it has been compared with the registry's since the start, and since any jump.
-    pub fn is_checked(&self) -> bool {
+    fn origin(&self) -> Timestamp {
+        self.machines_origin() + self.correction()
+    }
+
+    fn machines_origin(&self) -> Timestamp {
+        (self.machine)() - (self.uptime)()
+    }
+
+    /// Its origin, unless it has been compared with the registry's since the start, and since any jump.
+    pub fn unchecked(&self) -> Option<Timestamp> {
         let is_compared = lock(&self.compared_at).is_some();
-        is_compared && !self.has_jumped()
+        (!is_compared || self.has_jumped()).then(|| self.origin())
     }
 
     /// How far it has jumped ahead, unless it has only started.
     fn jump(&self) -> Option<SignedDuration> {
-        let (time, instant) = (*lock(&self.mark))?;
-        Some((self.machine)().duration_since(time + instant.elapsed()))
+        let mark = (*lock(&self.mark))?;
+        Some(self.machines_origin().duration_since(mark))
     }
 
     /// A start counts as a jump.
@@ -87,22 +115,21 @@ impl Clock {
         self.jump().is_none_or(|it| it.abs() > TOLERANCE)
     }
 
-    /// Whether the first replica to answer has the same time.
-    async fn seems_right(&self, client: &Client) -> bool {
-        let one = client.giving_up_after(ANSWER).call(Ping {}).await;
-        one.is_ok_and(|it| it.now.duration_since(self.now()).abs() <= TOLERANCE)
-    }
-
-    /// How far the machine is behind most replicas, if they agree. It said `before` as they were asked.
-    fn lag(&self, Survey(answers): Survey, before: Timestamp) -> Option<SignedDuration> {
+    /// How far the machine is behind most of the `replicas`, if they agree. It said `before` as they
+    /// were asked.
+    fn lag(
+        &self,
+        times: &[Timestamp],
+        replicas: usize,
+        before: Timestamp,
+    ) -> Option<SignedDuration> {
         if (self.machine)().duration_since(before).abs() > TOLERANCE {
             return None;
         }
-        let times = answers.iter().filter_map(|it| it.1.as_ref().ok());
-        let lags = Vec::from_iter(times.map(|it| it.now.duration_since(before)));
+        let lags = Vec::from_iter(times.iter().map(|it| it.duration_since(before)));
         let is_shared = |own: &&SignedDuration| {
             let near = lags.iter().filter(|it| (**it - **own).abs() <= TOLERANCE);
-            2 * near.count() > answers.len()
+            2 * near.count() > replicas
         };
         let lag = lags.iter().filter(is_shared).min_by_key(|it| it.abs())?;
         // The answers' delays must not move it to and fro.
@@ -133,80 +160,90 @@ impl Station {
 
     /// A jump is checked before it can end a period.
     pub async fn check_jump(&self, client: &Client) {
-        let clock = &self.clock;
-        if !self.config.trial && clock.has_jumped() {
+        if !self.config.trial && self.clock.has_jumped() {
             self.note_jump();
-            // A replica that is down makes a survey slow, so one that agrees will do until that comes.
-            let check = async {
-                let seems_right = clock.seems_right(client).await;
-                *lock(&clock.has_seemed_right) = seems_right;
-                if !seems_right {
-                    self.compare_clocks(client).await;
-                }
-            };
-            _ = timeout(PAUSE, check).await;
+            _ = timeout(PAUSE, self.compare_clocks(client)).await;
         }
     }
 
     pub(super) fn note_jump(&self) {
         let clock = &self.clock;
-        // The next check is of the new time, and says nothing against what was dated before.
-        if std::mem::take(&mut *lock(&clock.has_seemed_right)) {
-            self.confirm_dates(SignedDuration::ZERO);
-        }
-        // No time that really passes takes it back, so it was wrong before or is now.
-        if clock.jump().is_some_and(|it| it < -WRONG) {
-            self.distrust_record();
+        if let Some(jump) = clock.jump() {
+            if (jump - clock.correction()).abs() <= WRONG {
+                // It has been set to the time that the area went by.
+                *lock(&clock.correction) = SignedDuration::ZERO;
+                self.warn("clock", None);
+            } else if jump < -WRONG {
+                // No time that really passes takes it back, so it was wrong before or is now.
+                self.review_record();
+            }
         }
         *lock(&clock.compared_at) = None;
-        *lock(&clock.mark) = Some(((clock.machine)(), Instant::now()));
+        *lock(&clock.mark) = Some(clock.machines_origin());
     }
 
+    /// It doesn't wait for a silent replica once most agree.
     async fn compare_clocks(&self, client: &Client) {
         let before = (self.clock.machine)();
-        let survey = client.survey(ANSWER).await;
-        // An area with nothing to send would not notice otherwise.
-        let is_cut_off = survey.0.iter().all(|it| it.1.is_err());
-        self.warn(CUT_OFF, is_cut_off.then(|| "no replica answers it".into()));
-        if let Some(lag) = self.clock.lag(survey, before) {
-            self.correct_clock(lag);
+        let mut pings = FuturesUnordered::from_iter(client.pings(ANSWER));
+        let (replicas, mut times) = (pings.len(), Vec::new());
+        while let Some((_, answer)) = pings.next().await {
+            times.extend(answer.map(|it| it.now));
+            if let Some(lag) = self.clock.lag(&times, replicas, before) {
+                self.correct_clock(lag);
+                break;
+            }
         }
+        // An area with nothing to send would not notice otherwise.
+        let is_cut_off = times.is_empty();
+        self.warn(CUT_OFF, is_cut_off.then(|| "no replica answers it".into()));
     }
 
-    /// The outputs changed at times that are now unknown, if they did since the clock was checked.
-    fn distrust_record(&self) {
+    /// The outputs changed at times that are now unknown, if an unchecked clock with another origin
+    /// dated them.
+    fn review_record(&self) {
         let ties = lock(&self.ties);
         let mut followed = lock(&self.followed);
+        let origin = self.clock.origin();
+        let is_same = |it: &Timestamp| it.duration_since(origin).abs() <= WRONG;
+        if followed.unchecked.iter().flatten().all(is_same) {
+            return;
+        }
         match ties.as_ref().map(|it| it.is_live) {
-            _ if !followed.is_unchecked => return,
             None => followed.doubt(self.now()),
             Some(true) => followed.lose(self.now()),
             Some(false) => {}
         }
+        followed.unchecked = Some([origin; 2]);
         self.ask(Job::Book);
         self.input_changed();
     }
 
-    /// Takes what is unchecked as checked, once files' arrivals are moved by `shift`.
+    /// Takes what is unchecked as checked, now that the correction has changed by `shift`.
     fn confirm_dates(&self, shift: SignedDuration) {
-        if std::mem::take(&mut lock(&self.followed).is_unchecked) {
+        self.review_record();
+        if lock(&self.followed).unchecked.take().is_some() {
             self.ask(Job::Book);
         }
-        if let Ok(inputs) = &self.inbox.snapshot().value
-            && lock(&inputs.gauges).check(shift, &inputs.charges)
-        {
-            self.ask(Job::Readings);
+        if let Ok(inputs) = &self.inbox.snapshot().value {
+            let mut gauges = lock(&inputs.gauges);
+            let moved = (gauges.origin).map_or(shift, |it| self.clock.origin().duration_since(it));
+            let moved = Some(moved).filter(|it| it.abs() > TOLERANCE);
+            let is_news = gauges.check(moved.unwrap_or_default(), &inputs.charges);
+            drop(gauges);
+            if is_news {
+                self.ask(Job::Readings);
+            }
+            if is_news && moved.is_some() {
+                self.input_changed();
+            }
         }
     }
 
     /// Goes by a machine that is `lag` behind, and mends what it has dated since the last check.
     pub(super) fn correct_clock(&self, lag: SignedDuration) {
         let shift = lag - std::mem::replace(&mut *lock(&self.clock.correction), lag);
-        if shift.abs() > WRONG {
-            self.distrust_record();
-        }
         *lock(&self.clock.compared_at) = Some(Instant::now());
-        *lock(&self.clock.has_seemed_right) = false;
         self.confirm_dates(shift);
         if !shift.is_zero() {
             let inbox = self.inbox.clone();

@@ -104,7 +104,9 @@ impl Station {
             }
         }
         if has_written || is_changed {
-            followed.is_unchecked |= (has_moved || is_changed) && !self.clock.is_checked();
+            if has_moved || is_changed {
+                followed.rely_on(&self.clock);
+            }
             followed.cycle = aims[aims.len() - 1].output.cycle;
             followed.forget_before(aims[0].output.start);
             self.ask(Job::Book);

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use super::charge::LONGEST_PROJECTION;
+use super::clock::Clock;
 use super::gain::{self, Gain, Gains};
 use crate::agent::Setting;
 
@@ -67,11 +68,11 @@ pub struct Followed {
     doubted_at: Option<Timestamp>,
     #[serde(skip)]
     pub is_copy: bool,
-    /// Whether some of it was dated by a clock that has yet to be checked.
-    pub is_unchecked: bool,
+    /// The earliest and the latest origin of the unchecked clocks that some of it was dated or judged by.
+    pub unchecked: Option<[Timestamp; 2]>,
     /// That of the last process that kept it, or 0.
     pub incarnation: u64,
-    /// Whether the area has an alarm, and whether it had one when this was loaded.
+    /// Whether the area or the registry has an alarm of it, and whether that was so when this was loaded.
     pub has_alarm: bool,
     #[serde(skip)]
     had_alarm: bool,
@@ -84,7 +85,7 @@ pub struct Followed {
 impl Followed {
     /// `standing` is what the output files have now. Where the record says otherwise, one of them
     /// has been lost or put back, and nothing is known of the time since.
-    pub fn load(disk: &dyn Disk, state: &Path, standing: Standing, now: Timestamp) -> Self {
+    pub fn load(disk: &dyn Disk, state: &Path, standing: Standing, clock: &Clock) -> Self {
         let (saved_at, mut followed) = match FORMAT.load::<(SystemTime, Self)>(disk, FILE) {
             Ok(None) => (SystemTime::now(), Self::default()),
             Ok(Some(saved)) => saved,
@@ -99,12 +100,14 @@ impl Followed {
         let made_at = state.join(FILE).metadata().and_then(|it| it.created());
         followed.is_copy = made_at.is_ok_and(|it| it > saved_at + COPIED_AFTER);
         let periods = standing.keys().chain(followed.standing.keys());
-        let mut begun = periods.filter(|start| **start < now);
-        if followed.is_copy
-            || begun.any(|start| standing.get(start) != followed.standing.get(start))
-        {
+        let differs = |start: &&Timestamp| standing.get(start) != followed.standing.get(start);
+        let (first, now) = (periods.filter(differs).min().copied(), clock.now());
+        if followed.is_copy || first.is_some_and(|start| start < now) {
             followed.doubt(now);
-            followed.is_unchecked = true;
+        }
+        // Only the clock says that a period has yet to begin.
+        if followed.is_copy || first.is_some() {
+            followed.rely_on(clock);
         }
         followed.had_alarm = followed.has_alarm;
         followed
@@ -153,21 +156,34 @@ impl Followed {
             && (setting.incarnation > self.incarnation + 1 || setting.has_alarm && !self.had_alarm)
     }
 
+    /// Notes that the record is right only if the clock now is.
+    pub fn rely_on(&mut self, clock: &Clock) {
+        if let Some(origin) = clock.unchecked() {
+            let [earliest, latest] = self.unchecked.unwrap_or([origin; 2]);
+            self.unchecked = Some([earliest.min(origin), latest.max(origin)]);
+        }
+    }
+
     /// For [`Self::settle`] to act on.
     pub fn doubt(&mut self, now: Timestamp) {
         self.doubted_at = Some(now);
     }
 
     /// Call once the registry has first answered. Results that it lacks show that it is old or lost.
-    /// A trial's plant is read after each period, so nothing there depends on that. Returns whether
-    /// it was lost.
-    pub fn settle(&mut self, setting: &Setting, is_rolled_back: bool, now: Timestamp) -> bool {
+    /// A trial's plant is read after each period, so nothing there depends on that.
+    pub fn settle(&mut self, setting: &Setting, is_rolled_back: bool, clock: &Clock) {
+        let now = clock.now();
         let (cycle, from) = setting.reported.unwrap_or_default();
         let missed = cycle.saturating_sub(self.cycle);
         let is_behind = is_rolled_back || missed > 1 || missed == 1 && from < now;
         let lost_at = is_behind.then_some(now).or(self.doubted_at.take());
         let lost_at = lost_at.filter(|_| setting.is_live);
-        lost_at.map(|time| self.lose(time)).is_some()
+        if lost_at.is_some() || missed == 1 {
+            self.rely_on(clock);
+        }
+        if let Some(time) = lost_at {
+            self.lose(time);
+        }
     }
 
     pub fn lose(&mut self, now: Timestamp) {

@@ -27,6 +27,9 @@ pub struct Gauges {
     seen_at: Timestamp,
     /// Whether that is by a clock that has yet to be checked.
     is_unchecked: bool,
+    /// That clock's origin, if it was this process's.
+    #[serde(skip)]
+    pub origin: Option<Timestamp>,
     /// Each store's latest reading that was not in the future.
     newest: BTreeMap<String, (Timestamp, f64)>,
 }
@@ -52,7 +55,8 @@ impl Gauges {
         if file != self.file {
             // It came after the last, whatever its sender says, unless the clock has been set back.
             after.seen_at = (came.now - came.ago).max(self.seen_at.min(came.now));
-            (after.file, after.is_unchecked) = (file, !came.is_checked);
+            (after.file, after.is_unchecked) = (file, came.unchecked.is_some());
+            after.origin = came.unchecked;
         }
         after.take_in(charges);
         after

@@ -139,7 +139,7 @@ impl Station {
         let newest = orders.last().map(|it| it.cycle);
         let standing = outputs::standing(&outputs);
         let steering = steering::Steering::of(&orders, &standing);
-        let followed = Followed::load(&state, &config.state, standing, clock.now());
+        let followed = Followed::load(&state, &config.state, standing, &clock);
         Ok(Arc::new(Self {
             area: inbox.reader().area.clone(),
             inbox,
@@ -216,9 +216,7 @@ impl Station {
             });
             let mut followed = lock(&self.followed);
             let is_rolled_back = lacks_proof || followed.is_belied_by(setting);
-            if followed.settle(setting, is_rolled_back, self.now()) {
-                followed.is_unchecked |= !self.clock.is_checked();
-            }
+            followed.settle(setting, is_rolled_back, &self.clock);
             // A row that the forecast has since dropped may have changed first.
             if setting.is_live && (is_rolled_back || followed.is_copy) {
                 *lock(&self.inbox.reader().recalled) =
@@ -372,8 +370,16 @@ impl Site for Arc<Station> {
 
     async fn next_alarms(&self, saved: &BTreeMap<String, String>) -> BTreeMap<String, String> {
         let mut status = self.status.subscribe();
-        let news = status.wait_for(|it| it.alarms() != *saved).await;
-        news.expect("the station holds the sender").alarms()
+        loop {
+            let alarms = status.borrow_and_update().alarms();
+            let has_alarm = |it: &BTreeMap<_, _>| it.contains_key(crate::status::OUTPUTS);
+            self.record_alarm(has_alarm(&alarms) || has_alarm(saved));
+            if alarms != *saved {
+                return alarms;
+            }
+            let changed = status.changed().await;
+            changed.expect("the station holds the sender");
+        }
     }
 
     fn awaits_switch(&self, setting: &Setting) -> bool {

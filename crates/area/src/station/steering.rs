@@ -256,6 +256,14 @@ impl Station {
             self.status.send_modify(|status| status.alarm = alarm);
             self.changes.send_replace(());
         }
+        if has_alarm {
+            self.record_alarm(true);
+        }
+    }
+
+    /// The record has an alarm until the registry has heard of its end, or a restart would take the
+    /// registry's for a sign of a rollback.
+    pub(super) fn record_alarm(&self, has_alarm: bool) {
         if std::mem::replace(&mut lock(&self.followed).has_alarm, has_alarm) != has_alarm {
             self.ask(Job::Book);
         }

@@ -19,13 +19,20 @@ impl Client {
     /// A replica counts a scheduler as alive for 1.5 s after its ping, so a scheduler's heartbeat
     /// is a survey about twice a second.
     pub async fn survey(&self, limit: Duration) -> Survey {
-        let client = &self.giving_up_after(limit);
+        Survey(join_all(self.pings(limit)).await)
+    }
+
+    /// The calls of a survey, for a caller that may not need every answer.
+    pub fn pings(
+        &self,
+        limit: Duration,
+    ) -> impl Iterator<Item = impl Future<Output = (String, Result<Health, Error>)>> {
         let addresses = self.replicas.addresses.iter().cloned();
-        let pings = addresses.map(|address| async move {
+        addresses.map(move |address| async move {
+            let client = self.giving_up_after(limit);
             let health = client.call_at(&address, Ping {}).await;
             (address, health)
-        });
-        Survey(join_all(pings).await)
+        })
     }
 }
 

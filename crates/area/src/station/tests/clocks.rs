@@ -132,9 +132,67 @@ fn a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up() {
 #[tokio::test]
 async fn a_jump_that_is_checked_at_once_casts_no_doubt_on_what_came_before() {
     let plant = draining([1.0; 2]).await;
-    *lock(&plant.rig.station.clock.has_seemed_right) = true;
+    plant.compare_clocks();
     plant.set_clock_ahead(60);
     plant.rig.station.note_jump();
     plant.compare_clocks();
     assert_knows(&plant);
+}
+
+#[tokio::test]
+async fn a_clock_that_is_set_right_confirms_nothing_that_it_dated_before() {
+    for (minutes, restarts) in [(-10, false), (-10, true), (0, false), (0, true)] {
+        let mut plant = Plant::draining_on_time().await;
+        plant.set_clock_ahead(minutes);
+        plant.start();
+        plant.rig.station.note_jump();
+        plant.rig.station.steer();
+        std::thread::sleep(course::PATIENCE);
+        plant.go_to(0, 12.5);
+        assert!(plant.orders(0).is_empty());
+        plant.set_clock_ahead(0);
+        if restarts {
+            assert!(plant.rig.station.attempt(guard::Job::Book));
+            plant.start();
+        }
+        plant.rig.station.note_jump();
+        plant.compare_clocks();
+        assert_eq!(plant.believed("a").is_some(), minutes == 0, "{restarts}");
+    }
+}
+
+#[tokio::test]
+async fn a_reading_counts_once_the_clock_that_it_came_by_is_set_right() {
+    let mut plant = Plant::draining_on_time().await;
+    plant.set_clock_ahead(-3);
+    plant.mwh[0] /= 2.0;
+    plant.start();
+    plant.read();
+    plant.set_clock_ahead(0);
+    plant.compare_clocks();
+    plant.study();
+    assert_knows(&plant);
+}
+
+#[test]
+fn a_clock_that_is_set_right_loses_its_correction() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.set_clock_ahead(-10);
+    plant.rig.station.note_jump();
+    plant.compare_clocks();
+    plant.set_clock_ahead(0);
+    plant.rig.station.note_jump();
+    assert_eq!(plant.rig.station.now(), plant.now());
+}
+
+#[tokio::test]
+async fn outputs_that_were_lost_are_missed_though_a_slow_clock_says_they_are_yet_to_run() {
+    let mut plant = Plant::draining_on_time().await;
+    assert!(plant.rig.station.attempt(guard::Job::Book));
+    fs::remove_file(plant.rig.folder.path().join("state/outputs/now.csv")).unwrap();
+    plant.set_clock_ahead(-13);
+    plant.start();
+    plant.compare_clocks();
+    plant.study();
+    assert_eq!(plant.believed("a"), None);
 }

@@ -100,7 +100,11 @@ impl Plant {
 
     pub fn start_with(&mut self, config: &Config) {
         let (clock, error) = (self.clock.clone(), self.clock_error.clone());
-        let machine = Clock::new(move || *lock(&clock) + *lock(&error));
+        let (steady, booted) = (clock.clone(), at(-1000, 0.0));
+        let machine = Clock::with_uptime(
+            move || *lock(&clock) + *lock(&error),
+            move || lock(&steady).duration_since(booted).unsigned_abs(),
+        );
         self.rig.station = Station::with_clock("a", config, machine).unwrap();
     }
 

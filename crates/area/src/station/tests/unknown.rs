@@ -289,3 +289,23 @@ async fn a_rollback_over_changes_that_the_registry_never_heard_of_is_missed() {
         "it counts outputs that did not stand"
     );
 }
+
+#[tokio::test]
+async fn an_alarm_whose_end_the_registry_has_yet_to_hear_of_shows_no_rollback() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.rig.put("outages.csv", "id\nmisspelt");
+    plant.registry.has_alarm = plant.rig.guard().is_some();
+    let saved = plant.rig.station.next_alarms(&BTreeMap::new()).await;
+    plant.rig.put("outages.csv", "id");
+    assert_eq!(plant.rig.guard(), None);
+    let ended = plant.rig.station.next_alarms(&saved).await;
+    plant.registry.incarnation += 1;
+    assert!(plant.rig.station.attempt(guard::Job::Book));
+    plant.restart();
+    assert_knows(&plant);
+    // Once it has heard, an alarm that it has is a new one.
+    let news = plant.rig.station.next_alarms(&ended);
+    assert!(futures::FutureExt::now_or_never(news).is_none());
+    assert!(!lock(&plant.rig.station.followed).has_alarm);
+}
