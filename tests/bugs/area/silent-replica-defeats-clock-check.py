@@ -4,11 +4,10 @@ The other two answer at once, so the running outputs must stay. `--restart` rest
 fast. With `--control` no replica is silent.
 """
 
-import signal
 import sys
 import time
 
-from harness import CONTROL, TOP, main, until
+from harness import CONTROL, TOP, main
 from harness.one_area import Site
 from harness.plant import battery
 
