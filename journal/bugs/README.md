@@ -15,10 +15,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
+| [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [second-upgrade-waits](second-upgrade-waits.md) | 3 | open |
+| [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | open |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | open |
+| [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
@@ -85,6 +89,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
+| [lone-trial-erases-live](lone-trial-erases-live.md) | 1 | fixed |
 | [long-feeder-refused](long-feeder-refused.md) | 1 | fixed |
 | [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
@@ -278,6 +283,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
+| [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
@@ -331,6 +337,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
+| [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
@@ -356,6 +363,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
+| [override-then-rollback-waits](override-then-rollback-waits.md) | 3 | fixed |
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |

@@ -8,13 +8,19 @@ use anyhow::Result;
 use disk::{Disk, Format};
 
 use crate::consensus::{Image, LOG_FILE};
-use crate::rule::Position;
+use crate::rule::{Boot, Position};
 
 const COPIES: [&str; 2] = ["backup-1.log", "backup-2.log"];
 /// Where the earlier release's log ended when the copies were written.
 const OUTDONE_FILE: &str = "outdone";
 const OUTDONE: Format = Format {
     name: "outdone log",
+    version: 1,
+};
+/// Starts of replicas that came before the copies were written.
+const STARTS_FILE: &str = "starts";
+const STARTS: Format = Format {
+    name: "starts before a backup",
     version: 1,
 };
 
@@ -53,6 +59,24 @@ pub fn save_log(disk: &dyn Disk, image: &Image) -> Result<()> {
         image.clone().save_as(disk, log)?;
     }
     Ok(())
+}
+
+/// Keeps a log whose end the cluster has overwritten. Its payloads stay in the packs.
+pub fn set_aside(disk: &dyn Disk, image: Image) -> Result<()> {
+    if let Some(last) = image.last() {
+        let (term, index) = (last.written_under.term, last.index);
+        image.save_as(disk, &format!("overwritten-{term}-{index}.log"))?;
+    }
+    Ok(())
+}
+
+pub fn save_starts(disk: &dyn Disk, starts: &Vec<Boot>) -> Result<()> {
+    Ok(STARTS.save(disk, STARTS_FILE, starts)?)
+}
+
+/// Whether that start is known to have come before the backup.
+pub fn began_before(disk: &dyn Disk, start: &Boot) -> bool {
+    matches!(STARTS.load::<Vec<Boot>>(disk, STARTS_FILE), Ok(Some(all)) if all.contains(start))
 }
 
 fn is_resumed(disk: &dyn Disk, earlier: Option<Position>) -> bool {

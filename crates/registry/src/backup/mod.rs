@@ -17,11 +17,11 @@ use summary::Digest;
 
 use crate::archive::{self, Page};
 use crate::consensus::{Image, LOG_FILE, addresses_of};
-use crate::peers::BOOTS_FILE;
+use crate::peers::{BOOTS_FILE, saved_boots};
 use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
 use copier::{Copier, Lacking};
 pub use logs::is_backup;
-use logs::{best_log, every_log, save_log};
+use logs::{began_before, best_log, every_log, save_log, save_starts, set_aside};
 
 /// What a backup or a restore did.
 #[derive(Debug, PartialEq)]
@@ -78,12 +78,17 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
         Image::is_of_this_release(source, log)?,
         "an earlier release wrote it, and could not restore this program's copy: back it up with that release's program"
     );
+    let starts = saved_boots(source);
     if let Some((_, earlier)) = best_log(target)? {
-        check_follows((source, &image), (target, &earlier))?;
+        let has_run_on = starts.first().is_some_and(|it| began_before(target, it));
+        if !follows((source, &image), (target, &earlier), has_run_on)? {
+            set_aside(target, earlier)?;
+        }
     }
     let lacking = Lacking::WaitUnless(Inventory::read(source).lost);
     let backup = copy_history(source, target, &image, lacking)?;
     save_log(target, &image)?;
+    save_starts(target, &starts)?;
     Ok(backup)
 }
 
@@ -128,10 +133,11 @@ fn copy_history(
 
 type Folder<'a> = (&'a dyn Disk, &'a Image);
 
-/// Fails unless the later log holds the earlier one's history.
-fn check_follows(later: Folder, earlier: Folder) -> Result<()> {
+/// Whether the later log holds all the earlier one's events. It fails if it lacks one that may have
+/// been acknowledged.
+fn follows(later: Folder, earlier: Folder, has_run_on: bool) -> Result<bool> {
     let (Some(new), Some(old)) = (later.1.last(), earlier.1.last()) else {
-        return Ok(());
+        return Ok(true);
     };
     ensure!(
         new >= old,
@@ -145,12 +151,13 @@ fn check_follows(later: Folder, earlier: Folder) -> Result<()> {
         Err(_) if is_same_era => false,
         lacks => lacks?,
     };
-    // An entry that was never committed looks just like one that the disks have lost.
+    // An entry that was never committed looks just like one that the disks have lost. But a process
+    // that has run all along has lost nothing, and within an era Raft overwrites no committed entry.
     ensure!(
-        !is_foreign,
+        !is_foreign || (is_same_era && has_run_on),
         "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-1.log and backup-2.log away to give that history up"
     );
-    Ok(())
+    Ok(!is_foreign)
 }
 
 fn lacks_last_event(later: Folder, earlier: Folder) -> Result<bool> {

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 pub(crate) use call::call;
 pub use call::{Call, Lane, PREFIX};
-pub use former::{BOOTS_FILE, begin_life};
+pub use former::{BOOTS_FILE, begin_life, saved_boots};
 
 use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Ousted, Position, ReplicaId};
 use call::{Envelope, News, Response};
@@ -149,13 +149,21 @@ impl Peers {
         self.known().life.is_settled = false;
     }
 
-    /// Keeps this replica's boots for its next start.
+    /// Keeps this replica's boots for its next start, and the others' latest for backups.
     pub async fn save_boots(&self, disk: &Arc<dyn Disk>) {
-        let own = {
+        let others = self.others();
+        let (own, others) = {
             let Known { life, rivals, .. } = &*self.known();
-            BTreeSet::from_iter(life.boots().of(self.me).chain(rivals.iter().copied()))
+            let latest = |id| life.boots().of(id).next_back();
+            (
+                BTreeSet::from_iter(life.boots().of(self.me).chain(rivals.iter().copied())),
+                Vec::from_iter(others.into_iter().filter_map(latest)),
+            )
         };
-        _ = offload(disk, move |disk| former::save(disk, own.into_iter())).await;
+        _ = offload(disk, move |disk| {
+            former::save(disk, own.into_iter(), others)
+        })
+        .await;
     }
 
     /// Waits until another process has taken this one's number.

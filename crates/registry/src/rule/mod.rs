@@ -23,6 +23,8 @@ mod boots;
 mod members_model;
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -120,17 +122,27 @@ pub struct Answer {
     pub time: u64,
 }
 
+impl Answer {
+    fn era(&self) -> Option<u64> {
+        self.last.map(|last| last.written_under.era())
+    }
+
+    fn has_voter(&self, id: ReplicaId) -> bool {
+        self.voters.iter().any(|set| set.contains(&id))
+    }
+}
+
 /// Why answers that are enough in number may yet lead to the wrong history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
     #[error(
-        "replica {0} has seen a change of members, or an override, that is in none of the logs"
+        "replica {0} has seen a change of members, or an override, that is in none of the logs (delete `landmark` in its identity folder if that was a rehearsal or a trial, or if an earlier release has restored a backup since)"
     )]
     Outdated(ReplicaId),
     #[error("most replicas have lost all that they knew, and the rest may have been removed")]
     MostAreBlank,
     #[error(
-        "replica {0} has a history from a restore, an override or a forming that most replicas never saw (empty its state folder if that was a rehearsal or a trial)"
+        "replica {0} has a history from a restore, an override or a forming that most replicas never saw (empty its state folder, and delete `landmark` in its identity folder, if that was a rehearsal or a trial)"
     )]
     LaterEra(ReplicaId),
 }
@@ -186,6 +198,16 @@ impl Round {
         let voters = |it: &Answer| BTreeSet::from_iter(it.voters.iter().flatten().copied());
         let all = self.answers.values().map(voters);
         let ours = Vec::from_iter(all.filter(|it| it.contains(&self.me)));
+        // One that shares a number shows by a later era, of which this replica is no part.
+        let with_me = self.answers.values().filter(|it| it.has_voter(self.me));
+        if let Some(era) = with_me.map(Answer::era).max() {
+            self.answers.retain(|&id, it| {
+                id == self.me
+                    || it.era() <= era
+                    || it.has_voter(self.me)
+                    || it.members.contains(&self.me)
+            });
+        }
         self.answers.retain(|&id, it| {
             let is_other =
                 |ours: &BTreeSet<_>| ours.is_disjoint(&it.members) && !ours.contains(&id);
@@ -225,14 +247,20 @@ impl Round {
             return Some(Doubt::Outdated(id));
         }
         // An era is elected by a majority, so it takes lost disks for a majority never to have heard of it.
+        let chosen_era = choice.last.written_under.era();
         let served_before = |id| {
             self.answers.get(&id).is_some_and(|it| {
                 let era = it.ballot.era();
-                it.last.is_some_and(|last| last.written_under.era() == era)
-                    && era < choice.last.written_under.era()
+                let has_seen = |mark: Position| mark.written_under.era() == chosen_era;
+                it.era() == Some(era) && era < chosen_era && !it.landmark.is_some_and(has_seen)
             })
         };
-        if !self.answers[&choice.source].running && is_majority(voters, served_before) {
+        // A log from elsewhere names voters of its own, so those of a log that it would replace count too.
+        let with_me = self.answers.values().filter(|it| it.has_voter(self.me));
+        let mut clusters = with_me.map(|it| &it.voters).chain([voters]);
+        if !self.answers[&choice.source].running
+            && clusters.any(|voters| is_majority(voters, served_before))
+        {
             return Some(Doubt::LaterEra(choice.source));
         }
         let is_blank = |id| {
@@ -277,8 +305,9 @@ impl Round {
         let (source, best) = self.best_of(|id, _| !self.is_stray(id))?;
         let mut ballot = self.answers.values().map(|answer| answer.ballot).max()?;
         // So that no other disk from the same place can outrank this history.
-        if self.answers.keys().any(|&id| self.is_stray(id)) {
-            ballot = ballot.in_a_new_era(0);
+        let landmark = self.stray_landmark().filter(|it| it.era() >= ballot.era());
+        if landmark.is_some() || self.answers.keys().any(|&id| self.is_stray(id)) {
+            ballot = ballot.max(landmark.unwrap_or_default()).in_a_new_era(0);
         }
         Some(Choice {
             source,
@@ -292,13 +321,22 @@ impl Round {
     /// That majority holds all that its cluster has acknowledged. So the log is from elsewhere, such
     /// as a rehearsed restore, or else nothing of its era was committed.
     fn is_stray(&self, id: ReplicaId) -> bool {
-        let era = |it: &Answer| it.last.map(|last| last.written_under.era());
+        (self.live()).is_some_and(|live| self.answers[&id].era() > live.era() && live.has_voter(id))
+    }
+
+    /// The latest landmark that is from elsewhere by the same sign. It outlasts an emptied state folder.
+    fn stray_landmark(&self) -> Option<Ballot> {
+        let live = self.live()?;
+        let heeded = (self.answers.iter()).filter(|&(&id, _)| id == self.me || live.has_voter(id));
+        let marks = heeded.filter_map(|(_, it)| Some(it.landmark?.written_under));
+        marks.max().filter(|it| Some(it.era()) > live.era())
+    }
+
+    /// The best answer of a running majority.
+    fn live(&self) -> Option<&Answer> {
         let is_running = |id| self.answers.get(&id).is_some_and(|it| it.running);
-        self.best_of(|_, it| it.running).is_some_and(|(_, live)| {
-            era(&self.answers[&id]) > era(live)
-                && live.voters.iter().any(|set| set.contains(&id))
-                && is_majority(&live.voters, is_running)
-        })
+        let (_, live) = self.best_of(|_, it| it.running)?;
+        is_majority(&live.voters, is_running).then_some(live)
     }
 
     fn best_of(&self, counts: impl Fn(ReplicaId, &Answer) -> bool) -> Option<(ReplicaId, &Answer)> {

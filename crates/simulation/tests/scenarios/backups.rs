@@ -5,13 +5,14 @@ use std::time::Duration;
 use disk::{Disk, SimulatedDisk};
 use flexgate_simulation::{Loss, World};
 use jiff::SignedDuration;
+use ledger::{SetStanding, Standing};
 use protocol::Span;
 use protocol::calls::{ForceJoin, ListCycles};
 use registry::{Holding, INDEX_FOLDER, LOG_FILE, Packs, copy_state, restore_state};
 use summary::Digest;
 
 use crate::damage::{is_intact, remove_replica};
-use crate::lasting::writes_at;
+use crate::lasting::{any_writes, writes_at};
 use crate::members::add_replica;
 use crate::payloads::{damage, latest_summary, remove};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
@@ -264,6 +265,58 @@ fn a_backup_outlasts_a_rollback_of_every_disk() {
         );
         assert_eq!(reach(&backup), reached);
     }
+}
+
+/// Backs up a leader whose last entry is never committed. Returns when the others have overwritten it.
+fn backup_of_a_cut_leader(world: &mut World) -> SimulatedDisk {
+    world.run_for(Duration::from_secs(2));
+    let leader = world.leader().unwrap();
+    let others = Vec::from_iter(REPLICAS[..3].iter().copied().filter(|it| *it != leader));
+    for other in &others {
+        world.block_calls(&leader, other);
+        world.block_calls(other, &leader);
+    }
+    let (admin, address) = (world.admin(), leader.clone());
+    let hold = SetStanding {
+        area: "a4".into(),
+        standing: Standing::Held,
+        note: "never committed".into(),
+    };
+    let held = async move { admin.call_at(&address, hold).await };
+    // An order is logged only once the read before it has timed out.
+    world.call(Duration::from_millis(400), held);
+    let backup = SimulatedDisk::new(0);
+    copy_state(world.disk(&leader), &backup).unwrap();
+    assert!(any_writes(world, &others, LONG));
+    world.mend_links();
+    world.run_for(LONG);
+    backup
+}
+
+#[test]
+fn backups_go_on_after_one_of_a_leader_that_was_cut_off() {
+    for name in &REPLICAS[..3] {
+        let mut world = world(69, 3);
+        let backup = backup_of_a_cut_leader(&mut world);
+        let reached = reach(&backup);
+        copy_state(world.disk(name), &backup).unwrap();
+
+        let mut files = backup.list("").unwrap().into_iter();
+        let kept = files.find(|it| it.starts_with("overwritten-")).unwrap();
+        backup.rename(&kept, "backup-1.log").unwrap();
+        backup.remove("backup-2.log").unwrap();
+        assert_eq!(reach(&backup), reached);
+    }
+}
+
+#[test]
+#[should_panic = "cut-and-restart-blocks-backups"]
+fn backups_go_on_after_a_cut_and_a_restart() {
+    let mut world = world(69, 3);
+    let backup = backup_of_a_cut_leader(&mut world);
+    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    copy_state(world.disk(REPLICAS[0]), &backup).expect("cut-and-restart-blocks-backups");
 }
 
 #[test]
