@@ -21,6 +21,9 @@ const USUAL_PERIODS: usize = 96;
 
 pub struct Arrivals {
     clock: Arc<Clock>,
+    is_trial: bool,
+    /// Whether periods are known to pass by the clock.
+    is_live: Mutex<bool>,
     /// The start and the periods of the latest cycle heard of.
     cycle: Mutex<Option<(Timestamp, usize)>>,
     /// The most that the area could exchange, when that was last worked out.
@@ -47,9 +50,11 @@ impl Station {
 }
 
 impl Arrivals {
-    pub fn new(clock: Arc<Clock>) -> Self {
+    pub fn new(clock: Arc<Clock>, is_trial: bool) -> Self {
         Self {
             clock,
+            is_trial,
+            is_live: Mutex::default(),
             cycle: Mutex::default(),
             most_mw: Mutex::default(),
             neighbours: Mutex::default(),
@@ -64,6 +69,7 @@ impl Arrivals {
         });
         if is_news {
             *cycle = Some((setting.start, setting.periods));
+            *lock(&self.is_live) = setting.is_live && !self.is_trial;
         }
         drop(cycle);
         let neighbours = BTreeMap::from_iter(setting.ties.iter().map(|(id, tie)| {
@@ -154,7 +160,8 @@ impl Arrivals {
         area: Option<&Area>,
         start: Timestamp,
     ) -> Result<Reading, String> {
-        let Some((&time, &[p, q])) = rows.range(..=self.latest_reading(start)).next_back() else {
+        let Some((&time, &[p, q])) = rows.range(..=self.latest_reading(rows, start)).next_back()
+        else {
             return Err(self
                 .in_future(rows, start)
                 .unwrap_or(format!("{METER} has no reading")));
@@ -178,9 +185,16 @@ impl Arrivals {
         Ok((time, [p, q]))
     }
 
-    /// The clock matters only while cycles are held up.
-    fn latest_reading(&self, start: Timestamp) -> Timestamp {
-        (start + PERIOD).max(self.clock.now() + CLOCK_ERROR)
+    /// Where periods pass by the clock, a row that is ahead of it must not hide one that is not.
+    /// Otherwise the clock matters only while cycles are held up.
+    fn latest_reading(&self, rows: &BTreeMap<Timestamp, [f64; 2]>, start: Timestamp) -> Timestamp {
+        let now = self.clock.now() + CLOCK_ERROR;
+        let past = rows.range(..=now).next_back();
+        let is_usable = past.is_some_and(|it| start.duration_since(*it.0) <= LONGEST_PROJECTION);
+        match is_usable && *lock(&self.is_live) {
+            true => now,
+            false => now.max(start + PERIOD),
+        }
     }
 
     /// Names a row that is passed over.
@@ -190,7 +204,7 @@ impl Arrivals {
         start: Timestamp,
     ) -> Option<String> {
         let last = rows.keys().next_back();
-        let last = last.filter(|it| **it > self.latest_reading(start));
+        let last = last.filter(|it| **it > self.latest_reading(rows, start));
         last.map(|time| format!("{METER}: a reading is dated {time}, in the future"))
     }
 }

@@ -133,7 +133,7 @@ impl Reader {
             is_starting: true.into(),
             area: area.into(),
             ties: config.ties.clone(),
-            arrivals: Arrivals::new(clock),
+            arrivals: Arrivals::new(clock, config.trial),
         })
     }
 

@@ -182,3 +182,15 @@ fn its_own_receipt_for_a_tie_that_is_gone_stops_nothing() {
     assert_eq!(rig.digest(), Ok(before));
     assert!(!rig.station.awaits_switch(&setting(0)));
 }
+
+#[test]
+fn a_meter_row_that_is_ahead_of_the_clock_hides_no_right_one() {
+    use super::plant::{Plant, at};
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    let (wrong, right) = (at(0, 9.0), at(0, -5.9));
+    let text = format!("time,p_mw,q_mvar\n{wrong},0.4,0\n{right},1.5,0");
+    plant.rig.put("meter.csv", &text);
+    let station = &plant.rig.station;
+    assert_eq!(station.metered(&plant.registry).unwrap().base[0], 1.5);
+    assert!(station.status.borrow().refused["meter.csv"].contains("in the future"));
+}
