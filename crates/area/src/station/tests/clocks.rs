@@ -196,3 +196,21 @@ async fn outputs_that_were_lost_are_missed_though_a_slow_clock_says_they_are_yet
     plant.study();
     assert_eq!(plant.believed("a"), None);
 }
+
+#[tokio::test]
+async fn a_loss_that_an_earlier_process_dated_by_a_fast_clock_holds_up_no_reading() {
+    let mut plant = Plant::draining_on_time().await;
+    fs::remove_file(plant.rig.folder.path().join("state/outputs/now.csv")).unwrap();
+    plant.set_clock_ahead(60);
+    plant.start();
+    plant.study();
+    assert!(plant.rig.station.attempt(guard::Job::Book));
+    plant.set_clock_ahead(0);
+    plant.start();
+    plant.compare_clocks();
+    assert_eq!(plant.believed("a"), None);
+    plant.go_to(0, 13.0);
+    plant.read();
+    plant.rig.guard();
+    assert_knows(&plant);
+}
