@@ -204,6 +204,7 @@ async fn a_loss_that_an_earlier_process_dated_by_a_fast_clock_holds_up_no_readin
     plant.set_clock_ahead(60);
     plant.start();
     plant.study();
+    plant.rig.guard();
     assert!(plant.rig.station.attempt(guard::Job::Book));
     plant.set_clock_ahead(0);
     plant.start();
