@@ -12,9 +12,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | bug | rank | state |
 | --- | --- | --- |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | open, and no fix is possible |
+| [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | open |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
+| [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | open |
+| [star-taps-refused](star-taps-refused.md) | 2 | open |
 | [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
