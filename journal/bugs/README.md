@@ -25,8 +25,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | open |
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | open |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | open |
+| [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | open |
 | [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
+| [unanswered-start-idles-batteries](unanswered-start-idles-batteries.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
@@ -41,6 +43,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
 | [clock-blip-drops-running](clock-blip-drops-running.md) | 1 | fixed |
 | [clock-jump-while-cut-off](clock-jump-while-cut-off.md) | 1 | fixed |
+| [clock-set-right-keeps-wrong-booking](clock-set-right-keeps-wrong-booking.md) | 1 | fixed |
 | [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
 | [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
 | [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
@@ -153,6 +156,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
 | [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
+| [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
@@ -192,6 +196,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
 | [chp-limit-outside-outer](chp-limit-outside-outer.md) | 2 | fixed |
 | [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
+| [clock-set-right-idles-batteries](clock-set-right-idles-batteries.md) | 2 | fixed |
 | [console-misses-late-opening](console-misses-late-opening.md) | 2 | fixed |
 | [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
@@ -201,6 +206,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
+| [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
@@ -211,6 +217,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fallback-fails-inside-set](fallback-fails-inside-set.md) | 2 | fixed |
 | [far-scheduler-idle](far-scheduler-idle.md) | 2 | fixed |
 | [fast-clock-lifts-deadline](fast-clock-lifts-deadline.md) | 2 | fixed |
+| [fast-clock-loss-outlasts-restart](fast-clock-loss-outlasts-restart.md) | 2 | fixed |
 | [fast-clock-move-idles-batteries](fast-clock-move-idles-batteries.md) | 2 | fixed |
 | [fast-clock-overdraws](fast-clock-overdraws.md) | 2 | fixed |
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
@@ -222,6 +229,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fuelled-plant-taken-for-wind](fuelled-plant-taken-for-wind.md) | 2 | fixed |
 | [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
 | [future-charge-believed](future-charge-believed.md) | 2 | fixed |
+| [future-meter-row-hides-right-ones](future-meter-row-hides-right-ones.md) | 2 | fixed |
 | [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
@@ -295,11 +303,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
+| [right-clock-keeps-old-correction](right-clock-keeps-old-correction.md) | 2 | fixed |
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
+| [silent-replica-defeats-clock-check](silent-replica-defeats-clock-check.md) | 2 | fixed |
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
 | [slow-aim-leaves-other-unguarded](slow-aim-leaves-other-unguarded.md) | 2 | fixed |

@@ -65,10 +65,13 @@ def set_clock(cluster, after_start_s):
     (cluster.top / "new").replace(cluster.top / "offset")
 
 
-def stamp(cluster):
-    """The time that the registry gives a write. It follows a jump once the replicas agree."""
+def stamp(cluster, address):
+    """The time that this replica gives a write. Each follows a jump in its own time."""
+    (cluster.top / "one.toml").write_text(
+        f"[registry]\nreplicas = ['{address}']\nidentity = 'keys'"
+    )
     for order in ["hold", "release"]:
-        cluster.run(f"admin {order} a001 --note test")
+        cluster.run(f"admin {order} a001 --note test --config one.toml")
     return datetime.fromisoformat(
         cluster.status()["exchange"]["areas"][0]["changed_at"]
     ).timestamp()
@@ -92,7 +95,9 @@ def test_the_countdown_follows_the_quarter_hours(cluster, page):
 
     # The next gate is overdue as it opens, so it stays open for a minute.
     set_clock(cluster, 620)
-    assert eventually(lambda: stamp(cluster) >= cluster.start_s + 620)
+    assert eventually(
+        lambda: all(stamp(cluster, at) >= cluster.start_s + 620 for at in cluster.addresses)
+    )
     cluster.run("admin close 1")
     cluster.run("admin skip 1 --note test")
     expect(page.get_by_role("heading", level=1)).to_contain_text("Cycle 2")

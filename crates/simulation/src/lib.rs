@@ -46,7 +46,7 @@ pub fn simulate_orders(seed: u64) -> Verdict {
 
 fn run(seed: u64, mut bad_input: Option<BadInput>, gives_orders: bool) -> Verdict {
     let mut world = World::new(seed, if seed.is_multiple_of(2) { 5 } else { 3 });
-    if seed % 8 >= 6 {
+    if seed >= 64 && seed % 8 >= 6 {
         world.keep_keys_apart();
     }
     if let Err(failure) = world.begin() {

@@ -19,8 +19,7 @@ NEEDED_S = AREAS * KB * 8 / 1000 / MBIT
 
 
 def check():
-    # Enough periods for the padding to stay within the limit on facets.
-    c = Narrow(hands=AREAS, periods=KB // 10)
+    c = Narrow(hands=AREAS)
     for name in c.schedulers:
         c.start_far(name, MBIT, c.members[:1] if CONTROL else c.members)
     c.gate()  # The schedulers work.

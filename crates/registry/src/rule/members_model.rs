@@ -266,6 +266,31 @@ fn forks(changes: Changes) -> bool {
     fork.inspect(|path| println!("{path}")).is_some()
 }
 
+/// [`State::forks`] builds no round that lacks one of them.
+#[test]
+fn while_none_runs_a_round_needs_every_voter_of_the_best_log() {
+    let sets = || subsets((1..=6).collect()).filter(|it| !it.is_empty());
+    let joint = sets().flat_map(|old| sets().map(move |new| vec![old.clone(), new]));
+    for voters in joint.chain(sets().map(|it| vec![it])) {
+        let state = State {
+            log: vec![voters.clone()],
+            held: Vec::new(),
+            marked: Vec::new(),
+        };
+        let joins_without = |silent: Option<ReplicaId>| {
+            let mut heard = (1..=7).filter(|&id| Some(id) != silent);
+            let boots = Fingerprint::default();
+            let mut round = Round::new(heard.next().unwrap(), boots, state.answer(1, 0));
+            heard.for_each(|id| round.record(id, boots, state.answer(1, 0)));
+            round.safe_choice().is_some()
+        };
+        assert!(joins_without(None), "{voters:?}");
+        for silent in everyone(&voters) {
+            assert!(!joins_without(Some(silent)), "{voters:?} without {silent}");
+        }
+    }
+}
+
 #[test]
 fn three_replicas_go_through_any_three_changes_without_a_fork() {
     assert!(!forks(THREE));

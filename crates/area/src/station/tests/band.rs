@@ -105,6 +105,19 @@ async fn a_bus_that_no_one_dispatch_can_hold_gets_outputs_for_each_end_and_an_al
 }
 
 #[tokio::test]
+async fn a_summary_of_such_a_bus_gets_outputs_for_each_end_too() {
+    let mut plant = Plant::narrow([1.0; 2], 0.0001);
+    let (day, schedule) = (plant.study().day, plant.summary(1.0).await);
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+    let row = plant.orders(0).remove("b").unwrap();
+    assert!(
+        row["p_low_mw"] > 0.12 && row["p_high_mw"] < -0.08,
+        "{row:?}"
+    );
+    assert!(excess(&plant.rig, &day, true) <= 1e-6);
+}
+
+#[tokio::test]
 async fn stores_give_the_same_across_the_band_if_reactive_power_can_do_the_rest() {
     let [low, high] = at_the_ends(&mut Plant::narrow([1.0; 2], 0.04)).await;
     assert!((low - high).abs() < 1e-6, "{low} and {high}");
