@@ -12,12 +12,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | bug | rank | state |
 | --- | --- | --- |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | open, and no fix is possible |
-| [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | open |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
 | [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | open |
-| [star-taps-refused](star-taps-refused.md) | 2 | open |
 | [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
@@ -106,6 +104,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
+| [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
 | [old-summary-refused](old-summary-refused.md) | 1 | fixed |
 | [one-link-skips-all](one-link-skips-all.md) | 1 | fixed |
@@ -321,6 +320,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
 | [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
+| [star-taps-refused](star-taps-refused.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |

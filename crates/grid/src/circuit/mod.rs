@@ -88,6 +88,8 @@ pub(crate) struct Taps {
     pub saved: f64,
     /// What a step adds to that end's rated voltage, as a share of it.
     pub step: Complex,
+    /// Whether that end's rated voltage is divided by the result instead, as at a star point.
+    pub divides: bool,
 }
 
 impl Taps {
@@ -97,6 +99,11 @@ impl Taps {
             .range
             .map(|position| (1.0 + position * self.step).norm());
         self.step.re.abs() / sizes[0].min(sizes[1])
+    }
+
+    /// The end at which plain taps with the same steps would give the same ratios.
+    fn acting_end(&self) -> usize {
+        self.end ^ usize::from(self.divides)
     }
 
     /// What moving them to a position multiplies that end's rated voltage by.

@@ -80,9 +80,24 @@ impl Reader {
                 .filter(|_| is_applied)
                 .map_or(0.0, |it| it - neutral),
             step,
+            divides: false,
         };
         let is_real = least < most && step != Complex::ZERO && !only_shifts_phase(row);
         (is_real && self.circuit.edition == Edition::Current).then_some(taps)
+    }
+
+    /// The same for a winding whose own terminal is at its end `outer`.
+    fn winding_taps(&self, row: Row, outer: usize, is_applied: bool) -> Option<Taps> {
+        if row.is_set("tap_at_star_point") != Ok(true) {
+            return self.tap_range(row, outer, is_applied);
+        }
+        let mut taps = self.tap_range(row, 1 - outer, is_applied)?;
+        // They move by the law that `three_windings` applies to the saved position.
+        taps.divides = !self.is_version_2;
+        if self.is_version_2 && matches!(row.optional("tap_step_degree"), Ok(Some(_))) {
+            taps.step = -taps.step;
+        }
+        Some(taps)
     }
 
     /// The voltage that SimBench sets its taps to hold.
@@ -315,8 +330,7 @@ impl Reader {
                 Some((_, factor)) => pair.taps[outer] = factor,
                 None => {}
             }
-            let end = outer ^ usize::from(row.is_set("tap_at_star_point") == Ok(true));
-            let taps = self.tap_range(row, end, tap.is_some());
+            let taps = self.winding_taps(row, outer, tap.is_some());
             let has_tap_changer =
                 self.circuit.edition == Edition::Current && self.has_tap_changer(row);
             let link = self.add_link("t3", row, self.branch(pair), [row.flag("in_service")?; 2])?;

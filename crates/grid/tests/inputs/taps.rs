@@ -207,6 +207,58 @@ fn three_windings_regulate_if_one_is_idle_and_are_refused_if_not() {
 }
 
 #[test]
+fn version_2_moves_star_point_taps_by_its_own_law() {
+    let open = json!({"bus": 2, "element": 0, "et": "t3", "closed": false});
+    let net = loaded(&three_windings(), Complex::ZERO)
+        .add("switch", open)
+        .entry("format_version", json!("2.14.0"))
+        .set("trafo3w", "tap_at_star_point", true)
+        .set("trafo3w", "tap_step_percent", 1.0)
+        .set("trafo3w", "tap_pos", 2);
+    for side in ["hv", "mv"] {
+        for degrees in [json!(0), json!(null)] {
+            let net = net.clone().set("trafo3w", "tap_side", side);
+            assert_safe_and_tight(&net.set("trafo3w", "tap_step_degree", degrees));
+        }
+    }
+}
+
+#[test]
+fn taps_below_the_star_point_keep_the_idle_bus_within_its_limits() {
+    let limited = |net: Net, [least, most]: [f64; 2]| {
+        (net.set("bus", "min_vm_pu", least)).set("bus", "max_vm_pu", most)
+    };
+    let net =
+        three_windings()
+            .set("trafo3w", "tap_side", "mv")
+            .set("trafo3w", "tap_step_degree", 0);
+    for is_at_star in [true, false] {
+        let net = net.clone().set("trafo3w", "tap_at_star_point", is_at_star);
+        let net = limited(net, [0.93, 1.09]);
+        let mut lowest = 1.0_f64;
+        for net in edge(&net).map(|power| loaded(&net, power)) {
+            for supply in SUPPLY {
+                for tap in -9..=9 {
+                    let day = net.clone().set("trafo3w", "tap_pos", tap).area().day();
+                    let period = day.period(0);
+                    let (_, voltages) = day.solve(&period, &period.plan, supply).unwrap();
+                    let at = |name: &str| {
+                        let bus = day.network.buses.iter().position(|it| it.name == name);
+                        voltages[bus.unwrap()].norm()
+                    };
+                    if (BAND[0]..=BAND[1]).contains(&at("bus 1")) {
+                        assert!((0.93..=1.09).contains(&at("bus 2")), "{}", at("bus 2"));
+                        lowest = lowest.min(at("bus 2"));
+                    }
+                }
+            }
+        }
+        assert!(lowest < 0.94, "{lowest}");
+        regulated(&limited(net, [0.98, 1.09])).is_refused(&["idle winding"]);
+    }
+}
+
+#[test]
 fn a_spare_with_no_taps_is_refused_once_it_is_switched_in() {
     let net = bank(&[
         json!({}),

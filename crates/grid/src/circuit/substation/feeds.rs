@@ -22,7 +22,7 @@ pub(super) struct Feed {
     pub stated: [f64; 2],
     /// With its taps as saved.
     pub chain: Chain,
-    /// Their end is 0 on the high side's winding, and they count up as the ratio rises.
+    /// Their end is 0 if they multiply the ratio, and they count up as the ratio rises.
     pub taps: Option<Taps>,
     /// The parts of its chain before the taps and after them.
     halves: [Chain; 2],
@@ -73,7 +73,7 @@ fn halves(parts: &[Chain], place: usize) -> [Chain; 2] {
     [joined(&parts[..place]), joined(&parts[place..])]
 }
 
-/// The same taps as a feed has them, where `side` is theirs.
+/// The same taps as a feed has them, where they act on `side`.
 fn rising(taps: Taps, side: usize) -> Taps {
     let sign = if (side == 0) == (taps.step.re > 0.0) {
         1.0
@@ -86,6 +86,7 @@ fn rising(taps: Taps, side: usize) -> Taps {
         range: [one.min(other), one.max(other)],
         saved: taps.saved * sign,
         step: taps.step * sign,
+        divides: false,
     }
 }
 
@@ -160,8 +161,8 @@ impl Scene<'_> {
             return refuse("its taps are on the idle winding");
         }
         let (taps, place) = match (links[first].taps, links[live].taps) {
-            (Some(taps), _) => (Some(rising(taps, 0)), taps.end),
-            (_, Some(taps)) => (Some(rising(taps, 1)), 2 + taps.end),
+            (Some(taps), _) => (Some(rising(taps, taps.acting_end())), taps.end),
+            (_, Some(taps)) => (Some(rising(taps, taps.acting_end())), 2 + taps.end),
             _ => (None, 0),
         };
         let drawn = match self.states[idle][0] {
@@ -170,7 +171,7 @@ impl Scene<'_> {
         };
         let below = Chain::new(low, 0);
         let parts = [Chain::new(high, 0), Chain::shunt(drawn), below];
-        let feed = Feed {
+        let mut feed = Feed {
             links: vec![first, live, idle],
             name: high.name.clone(),
             ends: [high.from, low.to],
@@ -185,7 +186,7 @@ impl Scene<'_> {
             &self.circuit.nodes[spare.to].bus,
             Chain::new(spare, 0).a.norm(),
         );
-        let stars = match taps.filter(|it| it.end == 1) {
+        let stars = match taps.filter(|_| place >= 2) {
             Some(taps) => {
                 let [before, after] = halves(&[below], place - 2);
                 taps.range
@@ -199,7 +200,14 @@ impl Scene<'_> {
             bus.v_min <= (least - drop) / ratio && (most + drop) / ratio <= bus.v_max
         };
         if self.is_closed(idle) && !stars.into_iter().all(is_kept) {
-            return refuse("the voltage of its idle winding may pass the limits of that bus");
+            // Above the taps, the star point also follows the supply, less the high winding's drop.
+            let (above, [lowest, highest]) = (Chain::new(high, 1), regulation.supply);
+            let room = (lowest * above.a.norm() - bus.v_min * ratio)
+                .min(bus.v_max * ratio - highest * above.a.norm());
+            if place < 2 || room <= 0.0 {
+                return refuse("the voltage of its idle winding may pass the limits of that bus");
+            }
+            feed.limits[0] = feed.limits[0].min(room / above.b.norm());
         }
         Ok(feed)
     }
