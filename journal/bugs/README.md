@@ -117,6 +117,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outputs-rewritten](outputs-rewritten.md) | 1 | fixed |
 | [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
+| [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
 | [power-cut-blanks-saved-switches](power-cut-blanks-saved-switches.md) | 1 | fixed |
 | [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
 | [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |

@@ -55,9 +55,13 @@ fn is_named(row: Row, starts: &str) -> bool {
     })
 }
 
+/// Any hint of the weather counts here, since a firm plant gets no room for its error.
 fn is_firm(row: Row) -> bool {
     let names_fuel = |name: &String| words(name).next().is_some_and(is_fuel);
-    names(row).iter().any(names_fuel) && !is_named(row, SOLAR) && !is_named(row, WIND)
+    let mut weather = SOLAR.split(' ').chain(WIND.split(' '));
+    let names = names(row);
+    names.iter().any(names_fuel)
+        && !weather.any(|start| names.iter().any(|it| it.starts_with(start)))
 }
 
 /// The least and greatest power given, as far as the columns `min_NAME` and `max_NAME` state them.

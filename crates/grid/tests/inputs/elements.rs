@@ -213,6 +213,8 @@ fn fixed_generation_may_fall_short_unless_it_is_known_to_be_firm() {
     for cells in [
         json!({"type": "wye", "profile": "Waterside_roof"}),
         json!({"type": "PV", "profile": "Gas_works"}),
+        json!({"type": "Photovoltaic", "profile": "water_works_roof"}),
+        json!({"type": "Solarpark", "profile": "Coal_Lane"}),
     ] {
         let day = town().with("sgen", cells).area().setting(ERRORS).day();
         assert_near(&[shortfall(&day)], &[0.25], 1e-12);
