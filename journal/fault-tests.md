@@ -59,6 +59,10 @@ The two neighbours forecast the section from their own profiles, and those diffe
 The test now compares each fallback with that area's own power flow under the new state of the tie,
 to 1e-6 MVA, and requires it to be more than 0.01 MVA from the old state.
 
+The console's `test_an_old_schedule_leads_to_its_version_and_the_timeline_pages_back` failed once under load. It looked
+for the enrolment on the timeline's last page, but the number of events varies, and that page held only the opening of
+cycle 1. It now asks for exactly one enrolment over all the pages, and for the last page to end with that opening.
+
 ## Can these drills fail?
 
 No random drill has broken a promise, so the checker is tested apart from them. Its own tests plant

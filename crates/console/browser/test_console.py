@@ -162,15 +162,19 @@ def test_an_old_schedule_leads_to_its_version_and_the_timeline_pages_back(cluste
     expect(page.locator("#numbers")).not_to_contain_text("Setpoint: none")
 
     timeline, older = page.locator("#timeline"), page.get_by_role("link", name="Older")
-    assert "enrolled" not in timeline.inner_text()
+    pages = [timeline.inner_text()]
+    assert "enrolled" not in pages[0]
     while older.count():
-        assert re.search(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d", timeline.inner_text())
+        assert re.search(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d", pages[-1])
         assert not re.search("[0-9a-f]{12}", page.locator("main").inner_text())
         with page.expect_response(lambda it: "api/area/charts" in it.url):
             href = older.get_attribute("href")
             older.click()
         expect(page.locator(f'a[href="{href}"]', has_text="Older")).to_have_count(0)
-    expect(timeline).to_contain_text("enrolled under operator")
+        pages.append(timeline.inner_text())
+    # The number of events varies, so the last page may hold only the very first.
+    assert "".join(pages).count("enrolled under operator") == 1
+    assert "cycle 1 opened" in pages[-1].strip().splitlines()[-1]
 
 
 def test_failures_are_told_in_plain_words(cluster, page):
