@@ -94,6 +94,37 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
             yield f"{replica} served without {len(late)} saved summaries, such as {late[0]}"
 
 
+def may_be_unscheduled(folder: Path, output: Json, part: Json, input_changed: bool) -> bool:
+    """They follow only a failed fallback, or a setpoint that lacks room for a stated error."""
+    if part["result"] == "failed" and part["version"] is None:
+        return True
+    if "forecast_error" not in (folder.parent / "input/area.toml").read_text():
+        return False
+    log = (folder.parent / "log").read_text().splitlines()
+    if part["result"] == "failed":
+        causes = [it for it in log if f"reported cycle={output['cycle']} " in it]
+        return any("stated forecast error" in it or "nearest safe exchange" in it for it in causes)
+    alarms = [it for it in log if f"the outputs for {output['start']} are withdrawn" in it]
+    is_replaced = any("The safest outputs stand" in it for it in alarms)
+    return part["result"] == "passed" and input_changed and is_replaced
+
+
+def table_faults(folder: Path, output: Json, tables: dict[str, list[Json]]) -> Iterator[str]:
+    for name, pairs in tables.items():
+        rows = read_csv(folder / f"{name}.csv")
+        # The tables are replaced before the JSON, so the drill's end may find them ahead of it.
+        start = datetime.fromisoformat(output["start"])
+        if rows and datetime.fromisoformat(rows[0]["time"]) >= start + PERIOD:
+            continue
+        written = [complex(float(row["p_mw"]), float(row["q_mvar"])) for row in rows]
+        if len(written) != len(pairs) or any(
+            abs(one - complex(*other)) > 1e-5 for one, other in zip(written, pairs, strict=True)
+        ):
+            yield f"differ between {name}.csv and schedule.json"
+        if name == "now" and any(row.get("unscheduled") != "1" for row in rows):
+            yield "follow no schedule, but are not marked as unscheduled"
+
+
 def output_faults(
     folder: Path, output: Json, schedule: Json, part: Json, input_changed: bool
 ) -> Iterator[str]:
@@ -101,9 +132,14 @@ def output_faults(
     if output["schedule_id"] is None:
         if output["setpoints"]:
             yield "hold the exchange, but have setpoints"
-        may_be_safest = input_changed or part["result"] == "failed"
-        if len(output["outputs"]) > (1 if may_be_safest else 0):
+        if not output["outputs"]:
+            return
+        if len(output["outputs"]) > 1 or not may_be_unscheduled(
+            folder, output, part, input_changed
+        ):
             yield "hold the exchange, but have outputs"
+        first = output["outputs"][0]
+        yield from table_faults(folder, output, {"now": first, "devices": first})
         return
     verified = part["setpoints"] if part["version"] is not None else part["setpoints"][:1]
     periods = max(len(output["setpoints"]), 1)
@@ -117,17 +153,7 @@ def output_faults(
         yield "have other setpoints than the schedule"
     tables = {"setpoints": output["setpoints"]}
     tables["devices"] = [pair for period in output["outputs"] for pair in period]
-    for name, pairs in tables.items():
-        rows = read_csv(folder / f"{name}.csv")
-        # The tables are replaced before the JSON, so the drill's end may find them ahead of it.
-        start = datetime.fromisoformat(output["start"])
-        if rows and datetime.fromisoformat(rows[0]["time"]) >= start + PERIOD:
-            continue
-        written = [complex(float(row["p_mw"]), float(row["q_mvar"])) for row in rows]
-        if len(written) != len(pairs) or any(
-            abs(one - complex(*other)) > 1e-5 for one, other in zip(written, pairs, strict=True)
-        ):
-            yield f"differ between {name}.csv and schedule.json"
+    yield from table_faults(folder, output, tables)
 
 
 def outputs_match_schedules(record: Record) -> Iterator[str]:

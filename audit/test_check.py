@@ -254,3 +254,45 @@ def test_outputs_that_end_early_for_no_stated_cause_are_caught(record, tmp_path,
     path.write_text(json.dumps(output))
     cause = "other setpoints" if periods else "on unchanged input"
     assert any(cause in finding for finding in stores.outputs_match_schedules(record))
+
+
+@pytest.mark.parametrize(
+    ("result", "is_fallback", "periods", "mark", "cause"),
+    [
+        ("failed", True, 1, "1", None),
+        ("failed", True, 1, "0", "not marked"),
+        ("failed", True, 2, "1", "but have outputs"),
+        ("failed", False, 1, "1", "but have outputs"),
+        ("passed", True, 1, "1", "but have outputs"),
+        ("passed", False, 1, "1", "but have outputs"),
+        ("unverifiable", True, 1, "1", "but have outputs"),
+    ],
+)
+def test_outputs_with_no_schedule_need_their_cause_and_their_mark(
+    tmp_path, result, is_fallback, periods, mark, cause
+):
+    folder, start = tmp_path / "outputs", "2027-06-01T09:00:00Z"
+    for path, text in {
+        folder / "now.csv": f"time,id,p_mw,q_mvar,unscheduled\n{start},store,1,0,{mark}",
+        folder / "devices.csv": f"time,id,p_mw,q_mvar\n{start},store,1,0",
+        tmp_path / "input/area.toml": "",
+        tmp_path / "log": "",
+    }.items():
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(text)
+    output = {"cycle": 1, "start": start, "schedule_id": None, "setpoints": []}
+    output["outputs"] = [[[1, 0]]] * periods
+    named = {"result": result, "version": None if is_fallback else 1}
+    found = list(stores.output_faults(folder, output, {}, named, input_changed=True))
+    assert [cause in it for it in found] == [True] if cause else not found
+
+
+def test_a_switch_that_is_saved_again_moves_no_section(tmp_path):
+    fleet, run = build(tmp_path / "fleet", 4, 1, [], None).folder, tmp_path / "run"
+    (fleet / "events.csv").write_text(
+        "at_s,event,target,value\n0,switch,t0,n002\n0,gate,,ready\n0,wait,,results\n"
+        "2,pause,n001,1\n2,switch,t0,n002\n2,gate,,\n2,wait,,results\n2,gate,,ready\n"
+    )
+    command = [FLEXGATE, "drill", fleet, "--out", run, "--replicas", "3", "--export"]
+    subprocess.run(command, check=True)
+    assert not list(conduct.fallbacks_hold_the_exchange(Record.read(fleet, run)))

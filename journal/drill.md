@@ -69,9 +69,9 @@ exchange across a switch repeated the old figure under a new time. A held readin
 A section that nobody had moved was first left with its old time. An area that had aimed again then projected a
 move that never happened, so it is now read with the area's own stores.
 
-One thing is weaker than before. An area may save its next summary just before the new meter reading comes, as
-in service, so a crash or a switch in that moment leaves it an older fallback. A switch waits up to 0.15 s
-for a running neighbour's reading, which narrows that but can't close it.
+An area may save its next summary just before the new meter reading comes, as in service, so a crash in that moment leaves it an older fallback.
+A switch doesn't wait for that reading. The drill's time stands still though, so it can date a reading after a switch that the reading doesn't show.
+No true meter does that, so the drill then corrects its own reading, and gives the area 0.15 s to declare it.
 
 The replay first ran against areas that did not yet aim again. It found the line at 132%, and outputs that
 still named a section's battery after its tie had switched. It checks the whole day only where input changed after

@@ -19,8 +19,17 @@ Testers, all models, left these untried. Each line says what a model developer t
 | A `PUT` whose last sync fails gets 422, though it is in force | Read | The answer says so, and the manual now does |
 | With no valid model and no saved one, a `PUT` of `meter.csv` gets 422 | Read | So it does, with the model's fault as the cause. The folder still takes it. Not changed |
 | A reading from the future counts if it is sent again, after another, once its time has come | Read | So it does. Nothing tells it from a true reading of that time. Not changed |
-| A subscriber that connects after `running.csv` has gone gets no `running` event | Read | So it does, and `GET /running` says 404. Not changed |
+| A subscriber that connects after `running.csv` has gone gets no `running` event | Read | Real, and fixed: `events-omit-gone-running` |
 | A truncated board kills its areas. A huge `PUT` keeps memory. The archive's inputs have mode 644. Odd costs are refused | Not tried | None would be a loss or a wrong answer |
+
+## Why were areas still on fallback 20 s after a soak's faults had healed?
+
+They were waiting for a core. The soak closes a gate about every second on a live exchange, so an area soon has 15 to 30 periods that have yet to end, where
+service gives it two or three. Each switch or forecast aims all of them again, and those searches rank before summaries on the board that areas on the same cores share.
+
+A copy of the soak waited for the areas after every fault, with the three seeds at once on three cores. The longest waits were 25 s and 26 s, and the board then held
+over 130 searches, most of them the other soaks'. With a board for each soak, the longest was 14 s, behind up to 48 searches of its own. Every wait in those nine runs ended by itself.
+The first three failures left no logs, so this is their likely cause, not a proven one.
 
 ## Do the seeded runs have teeth?
 

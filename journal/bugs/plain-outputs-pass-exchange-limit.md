@@ -6,5 +6,5 @@ State: fixed. Rank 2.
 - **How it showed:** With a schedule at two limits on the exchange, `p_mw` and `q_mvar` passed them by 9 kW and 9 kvar at the band's ends. The area raised `unsafe_band`, though safe outputs existed.
 - **Cause:** The search doesn't know those limits, and aimed only at the setpoint. Fixed outputs for it swing past them as the voltage moves.
 - **Fix:** If that finds nothing, it aims inside the limits by that swing. This alone did nothing, since the tracer aims a single dispatch at the band's low end. The first aim now allows for that.
-- **Cost:** A second search where the first fails. The room is an estimate, and has nothing for split busbars. It isn't added to the room for forecast error either, so such an area may still get the alarm.
+- **Cost:** A second search where the first fails. The room is an estimate, which [lacked two parts](plain-outputs-lack-room.md).
 - **Test:** `tests/bugs/sets/band-ends-pass-exchange-limit.py --plain`, seen to fail without the fix.

@@ -1,10 +1,10 @@
 # unanswered-start-idles-batteries
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester, on the real programs.
 - **How it showed:** An area was killed after the registry had taken its start, and before it had saved that. The next process idled its battery and withdrew the running outputs until a reading came.
-- **Cause:** It takes a start that its record lacks for a standby's.
-- **Fix:** None yet. Counting the starts that were sent would hide a standby's start behind one that never arrived, and so overdraw a battery. The registry's view would have to show each start's token.
-- **Cost:** None.
-- **Test:** `tests/bugs/area/unanswered-start-idles-batteries.py`, an expected failure.
+- **Cause:** It took a start that its record lacked for a standby's.
+- **Fix:** The record gets the start's token before that is sent. The next process repeats the start, which the registry accepts only if it is the area's last. Counting the starts that were sent would have hidden a standby's behind one that never arrived. No token is kept if the record is a copy or shows a rollback.
+- **Cost:** One more sync at a live start. If that takes over 0.5 s the start goes ahead, and a kill just then still idles the batteries.
+- **Test:** `tests/bugs/area/unanswered-start-idles-batteries.py`, and `a_start_that_was_never_answered_is_told_from_a_standbys` in `crates/area/src/station/tests/unknown.rs`.

@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 use tokio_stream::wrappers::WatchStream;
 use tokio_stream::{Stream, StreamExt};
 
-use crate::station::Station;
+use crate::station::{HEADER, Station};
 use crate::{Config, Status};
 
 /// Starts the listeners that the config asks for.
@@ -62,7 +62,7 @@ async fn running(State(station): State<Arc<Station>>) -> impl IntoResponse {
     csv.map(|csv| ([(header::CONTENT_TYPE, "text/csv")], csv))
 }
 
-/// Each version of `running.csv`. Once it has gone, its header stands for it.
+/// Each version of `running.csv`. While there is none, its header stands for it.
 pub(crate) fn running_versions(station: Arc<Station>) -> impl Stream<Item = String> {
     let changes = WatchStream::new(station.running_changed.subscribe());
     let changes = changes.merge(WatchStream::new(station.instructed.subscribe()));
@@ -73,8 +73,8 @@ pub(crate) fn running_versions(station: Arc<Station>) -> impl Stream<Item = Stri
     let mut last: Option<String> = None;
     changes.then(read).filter_map(move |csv| {
         let header = last.as_ref().and_then(|it| it.split_inclusive('\n').next());
-        let csv = csv.or(header.map(String::from));
-        (csv != last).then(|| last.insert(csv.unwrap_or_default()).clone())
+        let csv = csv.unwrap_or_else(|| header.unwrap_or(HEADER).into());
+        (Some(&csv) != last.as_ref()).then(|| last.insert(csv).clone())
     })
 }
 

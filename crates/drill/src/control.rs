@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use grid::table::{Cell, Writer};
 use jiff::{SignedDuration, Timestamp};
-use ledger::{AddTie, Begin, Rule, Settings};
+use ledger::{AddTie, Begin, Rule, Settings, Tie};
 use protocol::calls::Form;
 use protocol::{Client, Member};
 use tokio::time::{sleep, timeout};
@@ -43,6 +43,13 @@ const BETWEEN_SWITCHES: SignedDuration = SignedDuration::from_millis(1);
 /// Each look costs the leader an overview, and many areas can't all finish in a moment.
 fn look_again(areas_left: usize) -> Duration {
     Duration::from_micros(2000 + 100 * areas_left.min(400) as u64)
+}
+
+/// When an administrator switched `tie` to `feeder`, if that still stands. A repeat with another date
+/// would say that the switch happened then.
+fn ordered_at(tie: &Tie, feeder: &str) -> Option<Timestamp> {
+    let spells = tie.spells.iter().rev().take_while(|it| it.feeder == feeder);
+    spells.last().filter(|it| it.reporter.is_none())?.since
 }
 
 pub struct Control {
@@ -174,10 +181,12 @@ impl Control {
     pub async fn switch(&self, switch: Switch) -> Result<()> {
         let fleet = &self.host.layout.fleet;
         let (tie, feeder) = (&fleet.ties[switch.tie], &fleet.areas[switch.feeder].id);
-        let start = self.client.view(feeder).await?.cycle.start;
-        let mut at = start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
+        let view = self.client.view(feeder).await?;
+        let mut at = view.cycle.start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
         match switch.report {
             None => {
+                let known = view.ties.get(&tie.id);
+                at = known.and_then(|it| ordered_at(it, feeder)).unwrap_or(at);
                 self.client
                     .switch(feeder, &tie.id, feeder, Some(at))
                     .await?

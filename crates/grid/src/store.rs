@@ -38,9 +38,13 @@ pub(crate) struct EnergyLimits {
 }
 
 impl EnergyLimits {
-    /// For a store that may hold this much less or more than `energy`. It may always stay as it is.
+    /// For a store that may hold this much less or more than `energy`. It may stay as it is, but for
+    /// its end charge.
     pub fn narrowed(mut self, energy: f64, [less, more]: [f64; 2]) -> Self {
         if less > 0.0 {
+            if self.least_at_end > self.least {
+                self.least_at_end = (self.least_at_end + less).min(self.most);
+            }
             self.least = (self.least + less).min(energy);
             self.least_at_end = self.least_at_end.max(self.least);
         }

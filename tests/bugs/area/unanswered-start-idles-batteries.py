@@ -1,6 +1,6 @@
 """The area is killed just after the registry has taken its start, before it has heard so. Every clock is right.
 
-The next process takes that start for a standby's, and idles its battery. `--control` kills it 6 s later.
+The next process must not take that start for a standby's, and idle its battery. `--control` kills it 6 s later.
 """
 
 import time

@@ -66,7 +66,16 @@ async fn run_session<S: Site>(
     site: &S,
     coarse: bool,
 ) -> Result<(), Error> {
-    let session = persist(|| client.start(area)).await?;
+    let prepare = |view: AreaView, token| async move {
+        let setting = Setting::of(&view);
+        let was_own = match site.unanswered_start(&setting) {
+            Some(earlier) => client.began_with(&view, earlier).await?,
+            None => false,
+        };
+        site.note_start(&setting, was_own, token).await;
+        Ok(())
+    };
+    let session = persist(|| client.start_after(area, prepare)).await?;
     let view = persist(|| client.view(area)).await?;
     let agent = Agent {
         area,

@@ -160,6 +160,22 @@ pub trait Site: Send + Sync {
     /// Changes whenever anything below might answer differently.
     fn changes(&self) -> watch::Receiver<()>;
 
+    /// The token of a start that it sent, if that may have begun the incarnation of `setting`.
+    fn unanswered_start(&self, _setting: &Setting) -> Option<u64> {
+        None
+    }
+
+    /// A start with `token` is about to be sent. The present incarnation `was_own` if the unanswered
+    /// one began it.
+    fn note_start(
+        &self,
+        _setting: &Setting,
+        _was_own: bool,
+        _token: u64,
+    ) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     fn input(&self, setting: &Setting) -> impl Future<Output = Input<Self::Day>> + Send;
 
     /// Gives the full summary. It sends a coarse one first, unless that would gain little.

@@ -24,6 +24,8 @@ pub struct Arrivals {
     is_trial: bool,
     /// Whether periods are known to pass by the clock.
     is_live: Mutex<bool>,
+    /// Whether gates are known to close by it.
+    is_timed: Mutex<bool>,
     /// The start and the periods of the latest cycle heard of.
     cycle: Mutex<Option<(Timestamp, usize)>>,
     /// The most that the area could exchange, when that was last worked out.
@@ -55,6 +57,7 @@ impl Arrivals {
             clock,
             is_trial,
             is_live: Mutex::default(),
+            is_timed: Mutex::default(),
             cycle: Mutex::default(),
             most_mw: Mutex::default(),
             neighbours: Mutex::default(),
@@ -70,6 +73,7 @@ impl Arrivals {
         if is_news {
             *cycle = Some((setting.start, setting.periods));
             *lock(&self.is_live) = setting.is_live && !self.is_trial;
+            *lock(&self.is_timed) = setting.gate.is_some();
         }
         drop(cycle);
         let neighbours = BTreeMap::from_iter(setting.ties.iter().map(|(id, tie)| {
@@ -144,7 +148,10 @@ impl Arrivals {
             None => format!("{cause}. That is by the clock, since the cycle is not yet known"),
         })?;
         let held = previous.and_then(|it| self.reading(&it.meter, Some(&it.area), start).ok());
-        match held.filter(|it| time < it.0 && it.0 <= (now + CLOCK_ERROR).min(start + PERIOD)) {
+        // A trial's time is its cycle's, which may be long past.
+        let has_come =
+            |time| time <= now + CLOCK_ERROR && (time <= start + PERIOD || *lock(&self.is_live));
+        match held.filter(|it| time < it.0 && has_come(it.0)) {
             Some((held, _)) => Err(format!(
                 "{METER}: its last reading is from {time}, and a later one stands, from {held}"
             )),
@@ -185,13 +192,14 @@ impl Arrivals {
         Ok((time, [p, q]))
     }
 
-    /// Where periods pass by the clock, a row that is ahead of it must not hide one that is not.
-    /// Otherwise the clock matters only while cycles are held up.
+    /// A row can be ahead of the clock only in a trial, or where gates were closed well ahead of it.
+    /// Even there it must not hide one that is not.
     fn latest_reading(&self, rows: &BTreeMap<Timestamp, [f64; 2]>, start: Timestamp) -> Timestamp {
         let now = self.clock.now() + CLOCK_ERROR;
         let past = rows.range(..=now).next_back();
         let is_usable = past.is_some_and(|it| start.duration_since(*it.0) <= LONGEST_PROJECTION);
-        match is_usable && *lock(&self.is_live) {
+        let is_on_time = *lock(&self.is_timed) || start <= now + PERIOD * 2;
+        match (is_usable || is_on_time) && *lock(&self.is_live) {
             true => now,
             false => now.max(start + PERIOD),
         }

@@ -19,6 +19,9 @@ const GAUGE_ERROR: f64 = 0.02;
 /// Vehicles that come late take a charger past its range. This many times past it is another unit.
 const MOST_LEEWAYS: f64 = 50.0;
 
+/// A charger that is never read is named once its state is unsure by this share of its range.
+const UNSURE: f64 = 0.1;
+
 /// When a store was read and its state, or why that isn't known.
 pub type Reading = Result<(Timestamp, f64), String>;
 
@@ -181,6 +184,14 @@ impl Charges {
             stores.states.push((&store.id, mwh + gain.mwh));
             if live.is_some() && gain.spread != [0.0; 2] {
                 stores.spreads.insert(store.id.clone(), gain.spread);
+                let (spread, range) = (
+                    gain.spread[0] + gain.spread[1],
+                    store.energy_max - store.energy_min,
+                );
+                if read_at.is_none() && spread > UNSURE * range {
+                    let remark = "offers less until it is read, since its state is unsure";
+                    stores.unread.push((&store.id, remark.into()));
+                }
             }
         }
         stores

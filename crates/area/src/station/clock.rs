@@ -25,7 +25,7 @@ const TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
 const WRONG: SignedDuration = SignedDuration::from_secs(10);
 /// How long a replica gets to tell the time.
 const ANSWER: Duration = Duration::from_secs(2);
-/// How long the outputs wait for that after a jump.
+/// How long the outputs wait for that after a jump. A start has to connect first, and waits in full.
 const PAUSE: Duration = Duration::from_millis(500);
 const EVERY: Duration = Duration::from_mins(1);
 
@@ -37,6 +37,10 @@ pub struct Clock {
     /// The machine's own origin, when it was last looked at for a jump.
     mark: Mutex<Option<Timestamp>>,
     compared_at: Mutex<Option<Instant>>,
+    /// The origin that the replicas last confirmed, or else the first.
+    trusted: Mutex<Timestamp>,
+    /// `None` until they first have.
+    missed: Mutex<Option<Duration>>,
 }
 
 /// A time that was `ago` before `now`.
@@ -66,10 +70,12 @@ impl Clock {
         uptime: impl Fn() -> Duration + Send + Sync + 'static,
     ) -> Self {
         Self {
+            trusted: (machine() - uptime()).into(),
             machine: Box::new(machine),
             uptime: Box::new(uptime),
             correction: Mutex::default(),
             mark: Mutex::default(),
+            missed: Mutex::default(),
             compared_at: Mutex::default(),
         }
     }
@@ -80,6 +86,25 @@ impl Clock {
 
     pub fn correction(&self) -> SignedDuration {
         *lock(&self.correction)
+    }
+
+    /// What it would say but for a jump ahead that has yet to be confirmed.
+    pub fn without_jump(&self) -> Option<Timestamp> {
+        let jump = self.origin().duration_since(*lock(&self.trusted));
+        (jump > WRONG).then(|| self.now() - jump)
+    }
+
+    /// How much time the replicas have shown to pass uncounted, as while the machine was suspended.
+    pub fn missed(&self) -> Duration {
+        lock(&self.missed).unwrap_or_default()
+    }
+
+    fn trust(&self) {
+        let origin = self.origin();
+        let moved = origin.duration_since(std::mem::replace(&mut *lock(&self.trusted), origin));
+        let moved = Duration::try_from(moved).unwrap_or_default();
+        let mut missed = lock(&self.missed);
+        *missed = Some(missed.map_or(Duration::ZERO, |it| it + moved));
     }
 
     pub fn stamp(&self, ago: Duration) -> Stamp {
@@ -152,7 +177,8 @@ impl Station {
             if self.clock.has_jumped() {
                 self.stir.notify_one();
             }
-            if lock(&self.clock.compared_at).is_none_or(|it| it.elapsed() >= EVERY) {
+            let is_due = lock(&self.clock.compared_at).is_none_or(|it| it.elapsed() >= EVERY);
+            if is_due || self.status.borrow().warnings.contains_key(CUT_OFF) {
                 self.compare_clocks(client).await;
             }
         }
@@ -161,8 +187,9 @@ impl Station {
     /// A jump is checked before it can end a period.
     pub async fn check_jump(&self, client: &Client) {
         if !self.config.trial && self.clock.has_jumped() {
+            let pause = self.clock.jump().map_or(ANSWER, |_| PAUSE);
             self.note_jump();
-            _ = timeout(PAUSE, self.compare_clocks(client)).await;
+            _ = timeout(pause, self.compare_clocks(client)).await;
         }
     }
 
@@ -182,21 +209,28 @@ impl Station {
         *lock(&clock.mark) = Some(clock.machines_origin());
     }
 
-    /// It doesn't wait for a silent replica once most agree.
+    /// It doesn't wait for a silent replica once most agree, and one serves.
     async fn compare_clocks(&self, client: &Client) {
         let before = (self.clock.machine)();
         let mut pings = FuturesUnordered::from_iter(client.pings(ANSWER));
         let (replicas, mut times) = (pings.len(), Vec::new());
-        while let Some((_, answer)) = pings.next().await {
+        let (mut is_compared, mut is_served) = (false, false);
+        while !(is_compared && is_served)
+            && let Some((_, answer)) = pings.next().await
+        {
+            is_served |= answer.as_ref().is_ok_and(|it| it.serving);
             times.extend(answer.map(|it| it.now));
-            if let Some(lag) = self.clock.lag(&times, replicas, before) {
+            if !is_compared && let Some(lag) = self.clock.lag(&times, replicas, before) {
                 self.correct_clock(lag);
-                break;
+                is_compared = true;
             }
         }
         // An area with nothing to send would not notice otherwise.
-        let is_cut_off = times.is_empty();
-        self.warn(CUT_OFF, is_cut_off.then(|| "no replica answers it".into()));
+        let cause = match times.is_empty() {
+            true => "no replica answers it",
+            false => "no replica that answers it is serving",
+        };
+        self.warn(CUT_OFF, (!is_served).then(|| cause.into()));
     }
 
     /// The outputs changed at times that are now unknown, if an unchecked clock with another origin
@@ -228,13 +262,18 @@ impl Station {
         if let Ok(inputs) = &self.inbox.snapshot().value {
             let mut gauges = lock(&inputs.gauges);
             let moved = (gauges.origin).map_or(shift, |it| self.clock.origin().duration_since(it));
-            let moved = Some(moved).filter(|it| it.abs() > TOLERANCE);
-            let is_news = gauges.check(moved.unwrap_or_default(), &inputs.charges);
+            let lag = match moved {
+                _ if moved.abs() <= TOLERANCE => Some(SignedDuration::ZERO),
+                // Between two processes, a reboot can't be told from a clock that was set.
+                _ if gauges.is_inherited && (moved - shift).abs() > TOLERANCE => None,
+                _ => Some(moved),
+            };
+            let is_news = gauges.check(lag, &inputs.charges);
             drop(gauges);
             if is_news {
                 self.ask(Job::Readings);
             }
-            if is_news && moved.is_some() {
+            if is_news && lag != Some(SignedDuration::ZERO) {
                 self.input_changed();
             }
         }
@@ -244,6 +283,7 @@ impl Station {
     pub(super) fn correct_clock(&self, lag: SignedDuration) {
         let shift = lag - std::mem::replace(&mut *lock(&self.clock.correction), lag);
         *lock(&self.clock.compared_at) = Some(Instant::now());
+        self.clock.trust();
         self.confirm_dates(shift);
         if !shift.is_zero() {
             let inbox = self.inbox.clone();

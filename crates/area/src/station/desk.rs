@@ -4,17 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use grid::PERIOD;
 use jiff::Timestamp;
 
 use super::aim::Aim;
-use super::charge::LONGEST_PROJECTION;
 use super::course::{Course, PATIENCE};
-use super::gain::{self, Gains};
+use super::gain::Gains;
 use super::guard::Job;
 use super::outputs::{self, Output};
 use super::{Station, lock};
-use crate::agent::Setting;
 use crate::turns::Urgency;
 
 /// What the files have. `None` is a file that this process has not written, or could not.
@@ -112,54 +109,6 @@ impl Station {
             self.ask(Job::Book);
         }
         if is_changed {
-            self.input_changed();
-        }
-    }
-
-    /// What a period with no outputs does to the stores. Chargers keep to their plan if they can.
-    pub(super) fn unordered(&self) -> impl Fn(Timestamp) -> Gains + use<> {
-        let inputs = self.inbox.snapshot().value.clone().ok();
-        let model = inputs.map(|it| (self.recall(&it), it));
-        move |start| {
-            let clipped = model.as_ref().and_then(|(area, inputs)| {
-                let mut clipped = area.clipped_chargers(start).ok()?;
-                clipped.retain(|id, _| !inputs.outages.contains(id));
-                Some(clipped)
-            });
-            gain::exact(clipped.unwrap_or_default())
-        }
-    }
-
-    /// Books the periods that no orders came for: those since the oldest course's, as far as a
-    /// reading can be from them, and those before the open cycle's.
-    pub(super) fn book_unordered(&self, courses: &[Course], open: Option<&Setting>) {
-        let Some(open) = open.filter(|it| it.is_live) else {
-            return;
-        };
-        let (unordered, now) = (self.unordered(), self.now());
-        let since = courses.first().map_or(now, |it| now.min(it.orders.start));
-        let since = since.max(now - LONGEST_PROJECTION);
-        let behind = now
-            .duration_since(open.start)
-            .div_duration_f64(PERIOD)
-            .floor();
-        let periods = (i32::MIN..=(behind as i32).max(-1)).rev();
-        let starts = periods.map(|period| open.start + PERIOD * period);
-        let (mut followed, mut is_changed) = (lock(&self.followed), false);
-        for start in starts.take_while(|start| *start + PERIOD > since) {
-            let is_ordered = courses.iter().any(|it| it.orders.start == start);
-            if !is_ordered && !followed.standing.contains_key(&start) {
-                let from = if followed.has_period(start) {
-                    now
-                } else {
-                    since
-                };
-                is_changed |= followed.book(start, from, &unordered(start));
-            }
-        }
-        if is_changed {
-            followed.forget_before(since);
-            self.ask(Job::Book);
             self.input_changed();
         }
     }

@@ -64,6 +64,8 @@ pub struct Followed {
     long_ago: Gains,
     /// What stood before this is unknown.
     pub known_since: Option<Timestamp>,
+    /// Until when the time with no outputs is booked too. `None` until a running period has had a forecast.
+    pub booked_until: Option<Timestamp>,
     /// When it was found not to match the output files.
     doubted_at: Option<Timestamp>,
     #[serde(skip)]
@@ -72,6 +74,8 @@ pub struct Followed {
     pub unchecked: Option<[Timestamp; 2]>,
     /// That of the last process that kept it, or 0.
     pub incarnation: u64,
+    /// The token of a start that was sent to take the next.
+    pub start_token: Option<u64>,
     /// Whether the area or the registry has an alarm of it, and whether that was so when this was loaded.
     pub has_alarm: bool,
     #[serde(skip)]
@@ -154,6 +158,21 @@ impl Followed {
     pub fn is_belied_by(&self, setting: &Setting) -> bool {
         self.incarnation > 0
             && (setting.incarnation > self.incarnation + 1 || setting.has_alarm && !self.had_alarm)
+    }
+
+    /// Keeps the token of the start that follows `setting`, if the record has been kept until then.
+    /// Returns whether it does.
+    pub fn note_start(&mut self, setting: &Setting, token: Option<u64>) -> bool {
+        let is_kept = self.incarnation > 0 && self.incarnation == setting.incarnation;
+        self.start_token = token.filter(|_| is_kept && !self.is_copy);
+        self.start_token.is_some()
+    }
+
+    /// Returns whether that is news.
+    pub fn take_incarnation(&mut self, incarnation: u64) -> bool {
+        let is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        self.start_token.take_if(|_| is_news);
+        is_news
     }
 
     /// Notes that the record is right only if the clock now is.

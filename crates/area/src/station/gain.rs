@@ -14,8 +14,8 @@ use super::study::SAME_MWH;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gain {
     pub mwh: f64,
-    /// How much less and how much more that may be. The area knows neither the interface's voltage,
-    /// nor which columns its plant follows.
+    /// How much less and how much more that may be. The area knows neither the interface's voltage
+    /// nor which columns its plant follows, and may lack a past period's forecast.
     pub spread: [f64; 2],
 }
 

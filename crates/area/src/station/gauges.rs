@@ -27,9 +27,15 @@ pub struct Gauges {
     seen_at: Timestamp,
     /// Whether that is by a clock that has yet to be checked.
     is_unchecked: bool,
-    /// That clock's origin, if it was this process's.
-    #[serde(skip)]
+    /// That clock's origin.
     pub origin: Option<Timestamp>,
+    /// Whether an earlier process noted that, perhaps before a reboot.
+    #[serde(skip)]
+    pub is_inherited: bool,
+    /// The file's rows that don't count, by store.
+    refused: BTreeMap<String, (Timestamp, f64)>,
+    /// Rows that never will: they were refused in the file before, or nobody knows when they came.
+    barred: BTreeMap<String, (Timestamp, f64)>,
     /// Each store's latest reading that was not in the future.
     newest: BTreeMap<String, (Timestamp, f64)>,
 }
@@ -40,7 +46,10 @@ impl Gauges {
             tracing::warn!(%error, "the record of the stores' readings is unusable");
             None
         });
-        saved.unwrap_or_default()
+        Self {
+            is_inherited: true,
+            ..saved.unwrap_or_default()
+        }
     }
 
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
@@ -56,26 +65,39 @@ impl Gauges {
             // It came after the last, whatever its sender says, unless the clock has been set back.
             after.seen_at = (came.now - came.ago).max(self.seen_at.min(came.now));
             (after.file, after.is_unchecked) = (file, came.unchecked.is_some());
-            after.origin = came.unchecked;
+            (after.origin, after.is_inherited) = (came.unchecked, false);
+            after.barred = self.refused.clone();
         }
         after.take_in(charges);
         after
     }
 
-    /// Once the clock has been checked, and moved by `shift`. Returns whether that is news.
-    pub fn check(&mut self, shift: SignedDuration, charges: &Charges) -> bool {
-        let is_news = std::mem::take(&mut self.is_unchecked);
-        if is_news {
-            self.seen_at += shift;
-            self.take_in(charges);
+    /// Once the clock has been checked, with how far the one that dated the file was behind, if that
+    /// is known. Returns whether that is news.
+    pub fn check(&mut self, lag: Option<SignedDuration>, charges: &Charges) -> bool {
+        if !std::mem::take(&mut self.is_unchecked) {
+            return false;
         }
-        is_news
+        match lag {
+            Some(lag) => self.seen_at += lag,
+            None => {
+                let rows = charges
+                    .rows()
+                    .filter_map(|(id, row)| Some((id.clone(), row?)));
+                self.barred = rows.collect();
+                self.newest.clear();
+            }
+        }
+        self.take_in(charges);
+        true
     }
 
     fn take_in(&mut self, charges: &Charges) {
         let mut before = std::mem::take(&mut self.newest);
-        for (id, row) in charges.rows() {
-            let row = row.filter(|(time, _)| !self.is_future(*time));
+        self.refused.clear();
+        for (id, mut row) in charges.rows() {
+            let refused = row.take_if(|row| self.judge(id, *row).is_err());
+            self.refused.extend(refused.map(|it| (id.clone(), it)));
             let row = row.map(|(time, mwh)| (time.min(self.seen_at), mwh));
             // One from after this file came was dated by a clock that has since been set back.
             let earlier = before.remove(id).filter(|it| it.0 <= self.seen_at);
@@ -90,14 +112,13 @@ impl Gauges {
 
     /// The reading that counts, for a store whose `row` is in the file.
     pub fn judge(&self, id: &str, row: (Timestamp, f64)) -> Reading {
-        match self.is_future(row.0) {
-            true => Err(in_future(row.0)),
-            false => Ok(self.newest(id).unwrap_or(row)),
+        // A date that was in the future stays wrong when its time comes.
+        match row.0 {
+            time if time > self.seen_at + CLOCK_ERROR => Err(in_future(time)),
+            time if self.barred.get(id) == Some(&row) => Err(format!(
+                "its reading is dated {time}, which may have been in the future when it came"
+            )),
+            _ => Ok(self.newest(id).unwrap_or(row)),
         }
-    }
-
-    /// A date that was in the future stays wrong when its time comes.
-    fn is_future(&self, time: Timestamp) -> bool {
-        time > self.seen_at + CLOCK_ERROR
     }
 }

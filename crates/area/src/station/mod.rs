@@ -1,5 +1,6 @@
 //! A real area: its input folder, its solver and its outputs.
 
+mod ages;
 mod aim;
 mod arrival;
 mod charge;
@@ -31,6 +32,7 @@ mod study;
 mod switches;
 #[cfg(test)]
 mod tests;
+mod unordered;
 mod upkeep;
 mod verify;
 
@@ -38,7 +40,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use disk::RealDisk;
 use inbox::Inbox;
@@ -54,9 +56,13 @@ use clock::Clock;
 pub use exit::{outputs_folder, stop_early};
 use followed::Followed;
 use orders::Orders;
+pub(crate) use outputs::HEADER;
 use solver::Solver;
 use study::Case;
 use verify::Passed;
+
+/// How long a start waits for its token to reach the disk.
+const NOTING: Duration = Duration::from_millis(500);
 
 pub struct Station {
     pub inbox: Arc<Inbox<inputs::Reader>>,
@@ -81,6 +87,7 @@ pub struct Station {
     ties: Mutex<Option<Setting>>,
     switches: Mutex<switches::Switches>,
     meter: Mutex<meter::Meter>,
+    ages: Mutex<ages::Ages>,
     /// Why each file that the inbox accepted is still not acted on.
     unused: Mutex<BTreeMap<&'static str, Option<String>>>,
     last_case: Mutex<Option<Case>>,
@@ -159,6 +166,7 @@ impl Station {
             ties: Mutex::default(),
             switches: switches::Switches::load(&state).into(),
             meter: Mutex::default(),
+            ages: Mutex::default(),
             unused: Mutex::default(),
             last_case: Mutex::default(),
             jobs: guard::Jobs::after(newest),
@@ -206,16 +214,21 @@ impl Station {
         }
     }
 
+    /// Whether the registry knows of anything that the state lacks.
+    fn is_rolled_back(&self, setting: &Setting) -> bool {
+        let lacks_proof = setting.saved.is_some_and(|(cycle, summary)| {
+            let path = self.config.state.join(proof_path(cycle, summary));
+            path.try_exists().is_ok_and(|it| !it)
+        });
+        lacks_proof || lock(&self.followed).is_belied_by(setting)
+    }
+
     fn note_ties(&self, setting: &Setting) {
         let mut ties = lock(&self.ties);
         let before = ties.replace(setting.clone());
         if before.is_none() {
-            let lacks_proof = setting.saved.is_some_and(|(cycle, summary)| {
-                let path = self.config.state.join(proof_path(cycle, summary));
-                path.try_exists().is_ok_and(|it| !it)
-            });
+            let is_rolled_back = self.is_rolled_back(setting);
             let mut followed = lock(&self.followed);
-            let is_rolled_back = lacks_proof || followed.is_belied_by(setting);
             followed.settle(setting, is_rolled_back, &self.clock);
             // A row that the forecast has since dropped may have changed first.
             if setting.is_live && (is_rolled_back || followed.is_copy) {
@@ -223,9 +236,7 @@ impl Station {
                     recall::Recall::afresh(&self.inbox.snapshot());
             }
         }
-        let incarnation =
-            std::mem::replace(&mut lock(&self.followed).incarnation, setting.incarnation);
-        if incarnation != setting.incarnation && setting.is_live {
+        if lock(&self.followed).take_incarnation(setting.incarnation) && setting.is_live {
             self.ask(guard::Job::Book);
         }
         let mut noticed = lock(&self.noticed);
@@ -257,6 +268,25 @@ impl Site for Arc<Station> {
 
     fn changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
+    }
+
+    fn unanswered_start(&self, setting: &Setting) -> Option<u64> {
+        let followed = lock(&self.followed);
+        (followed.start_token).filter(|_| followed.incarnation + 1 == setting.incarnation)
+    }
+
+    async fn note_start(&self, setting: &Setting, was_own: bool, token: u64) {
+        if was_own {
+            lock(&self.followed).take_incarnation(setting.incarnation);
+        }
+        // A process that finds a rollback may remove the other signs of it before that is saved.
+        let is_sound = self.own(setting).is_live && !self.is_rolled_back(setting);
+        if lock(&self.followed).note_start(setting, is_sound.then_some(token)) {
+            let saved = self.blocking(|station| station.attempt(guard::Job::Book));
+            if tokio::time::timeout(NOTING, saved).await != Ok(true) {
+                self.ask(guard::Job::Book);
+            }
+        }
     }
 
     async fn input(&self, setting: &Setting) -> Input<Case> {

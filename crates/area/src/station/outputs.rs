@@ -22,7 +22,7 @@ const RUNNING: &str = "running.csv";
 const SETPOINTS: &str = "setpoints.csv";
 const DEVICES: &str = "devices.csv";
 const JSON: &str = "schedule.json";
-const HEADER: &[u8] = b"time,id,p_mw,q_mvar\n";
+pub const HEADER: &str = "time,id,p_mw,q_mvar\n";
 const COLUMNS: [&str; 4] = ["time", "id", "p_mw", "q_mvar"];
 const END_COLUMNS: [&str; 4] = ["p_low_mw", "q_low_mvar", "p_high_mw", "q_high_mvar"];
 const UNSCHEDULED: &str = "unscheduled";
@@ -157,7 +157,7 @@ impl Output {
     pub fn draft_day(&self, folder: &Path, ending: &str) -> io::Result<[Draft; 2]> {
         let head = self.json_head();
         let mut json = Draft::new(folder, JSON, ending, &head)?;
-        let mut table = Draft::new(folder, DEVICES, ending, HEADER)?;
+        let mut table = Draft::new(folder, DEVICES, ending, HEADER.as_bytes())?;
         let mut rows = Rows::new(&self.devices)?;
         for (draft, bytes) in [&table, &json].into_iter().zip(rows.usual_most()) {
             draft.reserve(bytes * self.outputs.len() + head.len());
@@ -198,7 +198,7 @@ fn write_firsts(folder: &Path, name: &str, all: &[&Output]) -> io::Result<()> {
     let is_marked = all.iter().any(|it| it.is_unscheduled());
     let firsts = all.iter().filter_map(|it| Some((it, it.outputs.first()?)));
     if !has_ends && !is_marked {
-        let mut table = Draft::new(folder, name, "draft", HEADER)?;
+        let mut table = Draft::new(folder, name, "draft", HEADER.as_bytes())?;
         for (output, first) in firsts {
             let mut rows = Rows::new(&output.devices)?;
             table.file.write_all(rows.render(output.start, first)[0])?;

@@ -45,11 +45,15 @@ impl Plain {
                 .into_iter()
                 .skip(day.stores.is_empty().into())
         };
-        let inside = inside_limits(day, judge, middle, first.made).filter(|it| *it != exchange);
-        let hold = |day| {
-            let aims = [Some(exchange), inside].into_iter().flatten();
-            aims.flat_map(|aim| summariser::hold_singly(day, judge, aim))
-                .next()
+        let swing = swing(day, judge, middle);
+        let hold = |day: &Day| {
+            let hold = |day: &Day| summariser::hold_singly(day, judge, exchange).ok();
+            let inside = swing.and_then(|swing| {
+                let mut inside = day.clone();
+                inside.exchange = day.exchange.narrowed(swing);
+                hold(&inside)
+            });
+            inside.or_else(|| hold(day))
         };
         let mut safe: Option<Self> = None;
         for day in days() {
@@ -104,19 +108,23 @@ impl Plain {
     }
 }
 
-/// The exchange nearest to `made` that keeps its limits while it swings with the voltage as it does
-/// under `outputs`. The search for outputs doesn't know of those limits.
-fn inside_limits(day: &Day, judge: &Judge, outputs: &[Complex], made: Complex) -> Option<[f64; 2]> {
+/// How far the exchange moves each way with the voltage under `outputs`, if it has limits. The search
+/// aims inside those by its room for forecast error, and knows nothing of this.
+fn swing(day: &Day, judge: &Judge, outputs: &[Complex]) -> Option<[[f64; 2]; 2]> {
+    day.exchange.sides().next()?;
+    let at = |voltage| Some(day.by_busbar(&day.solve(judge.figures(), outputs, voltage)?));
+    let (low, high) = (at(day.band[0])?, at(day.band[1])?);
     let mut room = [[0.0_f64; 2]; 2];
-    for voltage in day.band {
-        let there = day.solve(judge.figures(), outputs, voltage)?.0 * day.network.base_mva;
-        let swing = (there - made) * SWING_MARGIN;
-        for ([below, above], part) in room.iter_mut().zip([swing.re, swing.im]) {
-            (*below, *above) = (below.max(-part), above.max(part));
+    // Each split busbar may stand at its own worst.
+    for (busbar, middle) in at(day.middle_voltage())?.into_iter().enumerate() {
+        let [low, high] = [low[busbar], high[busbar]].map(|it| (it - middle) * SWING_MARGIN);
+        let parts = [[low.re, high.re], [low.im, high.im]];
+        for ([below, above], [low, high]) in room.iter_mut().zip(parts) {
+            *below -= low.min(high).min(0.0);
+            *above += low.max(high).max(0.0);
         }
     }
-    let inside = day.exchange.narrowed(room).nearest(made, 0.0);
-    Some([inside.re, inside.im])
+    Some(room)
 }
 
 /// The safest outputs on the line between those for the ends.

@@ -25,6 +25,7 @@ const CATCHING_UP: Duration = Duration::from_secs(10);
 
 const RESTARTED: &str = "the area has restarted, and has yet to verify them again";
 const ORPHANED: &str = "the area has restarted, and has no record of their schedule";
+const JUMPED: &str = "the clock has jumped past that period's end, and no replica has confirmed it";
 const SLOW: &str = "new input is taking long to verify";
 
 #[derive(Default)]
@@ -126,6 +127,7 @@ impl Station {
         }
         self.book_unordered(&steering.courses, ties.as_ref());
         self.follow_clock(steering);
+        let cut_short = self.cut_short(steering);
         let Steering {
             courses,
             desk,
@@ -150,7 +152,7 @@ impl Station {
                 }
                 self.stir.notify_one();
             }
-            self.tell(courses, desk, orphans);
+            self.tell(courses, desk, orphans, cut_short.clone());
         }
         let doubts = courses.iter().filter_map(|it| it.doubt).chain(desk.doubt);
         let due = doubts.map(|since| PATIENCE.saturating_sub(since.elapsed()));
@@ -165,7 +167,7 @@ impl Station {
     fn follow_clock(&self, steering: &mut Steering) {
         let Steering { courses, ended, .. } = steering;
         let (count, now) = (courses.len(), self.now());
-        ended.retain(|(_, since)| since.elapsed() < KEPT_FOR);
+        ended.retain(|(orders, since)| since.elapsed() < KEPT_FOR || self.may_run(orders));
         while let Some((orders, since)) = ended.pop_if(|it| !it.0.has_ended(now)) {
             if courses
                 .first()
@@ -179,14 +181,35 @@ impl Station {
         let earlier = courses[..courses.len().saturating_sub(1)].iter();
         let over = earlier.take_while(|it| it.orders.has_ended(now)).count();
         if over > 0 {
-            *ended = Vec::from_iter(courses.drain(..over).map(|it| (it.orders, Instant::now())));
+            ended.retain(|(orders, _)| self.may_run(orders));
+            ended.extend(courses.drain(..over).map(|it| (it.orders, Instant::now())));
         }
         if courses.len() != count {
             self.list_orders(steering);
         }
     }
 
-    fn tell(&self, courses: &[Course], desk: &mut Desk, orphans: &[Timestamp]) {
+    /// Whether only an unconfirmed jump of the clock can have ended their period.
+    fn may_run(&self, orders: &Orders) -> bool {
+        (self.clock.without_jump()).is_some_and(|time| !orders.has_ended(time))
+    }
+
+    /// The alarm for a pass whose outputs such a jump has removed.
+    fn cut_short(&self, steering: &Steering) -> Option<Alarm> {
+        let ended = steering.ended.iter().map(|it| &it.0);
+        let mut all = ended.chain(steering.courses.iter().map(|it| &it.orders));
+        let has_passed = |it: &Orders| it.schedule.as_ref().is_some_and(|it| it.has_passed);
+        all.find(|it| has_passed(it) && it.has_ended(self.now()) && self.may_run(it))
+            .map(|it| it.alarm(JUMPED))
+    }
+
+    fn tell(
+        &self,
+        courses: &[Course],
+        desk: &mut Desk,
+        orphans: &[Timestamp],
+        cut_short: Option<Alarm>,
+    ) {
         let aims = courses.iter().map(|it| it.aim.clone());
         // The files have several periods, so an earlier process's stand until all can be replaced.
         let (Some(aims), Some(newest)) = (aims.collect::<Option<Vec<_>>>(), courses.last()) else {
@@ -209,7 +232,11 @@ impl Station {
             period,
             ..courses[0].orders.alarm(ORPHANED)
         });
-        self.set_alarm(orphaned.or_else(|| aims.iter().find_map(|aim| alarm(aim))));
+        self.set_alarm(
+            cut_short
+                .or(orphaned)
+                .or_else(|| aims.iter().find_map(|aim| alarm(aim))),
+        );
     }
 
     /// A plant that reads only the plain columns must not break a limit unawares.

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::{Instant, SystemTime};
 
 use grid::{Area, Conditions, Day, Kind};
 use inbox::Snapshot;
 use jiff::Timestamp;
 use summary::Digest;
 
+use super::ages::Look;
 use super::charge::{Live, Stores};
 use super::inputs::{CHARGE, FORECAST, Inputs, METER};
 use super::{Station, lock};
@@ -278,15 +280,19 @@ impl Station {
         })
     }
 
-    /// A file that isn't there has no age. One from the future was stamped by a clock that has
-    /// since been set back, so its age is unknown.
+    /// A file that isn't there has no age.
     pub(super) fn check_age(&self, snapshot: &Snapshot<Inputs>, name: &str) -> Result<(), String> {
         let limit_s = match name {
             FORECAST => self.config.max_age.forecast_s,
             METER => self.config.max_age.meter_s,
             _ => self.config.max_age.charge_s,
         };
-        let age = |file: &inbox::File| file.delivered.elapsed().unwrap_or_else(|it| it.duration());
+        let now = Look {
+            wall: SystemTime::now(),
+            steady: Instant::now(),
+            missed: self.clock.missed(),
+        };
+        let age = |file: &inbox::File| lock(&self.ages).of(name, file.delivered, now);
         match snapshot.files.get(name).map(age) {
             Some(age) if age.as_secs_f64() > limit_s as f64 => {
                 Err(format!("{name} is older than its limit of {limit_s} s"))

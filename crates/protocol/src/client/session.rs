@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledger::{
-    Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp, Start,
+    AreaView, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp, Start,
     Verification, Withdraw,
 };
 use serde_json::json;
@@ -30,13 +30,24 @@ impl Client {
     /// Fences every earlier process of the area, and withdraws its summary. A [`Self::view`] taken
     /// afterwards gives its last version, its ties and the results that it owes.
     pub async fn start(&self, area: &str) -> Result<Session, Error> {
+        self.start_after(area, |_, _| async { Ok(()) }).await
+    }
+
+    /// The same, once `prepare` has had the view that it goes by and the token that it will send.
+    pub async fn start_after<F: Future<Output = Result<(), Error>>>(
+        &self,
+        area: &str,
+        prepare: impl Fn(AreaView, u64) -> F,
+    ) -> Result<Session, Error> {
         loop {
-            let previous = self.view(area).await?.status.incarnation;
+            let view = self.view(area).await?;
+            let previous = view.status.incarnation;
             let start = Start {
                 area: area.to_owned(),
                 previous,
                 token: self.replicas.random(),
             };
+            prepare(view, start.token).await?;
             let line = json!({"op": "withdraw", "area": area});
             match self.write(line, start).await {
                 Err(error) if error.rule() == Some(Rule::Incarnation) => continue,
@@ -48,6 +59,23 @@ impl Client {
                 incarnation: previous + 1,
                 counter: Arc::new(AtomicU64::new(1)),
             });
+        }
+    }
+
+    /// Whether the area's present incarnation, as `view` has it, began with `token`. It asks by
+    /// repeating that start, which changes nothing either way.
+    pub async fn began_with(&self, view: &AreaView, token: u64) -> Result<bool, Error> {
+        let Some(previous) = view.status.incarnation.checked_sub(1) else {
+            return Ok(false);
+        };
+        let start = Start {
+            area: view.status.area.clone(),
+            previous,
+            token,
+        };
+        match self.call(start).await {
+            Err(error) if error.rule() == Some(Rule::Incarnation) => Ok(false),
+            outcome => outcome.map(|_| true),
         }
     }
 }

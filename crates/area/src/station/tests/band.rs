@@ -1,8 +1,11 @@
 //! Outputs keep the limits at every voltage of the band, whichever columns a plant follows.
 
+use certificate::{Dispatch, Judge};
 use grid::{Complex, Day};
 
+use super::first::{First, Grade};
 use super::gain::Gain;
+use super::plain::Plain;
 use super::plant::{Plant, at};
 use super::*;
 use crate::status::UNSAFE_BAND;
@@ -157,4 +160,118 @@ async fn a_summary_leaves_room_for_such_a_store_and_is_proved_again_from_the_arc
     station.archive(2, proof.private).await.unwrap();
     let file = plant.rig.folder.path().join("archive/cycle-2.proof");
     assert_eq!(crate::reprove(&file).unwrap().2, Digest::of(&proof.summary));
+}
+
+/// A day of one period, on these buses and branches.
+fn day_of(settings: &str, buses: &str, branches: &str, devices: &str) -> Day {
+    let files = AreaFiles {
+        settings: format!("id = 'a'\noperator = 'o'\nnetwork = 'n.m'\n{settings}").into(),
+        network: format!(
+            "mpc.version = '2'; mpc.baseMVA = 1; mpc.gen = [1 0 0 99 -99 1 1 1 99 -99];
+            mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; {buses}]; mpc.branch = [{branches}];"
+        )
+        .into(),
+        devices: Some(format!("id,bus,kind,p_mw,q_mvar,e_mwh,soc\n{devices}").into()),
+        profiles: forecast([1.0]).into(),
+    };
+    let area = grid::Area::parse(&files).unwrap();
+    area.day(&grid::Conditions::new(start(), 1)).unwrap()
+}
+
+#[test]
+fn plain_outputs_leave_room_at_limits_on_the_exchange_for_swing_and_error_together() {
+    let day = day_of(
+        "interface_voltage_pu = [0.98, 1.02]\nexchange_mw = [8, 20]\nexchange_mvar = [-4, 9]
+        forecast_error = { load = 0.02, solar = 0 }",
+        "2 1 4 0 4 4 1 1 0 20 1 1.1 0.9",
+        "1 2 0.0001 0.0001 0 0 0 0 0 0 1 -360 360",
+        "b,2,battery,1,2,9,0.5",
+    );
+    // The shunt swings each part by 0.16, to its limit at opposite ends. The load may be 0.08 off.
+    for room in [0.12, 0.2] {
+        let first = First::hold(&day, [8.0 + room, room - 4.0], None).map_err(|it| it.failure);
+        let plain = first.unwrap().with_plain(&day, false).plain.unwrap();
+        assert!(plain.breaks.is_none(), "{room}: {plain:?}");
+        assert!(plain.miss < 1.5 * (0.27 - room), "{room}: {plain:?}");
+    }
+}
+
+#[test]
+fn they_leave_room_for_split_busbars_whose_swings_cancel() {
+    let mut day = day_of(
+        "interface_voltage_pu = [0.98, 1.02]\nexchange_mvar = [-0.5, 9]",
+        "2 1 2 0 0 4 1 1 0 20 1 1.1 0.9; 3 1 2 0 0 -4 1 1 0 20 1 1.1 0.9",
+        "1 2 0.0001 0.0001 0 0 0 0 0 0 1 -360 360; 1 3 0.0001 0.0001 0 0 0 0 0 0 1 -360 360",
+        "b,2,battery,1,2,9,0.5\nc,3,battery,1,2,9,0.5",
+    );
+    day.split_busbars = vec![0, 1];
+    // Each busbar's outputs undo its own swing of 0.16 Mvar.
+    let at = |q: f64| vec![Complex::new(0.0, 0.2 + q), Complex::new(0.0, 0.2 - q)];
+    let dispatch = Dispatch {
+        middle: at(0.0),
+        ends: Some([at(0.16), at(-0.16)]),
+    };
+    let judge = Judge::new(&day);
+    let first = First {
+        made: judge.keeps(&dispatch).unwrap(),
+        dispatch,
+        grade: Grade::Scheduled,
+        plain: None,
+    };
+    let plain = Plain::beside(&first, &day, &judge);
+    assert!(plain.breaks.is_none() && plain.miss < 0.27, "{plain:?}");
+}
+
+#[tokio::test]
+async fn the_end_charge_is_reached_by_a_store_that_holds_the_least_that_it_may() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let settings = plant.rig.read("area.toml") + "\nbattery_end_charge = 0.6";
+    plant.rig.put("area.toml", &settings);
+    plant.pass_fallback(1.0).await;
+    let (mwh, spread) = (0.0, [0.1, 0.2]);
+    let gains = [("a".into(), Gain { mwh, spread })].into();
+    lock(&plant.rig.station.followed).book(at(0, 0.0), plant.now(), &gains);
+    let day = plant.study().day;
+    let at_end = |store: usize| *day.stores[store].energy_min.last().unwrap();
+    assert!((at_end(0) - 1.3).abs() < 1e-9 && (at_end(1) - 1.2).abs() < 1e-9);
+}
+
+#[tokio::test]
+async fn a_charger_that_is_never_read_stays_within_its_leeway_and_is_named_when_that_runs_out() {
+    let mut plant = Plant::narrow([1.0; 2], 0.0001);
+    let devices = plant.rig.read("devices.csv");
+    let (others, _) = devices.split_once("b,3").unwrap();
+    let charger = "c,3,charger,0.6,,,0.2,,,sun,";
+    plant.sun = (-1..30).map(|period| (period, 0.5)).collect();
+    plant.forecast(-1);
+    let depot = "depot,3,solar,0.6,0,,,,,sun,";
+    (plant.rig).put("devices.csv", &format!("{others}{charger}\n{depot}"));
+    let read = |plant: &Plant, more: &str| {
+        let text = format!("time,id,mwh\n{},a,1\n{more}", plant.now());
+        plant.rig.put("charge.csv", &text);
+    };
+    // How far it is ahead of its plan, if the voltage stays at each end. The area can't tell which.
+    let mut ahead = [0.0; 2];
+    for period in 0..12 {
+        read(&plant, "");
+        let schedule = plant.fallback(0.5);
+        plant.receive(schedule).await;
+        for (ahead, share) in ahead.iter_mut().zip([0.0, 1.0]) {
+            plant.voltage = Some(share);
+            if !plant.orders(period).is_empty() {
+                *ahead -= (plant.told(period, "c") + 0.3) / 4.0;
+            }
+            assert!(ahead.abs() < 0.2 + 1e-6, "{period}: {ahead}");
+        }
+        plant.go_to(period, 10.0);
+    }
+    let spread: f64 = plant.study().conditions.spreads["c"].iter().sum();
+    assert!(spread > 0.1, "{spread}");
+    // Nearly all of it is real. The rest is for a plant that follows the plain columns.
+    assert!(ahead[1] - ahead[0] > 0.9 * spread, "{spread} {ahead:?}");
+    assert!(plant.rig.status().warnings["charge.csv"].contains("charger c"));
+    plant.go_to(12, 0.0);
+    read(&plant, &format!("{},c,0", plant.now()));
+    assert!(!plant.study().conditions.spreads.contains_key("c"));
+    assert!(!plant.rig.status().warnings.contains_key("charge.csv"));
 }

@@ -215,3 +215,66 @@ async fn a_loss_that_an_earlier_process_dated_by_a_fast_clock_holds_up_no_readin
     plant.rig.guard();
     assert_knows(&plant);
 }
+
+#[tokio::test]
+async fn a_jump_that_ends_a_period_raises_an_alarm_until_it_is_checked_or_the_period_is_over() {
+    for (has_next, is_checked) in [(false, true), (true, true), (true, false)] {
+        let mut plant = Plant::draining_on_time().await;
+        if has_next {
+            plant.pass_fallback(1.5).await;
+        }
+        plant.set_clock_ahead(5);
+        plant.rig.station.note_jump();
+        let alarm = plant.rig.guard().expect("an alarm");
+        assert!(plant.orders(0).is_empty());
+        assert!(alarm.period == at(0, 0.0) && alarm.limit.contains("clock"));
+        match is_checked {
+            true => plant.compare_clocks(),
+            false => plant.go_to(1, 0.1),
+        }
+        plant.read();
+        assert_eq!(plant.rig.guard(), None);
+        assert!(!plant.orders(plant.period()).is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_jump_that_the_replicas_confirm_raises_none() {
+    let plant = Plant::draining_on_time().await;
+    plant.set_clock_ahead(5);
+    plant.rig.station.note_jump();
+    plant.rig.station.correct_clock(SignedDuration::ZERO);
+    assert_eq!(plant.rig.guard(), None);
+}
+
+#[test]
+fn a_row_that_came_in_the_future_stays_wrong_in_the_next_file() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.compare_clocks();
+    for (minute, mwh, is_known) in [(-5.0, 1.0, false), (6.0, 1.0, false), (7.0, 0.9, true)] {
+        plant.go_to(0, minute);
+        let (ahead, now) = (at(0, 5.0), plant.now());
+        let text = format!("time,id,mwh\n{ahead},a,{mwh}\n{now},b,1");
+        plant.rig.put("charge.csv", &text);
+        assert_eq!(plant.believed("a").is_some(), is_known, "{minute}");
+        assert!(plant.believed("b").is_some());
+    }
+}
+
+#[test]
+fn a_reading_that_a_fast_clock_let_in_is_not_believed_after_a_restart() {
+    // How fast the clock is before and after the restart, and the reading's date.
+    for (before, after, minute) in [(10, 0, 4.0), (10, 10, 4.0), (0, 0, -6.0), (-3, -3, -6.0)] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.set_clock_ahead(before);
+        plant.mwh[0] /= 2.0;
+        plant.start();
+        plant.read_as_of(at(0, minute));
+        plant.rig.guard();
+        plant.set_clock_ahead(after);
+        plant.start();
+        plant.compare_clocks();
+        let expected = (minute < 0.0).then_some(0.5);
+        assert_eq!(plant.believed("a"), expected, "{before} {after}");
+    }
+}

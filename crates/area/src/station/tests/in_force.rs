@@ -73,8 +73,11 @@ fn a_late_retry_of_a_meter_reading_is_refused_and_a_correction_is_taken() {
     plant.rig.station.inbox.sync().unwrap();
     plant.restart();
     assert!(!send(&plant, -20.0, 1.2));
-    // A date that is yet to come can't stick.
-    assert!(send(&plant, 5.0, 1.3) && send(&plant, -6.0, 1.4));
+    // A date that is yet to come can't stick, even where cycles are far enough ahead for it to count.
+    assert!(!send(&plant, 5.0, 1.3));
+    plant.registry.start += PERIOD * 2;
+    plant.study();
+    assert!(send(&plant, 6.0, 1.3) && send(&plant, -6.0, 1.4));
 }
 
 #[test]
@@ -193,4 +196,34 @@ fn a_meter_row_that_is_ahead_of_the_clock_hides_no_right_one() {
     let station = &plant.rig.station;
     assert_eq!(station.metered(&plant.registry).unwrap().base[0], 1.5);
     assert!(station.status.borrow().refused["meter.csv"].contains("in the future"));
+}
+
+#[test]
+fn a_lone_meter_row_that_is_ahead_counts_only_where_the_cycles_are_too() {
+    use super::plant::{Plant, at};
+    // The open cycle's first period, and whether gates keep to the clock.
+    for (period, is_timed, counts) in [(0, false, false), (3, true, false), (3, false, true)] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.registry.start = at(period, 0.0);
+        plant.registry.gate = is_timed.then(|| at(0, 0.0));
+        plant.study();
+        let text = format!("time,p_mw,q_mvar\n{},0.4,0", at(0, 9.0));
+        let station = &plant.rig.station;
+        let outcome = station.inbox.deliver("meter.csv", text.as_bytes());
+        assert_eq!(outcome.is_ok(), counts, "{period}: {outcome:?}");
+        let p_mw = station.metered(&plant.registry).unwrap().base[0];
+        assert_eq!(p_mw == 0.4, counts);
+    }
+}
+
+#[test]
+fn a_late_retry_of_a_meter_reading_is_refused_while_the_cycles_are_held_up_too() {
+    use super::plant::{Plant, at};
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.run_unwatched(at(1, 5.0));
+    let send = |minute| {
+        let text = format!("time,p_mw,q_mvar\n{},1,0", at(1, minute));
+        (plant.rig.station.inbox).deliver("meter.csv", text.as_bytes())
+    };
+    assert!(send(5.0).is_ok() && send(3.0).is_err());
 }

@@ -402,3 +402,13 @@ async fn an_alarm_has_its_shortfall_before_a_slow_search_ends() {
     station.steer();
     assert_eq!(plant.rig.status().alarm, Some(cause));
 }
+
+#[tokio::test]
+async fn a_subscriber_that_comes_after_the_running_period_has_gone_is_told_so() {
+    use futures::StreamExt;
+
+    let plant = draining([1.0; 2]).await;
+    let mut versions = Box::pin(crate::api::running_versions(plant.rig.station.clone()));
+    let first = tokio::time::timeout(Duration::from_secs(20), versions.next()).await;
+    assert_eq!(first.unwrap().unwrap(), "time,id,p_mw,q_mvar\n");
+}

@@ -309,3 +309,85 @@ async fn an_alarm_whose_end_the_registry_has_yet_to_hear_of_shows_no_rollback() 
     assert!(futures::FutureExt::now_or_never(news).is_none());
     assert!(!lock(&plant.rig.station.followed).has_alarm);
 }
+
+#[tokio::test]
+async fn a_charger_that_is_never_read_is_clipped_however_long_the_area_is_down() {
+    for has_rows in [true, false] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        // Its vehicles want 0.4 MW. They are away in period 1 and in 26, which the first forecast lacks.
+        plant.sun = (-1..30).map(|it| (it, f64::from(it % 25 != 1))).collect();
+        plant.forecast(0);
+        let rows = plant.rig.read("profiles.csv");
+        let (early, _) = rows.split_once(&at(20, 0.0).to_string()).unwrap();
+        plant.rig.put("profiles.csv", early);
+        let devices = plant.rig.read("devices.csv") + "\nvans,2,charger,0.4,,,0.25,,,,sun";
+        plant.rig.put("devices.csv", &devices);
+        plant.rig.put("outages.csv", "id\nfarm");
+        plant.pass_fallback(1.4).await;
+        plant.go_to(0, 1.0);
+        assert!(plant.rig.station.attempt(guard::Job::Book));
+        let before = plant.believed("vans").unwrap();
+        plant.run_unwatched(at(27, 5.0));
+        plant.registry.start = at(28, 0.0);
+        plant.registry.periods = 2;
+        plant.forecast(if has_rows { 0 } else { 28 });
+        plant.start();
+        // The cycle of period 1 was skipped meanwhile.
+        let skipped = Setting {
+            start: at(1, 0.0),
+            ..plant.registry.clone()
+        };
+        plant.rig.station.follow(2, &skipped, None).await;
+        plant.rig.guard();
+        for _ in 0..2 {
+            plant.restart();
+            let conditions = plant.study().conditions;
+            let moved = conditions.stores["vans"] - before;
+            let less = conditions.spreads.get("vans").map_or(0.0, |it| it[0]);
+            assert!(
+                moved - less < -0.2 + 1e-6 && moved > -0.2 - 1e-6,
+                "{moved} {less}"
+            );
+            assert_eq!(less == 0.0, has_rows);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_first_start_doubts_no_charger_for_want_of_the_running_periods_row() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.forecast(0);
+    let devices = plant.rig.read("devices.csv") + "\nvans,2,charger,0.4,,,0.25,,,,mill";
+    plant.rig.put("devices.csv", &devices);
+    plant.lose_state();
+    plant.restart();
+    plant.pass_fallback(1.4).await;
+    plant.go_to(0, 1.0);
+    assert!(plant.study().conditions.spreads.is_empty());
+}
+
+#[tokio::test]
+async fn a_start_that_was_never_answered_is_told_from_a_standbys() {
+    for (was_own, lacks_proof) in [(true, false), (false, false), (true, true)] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 5.0);
+        plant.start();
+        plant.registry.saved = lacks_proof.then_some((2, Digest::of(b"")));
+        plant
+            .rig
+            .station
+            .note_start(&plant.registry, false, 7)
+            .await;
+        // A slow disk may still be at it.
+        assert!(plant.rig.station.attempt(guard::Job::Book));
+        (plant.registry.incarnation, plant.registry.saved) = (2, None);
+        plant.start();
+        let station = &plant.rig.station;
+        let token = station.unanswered_start(&plant.registry);
+        assert_eq!(token, (!lacks_proof).then_some(7));
+        let was_own = was_own && token.is_some();
+        station.note_start(&plant.registry, was_own, 8).await;
+        plant.registry.incarnation = 3;
+        assert_eq!(plant.believed("a").is_some(), was_own);
+    }
+}
