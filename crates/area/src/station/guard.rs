@@ -118,6 +118,9 @@ impl Station {
             }
             Job::Rows => {
                 let rows = lock(&self.inbox.reader().recalled).rows.clone();
+                // A start takes rows from the saved forecast first, so that must be no older. The
+                // inbox reports its own failure.
+                self.inbox.sync().ok();
                 rows.map_or(Ok(()), |rows| Recall::save(&rows, &self.state))?;
             }
         }
