@@ -1,10 +1,10 @@
 # second-upgrade-waits
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester, on `64223a7`.
 - **How it showed:** An upgrade was taken back by 0.2.0's backup, after a replica had been replaced. At the next upgrade every replica waited.
 - **Cause:** That release's restore begins no era and leaves `landmark`, so it looks like a rollback of every `state` folder.
-- **Fix:** None. The log, the manual and the changelog say to delete the file.
+- **Fix:** A landmark is passed over if every voter's log is an earlier release's, and those voters are most of its members. The cluster goes on in a later era. If most members were replaced meanwhile, the file must still be deleted, as the manual says: see [the limits](../limits.md).
 - **Cost:** None.
-- **Test:** `tests/bugs/history/second-upgrade-waits.py`. It is an expected failure, and is skipped without `OLD_FLEXGATE`.
+- **Test:** `an_upgrade_that_was_taken_back_leaves_no_landmark_to_wait_for` in `crates/registry/src/rule/tests.rs`, seen to fail without the fix. Also `tests/bugs/history/second-upgrade-waits.py`, which is skipped without `OLD_FLEXGATE`.

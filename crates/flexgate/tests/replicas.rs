@@ -8,6 +8,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use ledger::{Begin, Enrol, Settings};
 use protocol::calls::{Form, ListRevocations, Ping};
+use protocol::clock::OFFSET_FILE_VARIABLE;
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Credentials, Health, Member, Span, Submission};
 use summary::Digest;
@@ -98,6 +99,7 @@ impl Cluster {
         command
             .args(["registry", "--config"])
             .arg(file)
+            .env(OFFSET_FILE_VARIABLE, self.folder.path().join("clock"))
             .stderr(Stdio::null());
         self.running[index] = Some(Process(command.spawn().unwrap()));
     }
@@ -312,6 +314,22 @@ async fn keeping_a_certificate_that_its_date_revoked_revokes_no_other() {
     let eve = cluster.client("admin:eve");
     let said = cluster.revoke("admin:eve --keep old/identity.pem");
     assert!(said.contains("revoked already"), "{said}");
+    eve.overview().await.unwrap();
+}
+
+/// The registry finds that order invalid before it looks at the certificate to keep.
+#[tokio::test]
+async fn a_clock_that_is_far_ahead_of_the_registrys_revokes_nothing_in_a_rotation() {
+    let mut cluster = Cluster::formed().await;
+    let folder = cluster.folder.path();
+    let identity = "admin:eve".parse().unwrap();
+    (cluster.authority.issue(&identity, &folder.join("new"))).unwrap();
+    fs::write(folder.join("clock"), "-3600").unwrap();
+    cluster.running = Default::default();
+    (0..3).for_each(|index| cluster.start(index, 1));
+    let eve = cluster.client("admin:eve");
+    let said = cluster.revoke("admin:eve --keep new/identity.pem");
+    assert!(said.contains("the registry's time is"), "{said}");
     eve.overview().await.unwrap();
 }
 

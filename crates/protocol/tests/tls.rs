@@ -255,6 +255,28 @@ async fn certificates_are_judged_by_the_agreed_time_and_not_by_the_machines() {
 }
 
 #[tokio::test]
+async fn a_replica_dials_whatever_its_clock_says_but_no_peer_whose_certificate_ends_first() {
+    let (site, folder) = (Site::new(), TempDir::new().unwrap());
+    let (brief, identity) = (Credentials(folder.path().into()), who("replica:1"));
+    let request = pki::request(&brief, &identity).unwrap();
+    let signed = site.authority.sign(&request, &identity, 10).unwrap();
+    pki::accept(&brief, &signed).unwrap();
+    let (address, keys) = (listen(brief).await, site.issue("replica:2"));
+    let ask_in = async |keys, days: i64| {
+        let time = Timestamp::now() + jiff::SignedDuration::from_hours(24 * days);
+        ask(&dial(keys).dating_by(move || Some(time)), &address, 0).await
+    };
+    ask_in(&keys, -400).await.unwrap();
+    ask_in(&keys, 400).await.unwrap();
+    let refusal = ask_in(&keys, 20).await.unwrap_err().to_string();
+    assert!(refusal.contains("expired"), "{refusal}");
+    let elsewhere = Site::new();
+    let foreign = elsewhere.issue("replica:2");
+    let refusal = ask_in(&foreign, 400).await.unwrap_err().to_string();
+    assert!(refusal.contains("invalid peer certificate"), "{refusal}");
+}
+
+#[tokio::test]
 async fn failures_cross_the_wire_whole() {
     let site = Site::new();
     let address = listen(site.issue("replica:1")).await;

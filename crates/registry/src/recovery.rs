@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::consensus::{Image, LogStore, Node, State};
 use crate::landmark::Landmark;
 use crate::payloads::{Fetcher, Stocktake};
-use crate::peers::{Peers, call};
+use crate::peers::{OtherCluster, Peers, call};
 use crate::rule::{Answer, Choice, ReplicaId, Round, is_majority};
 use crate::store::Purpose;
 use crate::{Unavailable, WallClock};
@@ -116,24 +116,33 @@ impl Recovery {
 
     fn own_answer(&self, running: bool) -> Answer {
         // Read first, so that it is never ahead of a log that is growing.
-        let landmark = self.landmark.position();
+        let (landmark, landmark_members) = self.landmark.mark().unzip();
         let image = self.log.image();
         Answer {
             running,
             ballot: image.ballot,
             last: image.last(),
+            cluster: image.name(),
+            is_of_earlier_release: image.is_of_earlier_release,
+            is_restored: image.restored_at.is_some() && image.restored_at == image.last(),
             voters: image.voters(),
             members: self.log.addresses().into_keys().collect(),
             landmark,
+            landmark_members: landmark_members.unwrap_or_default(),
             time: u64::try_from((self.clock)().as_second()).unwrap_or(0),
         }
     }
 
-    /// Whether the replica at this address holds the log of a cluster that has none of this one's voters.
+    /// Whether the replica at this address holds the log of another cluster. A rehearsal has this
+    /// one's name, and so may a cluster that an earlier release formed.
     pub async fn is_of_another_cluster(&self, id: ReplicaId, address: &str) -> bool {
         let ours = BTreeSet::from_iter(self.log.voters().into_iter().flatten());
-        let theirs = self.peers.call_at(address, id, Recover).await;
-        theirs.is_ok_and(|it| it.answer.last.is_some() && it.answer.members.is_disjoint(&ours))
+        match self.peers.call_at(address, id, Recover).await {
+            Ok(Holdings { answer, .. }) => answer.last.is_some_and(|last| {
+                answer.members.is_disjoint(&ours) || Some(last.start_of_era()) > self.log.last()
+            }),
+            Err(error) => error.downcast::<OtherCluster>().is_ok(),
+        }
     }
 
     /// Makes it join with the answers that it can get, though they are too few.
@@ -180,6 +189,7 @@ impl Recovery {
             let mut image = Image::founding(members)?;
             // A disk of an earlier cluster with the same certificates may yet turn up.
             image.ballot = round.new_era();
+            self.peers.set_cluster(image.name());
             self.log.adopt(image).await?;
             tracing::info!("formed a new cluster");
         }
@@ -189,7 +199,6 @@ impl Recovery {
     /// Returns once this replica holds all that it may have forgotten.
     pub async fn recover(&self) -> io::Result<()> {
         self.recover_log().await?;
-        self.peers.save_boots(&self.fetcher.store.disk).await;
         let replayed = self.log.image().replay()?;
         self.revoked.suspect(&replayed.state.ledger);
         if !Bug::VoteBeforePayloads.is_planted() {
@@ -244,6 +253,8 @@ impl Recovery {
                     index = choice.last.index,
                     "recovered"
                 );
+                self.peers.set_cluster(image.name());
+                self.peers.set_era(image.ballot.era(), false);
                 return self.log.adopt(image).await;
             }
             drop(turn);
@@ -282,7 +293,8 @@ impl Recovery {
     fn safe_choice(&self, round: &Round) -> Option<Choice> {
         let has_heard_all = || self.peers.listed().all(|id| round.has_heard(id));
         let is_founder = |choice| round.is_lone_voter(choice) && self.log.image().is_as_founded();
-        (round.safe_choice()).filter(|&choice| !is_founder(choice) || has_heard_all())
+        let fits = |&choice: &Choice| round.fits_config(choice, self.peers.listed());
+        (round.safe_choice().filter(fits)).filter(|&choice| !is_founder(choice) || has_heard_all())
     }
 
     /// Asks the other replicas until the answers are enough, or all have answered or failed.
@@ -292,10 +304,9 @@ impl Recovery {
             let mut round = Round::new(self.id, boots, self.own_answer(false));
             let mut asked = BTreeSet::new();
             let mut calls = FuturesUnordered::new();
-            // A log that doesn't name this replica may be another cluster's, so the rest are heard too.
             let is_enough = |round: &Round| {
                 self.safe_choice(round)
-                    .is_some_and(|it| round.is_member(it))
+                    .is_some_and(|it| !round.may_be_foreign(it))
             };
             while !is_enough(&round) && self.peers.fingerprint() == boots {
                 for id in self
@@ -386,10 +397,23 @@ impl Recovery {
 
     fn report_wait(&self, round: &Round) {
         let silent = self.silent_in(round);
-        if let Some(doubt) = round.best_so_far().and_then(|best| round.doubt(best)) {
+        let foreign = self.peers.foreign();
+        if !foreign.is_empty() {
+            tracing::warn!(
+                ?silent,
+                "waiting: replicas {foreign:?} hold another cluster's history than this one does. Empty the state folder of any that is from a trial"
+            );
+        } else if let Some(doubt) = round.best_so_far().and_then(|best| round.doubt(best)) {
             tracing::warn!(
                 ?silent,
                 "waiting, since {doubt}: if no other replica can start, see `admin force-join`"
+            );
+        } else if (round.safe_choice())
+            .is_some_and(|it| !round.fits_config(it, self.peers.listed()))
+        {
+            tracing::warn!(
+                ?silent,
+                "waiting to be added, or for the others: the cluster that answers lacks most of the replicas in this config"
             );
         } else if self.peers.others().is_empty() {
             tracing::warn!("waiting to be formed: `replicas` in the config lists no other to ask");

@@ -24,9 +24,9 @@ use crate::landmark::Landmark;
 use crate::leader::Leader;
 use crate::membership::Members;
 use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
-use crate::peers::{Lanes, Peers, begin_life};
+use crate::peers::{Former, Lanes, Peers};
 use crate::recovery::Recovery;
-use crate::rule::{Life, ReplicaId};
+use crate::rule::ReplicaId;
 use crate::store::Store;
 use crate::stranded::catch_up_when_stranded;
 use crate::workers::Workers;
@@ -98,18 +98,17 @@ impl Replica {
         let clock = Arc::new(Clock::new(world.clock));
         let log = LogStore::open(id, disk.clone(), tuning.log_room_bytes);
         let mut writers = Workers::default();
-        let rest = async {
-            let store = Store::open(disk.clone(), clock.own.clone(), &tuning, &mut writers).await?;
-            let life = match store.failure {
-                None => begin_life(&disk, id, boot).await?,
-                Some(_) => Life::begin(id, boot, &[]),
-            };
-            Ok((store, life))
-        };
+        let store = Store::open(disk.clone(), clock.own.clone(), &tuning, &mut writers);
+        let former = Former(vec![disk.clone(), world.keys.clone()]);
+        let life = async { Ok(former.begin_life(id, boot).await) };
         let landmark = async { Ok(Landmark::read(&world.keys).await) };
-        let ((log, log_writer), (store, life), landmark) = futures::try_join!(log, rest, landmark)?;
-        let peers = Arc::new(Peers::new(life, world.addresses, world.lanes));
+        let ((log, log_writer), store, life, landmark) =
+            futures::try_join!(log, store, life, landmark)?;
+        let peers = Arc::new(Peers::new(life, former, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
+        let own = peers.clone();
+        writers.spawn(async move { own.keep_saving_boots().await });
+        peers.set_cluster(log.image().name());
         let replayed = log.image().replay()?;
         revoked.suspect(&replayed.state.ledger);
         // Another replica's snapshot may link to these, and hold the only copy of one, damaged.
@@ -162,7 +161,7 @@ impl Replica {
                 biased;
                 ousted = own.peers.ousted() => {
                     // Or else the same word would stop the next start too.
-                    _ = timeout(LAST_WRITE, own.peers.save_boots(&disk)).await;
+                    _ = timeout(LAST_WRITE, own.peers.save_boots()).await;
                     return ousted;
                 }
                 stopped = log_writer => stopped.unwrap_or_else(io::Error::other),
@@ -184,6 +183,9 @@ impl Replica {
         let mut workers = Workers::default();
         let recovery = self.recovery.clone();
         workers.spawn(async move { recovery.review_suspicions().await });
+        // From the start, since a wrong clock may refuse the certificates of those that wait for it.
+        let own = self.clone();
+        workers.spawn(async move { own.clock.keep_comparing(&own.peers).await });
         self.recovery.recover().await?;
         self.clock.compare(&self.peers).await;
         let raft = self.node.join(seed, tuning).await?;
@@ -191,8 +193,8 @@ impl Replica {
         workers.spawn(async move { leader.run(&own).await });
         let landmark = self.landmark.clone();
         workers.spawn(async move { landmark.keep_up().await });
-        let own = self.clone();
-        workers.spawn(async move { own.clock.keep_comparing(&own.peers).await });
+        let (machine, disk) = (self.node.machine.clone(), self.fetcher.store.disk.clone());
+        workers.spawn(consensus::keep_noting_commits(machine, disk));
         let own = self.clone();
         workers.spawn(async move {
             while own.catch_up().await.is_err() {}

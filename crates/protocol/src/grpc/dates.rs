@@ -5,8 +5,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use rustls::pki_types::UnixTime;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::time_provider::TimeProvider;
+use rustls::{DigitallySignedStruct, SignatureScheme};
 
 use crate::{Caller, Credentials, Error};
 
@@ -37,14 +40,68 @@ impl Dates {
 impl TimeProvider for Dates {
     fn current_time(&self) -> Option<UnixTime> {
         let now = (self.agreed)().unwrap_or_else(Timestamp::now);
-        let now = now.max(self.floor).as_duration();
-        now.try_into().ok().map(UnixTime::since_unix_epoch)
+        Some(unix(now.max(self.floor)))
     }
+}
+
+fn unix(time: Timestamp) -> UnixTime {
+    UnixTime::since_unix_epoch(time.as_duration().try_into().unwrap_or_default())
 }
 
 impl fmt::Debug for Dates {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Dates").field(&(self.agreed)()).finish()
+    }
+}
+
+/// Verifies the replica that another one dials, so that one with a wrong clock can ask for the time.
+///
+/// If the time is before either certificate was issued, it is wrong. If it is past the end of this
+/// replica's own, it is wrong or else the far end refuses. The later issue then stands in for it.
+#[derive(Debug)]
+pub struct PeerVerifier {
+    pub own: Caller,
+    pub usual: Arc<WebPkiServerVerifier>,
+}
+
+impl ServerCertVerifier for PeerVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        chain: &[CertificateDer],
+        name: &ServerName,
+        ocsp: &[u8],
+        mut now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if let Ok(theirs) = Caller::from_certificate(certificate) {
+            let issued = unix(theirs.issued.max(self.own.issued));
+            if now < issued || now > unix(self.own.expires) {
+                now = issued;
+            }
+        }
+        (self.usual).verify_server_cert(certificate, chain, name, ocsp, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        (self.usual).verify_tls12_signature(message, certificate, signed)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        (self.usual).verify_tls13_signature(message, certificate, signed)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.usual.supported_verify_schemes()
     }
 }
 

@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -11,7 +12,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
-use crate::{Caller, Credentials, pki};
+use super::dates::PeerVerifier;
+use crate::{Caller, Credentials, Role, pki};
 
 /// Builds the settings `T` again whenever the identity's file has changed.
 pub struct Reloading<T> {
@@ -96,10 +98,17 @@ impl Keys {
     }
 
     pub fn client(self, protocol: &[u8]) -> Result<ClientConfig> {
+        let own = Caller::from_certificate(&self.chain[0])?;
+        let usual = WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider());
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(self.roots)
             .with_client_auth_cert(self.chain, self.key)?;
+        if own.identity.role == Role::Replica {
+            let usual = usual.build()?;
+            let verifier = Arc::new(PeerVerifier { own, usual });
+            config.dangerous().set_certificate_verifier(verifier);
+        }
         config.alpn_protocols = vec![protocol.to_vec()];
         Ok(config)
     }

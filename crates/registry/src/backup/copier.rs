@@ -29,6 +29,7 @@ pub struct Copier<'a> {
     source: (&'a dyn Disk, Packs),
     target: (&'a dyn Disk, Packs),
     lacking: Lacking,
+    has_lost_a_page: bool,
     pub copied: u64,
     pub lost: BTreeSet<Digest>,
 }
@@ -39,6 +40,7 @@ impl<'a> Copier<'a> {
             source: (source, Packs::read(source)?),
             target: (target, Packs::open(target, Tuning::default().pack_bytes)?),
             lacking,
+            has_lost_a_page: false,
             copied: 0,
             lost: BTreeSet::new(),
         })
@@ -51,7 +53,10 @@ impl<'a> Copier<'a> {
                 Some(bytes) => (Some(bytes), false),
                 None => (self.read(digest)?, true),
             };
-            let Some(bytes) = bytes else { continue };
+            let Some(bytes) = bytes else {
+                self.has_lost_a_page = true;
+                continue;
+            };
             let (pages, payloads) = Page::decode(digest, &bytes)?.contents();
             self.copy_pages(pages)?;
             self.copy_payloads(payloads)?;
@@ -80,6 +85,17 @@ impl<'a> Copier<'a> {
             }
         }
         self.write(&batch)
+    }
+
+    /// Nothing says which payloads a lost page named, so this then copies every one that is sound.
+    pub fn copy_orphans(&mut self) -> Result<()> {
+        if self.has_lost_a_page {
+            let named = std::mem::take(&mut self.lost);
+            self.lacking = Lacking::GoOn;
+            self.copy_payloads(Packs::list(self.source.0)?)?;
+            self.lost = named;
+        }
+        Ok(())
     }
 
     /// The target's own copy, if it is sound.

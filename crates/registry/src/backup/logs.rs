@@ -8,7 +8,7 @@ use anyhow::Result;
 use disk::{Disk, Format};
 
 use crate::consensus::{Image, LOG_FILE};
-use crate::rule::{Boot, Position};
+use crate::rule::Position;
 
 const COPIES: [&str; 2] = ["backup-1.log", "backup-2.log"];
 /// Where the earlier release's log ended when the copies were written.
@@ -17,10 +17,10 @@ const OUTDONE: Format = Format {
     name: "outdone log",
     version: 1,
 };
-/// Starts of replicas that came before the copies were written.
-const STARTS_FILE: &str = "starts";
-const STARTS: Format = Format {
-    name: "starts before a backup",
+/// Where the copies end, and how far they were known to be committed.
+const SURE_FILE: &str = "sure";
+const SURE: Format = Format {
+    name: "committed part of a backup",
     version: 1,
 };
 
@@ -33,16 +33,16 @@ pub fn is_backup(disk: &dyn Disk) -> Result<bool> {
     Ok(disk.exists(COPIES[0])? || disk.exists(COPIES[1])?)
 }
 
-/// The folder's latest log, with its name. `None` if none can be read.
-pub fn best_log(disk: &dyn Disk) -> Result<Option<(&'static str, Image)>> {
+/// The folder's latest log. `None` if none can be read.
+pub fn best_log(disk: &dyn Disk) -> Result<Option<Image>> {
     let earlier = Image::load_from(disk, LOG_FILE)?;
     let is_resumed = is_resumed(disk, earlier.last());
-    let mut logs = vec![(LOG_FILE, earlier)];
+    let mut logs = vec![earlier];
     for log in COPIES.into_iter().filter(|_| !is_resumed) {
-        logs.push((log, Image::load_from(disk, log)?));
+        logs.push(Image::load_from(disk, log)?);
     }
-    let best = logs.into_iter().max_by_key(|(_, image)| image.last());
-    Ok(best.filter(|(_, image)| image.last().is_some()))
+    let best = logs.into_iter().max_by_key(Image::last);
+    Ok(best.filter(|image| image.last().is_some()))
 }
 
 /// Makes this the backup's log.
@@ -61,22 +61,27 @@ pub fn save_log(disk: &dyn Disk, image: &Image) -> Result<()> {
     Ok(())
 }
 
-/// Keeps a log whose end the cluster has overwritten. Its payloads stay in the packs.
+/// Keeps a log whose end the cluster may have overwritten. Its payloads stay in the packs.
 pub fn set_aside(disk: &dyn Disk, image: Image) -> Result<()> {
     if let Some(last) = image.last() {
         let (term, index) = (last.written_under.term, last.index);
-        image.save_as(disk, &format!("overwritten-{term}-{index}.log"))?;
+        let name = format!("overwritten-{term}-{index}.log");
+        image.save_as(disk, &name)?;
+        tracing::warn!("this log may lack the end of the last backup's, which stays in {name}");
     }
     Ok(())
 }
 
-pub fn save_starts(disk: &dyn Disk, starts: &Vec<Boot>) -> Result<()> {
-    Ok(STARTS.save(disk, STARTS_FILE, starts)?)
+pub fn save_sure(disk: &dyn Disk, image: &Image, committed: Option<Position>) -> Result<()> {
+    Ok(SURE.save(disk, SURE_FILE, &(image.last(), committed))?)
 }
 
-/// Whether that start is known to have come before the backup.
-pub fn began_before(disk: &dyn Disk, start: &Boot) -> bool {
-    matches!(STARTS.load::<Vec<Boot>>(disk, STARTS_FILE), Ok(Some(all)) if all.contains(start))
+/// How far the backup's log counts as committed. Without a note, all of it does.
+pub fn sure_until(disk: &dyn Disk, image: &Image) -> Option<Position> {
+    match SURE.load::<(Option<Position>, Option<Position>)>(disk, SURE_FILE) {
+        Ok(Some((end, Some(committed)))) if end == image.last() => Some(committed).min(end),
+        _ => image.last(),
+    }
 }
 
 fn is_resumed(disk: &dyn Disk, earlier: Option<Position>) -> bool {

@@ -5,23 +5,22 @@
 mod copier;
 mod logs;
 
-use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use disk::{Disk, Log, RealDisk};
 use futures::FutureExt;
-use ledger::{Record, Shelf};
+use ledger::{Event, Record, Shelf};
 use protocol::Member;
 use summary::Digest;
 
 use crate::archive::{self, Page};
-use crate::consensus::{Image, LOG_FILE, addresses_of};
-use crate::peers::{BOOTS_FILE, saved_boots};
+use crate::consensus::{Image, LOG_FILE, addresses_of, position_of, read_committed};
+use crate::peers::BOOTS_FILE;
 use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
 use copier::{Copier, Lacking};
 pub use logs::is_backup;
-use logs::{began_before, best_log, every_log, save_log, save_starts, set_aside};
+use logs::{best_log, every_log, save_log, save_sure, set_aside, sure_until};
 
 /// What a backup or a restore did.
 #[derive(Debug, PartialEq)]
@@ -73,22 +72,25 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
         !(Log::has_gap(source, LOG_FILE)? && Log::has_gap(source, LOG_FILE)?),
         "its log is damaged: back up another replica"
     );
-    let (log, image) = best_log(source)?.context("its log is empty or damaged")?;
+    let mut committed = read_committed(source);
+    let image = best_log(source)?.context("its log is empty or damaged")?;
     ensure!(
-        Image::is_of_this_release(source, log)?,
+        !image.is_of_earlier_release,
         "an earlier release wrote it, and could not restore this program's copy: back it up with that release's program"
     );
-    let starts = saved_boots(source);
-    if let Some((_, earlier)) = best_log(target)? {
-        let has_run_on = starts.first().is_some_and(|it| began_before(target, it));
-        if !follows((source, &image), (target, &earlier), has_run_on)? {
+    if let Some(earlier) = best_log(target)? {
+        committed = committed.and(committed.max(sure_until(target, &earlier)));
+        if !follows((source, &image), (target, &earlier))? {
             set_aside(target, earlier)?;
         }
     }
     let lacking = Lacking::WaitUnless(Inventory::read(source).lost);
     let backup = copy_history(source, target, &image, lacking)?;
     save_log(target, &image)?;
-    save_starts(target, &starts)?;
+    // Another leader's commit could have overwritten the end of this copy.
+    let leader = image.last().map(|last| last.written_under);
+    let since = read_committed(source).filter(|it| Some(it.written_under) == leader);
+    save_sure(target, &image, committed.max(since))?;
     Ok(backup)
 }
 
@@ -100,13 +102,14 @@ pub fn restore_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
             "the second folder holds a log: move the folder away"
         );
     }
-    let (_, mut image) = best_log(source)?.context("its log is empty or damaged")?;
+    let mut image = best_log(source)?.context("its log is empty or damaged")?;
     target.remove(INVENTORY_FILE)?;
     let restored = copy_history(source, target, &image, Lacking::GoOn)?;
     // Or else it would wait for the word of every replica, and some may be gone.
     Inventory::save_lost(target, restored.lost.iter().copied().collect())?;
     // The first start begins another era, by the replicas' clocks. This machine's may be wrong.
     image.ballot = image.ballot.in_a_new_era(0);
+    image.restored_at = image.last();
     image.save(target)?;
     Ok(restored)
 }
@@ -120,6 +123,7 @@ fn copy_history(
     let (mut copier, replayed) = (Copier::new(source, target, lacking)?, image.replay()?);
     copier.copy_pages(replayed.state.archive.pages().collect())?;
     copier.copy_payloads(replayed.recent_payloads().collect())?;
+    copier.copy_orphans()?;
     let members = image.membership().map(addresses_of).into_iter().flatten();
     Ok(Backup {
         last_log_index: image.last().map_or(0, |last| last.index),
@@ -133,9 +137,9 @@ fn copy_history(
 
 type Folder<'a> = (&'a dyn Disk, &'a Image);
 
-/// Whether the later log holds all the earlier one's events. It fails if it lacks one that may have
-/// been acknowledged.
-fn follows(later: Folder, earlier: Folder, has_run_on: bool) -> Result<bool> {
+/// Whether the later log is seen to hold all the earlier one's events. It fails if it lacks one that was
+/// committed.
+fn follows(later: Folder, earlier: Folder) -> Result<bool> {
     let (Some(new), Some(old)) = (later.1.last(), earlier.1.last()) else {
         return Ok(true);
     };
@@ -145,45 +149,58 @@ fn follows(later: Folder, earlier: Folder, has_run_on: bool) -> Result<bool> {
         new.index,
         old.index
     );
-    // A page of the same exchange that is damaged in the backup is soon mended.
     let is_same_era = new.written_under.era() == old.written_under.era();
-    let is_foreign = match lacks_last_event(later, earlier) {
-        Err(_) if is_same_era => false,
+    match lacks_last_event(later, earlier) {
+        Ok(false) => return Ok(true),
+        // A page that is lost for good must not end backups.
+        Err(_) if is_same_era => return Ok(false),
         lacks => lacks?,
     };
-    // An entry that was never committed looks just like one that the disks have lost. But a process
-    // that has run all along has lost nothing, and within an era Raft overwrites no committed entry.
+    let (mut committed, end) = (earlier.1.clone(), sure_until(earlier.0, earlier.1));
+    (committed.entries).retain(|it| Some(position_of(it.log_id)) <= end);
     ensure!(
-        !is_foreign || (is_same_era && has_run_on),
+        is_same_era && !lacks_last_event(later, (earlier.0, &committed))?,
         "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-1.log and backup-2.log away to give that history up"
     );
-    Ok(!is_foreign)
+    Ok(false)
 }
 
 fn lacks_last_event(later: Folder, earlier: Folder) -> Result<bool> {
-    match newest_event(earlier, |_| true)? {
-        Some(last) => Ok(newest_event(later, |event| *event == last)?.is_none()),
-        None => Ok(false),
-    }
+    // Pages go by their hashes, so either folder's copy will do.
+    let disks = [later.0, earlier.0];
+    let Some(last) = newest_event(disks, earlier.1, |_| true)? else {
+        return Ok(false);
+    };
+    let ends_search = |it: &Event| *it == last || it.revision < last.revision;
+    Ok(newest_event(disks, later.1, ends_search)?.as_ref() != Some(&last))
 }
 
-fn newest_event((disk, image): Folder, keep: impl Fn(&Record) -> bool) -> Result<Option<Record>> {
-    let keep = |record: &Record| record.shelf() == Shelf::Events && keep(record);
+fn newest_event(
+    disks: [&dyn Disk; 2],
+    image: &Image,
+    keep: impl Fn(&Event) -> bool,
+) -> Result<Option<Event>> {
+    let keep = |record: &Record| matches!(record, Record::Event(it) if keep(it));
     let replayed = image.replay()?;
-    if let Some(event) = replayed.records.iter().rfind(|it| keep(it)) {
-        return Ok(Some(event.clone()));
+    let mut found = replayed.records.into_iter().rfind(keep);
+    if found.is_none() {
+        let packs = [Packs::read(disks[0])?, Packs::read(disks[1])?];
+        let read = |digest| {
+            let page = (packs.iter().zip(disks)).find_map(|(packs, disk)| {
+                match packs.salvage(disk, digest) {
+                    Ok(Holding::Intact(bytes)) => Some(Page::decode(digest, &bytes)),
+                    _ => None,
+                }
+            });
+            let lost = || format!("page {digest} is missing or damaged: use a new folder");
+            std::future::ready(page.unwrap_or_else(|| Err(std::io::Error::other(lost()))))
+        };
+        let top = replayed.state.archive.top(Shelf::Events, keep);
+        let search = archive::search(read, top, &(0..=u64::MAX), 1, keep).now_or_never();
+        found = search.context("no read waits")??.pop();
     }
-    let packs = Packs::read(disk)?;
-    let read = |digest| {
-        std::future::ready(packs.salvage(disk, digest).and_then(|it| match it {
-            Holding::Intact(bytes) => Page::decode(digest, &bytes),
-            _ => Err(std::io::Error::new(
-                ErrorKind::InvalidData,
-                format!("page {digest} is missing or damaged: use a new folder"),
-            )),
-        }))
-    };
-    let top = replayed.state.archive.top(Shelf::Events, keep);
-    let found = archive::search(read, top, &(0..=u64::MAX), 1, keep).now_or_never();
-    Ok(found.context("no read waits")??.pop())
+    Ok(match found {
+        Some(Record::Event(event)) => Some(event),
+        _ => None,
+    })
 }

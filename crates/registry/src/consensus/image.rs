@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use super::{Entry, LOG_FILE, LogId, Membership, State, Types, position_of};
-use crate::rule::{Ballot, Position, ReplicaId};
+use crate::rule::{Ballot, Name, Position, ReplicaId};
 
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
@@ -40,6 +40,12 @@ impl From<Snapshot> for SnapshotOf<Types, Bytes> {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
+    pub cluster: Name,
+    /// Where it ended when it was last restored.
+    pub restored_at: Option<Position>,
+    /// Whether it was read from a file that an earlier release wrote.
+    #[serde(skip)]
+    pub is_of_earlier_release: bool,
     pub ballot: Ballot,
     pub snapshot: Option<Snapshot>,
     /// The entries that follow the snapshot, with no gaps.
@@ -49,11 +55,13 @@ pub struct Image {
 /// One record of the log file. The first is always an image.
 #[derive(Serialize, Deserialize)]
 pub enum Change {
-    Image(Box<Image>),
+    /// An image as earlier releases wrote it.
+    Unnamed(Box<(Ballot, Option<Snapshot>, Vec<Entry>)>),
     Ballot(Ballot),
     Append(Vec<Entry>),
     /// Drops the entries from this index on.
     Truncate(u64),
+    Image(Box<Image>),
 }
 
 /// What a log comes to. The archive is still the snapshot's, without the later records.
@@ -82,7 +90,7 @@ impl Replayed {
 impl Image {
     /// The log of a newly formed cluster.
     pub fn founding(replicas: BTreeMap<ReplicaId, String>) -> io::Result<Self> {
-        let voters = replicas.keys().copied().collect();
+        let (cluster, voters) = (Name::of(&replicas), replicas.keys().copied().collect());
         let nodes = replicas
             .into_iter()
             .map(|(id, at)| (id, BasicNode::new(at)));
@@ -92,6 +100,7 @@ impl Image {
             payload: EntryPayload::Membership(membership.map_err(io::Error::other)?),
         };
         Ok(Self {
+            cluster,
             entries: vec![entry],
             ..Self::default()
         })
@@ -117,17 +126,13 @@ impl Image {
         Self::load_from(disk, LOG_FILE)
     }
 
-    /// Whether a log file is in the format that this program writes.
-    pub fn is_of_this_release(disk: &dyn Disk, path: &str) -> io::Result<bool> {
-        match Log::read::<Change>(disk, path, FORMAT) {
-            Err(error) if error.kind() == ErrorKind::Unsupported => Ok(false),
-            read => read.map(|_| true),
-        }
-    }
-
     /// [`Self::load`], from a file of another name.
     pub fn load_from(disk: &dyn Disk, path: &str) -> io::Result<Self> {
         let mut changes = Log::read(disk, path, FORMAT);
+        let mut image = Self {
+            is_of_earlier_release: matches!(&changes, Err(it) if it.kind() == ErrorKind::Unsupported),
+            ..Self::default()
+        };
         for version in OLD_VERSIONS {
             changes = changes.or_else(|error| match error.kind() {
                 ErrorKind::Unsupported => {
@@ -143,9 +148,9 @@ impl Image {
             }
             changes => changes?,
         };
-        let mut image = Self::default();
         for change in changes {
             match change {
+                Change::Unnamed(whole) => (image.ballot, image.snapshot, image.entries) = *whole,
                 Change::Image(whole) => image = *whole,
                 Change::Ballot(ballot) => image.ballot = ballot,
                 Change::Append(entries) => image.entries.extend(entries),
@@ -176,6 +181,11 @@ impl Image {
 
     pub fn last(&self) -> Option<Position> {
         self.last_log_id().map(position_of)
+    }
+
+    /// `None` while it is empty.
+    pub fn name(&self) -> Option<Name> {
+        self.last().map(|_| self.cluster)
     }
 
     /// Applies all its entries, committed or not.

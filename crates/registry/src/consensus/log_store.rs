@@ -83,6 +83,7 @@ impl Memory {
             ballot,
             snapshot,
             entries,
+            ..
         } = &self.image;
         let end = self.image.snapshot_end();
         let after = entries.iter().position(|entry| Some(entry.log_id) == end);
@@ -95,6 +96,7 @@ impl Memory {
             ballot: *ballot,
             snapshot: snapshot.clone(),
             entries: entries[first..].to_vec(),
+            ..self.image
         }
     }
 }
@@ -174,7 +176,8 @@ impl LogStore {
     }
 
     /// Replaces everything. This comes before Raft starts, and makes the file ready for appends.
-    pub async fn adopt(&self, image: Image) -> io::Result<()> {
+    pub async fn adopt(&self, mut image: Image) -> io::Result<()> {
+        image.is_of_earlier_release = false;
         let ballot = image.ballot;
         self.change_durably(|memory| {
             *memory = Memory::new(image.clone());

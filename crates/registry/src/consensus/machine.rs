@@ -1,5 +1,6 @@
 //! The replicated state: the ledger, and the archive of what it has recorded.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 use super::waiters::{Changes, Topic, Waiters};
 use super::{Entry, LogId, LogStore, Snapshot, Types};
 use crate::archive::Archive;
+use crate::rule::ReplicaId;
 use crate::store::Store;
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -64,6 +66,10 @@ impl Applied {
 
     pub fn members_set_by(&self) -> Option<LogId> {
         *self.meta.last_membership.log_id()
+    }
+
+    pub fn members(&self) -> BTreeSet<ReplicaId> {
+        (self.meta.last_membership.nodes().map(|(&id, _)| id)).collect()
     }
 
     fn snapshot(&self) -> io::Result<Snapshot> {

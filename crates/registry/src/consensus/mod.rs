@@ -1,6 +1,7 @@
 //! Raft, from openraft: its types and timing, and our log, state machine and network beneath it.
 
 mod changes;
+mod committed;
 mod compaction;
 mod contact;
 mod image;
@@ -23,6 +24,7 @@ use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 
 pub use changes::{Change, change_members, finish_changes};
+pub use committed::{keep_noting_commits, read_committed};
 pub use compaction::compact_by_cycles;
 pub use image::{Image, Snapshot};
 pub use log_store::{LOG_FILE, LogStore};

@@ -115,12 +115,13 @@ impl Node {
     /// If this voter is in touch with a majority that has no leader, and one of them has a better
     /// log, the one with the best.
     pub fn stranded_behind(&self) -> Option<ReplicaId> {
-        let outlooks = self.reach.outlooks().into_iter();
-        let (best, source) = outlooks.map(|(id, it)| (it.unled_at, id)).max()?;
         let voters = self.log.voters();
+        let is_voter = |id| voters.iter().any(|set| set.contains(&id));
+        let outlooks = (self.reach.outlooks().into_iter()).filter(|&(id, _)| is_voter(id));
+        let (best, source) = outlooks.map(|(id, it)| (it.unled_at, id)).max()?;
         let is_stranded = best > self.log.last()
             && self.is_unled()
-            && voters.iter().any(|set| set.contains(&self.id))
+            && is_voter(self.id)
             && (self.reach).is_majority(self.id, &voters, |it| it.unled_at.is_some());
         is_stranded.then_some(source)
     }

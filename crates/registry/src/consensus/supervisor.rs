@@ -125,6 +125,7 @@ async fn failure(raft: &Raft, peers: &Peers) -> Fatal<Types> {
         peers.set_members(members.keys().copied().collect(), set_by);
         peers.learn_addresses(members);
         let now = state.current_leader;
+        peers.set_era(ballot_of(&state.vote).era(), now.is_some());
         if now.is_some() && now != leader {
             leader = now;
             tracing::info!(leader, "a new leader");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::rule::{Boots, Fingerprint, Position, ReplicaId};
+use crate::rule::{Boots, Fingerprint, Name, Position, ReplicaId};
 
 /// Starts the name of every call. The version of the messages follows it.
 pub const PREFIX: &str = "/flexgate.peer.";
@@ -49,6 +49,8 @@ pub(crate) use call;
 pub struct Envelope<C> {
     /// Guards against a wrong address, through which one replica could be counted as two.
     pub to: ReplicaId,
+    /// The cluster that the sender's log is of. An empty replica deals with any.
+    pub cluster: Option<Name>,
     /// If given, the request is served only under exactly these boots.
     pub under: Option<Fingerprint>,
     /// For a receiver that lacks some of the sender's boots.
@@ -61,15 +63,34 @@ pub struct News {
     pub from: ReplicaId,
     /// The entry that sets the members in the sender's log.
     pub members_set_by: Option<Position>,
+    pub era: Option<Era>,
     pub boots: Boots,
     /// The members' addresses. An empty replica's config may list only replicas that have gone.
     pub addresses: BTreeMap<ReplicaId, String>,
 }
 
+impl News {
+    /// Whether its sender served in an earlier era, and knows starts that would stop a replica of the later.
+    pub fn is_left_behind_by(&self, other: &Self) -> bool {
+        let is_earlier = |(own, theirs): (Era, Era)| own.has_served && own.number < theirs.number;
+        self.era.zip(other.era).is_some_and(is_earlier)
+            && self.boots.conflicts_beside(self.from, &other.boots)
+    }
+}
+
+/// That of a replica's ballot, once it has recovered its log.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Era {
+    pub number: u64,
+    /// Whether the replica has had a leader in it.
+    pub has_served: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Response<R> {
     Reply(R),
-    /// The receiver knows these boots, which are not those of the request.
-    OtherBoots(Boots),
+    /// The receiver knows other boots than those of the request.
+    OtherBoots(Box<News>),
+    OtherCluster,
     Failed(String),
 }

@@ -1,9 +1,12 @@
-//! This replica's latest boots, kept on its disk so that a start doesn't take one for a rival's.
+//! The boots that a replica has known, kept for its next start.
+//!
+//! A replica that is no member may run on with old boots of this one, which must not pass for a
+//! rival's. So they are kept beside the key too, where they outlast a lost state folder.
 
-use std::io;
 use std::sync::Arc;
 
 use disk::{Disk, Format, offload};
+use futures::future::join_all;
 
 use crate::rule::{Boot, Life, ReplicaId};
 
@@ -12,32 +15,34 @@ const FORMAT: Format = Format {
     name: "boots",
     version: 1,
 };
-const KEPT: usize = 64;
 
-/// A new life, which is on the disk before any other replica hears of it.
-pub async fn begin_life(disk: &Arc<dyn Disk>, me: ReplicaId, process: u128) -> io::Result<Life> {
-    offload(disk, move |disk| {
-        let mut former = saved_boots(disk);
-        // The folder may be a copy of another replica's.
-        former.retain(|boot| boot.replica == me);
+/// The folders that hold the file. One that fails stops no start.
+#[derive(Default)]
+pub struct Former(pub Vec<Arc<dyn Disk>>);
+
+impl Former {
+    /// A new life, which is saved before any other replica hears of it.
+    pub async fn begin_life(&self, me: ReplicaId, process: u128) -> Life {
+        let load = |disk| offload(disk, |disk| FORMAT.load::<Vec<Boot>>(disk, BOOTS_FILE));
+        let mut files = join_all(self.0.iter().map(load))
+            .await
+            .into_iter()
+            .flatten()
+            .flatten();
+        // The files may be of two histories, in which the others' boots never followed each other.
+        let mut former = files.next().unwrap_or_default();
+        former.extend(files.flatten().filter(|it| it.replica == me));
         let life = Life::begin(me, process, &former);
-        _ = save(disk, life.boots().of(me), Vec::new());
-        Ok(life)
-    })
-    .await
-}
+        self.save(life.to_save()).await;
+        life
+    }
 
-/// No promise rests on the file, so a disk that can't take it need stop no start.
-pub(super) fn save(
-    disk: &dyn Disk,
-    own: impl DoubleEndedIterator<Item = Boot>,
-    others: Vec<Boot>,
-) -> io::Result<()> {
-    let boots = Vec::from_iter(own.rev().take(KEPT).chain(others));
-    FORMAT.save(disk, BOOTS_FILE, &boots)
-}
-
-/// The boots that a state folder knows of, with its replica's latest first.
-pub fn saved_boots(disk: &dyn Disk) -> Vec<Boot> {
-    (FORMAT.load(disk, BOOTS_FILE).ok().flatten()).unwrap_or_default()
+    /// Two calls must not overlap.
+    pub(super) async fn save(&self, boots: Vec<Boot>) {
+        let save = |disk| {
+            let boots = boots.clone();
+            offload(disk, move |disk| FORMAT.save(disk, BOOTS_FILE, &boots))
+        };
+        join_all(self.0.iter().map(save)).await;
+    }
 }

@@ -12,23 +12,26 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
-use disk::{Disk, offload};
 use protocol::{Error, Transport};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 pub(crate) use call::call;
 pub use call::{Call, Lane, PREFIX};
-pub use former::{BOOTS_FILE, begin_life, saved_boots};
+pub use former::{BOOTS_FILE, Former};
 
-use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Ousted, Position, ReplicaId};
-use call::{Envelope, News, Response};
+use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Name, Position, ReplicaId};
+use call::{Envelope, Era, News, Response};
 
 /// A call's timeout allows for a link as slow as this. A connection notices by itself when its far
 /// end is dead, so only a replica that answers some calls and sits on others costs the whole time.
 const BYTES_A_SECOND: f64 = 250e3;
 /// A leader ignores an order to stand that meets its victory, so a void ballot is looked for again.
 const VOID_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+#[error("it holds the history of another cluster")]
+pub struct OtherCluster;
 
 /// A transport for each [`Lane`].
 pub struct Lanes {
@@ -39,14 +42,20 @@ pub struct Lanes {
 pub struct Peers {
     me: ReplicaId,
     lanes: Lanes,
+    former: tokio::sync::Mutex<Former>,
     /// The replicas whose addresses come from this one's config.
     listed: BTreeSet<ReplicaId>,
     known: Mutex<Known>,
     new_boot: Notify,
-    ousted: SetOnce<Ousted>,
+    unsaved: Notify,
+    ousted: SetOnce<String>,
 }
 
 struct Known {
+    cluster: Option<Name>,
+    /// The replicas that were of another cluster when they last answered.
+    foreign: BTreeSet<ReplicaId>,
+    era: Option<Era>,
     life: Life,
     campaign: Campaign,
     addresses: BTreeMap<ReplicaId, String>,
@@ -63,12 +72,21 @@ struct Known {
 }
 
 impl Peers {
-    pub fn new(life: Life, addresses: BTreeMap<ReplicaId, String>, lanes: Lanes) -> Self {
+    pub fn new(
+        life: Life,
+        former: Former,
+        addresses: BTreeMap<ReplicaId, String>,
+        lanes: Lanes,
+    ) -> Self {
         Self {
             me: life.own().replica,
             lanes,
+            former: former.into(),
             listed: addresses.keys().copied().collect(),
             known: Mutex::new(Known {
+                cluster: None,
+                foreign: BTreeSet::new(),
+                era: None,
                 life,
                 members: BTreeMap::new(),
                 present: Default::default(),
@@ -79,6 +97,7 @@ impl Peers {
                 under_way: BTreeMap::new(),
             }),
             new_boot: Notify::new(),
+            unsaved: Notify::new(),
             ousted: SetOnce::new(),
         }
     }
@@ -112,6 +131,21 @@ impl Peers {
 
     pub fn set_members(&self, members: BTreeSet<ReplicaId>, set_by: Option<Position>) {
         self.known().present = (members, set_by);
+    }
+
+    /// From now on, the replicas of any other cluster are as good as cut off.
+    pub fn set_cluster(&self, cluster: Option<Name>) {
+        self.known().cluster = cluster;
+    }
+
+    pub fn foreign(&self) -> BTreeSet<ReplicaId> {
+        self.known().foreign.clone()
+    }
+
+    pub fn set_era(&self, number: u64, is_led: bool) {
+        let era = &mut self.known().era;
+        let has_served = is_led || era.is_some_and(|it| it.number == number && it.has_served);
+        *era = Some(Era { number, has_served });
     }
 
     pub fn is_in_touch(&self, id: ReplicaId) -> bool {
@@ -149,24 +183,25 @@ impl Peers {
         self.known().life.is_settled = false;
     }
 
-    /// Keeps this replica's boots for its next start, and the others' latest for backups.
-    pub async fn save_boots(&self, disk: &Arc<dyn Disk>) {
-        let others = self.others();
-        let (own, others) = {
+    /// Keeps what it knows of boots for its next start.
+    pub async fn save_boots(&self) {
+        let former = self.former.lock().await;
+        let boots = {
             let Known { life, rivals, .. } = &*self.known();
-            let latest = |id| life.boots().of(id).next_back();
-            (
-                BTreeSet::from_iter(life.boots().of(self.me).chain(rivals.iter().copied())),
-                Vec::from_iter(others.into_iter().filter_map(latest)),
-            )
+            [life.to_save(), rivals.clone()].concat()
         };
-        _ = offload(disk, move |disk| {
-            former::save(disk, own.into_iter(), others)
-        })
-        .await;
+        former.save(boots).await;
     }
 
-    /// Waits until another process has taken this one's number.
+    /// Runs for ever.
+    pub async fn keep_saving_boots(&self) {
+        loop {
+            self.unsaved.notified().await;
+            self.save_boots().await;
+        }
+    }
+
+    /// Waits until another process has taken this one's number, or a later era has left it behind.
     pub async fn ousted(&self) -> io::Error {
         io::Error::other(self.ousted.wait().await.to_string())
     }
@@ -228,18 +263,25 @@ impl Peers {
     ) -> io::Result<C::Reply> {
         let mut envelope = Envelope {
             to,
+            cluster: self.known().cluster,
             under,
             news: None,
             call,
         };
         loop {
             let answer = self.send(address, &envelope).await?;
-            match postcard::from_bytes(&answer).map_err(io::Error::other)? {
+            let response = postcard::from_bytes(&answer).map_err(io::Error::other)?;
+            match response {
+                Response::OtherCluster => self.known().foreign.insert(to),
+                _ => self.known().foreign.remove(&to),
+            };
+            match response {
                 Response::Reply(reply) => return Ok(reply),
                 Response::Failed(reason) => return Err(io::Error::other(reason)),
-                Response::OtherBoots(theirs) => self.learn_boots(&theirs),
+                Response::OtherCluster => return Err(io::Error::other(OtherCluster)),
+                Response::OtherBoots(theirs) => self.hear(&theirs),
             }
-            let ours = self.news();
+            let ours = self.known().news();
             if Some(ours.boots.fingerprint()) != under || envelope.news.is_some() {
                 return Err(io::Error::other("a replica has started again"));
             }
@@ -283,8 +325,12 @@ impl Peers {
     ) -> Result<Bytes, Error> {
         let envelope: Envelope<C> = postcard::from_bytes(&body).map_err(Error::invalid)?;
         drop(body);
+        if matches!(self.known().cluster.zip(envelope.cluster), Some((own, theirs)) if own != theirs)
+        {
+            return encode(&Response::<()>::OtherCluster).map_err(Error::invalid);
+        }
         if let Some(news) = envelope.news.filter(|it| !self.is_hearsay(it)) {
-            self.learn_boots(&news.boots);
+            self.hear(&news);
             let known = &mut self.known().addresses;
             for (id, address) in news.addresses {
                 known.entry(id).or_insert(address);
@@ -293,9 +339,8 @@ impl Peers {
         let (me, to, under) = (self.me, envelope.to, envelope.under);
         let refusal = || {
             let known = self.known();
-            let boots = known.life.boots();
-            let differ = under.is_some_and(|under| under != boots.fingerprint());
-            differ.then(|| Response::OtherBoots(boots.clone()))
+            let differ = under.is_some_and(|under| under != known.life.boots().fingerprint());
+            differ.then(|| Response::OtherBoots(known.news().into()))
         };
         if let Some(refusal) = refusal() {
             return encode(&refusal).map_err(Error::invalid);
@@ -327,30 +372,47 @@ impl Peers {
             && life.boots().lacks_any_but(news.from, &news.boots)
     }
 
-    fn news(&self) -> News {
-        let known = self.known();
-        News {
-            from: self.me,
-            members_set_by: known.present.1,
-            boots: known.life.boots().clone(),
-            addresses: known.members.clone(),
+    /// So does one that ran on through a restore, but it is a member. It starts again, and so forgets.
+    fn hear(&self, theirs: &News) {
+        let ours = self.known().news();
+        if ours.is_left_behind_by(theirs) {
+            let cause =
+                "a restore or an override has left this replica behind: start it again to catch up";
+            _ = self.ousted.set(cause.into());
+        } else if !theirs.is_left_behind_by(&ours) {
+            self.learn_boots(&theirs.boots);
         }
     }
 
     fn learn_boots(&self, boots: &Boots) {
         let mut known = self.known();
         match known.life.learn(boots) {
-            Ok(true) => self.new_boot.notify_one(),
+            Ok(true) => {
+                self.new_boot.notify_one();
+                self.unsaved.notify_one();
+            }
             Ok(false) => {}
             Err(ousted) => {
                 known.rivals = boots.of(self.me).collect();
-                _ = self.ousted.set(ousted);
+                _ = self.ousted.set(ousted.to_string());
             }
         }
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Known {
+    fn news(&self) -> News {
+        News {
+            from: self.life.own().replica,
+            members_set_by: self.present.1,
+            era: self.era,
+            boots: self.life.boots().clone(),
+            addresses: self.members.clone(),
+        }
     }
 }
 

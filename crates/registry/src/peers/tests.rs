@@ -25,15 +25,16 @@ impl Transport for SlowLink {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
+fn peers(life: Life, former: Former) -> Peers {
     let link = Arc::new(SlowLink::default());
     let (control, bulk) = (link.clone(), link);
-    let peers = Peers::new(
-        Life::begin(1, 1, &[]),
-        [(2, String::new())].into(),
-        Lanes { control, bulk },
-    );
+    let addresses = [(2, String::new())].into();
+    Peers::new(life, former, addresses, Lanes { control, bulk })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
+    let peers = peers(Life::begin(1, 1, &[]), Former::default());
     let send = |bytes| peers.call(2, Send(vec![0; bytes].into()));
     let sent = join_all([20 << 20, 4 << 20, 1000].map(send)).await;
     assert!(sent.iter().all(Result::is_ok));
@@ -46,9 +47,7 @@ async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
 /// A candidate that wins just as it is told to stand again ignores that, and leads a void ballot.
 #[tokio::test(start_paused = true)]
 async fn a_void_ballot_is_reported_until_it_is_given_up() {
-    let link = Arc::new(SlowLink::default());
-    let (control, bulk) = (link.clone(), link);
-    let peers = Peers::new(Life::begin(1, 1, &[]), [].into(), Lanes { control, bulk });
+    let peers = peers(Life::begin(1, 1, &[]), Former::default());
     let ballot = |term| Ballot { term, candidate: 1 };
     let void = async || timeout(Duration::from_secs(1), peers.void_ballot()).await;
     peers.tag(ballot(1)).unwrap();
@@ -62,16 +61,30 @@ async fn a_void_ballot_is_reported_until_it_is_given_up() {
 
 #[tokio::test]
 async fn a_forgotten_start_ousts_only_once() {
-    let disk: Arc<dyn Disk> = Arc::new(disk::SimulatedDisk::new(0));
+    let disk: Arc<dyn disk::Disk> = Arc::new(disk::SimulatedDisk::new(0));
     let forgotten = Life::begin(1, 9, &[]);
     for (process, is_ousted) in [(1, true), (2, false)] {
-        let link = Arc::new(SlowLink::default());
-        let (control, bulk) = (link.clone(), link);
-        let life = begin_life(&disk, 1, process).await.unwrap();
-        let peers = Peers::new(life, [].into(), Lanes { control, bulk });
+        let former = Former(vec![disk.clone()]);
+        let peers = peers(former.begin_life(1, process).await, former);
         assert!(peers.settle(peers.fingerprint()));
         peers.learn_boots(forgotten.boots());
         assert_eq!(peers.ousted.initialized(), is_ousted);
-        peers.save_boots(&disk).await;
+        peers.save_boots().await;
+    }
+}
+
+#[tokio::test]
+async fn a_state_folder_from_elsewhere_brings_no_boot_of_another_replica() {
+    let disks = [0, 1].map(|seed| Arc::new(disk::SimulatedDisk::new(seed)) as Arc<dyn disk::Disk>);
+    let (live, rehearsed) = (Life::begin(2, 1, &[]), Life::begin(2, 2, &[]));
+    for (disk, other) in disks.iter().zip([&rehearsed, &live]) {
+        Former(vec![disk.clone()]).save(other.to_save()).await;
+    }
+    for process in 1..3 {
+        let former = Former(disks.to_vec());
+        let peers = peers(former.begin_life(1, process).await, former);
+        peers.learn_boots(live.boots());
+        assert!(peers.is_latest(live.own()));
+        peers.save_boots().await;
     }
 }

@@ -26,7 +26,7 @@ pub struct Boot {
 
 /// The latest starts that a replica has heard of. It only ever moves up, so no set recurs.
 ///
-/// The set needn't be saved: a replica that forgets it has a new boot, which no earlier set holds.
+/// A replica that starts again has a new boot, which no earlier set holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Boots {
     all: BTreeSet<Boot>,
@@ -56,6 +56,14 @@ impl Boots {
     /// Whether the other set has starts that this one lacks, beside those of this replica.
     pub fn lacks_any_but(&self, replica: ReplicaId, other: &Self) -> bool {
         (other.all.difference(&self.all)).any(|boot| boot.replica != replica)
+    }
+
+    /// Whether each set has a start that the other lacks, under one number beside this.
+    pub fn conflicts_beside(&self, replica: ReplicaId, other: &Self) -> bool {
+        let numbers = |one: &Self, other: &Self| {
+            BTreeSet::from_iter(one.all.difference(&other.all).map(|boot| boot.replica))
+        };
+        (numbers(self, other).intersection(&numbers(other, self))).any(|&it| it != replica)
     }
 
     /// Those of a replica below this one are forgotten.
@@ -102,12 +110,16 @@ pub struct Ousted(ReplicaId);
 pub struct Life {
     own: Boot,
     boots: Boots,
+    /// The others' boots that an earlier life knew. They may be from another history, which would
+    /// oust every replica of this one, so they stay out of the set.
+    recalled: Boots,
     /// Whether it has finished asking around.
     pub is_settled: bool,
 }
 
 impl Life {
-    /// Word of a `former` boot can still be on its way. Knowing them only spares a needless stop.
+    /// `former` is what [`Self::to_save`] last gave. Word of its own can still be on its way, and
+    /// knowing those spares a needless stop.
     pub fn begin(replica: ReplicaId, process: u128, former: &[Boot]) -> Self {
         let mut life = Self {
             own: Boot {
@@ -116,9 +128,12 @@ impl Life {
                 process,
             },
             boots: Boots::default(),
+            recalled: Boots::default(),
             is_settled: false,
         };
-        life.boots.extend(former.iter().copied());
+        let (own, others): (Vec<_>, _) = former.iter().partition(|it| it.replica == replica);
+        life.boots.extend(own);
+        life.recalled.extend(others);
         life.take_the_number();
         life
     }
@@ -129,6 +144,13 @@ impl Life {
 
     pub fn boots(&self) -> &Boots {
         &self.boots
+    }
+
+    /// Each number's boots come from one set, so that each has really followed those before it.
+    pub fn to_save(&self) -> Vec<Boot> {
+        let is_unheard = |it: &&Boot| self.boots.of(it.replica).next().is_none();
+        let recalled = self.recalled.all.iter().filter(is_unheard);
+        recalled.chain(&self.boots.all).copied().collect()
     }
 
     /// Adds another replica's boots, and says whether any was new.
@@ -147,8 +169,21 @@ impl Life {
         }
         let before = self.boots.fingerprint;
         self.boots.extend(other.all.iter().copied());
+        self.recall_successors();
         self.take_the_number();
         Ok(self.boots.fingerprint != before)
+    }
+
+    /// A process that was replaced while cut off may run on. If all the others restart and hear
+    /// only that one, it would count again, and its successor would never know what it had missed.
+    fn recall_successors(&mut self) {
+        let numbers = BTreeSet::from_iter(self.recalled.all.iter().map(|it| it.replica));
+        for replica in numbers {
+            let holder = self.boots.of(replica).next_back();
+            if holder.is_some_and(|it| self.recalled.all.contains(&it)) {
+                (self.boots).extend(self.recalled.of(replica).filter(|&it| Some(it) > holder));
+            }
+        }
     }
 
     fn take_the_number(&mut self) {

@@ -25,6 +25,8 @@ struct Changes {
     names_both_sets: bool,
     heeds_doubt: bool,
     loss: Loss,
+    /// If given, an earlier release wrote this many entries, and the rest are of a later era.
+    era_after: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,18 +89,29 @@ impl State {
         Some(())
     }
 
-    fn answer(&self, held: usize, marked: usize) -> Answer {
+    fn answer(&self, (held, marked): Disk, era_after: Option<usize>) -> Answer {
+        let is_early = |entries| era_after.is_some_and(|it| entries <= it);
+        let ballot = |entries| match era_after.is_none() || is_early(entries) {
+            true => Ballot::default(),
+            false => Ballot::default().in_a_new_era(0),
+        };
         // Index 0 is that of a cluster that has yet to elect a leader.
         let end = |entries: usize| {
             (entries > 0).then_some(Position {
-                written_under: Ballot::default(),
+                written_under: ballot(entries),
                 index: entries as u64,
             })
         };
         Answer {
+            ballot: ballot(held),
             last: end(held),
+            is_of_earlier_release: held > 0 && is_early(held),
             voters: self.log[..held].last().cloned().unwrap_or_default(),
             landmark: end(marked),
+            landmark_members: self.log[..marked]
+                .last()
+                .map(|it| everyone(it))
+                .unwrap_or_default(),
             ..Answer::default()
         }
     }
@@ -123,7 +136,7 @@ impl State {
                     let fate = (lost.contains(&id), !members.contains(&id));
                     (id, self.disks(id, fate, model.loss))
                 };
-                self.forks(&ids.map(disks).collect(), model.heeds_doubt)
+                self.forks(&ids.map(disks).collect(), model)
             })
         })
     }
@@ -146,27 +159,27 @@ impl State {
     ///
     /// None is running, so a round needs the best log's source and all of that log's voters. Any
     /// other answer could only add doubt.
-    fn forks(&self, disks: &BTreeMap<ReplicaId, Vec<Disk>>, heeds_doubt: bool) -> bool {
+    fn forks(&self, disks: &BTreeMap<ReplicaId, Vec<Disk>>, model: &Changes) -> bool {
         let boots = Fingerprint::default();
         let mut sources = (disks.iter())
             .flat_map(|(&id, all)| all.iter().map(move |it| (id, it)))
             .filter(|(_, disk)| disk.0 > 0);
         sources.any(|(source, &(best, marked))| {
-            let own = self.answer(best, marked);
+            let own = self.answer((best, marked), model.era_after);
             let mut others = everyone(&own.voters);
             others.remove(&source);
             let mut rounds = vec![Round::new(source, boots, own)];
             for id in others {
                 let possible = disks.get(&id).into_iter().flatten();
-                let heard = |&(held, marked): &Disk| {
+                let heard = |&disk: &Disk| {
                     rounds.iter().cloned().map(move |mut round| {
-                        round.record(id, boots, self.answer(held, marked));
+                        round.record(id, boots, self.answer(disk, model.era_after));
                         round
                     })
                 };
                 rounds = (possible.filter(|it| it.0 <= best).flat_map(heard)).collect();
             }
-            (rounds.iter()).any(|round| !heeds_doubt || round.safe_choice().is_some())
+            (rounds.iter()).any(|round| !model.heeds_doubt || round.safe_choice().is_some())
         })
     }
 }
@@ -253,6 +266,7 @@ const THREE: Changes = Changes {
     names_both_sets: true,
     heeds_doubt: true,
     loss: Loss::MachineGoesBack,
+    era_after: None,
 };
 const FOUR_CHANGES: Changes = Changes {
     changes: 4,
@@ -280,8 +294,8 @@ fn while_none_runs_a_round_needs_every_voter_of_the_best_log() {
         let joins_without = |silent: Option<ReplicaId>| {
             let mut heard = (1..=7).filter(|&id| Some(id) != silent);
             let boots = Fingerprint::default();
-            let mut round = Round::new(heard.next().unwrap(), boots, state.answer(1, 0));
-            heard.for_each(|id| round.record(id, boots, state.answer(1, 0)));
+            let mut round = Round::new(heard.next().unwrap(), boots, state.answer((1, 0), None));
+            heard.for_each(|id| round.record(id, boots, state.answer((1, 0), None)));
             round.safe_choice().is_some()
         };
         assert!(joins_without(None), "{voters:?}");
@@ -310,6 +324,15 @@ fn three_changes_and_lost_state_folders_fork_only_if_no_doubt_is_heeded() {
         loss: Loss::State,
         ..THREE
     });
+}
+
+#[test]
+fn no_landmark_of_the_true_history_is_taken_to_be_void() {
+    assert!(!forks(Changes {
+        loss: Loss::State,
+        era_after: Some(1),
+        ..THREE
+    }));
 }
 
 #[test]

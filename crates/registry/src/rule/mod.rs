@@ -19,6 +19,7 @@
 //! lost disks can name former ones, and [`Round::doubt`] looks for the signs of that.
 
 mod boots;
+mod doubt;
 #[cfg(test)]
 mod members_model;
 #[cfg(test)]
@@ -29,14 +30,29 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use summary::Digest;
 
-pub use boots::{Boot, Boots, Fingerprint, Life, Ousted};
+pub use boots::{Boot, Boots, Fingerprint, Life};
 
 /// A replica's number, from 1.
 pub type ReplicaId = u64;
 
 /// An era has 2 to this power terms, far more than a cluster's elections use.
 const ERA_BITS: u32 = 20;
+
+/// Tells clusters apart, whatever numbers they share. It comes from the founders' numbers and
+/// addresses, and a restore keeps it. All that an earlier release formed have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Name(u128);
+
+impl Name {
+    /// Not random, since an order to form may be repeated at another replica.
+    pub fn of(founders: &BTreeMap<ReplicaId, String>) -> Self {
+        let each = founders.iter().map(|(id, at)| format!("{id} {at}\n"));
+        let hash = Digest::of(String::from_iter(each).as_bytes()).0;
+        Self(u128::from_le_bytes(std::array::from_fn(|at| hash[at])))
+    }
+}
 
 /// A candidate and its term. Ballots are totally ordered, and a replica only ever moves up.
 #[derive(
@@ -112,12 +128,20 @@ pub struct Answer {
     pub ballot: Ballot,
     /// `None` for an empty log.
     pub last: Option<Position>,
+    /// The cluster that its log is of, unless that is empty.
+    pub cluster: Option<Name>,
+    /// Whether an earlier release wrote its log.
+    pub is_of_earlier_release: bool,
+    /// Whether its log is as a restore left it.
+    pub is_restored: bool,
     /// The voters according to its log: one set, or two while they are being changed.
     pub voters: Vec<BTreeSet<ReplicaId>>,
     /// Every replica that its log names, voter or not.
     pub members: BTreeSet<ReplicaId>,
     /// A position that it once saw committed, which it keeps apart from its log.
     pub landmark: Option<Position>,
+    /// The members at that position.
+    pub landmark_members: BTreeSet<ReplicaId>,
     /// Its own time of day, in seconds.
     pub time: u64,
 }
@@ -132,21 +156,6 @@ impl Answer {
     }
 }
 
-/// Why answers that are enough in number may yet lead to the wrong history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Doubt {
-    #[error(
-        "replica {0} has seen a change of members, or an override, that is in none of the logs (delete `landmark` in its identity folder if that was a rehearsal or a trial, or if an earlier release has restored a backup since)"
-    )]
-    Outdated(ReplicaId),
-    #[error("most replicas have lost all that they knew, and the rest may have been removed")]
-    MostAreBlank,
-    #[error(
-        "replica {0} has a history from a restore, an override or a forming that most replicas never saw (empty its state folder, and delete `landmark` in its identity folder, if that was a rehearsal or a trial)"
-    )]
-    LaterEra(ReplicaId),
-}
-
 /// The log to copy and the ballot to adopt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Choice {
@@ -156,7 +165,7 @@ pub struct Choice {
 }
 
 impl Choice {
-    /// Whether no one has stood for election since the log was restored.
+    /// Whether no one has stood for election since a restore or an override.
     pub fn is_restored(self) -> bool {
         let is_new_era = self.ballot.era() > self.last.written_under.era();
         self.last.index > 0 && self.ballot.candidate == 0 && is_new_era
@@ -213,11 +222,28 @@ impl Round {
                 |ours: &BTreeSet<_>| ours.is_disjoint(&it.members) && !ours.contains(&id);
             id == self.me || it.members.is_empty() || ours.is_empty() || !ours.iter().all(is_other)
         });
+        // A spare may start on a rehearsal's disk. For a voter that does, see `is_stray`.
+        if let Some(live) = self.live().filter(|it| it.has_voter(self.me)).cloned() {
+            (self.answers)
+                .retain(|&id, it| it.running || it.era() <= live.era() || live.has_voter(id));
+        }
     }
 
-    /// Whether the chosen log names this replica.
-    pub fn is_member(&self, choice: Choice) -> bool {
-        self.answers[&choice.source].members.contains(&self.me)
+    /// Whether the chosen log could be another cluster's, which further answers would show.
+    pub fn may_be_foreign(&self, choice: Choice) -> bool {
+        let source = &self.answers[&choice.source];
+        let is_empty = self.answers[&self.me].last.is_none();
+        !source.members.contains(&self.me) || is_empty
+    }
+
+    /// A listed spare may run a trial. So a log that doesn't name this replica, or that is to replace a
+    /// later one, must name most of the others that the config lists.
+    pub fn fits_config(&self, choice: Choice, listed: impl Iterator<Item = ReplicaId>) -> bool {
+        let members = &self.answers[&choice.source].members;
+        let others = BTreeSet::from_iter(listed.filter(|&id| id != self.me));
+        (members.contains(&self.me) && self.answers[&self.me].last <= Some(choice.last))
+            || others.is_empty()
+            || is_majority(&[others], |id| members.contains(&id))
     }
 
     pub fn has_heard(&self, replica: ReplicaId) -> bool {
@@ -226,49 +252,21 @@ impl Round {
 
     /// The choice that the answers make safe, or `None` while more are needed.
     pub fn safe_choice(&self) -> Option<Choice> {
-        let choice = self.best_so_far()?;
+        let mut choice = self.best_so_far()?;
         let voters = &self.answers[&choice.source].voters;
         let running = |id| self.answers.get(&id).map(|answer| answer.running);
-        (are_enough(voters, running) && self.doubt(choice).is_none()).then_some(choice)
-    }
-
-    pub fn doubt(&self, choice: Choice) -> Option<Doubt> {
-        // Someone has chosen to go back.
-        if choice.is_restored() {
+        if !are_enough(voters, running) || self.doubt(choice).is_some() {
             return None;
         }
-        let voters = &self.answers[&choice.source].voters;
-        let is_missed =
-            |mark: Position| mark > choice.last && mark.written_under.era() >= choice.ballot.era();
-        let knows_better = |id: &ReplicaId| {
-            (self.answers.get(id)).is_some_and(|it| it.landmark.is_some_and(is_missed))
-        };
-        if let Some(id) = (voters.iter().flatten().copied().chain([self.me])).find(knows_better) {
-            return Some(Doubt::Outdated(id));
+        // So that no disk from the same place as a landmark can outrank this history.
+        if let Some(mark) = self.missed_landmarks(choice).map(|(_, mark)| mark).max() {
+            choice.ballot = choice.ballot.max(mark.written_under).in_a_new_era(0);
         }
-        // An era is elected by a majority, so it takes lost disks for a majority never to have heard of it.
-        let chosen_era = choice.last.written_under.era();
-        let served_before = |id| {
-            self.answers.get(&id).is_some_and(|it| {
-                let era = it.ballot.era();
-                let has_seen = |mark: Position| mark.written_under.era() == chosen_era;
-                it.era() == Some(era) && era < chosen_era && !it.landmark.is_some_and(has_seen)
-            })
-        };
-        // A log from elsewhere names voters of its own, so those of a log that it would replace count too.
-        let with_me = self.answers.values().filter(|it| it.has_voter(self.me));
-        let mut clusters = with_me.map(|it| &it.voters).chain([voters]);
-        if !self.answers[&choice.source].running
-            && clusters.any(|voters| is_majority(voters, served_before))
-        {
-            return Some(Doubt::LaterEra(choice.source));
-        }
-        let is_blank = |id| {
-            (self.answers.get(&id)).is_some_and(|it| it.last.is_none() && it.landmark.is_none())
-        };
-        let most_are_blank = voters.chunks(1).any(|set| is_majority(set, is_blank));
-        // A newly formed cluster has one entry, which only one replica holds at first.
-        (most_are_blank && choice.last.index > 0).then_some(Doubt::MostAreBlank)
+        Some(choice)
+    }
+
+    fn says(&self, id: ReplicaId, what: impl FnOnce(&Answer) -> bool) -> bool {
+        self.answers.get(&id).is_some_and(what)
     }
 
     /// A ballot in an era after any that those who answered know of.
@@ -296,7 +294,7 @@ impl Round {
 
     /// Whether a majority has no log at all, so that acknowledged entries may be gone with them.
     pub fn majority_is_empty(&self, choice: Choice) -> bool {
-        let empty = |id| self.answers.get(&id).is_some_and(|it| it.last.is_none());
+        let empty = |id| self.says(id, |it| it.last.is_none());
         is_majority(&self.answers[&choice.source].voters, empty)
     }
 
@@ -334,7 +332,7 @@ impl Round {
 
     /// The best answer of a running majority.
     fn live(&self) -> Option<&Answer> {
-        let is_running = |id| self.answers.get(&id).is_some_and(|it| it.running);
+        let is_running = |id| self.says(id, |it| it.running);
         let (_, live) = self.best_of(|_, it| it.running)?;
         is_majority(&live.voters, is_running).then_some(live)
     }

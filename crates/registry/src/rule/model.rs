@@ -26,6 +26,8 @@ enum Flaw {
     StartingReplicasVouch,
     /// A boot doesn't say whose it is, so a twin goes unnoticed.
     BootsHaveNoNumber,
+    /// A start recalls none of the others' boots.
+    ForgetsOthers,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +40,8 @@ struct Cluster {
     flaw: Flaw,
     /// How far each election raises the term.
     stride: u64,
+    /// Otherwise it may start on an old disk, which the count of lost ones leaves out.
+    twin_starts_empty: bool,
 }
 
 /// The ballot and boot under which each entry was written. An empty log is a wiped disk.
@@ -125,6 +129,10 @@ impl Cluster {
         1..=self.restarts.iter().copied().fold(self.replicas, u64::max)
     }
 
+    fn has_twin(&self) -> bool {
+        *self.machines().end() > self.replicas
+    }
+
     fn number(&self, machine: ReplicaId) -> ReplicaId {
         machine.min(self.replicas)
     }
@@ -184,11 +192,16 @@ impl Cluster {
 
     fn restart(&self, state: &mut State, wiped: bool) -> Option<()> {
         let id = *self.restarts.get(state.restarts)?;
+        (wiped || id <= self.replicas || !self.twin_starts_empty).then_some(())?;
         state.restarts += 1;
         let boot = 1 << state.restarts;
         let node = state.node(id);
         (node.boot, node.campaign) = (boot, Campaign::default());
-        let (number, former) = (self.number(id), [node.life.own()]);
+        let (number, mut former) = (self.number(id), node.life.to_save());
+        // The others' boots matter only beside a twin, and multiply the states.
+        if !self.has_twin() || self.flaw == Flaw::ForgetsOthers {
+            former = vec![node.life.own()];
+        }
         node.life = match self.flaw {
             Flaw::NoBoots => Life::begin(number, 1, &[]),
             Flaw::BootsHaveNoNumber => Life::begin(100 + boot as u64, boot, &[]),
@@ -406,8 +419,7 @@ impl Model for Cluster {
     /// Twins that start together can take the number from each other for ever.
     fn within_boundary(&self, state: &State) -> bool {
         let draws = |node: &Node| node.life.boots().of(self.replicas).count();
-        let has_twin = state.nodes.len() as u64 > self.replicas;
-        !has_twin || state.nodes.iter().all(|node| draws(node) <= 5)
+        !self.has_twin() || state.nodes.iter().all(|node| draws(node) <= 5)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -442,6 +454,7 @@ fn cluster(
         restarts,
         flaw: Flaw::None,
         stride: 1,
+        twin_starts_empty: false,
     }
 }
 
@@ -490,6 +503,17 @@ fn twins_lose_nothing_though_both_stand() {
 #[test]
 fn twins_lose_nothing_though_the_first_is_forgotten() {
     assert!(!cluster(3, &[4, 3], &[1, 2, 4]).loses_data());
+}
+
+#[test]
+fn twins_lose_nothing_though_all_the_others_restart() {
+    let twins = Cluster {
+        twin_starts_empty: true,
+        ..cluster(3, &[1], &[4, 1, 2])
+    };
+    assert!(!twins.loses_data());
+    let flaw = Flaw::ForgetsOthers;
+    assert!(Cluster { flaw, ..twins }.loses_data());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Rounds in which a spare brings a log or a landmark from elsewhere.
 
-use super::{Answer, Ballot, Doubt, ERA_BITS, Fingerprint, Position, ReplicaId, Round};
+use super::doubt::Doubt;
+use super::{Answer, Ballot, ERA_BITS, Fingerprint, Name, Position, ReplicaId, Round};
 
 const LIVE: u64 = 10;
 const LATER: u64 = 20;
@@ -23,7 +24,8 @@ fn served(era: u64, voters: &[ReplicaId], running: bool) -> Answer {
         voters: vec![voters.iter().copied().collect()],
         members: voters.iter().copied().collect(),
         landmark: Some(end_in(era).start_of_era()),
-        time: 0,
+        landmark_members: voters.iter().copied().collect(),
+        ..Answer::default()
     }
 }
 
@@ -34,6 +36,7 @@ fn live(running: bool) -> Answer {
 fn with_later_landmark(answer: Answer) -> Answer {
     Answer {
         landmark: Some(end_in(LATER).start_of_era()),
+        landmark_members: [1, 2, 3].into(),
         ..answer
     }
 }
@@ -72,11 +75,69 @@ fn a_rehearsals_landmark_gives_way_to_a_running_majority_and_is_outranked() {
 }
 
 #[test]
-#[should_panic = "stray-landmark-blocks-power-up"]
 fn a_rehearsals_landmark_holds_up_no_start_after_a_power_cut() {
     let spare = with_later_landmark(Answer::default());
-    let choice = round(1, &[live(false), live(false), spare]).safe_choice();
-    choice.expect("stray-landmark-blocks-power-up");
+    for me in 1..=3 {
+        let answers = [live(false), live(false), spare.clone()];
+        let choice = round(me, &answers).safe_choice().unwrap();
+        assert_eq!(choice.last, end_in(LIVE));
+        assert!(choice.ballot.era() > LATER);
+    }
+}
+
+/// Replicas 4 and 5 may hold the true history, after a restore that left 1 and 2 out.
+#[test]
+fn a_landmark_that_names_silent_replicas_is_waited_for() {
+    let wiped = Answer {
+        landmark_members: [3, 4, 5].into(),
+        ..with_later_landmark(Answer::default())
+    };
+    let round = round(1, &[live(false), live(false), wiped]);
+    let doubt = round.doubt(round.best_so_far().unwrap());
+    assert_eq!(doubt, Some(Doubt::Outdated(3)));
+}
+
+#[test]
+fn an_upgrade_that_was_taken_back_leaves_no_landmark_to_wait_for() {
+    let joins = |members: &[ReplicaId], old_logs: [bool; 3]| {
+        let answers = old_logs.map(|is_of_earlier_release| Answer {
+            is_of_earlier_release,
+            landmark: Some(Position {
+                index: 99,
+                ..end_in(LIVE)
+            }),
+            landmark_members: members.iter().copied().collect(),
+            ..live(false)
+        });
+        let choice = round(1, &answers).safe_choice();
+        choice.is_some_and(|it| it.ballot.era() > LIVE)
+    };
+    assert!(joins(&[1, 2, 4], [true; 3]));
+    assert!(!joins(&[1, 2, 4], [true, true, false]));
+    assert!(!joins(&[1, 2, 4, 5, 6], [true; 3]));
+}
+
+#[test]
+fn an_empty_replica_that_hears_two_clusters_follows_only_a_running_majority_of_its_own() {
+    let named = |answer: Answer| Answer {
+        cluster: Some(Name::of(
+            &answer
+                .members
+                .iter()
+                .map(|&id| (id, String::new()))
+                .collect(),
+        )),
+        ..answer
+    };
+    let trial = named(served(LATER, &[3, 4, 5], false));
+    for (me, running) in [(3, true), (3, false), (4, true), (4, false)] {
+        let mut answers = vec![named(live(running)); 3];
+        answers.extend([trial.clone(), trial.clone()]);
+        answers[me as usize - 1] = Answer::default();
+        let choice = round(me, &answers).safe_choice();
+        let is_plain = me == 3 && running;
+        assert_eq!(choice.map(|it| it.last), is_plain.then_some(end_in(LIVE)));
+    }
 }
 
 #[test]
@@ -86,4 +147,75 @@ fn a_landmark_shows_that_a_rolled_back_replica_saw_an_override() {
     for me in 1..=3 {
         assert_eq!(round(me, &answers).safe_choice().unwrap().source, 1);
     }
+}
+
+/// The rehearsal was of 1, 2 and 3. Its disks stand in for 2 and 3 of five.
+#[test]
+fn a_later_era_waits_for_the_voters_of_the_log_that_it_would_replace() {
+    let rehearsed = served(LATER, &[1, 2, 3], false);
+    for running in [false, true] {
+        let live = served(LIVE, &[1, 2, 3, 4, 5], running);
+        let answers = [&live, &rehearsed, &rehearsed, &live, &live].map(Answer::clone);
+        assert_eq!(round(2, &answers[..3]).safe_choice(), None);
+        let choice = round(2, &answers).safe_choice();
+        assert_eq!(choice.map(|it| it.last), running.then_some(end_in(LIVE)));
+    }
+}
+
+/// As the spares of a rehearsal do, and those of a trial that an earlier release formed.
+#[test]
+fn spares_with_the_clusters_own_name_count_no_live_replica_as_theirs() {
+    let spare = served(LATER, &[3, 4, 5], false);
+    let answers = [live(true), live(true), live(true), spare.clone(), spare];
+    for silent in [&[][..], &[1, 2]] {
+        let mut round = round(4, &answers);
+        round.answers.retain(|id, _| !silent.contains(id));
+        assert_eq!(round.safe_choice(), None);
+    }
+}
+
+/// Replica 3 was removed after that order, and the others have lost their disks.
+#[test]
+fn a_vain_override_or_restore_of_one_replica_lifts_no_doubt() {
+    let wiped = Answer {
+        landmark: Some(Position {
+            index: 99,
+            ..end_in(LIVE)
+        }),
+        landmark_members: [1, 2, 4, 5, 6].into(),
+        ..Answer::default()
+    };
+    let blank = Answer::default();
+    for (others, is_restored) in [(&wiped, false), (&wiped, true), (&blank, false)] {
+        for running in [false, true] {
+            let removed = Answer {
+                ballot: end_in(LIVE).written_under.in_a_new_era(LATER),
+                is_restored,
+                ..live(running)
+            };
+            let answers = [others.clone(), others.clone(), removed];
+            assert_eq!(round(1, &answers).safe_choice(), None);
+        }
+    }
+}
+
+#[test]
+fn a_spare_on_a_rehearsals_disk_holds_up_no_voter_beside_a_running_majority() {
+    let spare = served(LATER, &[1, 2, 3], false);
+    let answers = [live(false), live(true), live(true), spare];
+    assert_eq!(round(1, &answers).safe_choice().unwrap().last, end_in(LIVE));
+}
+
+/// Earlier releases formed both, so they have one name.
+#[test]
+fn an_older_trial_that_runs_replaces_no_log() {
+    let trial = served(LIVE - 1, &[3, 4, 5], true);
+    let mut round = round(
+        3,
+        &[live(true), live(true), live(false), trial.clone(), trial],
+    );
+    let fits = |round: &Round| round.fits_config(round.safe_choice().unwrap(), 1..=5);
+    assert!(fits(&round));
+    round.answers.retain(|&id, _| id >= 3);
+    assert!(!fits(&round));
 }

@@ -148,6 +148,18 @@ impl Packs {
         places.map(|it| (pack::path(it.pack), it.span())).collect()
     }
 
+    /// Every payload that the folder has a record of, sound or not. It reads every pack.
+    pub fn list(disk: &dyn Disk) -> io::Result<Vec<Digest>> {
+        let mut all = Vec::new();
+        for first in 0..=u8::MAX {
+            all.extend(loose::list(disk, first)?);
+        }
+        for pack in 1..=pack::last(disk)? {
+            all.extend(pack::scan(disk, pack)?.entries.into_iter().map(|it| it.0));
+        }
+        Ok(all)
+    }
+
     pub(super) fn damaged(&self) -> Vec<Digest> {
         lock(&self.damaged).iter().copied().collect()
     }

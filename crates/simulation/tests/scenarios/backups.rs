@@ -8,7 +8,9 @@ use jiff::SignedDuration;
 use ledger::{SetStanding, Standing};
 use protocol::Span;
 use protocol::calls::{ForceJoin, ListCycles};
-use registry::{Holding, INDEX_FOLDER, LOG_FILE, Packs, copy_state, restore_state};
+use registry::{
+    Holding, INDEX_FOLDER, Image, LOG_FILE, PAYLOAD_FOLDER, Packs, copy_state, restore_state,
+};
 use summary::Digest;
 
 use crate::damage::{is_intact, remove_replica};
@@ -267,6 +269,14 @@ fn a_backup_outlasts_a_rollback_of_every_disk() {
     }
 }
 
+fn hold(note: &str) -> SetStanding {
+    SetStanding {
+        area: "a4".into(),
+        standing: Standing::Held,
+        note: note.into(),
+    }
+}
+
 /// Backs up a leader whose last entry is never committed. Returns when the others have overwritten it.
 fn backup_of_a_cut_leader(world: &mut World) -> SimulatedDisk {
     world.run_for(Duration::from_secs(2));
@@ -277,11 +287,7 @@ fn backup_of_a_cut_leader(world: &mut World) -> SimulatedDisk {
         world.block_calls(other, &leader);
     }
     let (admin, address) = (world.admin(), leader.clone());
-    let hold = SetStanding {
-        area: "a4".into(),
-        standing: Standing::Held,
-        note: "never committed".into(),
-    };
+    let hold = hold("never committed");
     let held = async move { admin.call_at(&address, hold).await };
     // An order is logged only once the read before it has timed out.
     world.call(Duration::from_millis(400), held);
@@ -310,17 +316,57 @@ fn backups_go_on_after_one_of_a_leader_that_was_cut_off() {
 }
 
 #[test]
-#[should_panic = "cut-and-restart-blocks-backups"]
 fn backups_go_on_after_a_cut_and_a_restart() {
-    let mut world = world(69, 3);
-    let backup = backup_of_a_cut_leader(&mut world);
-    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
-    assert!(serves_within(&mut world, REPLICAS[0], LONG));
-    copy_state(world.disk(REPLICAS[0]), &backup).expect("cut-and-restart-blocks-backups");
+    for name in &REPLICAS[..3] {
+        let mut world = world(69, 3);
+        let backup = backup_of_a_cut_leader(&mut world);
+        restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+        assert!(serves_within(&mut world, name, LONG));
+        copy_state(world.disk(name), &backup).unwrap();
+    }
 }
 
 #[test]
-#[should_panic = "survivor-stops-restored"]
+fn a_backup_outlasts_a_rollback_of_every_disk_though_the_replicas_history_is_damaged() {
+    let mut world = world(66, 3);
+    (0..18).for_each(|_| world.run_cycle().unwrap());
+    world.run_for(Duration::from_secs(2));
+    REPLICAS[..3].iter().for_each(|name| world.back_up(name));
+    world.run_cycle().unwrap();
+    let backup = backup_of(&mut world);
+    restart(&mut world, &REPLICAS[..3], Loss::Rollback);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    let state = world.disk(REPLICAS[0]).synced();
+    for pack in state.list(PAYLOAD_FOLDER).unwrap() {
+        let path = format!("{PAYLOAD_FOLDER}/{pack}");
+        state.erase(&path, 0..u64::MAX).unwrap();
+    }
+    let refusal = copy_state(&state, &backup).unwrap_err().to_string();
+    assert!(refusal.contains("doesn't continue"), "{refusal}");
+}
+
+#[test]
+fn a_backup_outlasts_a_rollback_of_every_disk_by_one_write() {
+    for name in &REPLICAS[..3] {
+        let (mut world, backup) = (world(67, 3), SimulatedDisk::new(0));
+        world.run_for(LONG);
+        REPLICAS[..3].iter().for_each(|name| world.back_up(name));
+        let (admin, hold) = (world.admin(), hold("acknowledged"));
+        let held = world.call(LONG, async move { admin.call(hold).await });
+        held.unwrap().unwrap();
+        world.run_for(Duration::from_millis(200));
+        copy_state(world.disk(name), &backup).unwrap();
+        restart(&mut world, &REPLICAS[..3], Loss::Rollback);
+        assert!(serves_within(&mut world, name, LONG));
+        let refusal = copy_state(world.disk(name), &backup).unwrap_err();
+        assert!(
+            refusal.to_string().contains("doesn't continue"),
+            "{refusal}"
+        );
+    }
+}
+
+#[test]
 fn a_replica_that_ran_on_through_a_restore_stops_no_restored_one() {
     let mut world = world(58, 3);
     let backup = backup_of(&mut world);
@@ -333,11 +379,10 @@ fn a_replica_that_ran_on_through_a_restore_stops_no_restored_one() {
         let is_up = |name| world.replica(name).is_some_and(|it| it.has_joined());
         (!is_up(REPLICAS[0]) || !is_up(REPLICAS[1])).then_some(())
     };
-    assert_eq!(
-        world.run_until(LONG, has_stopped),
-        None,
-        "survivor-stops-restored"
-    );
+    assert_eq!(world.run_until(LONG, has_stopped), None);
+    world.start(REPLICAS[2]);
+    assert_eq!(world.run_until(LONG, has_stopped), None);
+    assert!(serves_within(&mut world, REPLICAS[2], LONG));
 }
 
 #[test]
@@ -406,6 +451,21 @@ fn a_later_backup_mends_the_folder_and_a_restore_saves_all_that_is_sound() {
     let restored = restore_state(&backup, &state).unwrap();
     assert!(restored.lost == [last] && has(&state, first));
     assert_eq!(restored.last_log_index, mended.last_log_index);
+}
+
+#[test]
+fn a_restore_and_later_backups_save_the_payloads_that_a_lost_page_named() {
+    let mut world = world(53, 3);
+    let first = latest_summary(&mut world);
+    (0..24).for_each(|_| world.run_cycle().unwrap());
+    let backup = backup_of(&mut world);
+    let image = Image::load_from(&backup, "backup-1.log").unwrap();
+    let pages = Vec::from_iter(image.replay().unwrap().state.archive.pages());
+    spoil(&backup, pages[0]);
+    restore(&mut world, &backup, &REPLICAS[..3]);
+    world.run_for(LONG);
+    assert!(is_intact(&world, REPLICAS[0], first));
+    assert!(has(&backup_of(&mut world), first));
 }
 
 #[test]

@@ -76,6 +76,30 @@ fn the_last_replica_starts_without_those_that_were_removed() {
     assert_clean(world);
 }
 
+/// The others forget the first start of 1 in a power cut, and one hears of it from 3 as it starts again.
+#[test]
+fn a_starting_member_passes_on_no_word_that_stops_a_wiped_one() {
+    let mut world = world_with_keys_apart(75, 3);
+    add_replica(&mut world, 4).unwrap();
+    remove_replica(&mut world, 3).unwrap();
+    world.set_cut(REPLICAS[2], true);
+    world.kill(REPLICAS[0], Loss::Wipe);
+    let members = [REPLICAS[0], REPLICAS[1], REPLICAS[3]];
+    restart(&mut world, &members, Loss::Unsynced);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    world.run_for(LONG);
+
+    world.set_cut(REPLICAS[2], false);
+    restart(&mut world, &REPLICAS[1..2], Loss::Unsynced);
+    let has_stopped = |world: &World| {
+        let is_up = world.replica(REPLICAS[0]).is_some_and(|it| it.has_joined());
+        (!is_up).then_some(())
+    };
+    assert_eq!(world.run_until(LONG, has_stopped), None);
+    world.kill(REPLICAS[2], Loss::Wipe);
+    assert_clean(world);
+}
+
 /// Replica 3 is cut off and replaced, and so is 2. Only 3 then remembers the first start of 1.
 #[test]
 fn a_removed_replica_that_runs_on_stops_no_member() {

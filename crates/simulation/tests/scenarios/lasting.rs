@@ -135,7 +135,8 @@ fn a_follower_whose_disk_hangs_sends_its_clients_elsewhere() {
     let mut world = world(7, 3);
     let (leader, others) = roles(&mut world, 3);
     (world.disk(others[0])).set_max_latency(Duration::from_hours(1000));
-    assert!(writes_at(&mut world, leader, LONG));
+    // It can still apply the first from memory.
+    (0..2).for_each(|_| assert!(writes_at(&mut world, leader, LONG)));
     world.run_for(Duration::from_secs(3));
     let serving = [leader, others[0], others[1]].map(|it| world.health(it).unwrap().serving);
     assert_eq!(serving, [true, false, true]);

@@ -238,3 +238,23 @@ fn a_founder_on_its_disk_from_before_any_growth_waits_for_those_that_its_config_
     assert!(serves_within(&mut world, REPLICAS[0], LONG));
     assert_clean(world);
 }
+
+/// The others' configs point at the replacement, and later, by mistake, at the old machine again.
+#[test]
+fn a_replaced_replica_that_ran_on_never_counts_after_a_power_cut() {
+    let mut world = world(47, 3);
+    let old = REPLICAS[2];
+    world.set_cut(old, true);
+    let new = world.start_twin(3);
+    world.run_for(LONG);
+    for (address, away) in [(&*new, old), (old, &*new)] {
+        world.mend_links();
+        world.set_cut(away, true);
+        for name in &REPLICAS[..2] {
+            world.config(name).insert(3, address.into());
+        }
+        restart(&mut world, &REPLICAS[..2], Loss::Unsynced);
+        world.run_for(LONG);
+        assert_eq!(world.replica(address).is_some(), address == new);
+    }
+}

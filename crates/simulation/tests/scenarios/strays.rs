@@ -7,6 +7,7 @@ use protocol::Member;
 use protocol::calls::{AddReplica, Form};
 
 use crate::backups::{backup_of, cycles, force_join, restore};
+use crate::members::add_replica;
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
 /// A live cluster, and one that is younger: a rehearsed restore of it, or a trial.
@@ -75,9 +76,7 @@ fn an_override_that_only_one_disk_remembers_is_confirmed_by_another() {
     assert_clean(world);
 }
 
-#[test]
-fn a_replica_that_formed_a_cluster_by_itself_is_neither_added_nor_followed() {
-    let mut world = world(82, 3);
+fn form_a_loner(world: &mut World) {
     let (id, loner) = (4, REPLICAS[3]);
     world.run_for(LONG);
     world.config(loner).clear();
@@ -87,6 +86,28 @@ fn a_replica_that_formed_a_cluster_by_itself_is_neither_added_nor_followed() {
     let members = vec![Member { id, address }];
     let formed = async move { admin.call_at(loner, Form { members }).await };
     world.call(LONG, formed).unwrap().unwrap();
+}
+
+#[test]
+fn an_empty_replica_that_reaches_only_a_listed_trial_waits_for_its_own_cluster() {
+    let mut world = world(86, 3);
+    form_a_loner(&mut world);
+    world.config(REPLICAS[2]).insert(4, REPLICAS[3].into());
+    REPLICAS[..2]
+        .iter()
+        .for_each(|it| world.kill(it, Loss::Unsynced));
+    restart(&mut world, &REPLICAS[2..3], Loss::Wipe);
+    world.run_for(LONG);
+    assert!(!world.replica(REPLICAS[2]).unwrap().has_joined());
+    REPLICAS[..2].iter().for_each(|it| world.start(it));
+    assert!(serves_within(&mut world, REPLICAS[2], LONG));
+}
+
+#[test]
+fn a_replica_that_formed_a_cluster_by_itself_is_neither_added_nor_followed() {
+    let mut world = world(82, 3);
+    let (id, loner) = (4, REPLICAS[3]);
+    form_a_loner(&mut world);
     let last_ended = |world: &World, name| {
         let replica = world.replica(name).unwrap();
         replica.peek(|it| it.last_ended().cloned())
@@ -119,4 +140,82 @@ fn a_replica_that_formed_a_cluster_by_itself_is_neither_added_nor_followed() {
             assert_eq!(last_ended(&world, name), published);
         }
     }
+}
+
+/// Replicas 4 and 5 start on the disks of a trial of 3, 4 and 5.
+fn live_beside_spares() -> World {
+    let (mut live, mut trial) = (world(84, 3), World::new(85, 5));
+    trial.run_for(4 * LONG);
+    for name in &REPLICAS[2..] {
+        trial.config(name).retain(|&id, _| id >= 3);
+        trial.start(name);
+    }
+    trial.run_for(Duration::from_secs(1));
+    let members = (3..).zip(&REPLICAS[2..]).map(|(id, &address)| Member {
+        id,
+        address: address.into(),
+    });
+    let (admin, members) = (trial.admin(), members.collect());
+    let formed = async move { admin.call_at(REPLICAS[2], Form { members }).await };
+    trial.call(LONG, formed).unwrap().unwrap();
+    trial.run_for(Duration::from_secs(1));
+
+    live.add_spare(5);
+    for name in &REPLICAS[3..] {
+        live.swap_disk(name, trial.disk(name));
+        live.start(name);
+    }
+    live
+}
+
+#[test]
+fn spares_from_a_trial_that_shared_a_number_disturb_no_live_replica() {
+    let mut live = live_beside_spares();
+    let published = cycles(&mut live);
+    let term = |world: &World| world.health(REPLICAS[2]).map(|it| it.term);
+    let before = term(&live);
+    assert_eq!(
+        live.run_until(LONG, |it| (term(it) != before).then_some(())),
+        None
+    );
+    let refusal = add_replica(&mut live, 4).unwrap_err();
+    assert!(refusal.to_string().contains("another cluster"), "{refusal}");
+
+    restart_while_only_spares_answer(&mut live, Loss::Unsynced);
+    assert!(serves_within(&mut live, REPLICAS[2], LONG));
+    restart(&mut live, &REPLICAS[3..], Loss::Wipe);
+    add_replica(&mut live, 4).unwrap();
+    assert_eq!(cycles(&mut live), published);
+    live.kill(REPLICAS[4], Loss::Wipe);
+    assert_clean(live);
+}
+
+#[test]
+fn a_wiped_replica_joins_no_trial_that_answers_first() {
+    let mut live = live_beside_spares();
+    restart_while_only_spares_answer(&mut live, Loss::Wipe);
+    restart(&mut live, &REPLICAS[3..], Loss::Wipe);
+    assert!(serves_within(&mut live, REPLICAS[2], LONG));
+}
+
+fn restart_while_only_spares_answer(live: &mut World, loss: Loss) {
+    (REPLICAS[..2].iter()).for_each(|name| live.set_paused(name, true));
+    restart(live, &REPLICAS[2..3], loss);
+    live.run_for(Duration::from_millis(500));
+    (REPLICAS[..2].iter()).for_each(|name| live.set_paused(name, false));
+    let follows_trial = |world: &World| {
+        let voters = world.replica(REPLICAS[2])?.voters();
+        voters.iter().any(|it| it.contains(&5)).then_some(())
+    };
+    assert_eq!(live.run_until(LONG, follows_trial), None);
+}
+
+#[test]
+fn a_spare_on_a_rehearsals_disk_is_not_added() {
+    let (mut live, spare) = live_and_spare(true);
+    live.swap_disk(REPLICAS[3], spare.disk(REPLICAS[2]));
+    live.start(REPLICAS[3]);
+    live.run_for(Duration::from_secs(1));
+    let refusal = add_replica(&mut live, 4).unwrap_err();
+    assert!(refusal.to_string().contains("another cluster"), "{refusal}");
 }

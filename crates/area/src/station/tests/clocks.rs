@@ -132,10 +132,20 @@ fn a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up() {
 #[tokio::test]
 async fn a_jump_that_is_checked_at_once_casts_no_doubt_on_what_came_before() {
     let plant = draining([1.0; 2]).await;
-    plant.compare_clocks();
     plant.set_clock_ahead(60);
     plant.rig.station.note_jump();
     plant.compare_clocks();
+    assert_knows(&plant);
+}
+
+/// A clock that drifts has another origin in the end.
+#[tokio::test]
+async fn what_was_confirmed_is_not_doubted_when_the_time_is_corrected_later() {
+    let plant = Plant::draining_on_time().await;
+    plant
+        .rig
+        .station
+        .correct_clock(SignedDuration::from_secs(20));
     assert_knows(&plant);
 }
 
