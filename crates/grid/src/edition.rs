@@ -1,5 +1,6 @@
 //! Which release's meaning an area's files are given.
 
+use crate::day::digest_of;
 use crate::{Area, AreaFiles, Conditions, Day};
 
 /// A stored proof holds only for the day that its files meant when it was made, so the version of
@@ -18,7 +19,7 @@ pub enum Edition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Current,
-    /// Its set holds, but its outer bound is of limits that ask more than the files do.
+    /// Its set holds, but its outer bound is of a day that allows less than the files do.
     Understated,
     /// It holds only for the files as an earlier edition read them.
     Outdated,
@@ -46,6 +47,9 @@ impl AreaFiles {
         let holds = |now: &Day| now.asks_no_more_than(&then) || prove(now).is_ok();
         let standing = match self.day_as(Edition::Current, conditions).ok().filter(holds) {
             Some(now) if now.has_cautious_limits() => Standing::Understated,
+            Some(now) if edition == Edition::First && now.has_doubted_plants() => {
+                Standing::Understated
+            }
             Some(_) => Standing::Current,
             None => Standing::Outdated,
         };
@@ -60,12 +64,33 @@ impl Day {
             || self.outer_limits.exchange.ranges != self.exchange.ranges
     }
 
+    /// Whether [`Self::held_firm`] takes power from some plant.
+    fn has_doubted_plants(&self) -> bool {
+        let mut plants = (0..self.devices.len()).filter(|&it| self.devices[it].kind.is_weather());
+        plants
+            .any(|it| (0..self.periods).any(|at| self.firm_power(at, it) < self.available(at, it)))
+    }
+
     /// Whether whatever was proved of an `earlier` edition's day holds for this one.
     pub fn asks_no_more_than(&self, earlier: &Self) -> bool {
         // Only the current edition has limits on the exchange hold under forecast error.
         let has_drift =
             self.forecast_error != Default::default() && self.exchange.sides().next().is_some();
-        self.digest() == earlier.digest() && !has_drift
+        // Only it leaves room for what fixed devices may lack. With no cap to reach, plants lack nothing.
+        let lacks = |period| self.shortfall_within(period, |_| f64::MIN);
+        let has_shortfall = (0..self.periods).flat_map(lacks).any(|it| it > 0.0);
+        self.substance() == earlier.substance() && !has_drift && !has_shortfall
+    }
+
+    /// A hash of all that a proof of its set reads, but for which loads may fall short.
+    fn substance(&self) -> [u8; 32] {
+        let loads = Vec::from_iter(self.loads.iter().map(|it| (it.bus, it.power, it.profiles)));
+        digest_of(&(
+            (&self.network, &self.split_busbars, &self.exchange),
+            (&self.area, self.band, self.forecast_error),
+            (self.start, self.periods, &self.profiles),
+            (loads, &self.devices, &self.stores),
+        ))
     }
 }
 
@@ -75,8 +100,8 @@ impl Standing {
         match self {
             Self::Current => None,
             Self::Understated => Some(
-                "its set holds, but an earlier release drew outer within the cautious limits that stand in \
-                 for a substation or an angle: the area may carry more than outer and error_mva say",
+                "its set holds, but an earlier release drew outer within cautious limits, for a substation, \
+                 an angle or the plants' forecast error: the area may carry more than outer and error_mva say",
             ),
             Self::Outdated => Some(
                 "it holds for the files as an earlier release read them, which passed over something \

@@ -18,6 +18,8 @@ use crate::{Error, Run, facets, retreat};
 
 /// The most of the day's energy that one period may need however it is scheduled.
 const MOST_STANDING_USE: f64 = 0.04;
+/// To avoid a refusal, a period of a short day may need its share of this much, as its last hub does.
+const LAST_STANDING_USE: f64 = 0.9;
 /// What all periods together may need beyond their own shares.
 const SPARE_USE: f64 = 0.2;
 const STRAINED_PULL: f64 = 0.05;
@@ -45,6 +47,8 @@ pub struct Drafts<'a> {
     own_use: f64,
     /// The share of the day's energy that its periods may still need beyond their own shares.
     spare_use: f64,
+    /// The most that one period may need, unless its own share is more.
+    most_use: f64,
     /// Whether a proof has had to pull the poles far in.
     pub is_weak: bool,
 }
@@ -102,6 +106,7 @@ impl<'a> Attempts<'a> {
             prover: Prover::new(run.checker.model()),
             own_use: standing_use / run.day.periods as f64,
             spare_use: SPARE_USE * periods as f64 / run.day.periods as f64,
+            most_use: MOST_STANDING_USE,
             is_weak: false,
         };
         let thin = Thin::new(run, frames);
@@ -158,10 +163,13 @@ impl<'a> Attempts<'a> {
         {
             return Ok(attempt);
         }
+        let last = MOST_STANDING_USE.max(LAST_STANDING_USE / self.drafts.run.day.periods as f64);
         match self.thin.prove(&mut self.drafts, scribe, traced) {
             // Spending more of the day's energy than planned is better than having no summary.
-            Err(Error::TooRigid { .. }) if self.drafts.spare_use < MOST_STANDING_USE => {
-                self.drafts.spare_use = MOST_STANDING_USE;
+            Err(Error::TooRigid { .. })
+                if self.drafts.spare_use.min(self.drafts.most_use) < last =>
+            {
+                (self.drafts.spare_use, self.drafts.most_use) = (last, last);
                 self.prove(scribe, traced, learn)
             }
             outcome => outcome,
@@ -212,7 +220,7 @@ impl Drafts<'_> {
         };
         // Each period has its share of the standing use, and a few may draw on the spare.
         let own_use = self.own_use;
-        let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
+        let most_use = (own_use + self.spare_use).min(own_use.max(self.most_use));
         let Chosen {
             facets,
             least_use: mut least,

@@ -20,7 +20,7 @@ use crate::{Error, borrowed, level};
 pub const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
 const MOST_ROUNDS: usize = 24;
 /// How much more readily a store changes in an untroubled period.
-const GIVE: f64 = 200.0;
+pub const GIVE: f64 = 200.0;
 
 #[derive(Clone)]
 pub struct Baseline {

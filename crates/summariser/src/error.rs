@@ -11,8 +11,8 @@ pub enum Error {
     #[error("no dispatch keeps {limit} in {periods}")]
     Infeasible { periods: String, limit: String },
     #[error(
-        "{period} has too little flexibility to hold an exchange across the voltage band: it would \
-         miss by {miss_mva:.4} MVA, and may by {most_mva:.4}, with a tolerance of 1% of the largest planned exchange"
+        "{period} has too little flexibility to hold an exchange across the voltage band: {}",
+        rigidity(*miss_mva, *most_mva)
     )]
     TooRigid {
         period: String,
@@ -48,6 +48,15 @@ impl Error {
             miss_mva,
             most_mva,
         }
+    }
+}
+
+fn rigidity(miss_mva: f64, most_mva: f64) -> String {
+    match miss_mva > most_mva {
+        true => format!(
+            "it would miss by {miss_mva:.4} MVA, and may by {most_mva:.4}, with a tolerance of 1% of the largest planned exchange"
+        ),
+        false => "one dispatch nearly holds it, but no set round that one could be proved".into(),
     }
 }
 

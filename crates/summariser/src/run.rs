@@ -67,12 +67,9 @@ impl<'a> Run<'a> {
     /// A day whose stores may follow the voltage even in a centre, if that gives every period one.
     fn with_play(checker: Arc<Checker<'a>>, meter: Arc<Meter<'a>>) -> Result<Option<Self>, Error> {
         let day = checker.day();
-        let Some(frames) = play::frames(day) else {
-            return Ok(None);
-        };
         let model = Arc::new(reserves::model(&checker));
-        let centres = play::centres(&checker, &mut Across::new(&model, &meter), &frames)?;
-        Ok(centres.map(|centres| Self {
+        let played = play::find(&checker, &mut Across::new(&model, &meter))?;
+        Ok(played.map(|play::Played { frames, centres }| Self {
             low: vec![None; day.periods],
             calm: Vec::new().into(),
             day,

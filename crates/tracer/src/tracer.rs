@@ -184,7 +184,10 @@ impl<'a> Tracer<'a> {
 
     fn follow(&mut self, ring: &mut Ring) {
         for (lane, answer) in self.lanes.iter_mut().zip(&self.leader.answers) {
-            lane.followed = lane.two_dispatches && answer.status != Status::Infeasible;
+            // A centre's aim is soft, so one that misses it may still have room.
+            let has_room = lane.plan.goal == Goal::Centre && answer.slack > 0.0;
+            lane.followed =
+                lane.two_dispatches && (answer.status != Status::Infeasible || has_room);
         }
         if !self.lanes.iter().any(|lane| lane.followed) {
             return;

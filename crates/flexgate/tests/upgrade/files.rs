@@ -58,7 +58,8 @@ fn old_summaries_of_every_shape_are_proved_again(
     assert!(said.contains("Proved the full summary"), "{said}");
 }
 
-/// Only the substations mean more today than they did.
+/// Only the substations mean more today than they did. That release also drew `outer` round plants
+/// that were held below their forecast by its error.
 #[rstest]
 fn the_first_releases_tightest_summaries_are_proved_again(
     #[values(
@@ -75,7 +76,12 @@ fn the_first_releases_tightest_summaries_are_proved_again(
     let stored = Stored::close_calls();
     let (is_proved, said) = stored.run(&format!("check {area} --summary {area}/summarized"));
     assert!(is_proved, "{said}");
-    assert_eq!(said.is_empty(), !area.starts_with("substation"), "{said}");
+    let has_doubted_plants = ["mesh-order", "current-limit"].contains(&area);
+    if has_doubted_plants {
+        assert!(said.contains("may carry more than outer"), "{said}");
+    } else {
+        assert_eq!(said.is_empty(), !area.starts_with("substation"), "{said}");
+    }
 }
 
 /// One raises the least voltage, and one cuts a lawful exchange off `outer`.
@@ -177,6 +183,22 @@ fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
         assert!((exchange * base - wanted).norm() < 1e-3, "period {period}");
         assert!(day.network.worst_limit(&voltages).amount <= 1e-9);
     }
+}
+
+#[rstest]
+fn an_old_summary_is_followed_under_a_newer_forecast(#[values(FIRST, SECOND)] release: Release) {
+    let (stored, file) = (Stored::unpack(release), "east/input/profiles.csv");
+    let raised = |cell: &str| match cell.parse::<f64>() {
+        Ok(share) if share < 0.99 => format!("{}", 1.002 * share),
+        _ => cell.to_owned(),
+    };
+    let row = |line: &str| Vec::from_iter(line.split(',').map(raised)).join(",") + "\n";
+    let newer = String::from_iter(stored.read(file).lines().map(row));
+    assert_ne!(newer, stored.read(file));
+    std::fs::write(stored.path(file), newer).unwrap();
+    stored.succeed(
+        "dispatch east/input --summary summarized --setpoints setpoints.csv --out new.csv",
+    );
 }
 
 #[rstest]

@@ -360,3 +360,13 @@ fn a_stored_proof_is_never_tried_under_another_edition() {
         Ok(((), Standing::Outdated))
     );
 }
+
+#[test]
+fn a_day_asks_no_more_than_an_earlier_editions_unless_its_busbars_are_now_split() {
+    let (files, periods) = (town().area().files(), all_periods(&town().area().area()));
+    let [mut now, then] =
+        [Edition::Current, Edition::Second].map(|it| files.day_as(it, &periods).unwrap());
+    assert!(now.asks_no_more_than(&then));
+    now.split_busbars = vec![0, 1];
+    assert!(!now.asks_no_more_than(&then));
+}

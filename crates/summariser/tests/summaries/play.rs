@@ -9,9 +9,9 @@ use crate::judge::{assert_safe, full};
 use crate::town::Town;
 
 /// The far bus's limits are narrower than the band, and only its battery's P can hold it there.
-fn day(mwh: f64) -> Day {
+fn town(mwh: f64) -> Town {
     let far = format!("far,3,battery,3,0,{mwh},0.5,0.9,");
-    let town = Town {
+    Town {
         branches: vec![([1, 2], [0.003, 0.01, 0.0]), ([2, 3], [1.2, 0.6, 0.0])],
         edits: vec![[
             "3 1 0 0 0 0 1 1 0 20 1 1.1 0.9",
@@ -22,8 +22,11 @@ fn day(mwh: f64) -> Day {
             "interface_voltage_pu = [0.97, 1.03]",
             &["near,2,battery,6,6,8,0.5,,", &far],
         )
-    };
-    town.day()
+    }
+}
+
+fn day(mwh: f64) -> Day {
+    town(mwh).day()
 }
 
 #[test]
@@ -52,4 +55,53 @@ fn the_play_is_booked_though_no_energy_use_is_declared() {
     emptier.stores[1].energy /= 2.0;
     assert!(covers(&day, summary, evidence) && !covers(&emptier, summary, evidence));
     assert!(full(&self::day(1.0)).is_err());
+}
+
+/// It needs 1.41 MWh at the band's low end, and holds half of its size.
+#[test]
+fn a_day_that_needs_nearly_all_of_a_stores_charge_is_certified() {
+    for mwh in [3.0, 3.2] {
+        let day = day(mwh);
+        assert_safe(&day, &certified(&day), 6);
+    }
+}
+
+#[test]
+fn a_centre_that_swings_for_a_little_slack_does_not_cost_the_set() {
+    for period in &certified(&day(3.7)).summary().periods {
+        assert!(period.error_mva < 5.0, "{}", period.error_mva);
+    }
+}
+
+/// The mill draws or gives three times what the band asks of the battery.
+#[test]
+fn a_store_may_both_follow_the_voltage_and_shift_energy() {
+    let mut town = town(7.0);
+    town.devices.push("mill,3,load,1.5,0,,,,cycle".into());
+    let day = town.day();
+    assert_safe(&day, &certified(&day), 12);
+    let coarse = Run::new(&day, Spool::default(), &()).unwrap().coarse();
+    assert_safe(&day, &coarse.unwrap(), 6);
+}
+
+/// No centre comes near the slack that it first aims for.
+#[test]
+fn a_bus_whose_limits_are_close_together_gets_a_dispatch_for_each_end() {
+    let town = Town {
+        branches: vec![([1, 2], [0.01, 0.01, 40.0]), ([2, 3], [1.2, 0.002, 7.0])],
+        edits: vec![[
+            "3 1 0 0 0 0 1 1 0 20 1 1.1 0.9",
+            "3 1 0 0 0 0 1 1 0 20 1 1.019 1.001",
+        ]],
+        periods: 0..8,
+        ..Town::new(
+            "interface_voltage_pu = [1, 1.02]",
+            &[
+                "near,2,battery,8,4,60,0.5,,",
+                "far,3,battery,5,0,15,0.5,0.9,",
+            ],
+        )
+    };
+    let day = town.day();
+    assert_safe(&day, &certified(&day), 6);
 }
