@@ -196,6 +196,13 @@ fn an_old_summary_is_followed_under_a_newer_forecast(#[values(FIRST, SECOND)] re
     let newer = String::from_iter(stored.read(file).lines().map(row));
     assert_ne!(newer, stored.read(file));
     std::fs::write(stored.path(file), newer).unwrap();
+    // Limits on the exchange mean more today, under the errors that it states.
+    let network = stored.read("east/input/network.m");
+    std::fs::write(
+        stored.path("east/input/network.m"),
+        network.replace("999 -999", "0 0"),
+    )
+    .unwrap();
     stored.succeed(
         "dispatch east/input --summary summarized --setpoints setpoints.csv --out new.csv",
     );
