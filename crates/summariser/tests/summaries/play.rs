@@ -88,7 +88,7 @@ fn a_store_may_both_follow_the_voltage_and_shift_energy() {
 #[test]
 fn a_bus_whose_limits_are_close_together_gets_a_dispatch_for_each_end() {
     let town = Town {
-        branches: vec![([1, 2], [0.01, 0.01, 40.0]), ([2, 3], [1.2, 0.002, 7.0])],
+        branches: vec![([1, 2], [0.01, 0.01, 40.0]), ([2, 3], [0.8, 0.002, 7.0])],
         edits: vec![[
             "3 1 0 0 0 0 1 1 0 20 1 1.1 0.9",
             "3 1 0 0 0 0 1 1 0 20 1 1.019 1.001",
@@ -98,7 +98,7 @@ fn a_bus_whose_limits_are_close_together_gets_a_dispatch_for_each_end() {
             "interface_voltage_pu = [1, 1.02]",
             &[
                 "near,2,battery,8,4,60,0.5,,",
-                "far,3,battery,5,0,15,0.5,0.9,",
+                "far,3,battery,5,0,8,0.5,0.9,",
             ],
         )
     };
