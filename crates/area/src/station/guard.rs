@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::orders::Orders;
+use super::ration::Ration;
 use super::recall::Recall;
 use super::upkeep::TICK;
 use super::{Station, lock};
@@ -26,6 +27,8 @@ pub enum Job {
     Record,
     /// Syncs the stores' newest readings.
     Readings,
+    /// Syncs how much of the cycle's quota is used.
+    Quota,
     /// Syncs the forecast's recent rows.
     Rows,
 }
@@ -61,6 +64,7 @@ impl Station {
             never = self.keep_doing(Job::Day) => never,
             never = self.keep_doing(Job::Book) => never,
             never = self.keep_doing(Job::Record) => never,
+            never = self.keep_doing(Job::Quota) => never,
             never = self.keep_doing(Job::Rows) => never,
         }
     }
@@ -116,6 +120,7 @@ impl Station {
                     copy.save(&self.state)
                 })?;
             }
+            Job::Quota => Ration::save(&self.solver.ration, &self.state),
             Job::Rows => {
                 let rows = lock(&self.inbox.reader().recalled).rows.clone();
                 // A start takes rows from the saved forecast first, so that must be no older. The

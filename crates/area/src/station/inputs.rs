@@ -101,12 +101,12 @@ impl inbox::Reader for Reader {
         inputs: &Inputs,
         previous: Option<&Inputs>,
     ) -> std::result::Result<(), String> {
+        // Its model may be displaced before anything else has looked at it.
+        if let Some(previous) = previous.filter(|_| !LIVE.contains(&name)) {
+            lock(&self.recalled).whole(previous, None);
+        }
         match (name, previous) {
-            (FORECAST, Some(previous)) => {
-                // It may be displaced before anything else has looked at it.
-                lock(&self.recalled).whole(previous, None);
-                self.arrivals.admit_forecast(inputs, previous)
-            }
+            (FORECAST, Some(previous)) => self.arrivals.admit_forecast(inputs, previous),
             (METER, _) => self.arrivals.admit_meter(inputs, previous),
             (TIE_SWITCHES, _) => self.arrivals.admit_switches(inputs),
             _ => Ok(()),

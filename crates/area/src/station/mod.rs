@@ -142,6 +142,7 @@ impl Station {
         let outputs = exit::outputs_folder(config);
         let state = RealDisk::open(&config.state)?;
         let solver = Solver::new(config);
+        *lock(&solver.ration) = ration::Ration::load(&state);
         let orders = Orders::load(&state, &solver.pages, clock.now());
         let newest = orders.last().map(|it| it.cycle);
         let standing = outputs::standing(&outputs);
@@ -303,6 +304,7 @@ impl Site for Arc<Station> {
         let gate = lock(&self.ties).as_ref().and_then(|it| it.gate);
         let gate = gate.map(|it| it - self.clock.correction());
         let proof = self.solver.summarise(case.clone(), gate, coarse).await;
+        self.ask(guard::Job::Quota);
         // Which readings are covered has changed with it.
         self.changes.send_replace(());
         proof

@@ -1,10 +1,21 @@
 //! Spreads the last of a cycle's quota, so that some is left for the input that stands at the gate.
 
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use disk::{Disk, Format};
 use jiff::Timestamp;
 use ledger::MAX_BYTES_PER_CYCLE;
 
+use super::lock;
+
+const FILE: &str = "quota";
+const FORMAT: Format = Format {
+    name: "bytes sent in the cycle",
+    version: 1,
+};
+/// A restart may forget less than this, so that an area with calm input saves nothing.
+const WORTH_SAVING: u64 = RESERVE / 4;
 /// Summaries are made as fast as input comes, until only this much of the quota is left.
 const RESERVE: u64 = MAX_BYTES_PER_CYCLE / 4;
 /// How long the reserve must last, unless the gate is known to be sooner.
@@ -20,6 +31,23 @@ pub struct Ration {
 }
 
 impl Ration {
+    pub fn load(state: &dyn Disk) -> Self {
+        let (start, used) = FORMAT.load(state, FILE).ok().flatten().unwrap_or_default();
+        Self {
+            start,
+            used,
+            last: None,
+        }
+    }
+
+    /// A failure costs only the count, if the area restarts.
+    pub fn save(ration: &Mutex<Self>, state: &dyn Disk) {
+        let Self { start, used, .. } = *lock(ration);
+        if used >= WORTH_SAVING {
+            FORMAT.save(state, FILE, &(start, used)).ok();
+        }
+    }
+
     pub fn note(&mut self, start: Timestamp, bytes: u64) {
         let used = if start == self.start { self.used } else { 0 };
         *self = Self {

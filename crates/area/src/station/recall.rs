@@ -1,11 +1,11 @@
 //! Keeps the rows that a forecast drops as it rolls on, since their periods may not have ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 
 use disk::{Disk, Format};
-use grid::{Area, PERIOD};
+use grid::{Area, Device, Kind, PERIOD, Profile};
 use inbox::Snapshot;
 use jiff::Timestamp;
 
@@ -72,12 +72,15 @@ impl Recall {
             return self.lengthened(area);
         }
         self.serial = inputs.serial;
+        let known = self.rows.as_ref().map(|rows| rows.0 + PERIOD * KEPT[0]);
         if (self.models.as_ref()).is_none_or(|it| !Arc::ptr_eq(&it[0], area)) {
+            if (self.models.as_ref()).is_some_and(|it| restates_a_load(area, &it[0])) {
+                self.rows = None;
+            }
             self.models = Some([area.clone(), self.lengthened(area)]);
             self.around = None;
         }
         let whole = self.models.as_ref().expect("it is set")[1].clone();
-        let known = self.rows.as_ref().map(|rows| rows.0 + PERIOD * KEPT[0]);
         let start = start.or(known).unwrap_or(whole.forecast.start);
         if self.around.replace(start) != Some(start)
             && let Some(rows) = whole
@@ -98,4 +101,16 @@ impl Recall {
             whole.into()
         })
     }
+}
+
+/// A load's profile has no unit of its own, so old rows say nothing of it once its figures change.
+fn restates_a_load(new: &Area, old: &Area) -> bool {
+    if Arc::ptr_eq(&new.devices, &old.devices) {
+        return false;
+    }
+    let is_scaled = |it: &&Device| it.kind == Kind::Load && it.profile != Profile::Constant;
+    let loads = old.devices.iter().filter(is_scaled);
+    let powers = HashMap::<_, _>::from_iter(loads.map(|it| (&it.id, it.power)));
+    let mut loads = new.devices.iter().filter(is_scaled);
+    loads.any(|it| powers.get(&it.id).is_some_and(|old| *old != it.power))
 }

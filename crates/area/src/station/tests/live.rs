@@ -412,3 +412,39 @@ async fn a_subscriber_that_comes_after_the_running_period_has_gone_is_told_so() 
     let first = tokio::time::timeout(Duration::from_secs(20), versions.next()).await;
     assert_eq!(first.unwrap().unwrap(), "time,id,p_mw,q_mvar\n");
 }
+
+#[tokio::test]
+async fn a_dropped_row_is_not_applied_to_a_load_that_has_been_restated() {
+    for is_down in [false, true] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 1.0);
+        plant.forecast(1);
+        assert_eq!(plant.rig.guard(), None);
+        plant.rig.station.inbox.sync().unwrap();
+        let devices = (plant.rig.read("devices.csv")).replace("load,1,", "load,0.5,");
+        // The folder is another, since the last process still watches its own.
+        let mut config = plant.rig.station.config.clone();
+        if is_down {
+            config.folder = config.folder.join("moved");
+            fs::create_dir(&config.folder).unwrap();
+            for name in [
+                "area.toml",
+                "network.m",
+                "profiles.csv",
+                "meter.csv",
+                "charge.csv",
+            ] {
+                fs::write(config.folder.join(name), plant.rig.read(name)).unwrap();
+            }
+            fs::write(config.folder.join("devices.csv"), devices).unwrap();
+            plant.start_with(&config);
+            plant.study();
+        } else {
+            plant.rig.put("devices.csv", &devices);
+        }
+        assert!(
+            plant.rig.guard().is_some() && plant.orders(0).is_empty(),
+            "{is_down}"
+        );
+    }
+}

@@ -159,7 +159,14 @@ impl Rig {
             calm = if is_busy() { 0 } else { calm + 1 };
             std::thread::sleep(Duration::from_millis(u64::from(calm == 0)));
         }
-        for job in [Job::Day, Job::Book, Job::Record, Job::Readings, Job::Rows] {
+        for job in [
+            Job::Day,
+            Job::Book,
+            Job::Record,
+            Job::Readings,
+            Job::Quota,
+            Job::Rows,
+        ] {
             if station.jobs.due[job as usize]
                 .notified()
                 .now_or_never()

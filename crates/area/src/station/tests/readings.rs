@@ -323,3 +323,17 @@ async fn summaries_count_against_the_quota_and_wait_when_little_is_left() {
             .is_err()
     );
 }
+
+#[tokio::test]
+async fn a_restart_remembers_how_much_of_the_quota_is_used() {
+    let mut rig = Rig::with_readings();
+    lock(&rig.station.solver.ration).note(start(), ledger::MAX_BYTES_PER_CYCLE);
+    lock(&rig.station.solver.ration).note(start(), 0);
+    for _ in 0..2 {
+        let case = rig.station.study(&setting(0)).study.unwrap().day;
+        rig.station.summarise(&case, None).await.unwrap();
+        assert!(lock(&rig.station.solver.ration).wait(start(), None) > Duration::from_mins(1));
+        rig.guard();
+        rig.restart();
+    }
+}
