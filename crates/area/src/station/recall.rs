@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use disk::{Disk, Format};
-use grid::{Area, Device, Kind, PERIOD, Profile};
+use grid::{Area, Device, Forecast, Kind, PERIOD, Profile};
 use inbox::Snapshot;
 use jiff::Timestamp;
 
@@ -94,13 +94,61 @@ impl Recall {
     }
 
     fn lengthened(&self, area: &Arc<Area>) -> Arc<Area> {
-        let longer = (self.rows.as_ref()).and_then(|rows| area.forecast.after(rows));
+        let longer = (self.rows.as_ref())
+            .and_then(|rows| area.forecast.after(&fitted(rows, &area.forecast)?));
         longer.map_or(area.clone(), |forecast| {
             let mut whole = Area::clone(area);
             whole.forecast = forecast;
             whole.into()
         })
     }
+}
+
+/// The rows with each column of `forecast`. One that they lack is not a number, for [`check_row`] to find.
+fn fitted(rows: &Excerpt, forecast: &Forecast) -> Option<Excerpt> {
+    let (start, earlier) = rows;
+    let (_, columns) = forecast.excerpt(forecast.start..forecast.start + PERIOD)?;
+    let count = forecast
+        .start
+        .duration_since(*start)
+        .div_duration_f64(PERIOD) as usize;
+    let length = earlier.values().next().map_or(count, Vec::len);
+    let mut fitted = earlier.clone();
+    for name in columns.into_keys() {
+        let alike = || {
+            let mut alike = earlier
+                .iter()
+                .filter(|it| it.0.to_lowercase() == name.to_lowercase());
+            Some(alike.next().filter(|_| alike.next().is_none())?.1)
+        };
+        let values = earlier.get(&name).or_else(alike).cloned();
+        fitted.insert(name, values.unwrap_or_else(|| vec![f64::NAN; length]));
+    }
+    Some((*start, fitted))
+}
+
+/// Whether a [`Recall::whole`] model has each of its devices' profiles from `start` on.
+pub fn check_row(area: &Area, start: Timestamp) -> Result<(), String> {
+    let (_, row) = (area.forecast.excerpt(start..start + PERIOD)).unwrap_or_default();
+    if !row.values().any(|it| it[0].is_nan()) {
+        return Ok(());
+    }
+    let profiles = (area.devices.iter()).flat_map(|it| {
+        [&it.profile, &it.limit_profile]
+            .into_iter()
+            .chain(&it.q_profile)
+    });
+    for profile in profiles {
+        let name = match profile {
+            Profile::Constant => continue,
+            Profile::Load => "load",
+            Profile::Named(name) => name,
+        };
+        if matches!(area.forecast.series(name, start, 1), Ok(Some([it])) if it.is_nan()) {
+            return Err(format!("{FORECAST}: {name:?} has no row for {start}"));
+        }
+    }
+    Ok(())
 }
 
 /// A load's profile has no unit of its own, so old rows say nothing of it once its figures change.

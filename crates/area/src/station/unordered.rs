@@ -7,6 +7,7 @@ use super::charge::LONGEST_PROJECTION;
 use super::course::Course;
 use super::gain::{self, Gain, Gains};
 use super::guard::Job;
+use super::recall::check_row;
 use super::{Station, lock};
 use crate::agent::Setting;
 
@@ -23,10 +24,13 @@ impl Station {
             let Some((area, inputs)) = &model else {
                 return Gains::new();
             };
-            let mut gains = match area.clipped_chargers(start) {
-                Ok(clipped) => gain::exact(clipped),
-                Err(_) if booked_until.is_some_and(|it| it < start + PERIOD) => at_worst(area),
-                Err(_) => Gains::new(),
+            let mut gains = match check_row(area, start)
+                .ok()
+                .and_then(|()| area.clipped_chargers(start).ok())
+            {
+                Some(clipped) => gain::exact(clipped),
+                None if booked_until.is_some_and(|it| it < start + PERIOD) => at_worst(area),
+                None => Gains::new(),
             };
             gains.retain(|id, _| !inputs.outages.contains(id));
             gains

@@ -157,6 +157,7 @@ impl Station {
     ) -> Result<Case, String> {
         let snapshot = self.inbox.snapshot();
         let area = self.recall(&*self.trusted(&snapshot, setting)?);
+        super::recall::check_row(&area, setting.start)?;
         let setting = within_forecast(setting, &area);
         self.case_of(area, &snapshot, &setting, like)
     }

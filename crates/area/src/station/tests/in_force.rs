@@ -227,3 +227,27 @@ fn a_late_retry_of_a_meter_reading_is_refused_while_the_cycles_are_held_up_too()
     };
     assert!(send(5.0).is_ok() && send(3.0).is_err());
 }
+
+#[tokio::test]
+async fn a_forecast_that_rolls_on_may_gain_a_column_or_change_its_letter_case() {
+    use super::plant::{Plant, at};
+    for is_added in [true, false] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.pass_fallback(1.0).await;
+        for period in 1..4 {
+            plant.go_to(period - 1, 2.0);
+            let rows = String::from_iter((period..30).map(|it| format!("{},1,0,1\n", at(it, 0.0))));
+            (plant.rig).put("profiles.csv", &format!("time,Mill,sun,shop\n{rows}"));
+            if is_added && period == 1 {
+                let devices = plant.rig.read("devices.csv") + "\nshop,2,load,0.1,,,,,,shop,";
+                plant.rig.put("devices.csv", &devices);
+            }
+            // Nothing says what the shop draws in the period in which it is added.
+            let lacks_row = is_added && period == 1;
+            assert_eq!(plant.rig.guard().is_some(), lacks_row, "{period}");
+            assert_eq!(plant.orders(period - 1).is_empty(), lacks_row);
+            plant.read();
+            plant.pass_fallback(1.0).await;
+        }
+    }
+}
