@@ -328,11 +328,15 @@ fn three_changes_and_lost_state_folders_fork_only_if_no_doubt_is_heeded() {
 
 #[test]
 fn no_landmark_of_the_true_history_is_taken_to_be_void() {
-    assert!(!forks(Changes {
-        loss: Loss::State,
-        era_after: Some(1),
-        ..THREE
-    }));
+    for (founders, changes) in [(3, 3), (1, 4)] {
+        assert!(!forks(Changes {
+            founders,
+            changes,
+            loss: Loss::State,
+            era_after: Some(1),
+            ..THREE
+        }));
+    }
 }
 
 #[test]

@@ -206,7 +206,7 @@ fn a_spare_on_a_rehearsals_disk_holds_up_no_voter_beside_a_running_majority() {
     assert_eq!(round(1, &answers).safe_choice().unwrap().last, end_in(LIVE));
 }
 
-/// Earlier releases formed both, so they have one name.
+/// Earlier releases formed both, so they have one name. The live one has since begun an era.
 #[test]
 fn an_older_trial_that_runs_replaces_no_log() {
     let trial = served(LIVE - 1, &[3, 4, 5], true);
@@ -218,4 +218,21 @@ fn an_older_trial_that_runs_replaces_no_log() {
     assert!(fits(&round));
     round.answers.retain(|&id, _| id >= 3);
     assert!(!fits(&round));
+}
+
+#[test]
+#[should_panic = "nameless-trial-outranks-live"]
+fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
+    let live = |running| served(0, &[1, 2, 3], running);
+    let mut trial = served(0, &[3, 4, 5], true);
+    trial.last.as_mut().unwrap().index += 1;
+    let round = round(
+        3,
+        &[live(true), live(true), live(false), trial.clone(), trial],
+    );
+    let choice = (round.safe_choice()).filter(|&it| round.fits_config(it, 1..=5));
+    assert!(
+        choice.is_none_or(|it| it.source <= 3),
+        "nameless-trial-outranks-live"
+    );
 }
