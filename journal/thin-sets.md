@@ -72,6 +72,6 @@ Scaling the poles' bounds would let a series that is within 1e-6 of every row li
 at the poles did nothing. Making the two poles' columns exactly dependent, or leaving out a chain of links, each took off
 about a third, and leaving out the poles nearly all. A lattice 32 or 256 times coarser for thin sets did nothing either: 74 thin areas gave it no trouble to begin with.
 
-It is not cured. With the chains' weights made distinct as well, 5 of the same 150 get no verdict and 3 loop, and 3 of 232 fresh ones got none.
+The facets can't cure it, and [the referee since has](bugs/referee-leaves-set.md). With the chains' weights made distinct as well, 5 of the same 150 get no verdict and 3 loop, and 3 of 232 fresh ones got none.
 Most are wide sets made by one to three devices. On 60 areas of a generated fleet, neither happened before or after, and the worst excess in a row
 fell from 3e-8 to 2e-9, where the referee allows 1e-7.

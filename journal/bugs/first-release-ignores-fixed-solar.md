@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** That release's proofs hold plants firm, and a day that is held firm had no shortfall at all, even when read as today.
 - **Fix:** Such a day keeps the fixed devices' shortfall.
 - **Cost:** More of 0.1.0's summaries get the warning.
-- **Test:** `a_first_release_summary_with_no_room_for_fixed_generation_to_fall_short_is_outdated` in `crates/flexgate/tests/upgrade/files.rs`.
+- **Test:** `a_first_release_summary_with_no_room_for_fixed_generation_to_fall_short_is_outdated` in `crates/flexgate/tests/upgrade/files.rs`. It failed with the fix taken out.

@@ -8,4 +8,4 @@ State: fixed. Rank 3.
   [old-false-outer-passes-check](old-false-outer-passes-check.md) looked only for stand-in limits.
 - **Fix:** `check`, `reprove` and `audit` give the same warning for evidence 4 wherever the error takes power from a plant. A stored summary can't be changed, and its set is safe, so `dispatch` still follows it.
 - **Cost:** Most summaries that 0.1.0 made in a live exchange now get the warning.
-- **Test:** `the_first_releases_tightest_summaries_are_proved_again` in `crates/flexgate/tests/upgrade/files.rs`.
+- **Test:** `the_first_releases_tightest_summaries_are_proved_again` in `crates/flexgate/tests/upgrade/files.rs`. It failed with the fix taken out. The tester's script and its control hold.

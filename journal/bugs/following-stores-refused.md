@@ -9,4 +9,5 @@ State: fixed. Rank 3.
 - **Fix:** Before a refusal the baseline shifts energy again, with part of each store's range set aside for play. The tracer solves the other end of any centre that has slack.
   Now 327 and 356 are certified. The linear program finds a day for one of the rest, which needs [95% of its store](last-of-the-charge-refused.md). No bound changed.
 - **Cost:** A day with a band and stores that is refused for lack of energy takes longer, by up to five more searches. One that breaks a limit whatever the stores do doesn't.
-- **Test:** `a_store_may_both_follow_the_voltage_and_shift_energy` and `a_bus_whose_limits_are_close_together_gets_a_dispatch_for_each_end` in `crates/summariser/tests/summaries/play.rs`.
+- **Test:** `a_store_may_both_follow_the_voltage_and_shift_energy` and `a_bus_whose_limits_are_close_together_gets_a_dispatch_for_each_end` in `crates/summariser/tests/summaries/play.rs`. Each failed with its part of the fix taken out.
+  `referee safety` found no unsafe point on 24 such areas of 96 periods, 22 of which had been refused.

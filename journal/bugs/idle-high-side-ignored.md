@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** The grid's limits move by the range of what such branches draw over the supply. Their currents keep their own ratings, and come off those of the breakers. Like the
   transformers' losses, their power is no part of the exchange, which is metered on the busbars.
 - **Cost:** None.
-- **Test:** `a_standby_cable_on_the_high_side_counts_towards_the_grids_limits_and_its_own` in `crates/grid/tests/inputs/taps.rs`. The script showed the bug before the fix, and held after it. `a_spare_transformer_counts_towards_the_breaker_in_front_of_it` covers the breakers, and was written after the fix.
+- **Test:** `a_standby_cable_on_the_high_side_counts_towards_the_grids_limits_and_its_own` in `crates/grid/tests/inputs/taps.rs`. The script showed the bug before the fix, and held after it. `a_spare_transformer_counts_towards_the_breaker_in_front_of_it` covers the breakers, and was written after the fix. Each Rust test failed with its part of the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** That release drew `outer` within its stand-ins' limits, and a proof is judged by its own release's rules.
 - **Fix:** `check` and `reprove` say so wherever today's day has such stand-ins. The set is safe, so `dispatch` still follows it.
 - **Cost:** The warning also comes where the two kinds of limit hardly differ.
-- **Test:** `an_old_summary_is_judged_by_its_own_rules_and_outdated_only_if_unsafe` in `crates/flexgate/tests/upgrade/files.rs`. The script showed the bug before the fix, and held after it.
+- **Test:** `an_old_summary_is_judged_by_its_own_rules_and_outdated_only_if_unsafe` in `crates/flexgate/tests/upgrade/files.rs`. The script showed the bug before the fix, and held after it. The Rust test failed with the fix taken out.

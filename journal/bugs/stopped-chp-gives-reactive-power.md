@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Its Q was fixed at its plan for the whole day.
 - **Fix:** While it stands still it gives nothing, whatever its plan or its range of Q. See [chp-loses-reactive-power](chp-loses-reactive-power.md).
 - **Cost:** None.
-- **Test:** `a_chp_plant_that_stands_still_gives_none_of_its_planned_reactive_power` in `crates/grid/tests/inputs/elements.rs`. The script showed the bug before the fix, and held after it.
+- **Test:** `a_chp_plant_that_stands_still_gives_none_of_its_planned_reactive_power` in `crates/grid/tests/inputs/elements.rs`. The script showed the bug before the fix, and held after it. The Rust test failed with the fix taken out.

@@ -9,3 +9,4 @@ State: fixed. Rank 3.
   Days that it still refused are in [following-stores-refused](following-stores-refused.md).
 - **Cost:** Such a day's stores have a fifth of their headroom left to offer, and its periods are proved afresh whenever a reading changes. Evidence 6 records the play.
 - **Test:** `crates/summariser/tests/summaries/play.rs`. The script showed the bug before the fix, and held after it.
+  The Rust tests failed with no play. At first none failed if the checker didn't book it, so `the_checker_books_the_play_of_every_period_on_both_sides` was added, and does.

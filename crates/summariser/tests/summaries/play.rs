@@ -1,6 +1,6 @@
 //! Stores that must give at the band's low end and take at its high end.
 
-use certificate::{Spool, covers, dispatch};
+use certificate::{Accounts, Frame, Spool, covers, dispatch};
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::Day;
 
@@ -42,7 +42,7 @@ fn the_day_is_certified_and_no_store_runs_out_at_either_end() {
 }
 
 #[test]
-fn the_play_is_booked_though_no_energy_use_is_declared() {
+fn a_store_plays_on_any_series_and_needs_the_charge_for_it() {
     let day = day(8.0);
     let certified = certified(&day);
     let (summary, evidence) = (certified.summary(), certified.evidence());
@@ -50,11 +50,30 @@ fn the_play_is_booked_though_no_energy_use_is_declared() {
     let series = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
     let outputs = dispatch(&day, summary, evidence, &series, 0.97).unwrap();
     assert!(outputs.iter().all(|it| it[1].re > 0.0));
-    // Half of its charge would still cover its allowances.
     let mut emptier = day.clone();
     emptier.stores[1].energy /= 2.0;
     assert!(covers(&day, summary, evidence) && !covers(&emptier, summary, evidence));
     assert!(full(&self::day(1.0)).is_err());
+}
+
+/// The far battery is 2 MWh from empty, and then from full.
+#[test]
+fn the_checker_books_the_play_of_every_period_on_both_sides() {
+    for energy in [0.02, 0.06] {
+        let mut day = day(8.0);
+        day.stores[1].energy = energy;
+        let is_lawful = |mwh_in_all: f32| {
+            let frame = Frame {
+                baseline: [0.0; 2].into(),
+                up: [0.0; 2].into(),
+                down: [0.0; 2].into(),
+                patterns: Default::default(),
+                play: [0.0, mwh_in_all / 100.0 / 12.0].into(),
+            };
+            Accounts::open(&day, &[&frame; 12]).is_ok()
+        };
+        assert!(is_lawful(1.99) && !is_lawful(2.01));
+    }
 }
 
 /// It needs 1.41 MWh at the band's low end, and holds half of its size.
