@@ -9,5 +9,6 @@ State: fixed. Rank 3.
   The projection split an edge at a corner that it already had, and went round again.
 - **Fix:** Each answer is checked against the rows, and the basis is factored again if it is outside. The projection takes each corner once. No tolerance changed.
   Of 24 runs' draws on the two worst areas, four had failed. After it none of 32 did, and none left the set by 1e-9.
+  Later, 29 runs on four named areas and 24 on random ones with two batteries all gave a verdict.
 - **Cost:** None.
 - **Test:** `tests/bugs/sets/referee-leaves-set.py` and `tools/referee/test_polytope.py`, both seen to fail without the fix. The second imitates the solver: the hostile areas that looped were not run again.

@@ -4,6 +4,7 @@ State: open. Rank 3.
 
 - **Found by:** a model tester, on `0e0760a`.
 - **How it showed:** a187 of `generate --areas 380 --seed 1` keeps 0.85 of its region's largest convex part in one period. Its error is 13.9% at most, and 7.7% at the median.
+  [The benchmarks'](../../docs/benchmarks.md#coverage) `city-mesh` also misses, with 6.0% at the median.
 - **Cause:** The proof pulls four neighbouring witnesses of the boundary in by 0.12 to 0.17, and the tip towards import and most Q given is cut off by 11 MVA. Others go in by up to 0.08, and `outer` is
   up to 5 MVA beyond the true region. A blend with the centre has less loss, and so passes a ceiling. See [centres](../centres.md).
 - **Fix:** None. Six other leans of the calm centre moved the day's area by −0.8 to +0.4%, and left the worst error at 13 to 19%. All ten stages of the outer bound's careful pass took 0.2 points off the median.
