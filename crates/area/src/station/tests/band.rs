@@ -275,3 +275,37 @@ async fn a_charger_that_is_never_read_stays_within_its_leeway_and_is_named_when_
     assert!(!plant.study().conditions.spreads.contains_key("c"));
     assert!(!plant.rig.status().warnings.contains_key("charge.csv"));
 }
+
+/// A known issue: `journal/bugs/peak-between-samples-missed.md`.
+#[test]
+#[should_panic(expected = "the peak is misjudged")]
+fn outputs_that_follow_the_voltage_are_judged_where_they_take_a_bus_furthest() {
+    for low in [0.5, 0.52, 0.54, 0.56] {
+        let mut day = day_of(
+            "interface_voltage_pu = [0.95, 1.05]",
+            "2 1 0 0 0 0 1 1 0 20 1 1.1 0.9",
+            "1 2 0.1 0.1 0 0 0 0 0 0 1 -360 360",
+            "b,2,battery,1,0,9,0.5",
+        );
+        let at = |share: f64| vec![Complex::from(low + (-0.48 - low) * share)];
+        let voltage = |step: i32| {
+            let share = f64::from(step) / 2000.0;
+            let flow = day.solve(&day.period(0), &at(share), 0.95 + 0.1 * share);
+            flow.unwrap().1[1].norm()
+        };
+        let highest = (0..=2000).map(voltage).fold(0.0, f64::max);
+        let dispatch = Dispatch {
+            middle: at(0.5),
+            ends: Some([at(0.0), at(1.0)]),
+        };
+        for room in [-3e-7, 1e-7] {
+            day.network.buses[1].v_max = highest + room;
+            let kept = Judge::new(&day).keeps(&dispatch);
+            assert_eq!(
+                kept.is_ok(),
+                room > 0.0,
+                "the peak is misjudged: {low} {kept:?}"
+            );
+        }
+    }
+}

@@ -391,3 +391,29 @@ async fn a_start_that_was_never_answered_is_told_from_a_standbys() {
         assert_eq!(plant.believed("a").is_some(), was_own);
     }
 }
+
+/// A known issue: `journal/bugs/share-over-one-puts-charger-behind.md`.
+#[tokio::test]
+#[should_panic(expected = "it counts as behind")]
+async fn a_charger_that_draws_its_rating_is_on_a_plan_of_more() {
+    for has_orders in [false, true] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.load = [(0, 1.2)].into();
+        plant.forecast(-1);
+        let devices = plant.rig.read("devices.csv") + "\nvans,2,charger,0.4,,,0.25,,,mill,";
+        plant.rig.put("devices.csv", &devices);
+        match has_orders {
+            true => plant.pass_fallback(1.6).await,
+            false => plant.registry.start += PERIOD,
+        }
+        plant.study();
+        plant.go_to(0, 1.0);
+        let drawn = if has_orders {
+            -plant.told(0, "vans")
+        } else {
+            0.4
+        };
+        let off = plant.believed("vans").unwrap() - (drawn - 0.4) / 4.0;
+        assert!(off.abs() < 1e-6, "it counts as behind by {off}");
+    }
+}
