@@ -12,21 +12,18 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | bug | rank | state |
 | --- | --- | --- |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | open, and no fix is possible |
+| [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | open |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
-| [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
+| [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | open |
 | [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | open |
-| [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
+| [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [second-upgrade-waits](second-upgrade-waits.md) | 3 | open |
-| [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | open |
-| [survivor-stops-restored](survivor-stops-restored.md) | 3 | open |
-| [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | open |
-| [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | open |
+| [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
-| [unanswered-start-idles-batteries](unanswered-start-idles-batteries.md) | 3 | open |
+| [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
@@ -70,6 +67,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fixed-solar-has-no-error](fixed-solar-has-no-error.md) | 1 | fixed |
 | [folder-gone-drops-outages](folder-gone-drops-outages.md) | 1 | fixed |
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
+| [forced-removed-replica-forks](forced-removed-replica-forks.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
@@ -93,15 +91,18 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
+| [listed-trial-lets-empty-replica-vote](listed-trial-lets-empty-replica-vote.md) | 1 | fixed |
 | [lone-trial-erases-live](lone-trial-erases-live.md) | 1 | fixed |
 | [long-feeder-refused](long-feeder-refused.md) | 1 | fixed |
 | [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
+| [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
 | [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
+| [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
@@ -127,6 +128,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
+| [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
 | [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
 | [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
 | [restart-forgets-forecast-before](restart-forgets-forecast-before.md) | 1 | fixed |
@@ -155,6 +157,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
 | [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |
+| [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
@@ -172,6 +175,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [taps-run-out](taps-run-out.md) | 1 | fixed |
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
+| [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
@@ -202,6 +206,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
+| [damaged-page-lets-backup-go-back](damaged-page-lets-backup-go-back.md) | 2 | fixed |
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
@@ -216,6 +221,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fallback-clamped-silently](fallback-clamped-silently.md) | 2 | fixed |
 | [fallback-fails-inside-set](fallback-fails-inside-set.md) | 2 | fixed |
 | [far-scheduler-idle](far-scheduler-idle.md) | 2 | fixed |
+| [fast-boot-reading-believed](fast-boot-reading-believed.md) | 2 | fixed |
 | [fast-clock-lifts-deadline](fast-clock-lifts-deadline.md) | 2 | fixed |
 | [fast-clock-loss-outlasts-restart](fast-clock-loss-outlasts-restart.md) | 2 | fixed |
 | [fast-clock-move-idles-batteries](fast-clock-move-idles-batteries.md) | 2 | fixed |
@@ -230,10 +236,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
 | [future-charge-believed](future-charge-believed.md) | 2 | fixed |
 | [future-meter-row-hides-right-ones](future-meter-row-hides-right-ones.md) | 2 | fixed |
+| [future-row-believed-in-next-file](future-row-believed-in-next-file.md) | 2 | fixed |
 | [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
+| [held-up-cycle-takes-older-reading](held-up-cycle-takes-older-reading.md) | 2 | fixed |
 | [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
 | [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
@@ -253,6 +261,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
 | [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
 | [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
+| [lone-future-meter-row-taken](lone-future-meter-row-taken.md) | 2 | fixed |
 | [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
 | [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
@@ -268,6 +277,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
+| [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
 | [one-replica-confirms-wrong-clock](one-replica-confirms-wrong-clock.md) | 2 | fixed |
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
@@ -275,6 +285,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [phantom-revocation](phantom-revocation.md) | 2 | fixed |
+| [plain-outputs-lack-room](plain-outputs-lack-room.md) | 2 | fixed |
 | [plain-outputs-pass-exchange-limit](plain-outputs-pass-exchange-limit.md) | 2 | fixed |
 | [power-cut-stops-schedulers](power-cut-stops-schedulers.md) | 2 | fixed |
 | [pp2-other-meaning](pp2-other-meaning.md) | 2 | fixed |
@@ -298,6 +309,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
+| [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
+| [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
@@ -348,19 +361,28 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
+| [clock-step-ages-inputs](clock-step-ages-inputs.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
+| [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | fixed |
 | [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
+| [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
+| [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
+| [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed in the upgrade's steps |
 | [enrol-hides-standing](enrol-hides-standing.md) | 3 | fixed |
+| [events-omit-gone-running](events-omit-gone-running.md) | 3 | fixed |
 | [explain-ignores-trial](explain-ignores-trial.md) | 3 | fixed |
 | [explain-misses-skip](explain-misses-skip.md) | 3 | fixed |
 | [explain-says-it-held](explain-says-it-held.md) | 3 | fixed |
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
+| [far-link-defeats-clock-check](far-link-defeats-clock-check.md) | 3 | fixed |
+| [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
+| [following-stores-refused](following-stores-refused.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
@@ -370,11 +392,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-refuses-wind-series](import-refuses-wind-series.md) | 3 | fixed |
 | [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
 | [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
+| [jump-withdraws-silently](jump-withdraws-silently.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
+| [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
+| [old-summary-newer-forecast-refused](old-summary-newer-forecast-refused.md) | 3 | fixed |
+| [older-forecast-replaces-kept-rows](older-forecast-replaces-kept-rows.md) | 3 | fixed |
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
 | [override-then-rollback-waits](override-then-rollback-waits.md) | 3 | fixed |
@@ -386,10 +412,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
+| [rehearsal-learner-blocks-restart](rehearsal-learner-blocks-restart.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
+| [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
+| [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
@@ -397,11 +426,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
+| [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
+| [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
+| [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |
+| [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | fixed |
 | [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
+| [unanswered-start-idles-batteries](unanswered-start-idles-batteries.md) | 3 | fixed |
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
 | [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
+| [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |
