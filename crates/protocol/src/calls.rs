@@ -176,7 +176,7 @@ pub struct Health {
     pub members: Vec<Member>,
     /// The schedulers that have just pinged it, the active one first.
     pub schedulers: Vec<String>,
-    /// Its wall clock, with which it stamps entries.
+    /// Its own wall clock.
     pub now: Timestamp,
     /// By identity, the ends of the certificates in use that are near.
     pub certificates_ending: BTreeMap<String, Timestamp>,
@@ -184,6 +184,10 @@ pub struct Health {
     pub payloads_lost: u64,
     /// The members that vote. The others are still being added.
     pub voters: Vec<u64>,
+    /// How far ahead of `now` the time is with which it stamps entries.
+    pub stamps_ahead_s: f64,
+    /// There are other replicas, and that time has none of their clocks behind it.
+    pub time_is_doubtful: bool,
 }
 
 impl Span {

@@ -214,7 +214,8 @@ structs! {
     Ping = PingRequest {}
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
-        schedulers, now, certificates_ending, payloads_lost, voters
+        schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
+        time_is_doubtful
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices }

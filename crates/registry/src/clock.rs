@@ -1,6 +1,8 @@
 //! The time with which a replica stamps entries. Schedulers count from those stamps, so no single
 //! wrong clock may decide it, not even this replica's own.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -13,8 +15,10 @@ use tokio::time::{Instant, sleep};
 use crate::peers::{Peers, call};
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
-/// An answer that takes longer says too little about when the other clock was read.
+/// An answer that takes longer only bounds the other clock, which was read at some time on the way.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
+/// Clocks that differ by less than this bear each other out.
+const AGREEMENT: Duration = Duration::from_secs(5);
 /// How long the agreed time judges certificates after the last answer. Were it for ever, a wrong
 /// one would refuse the very calls that could put it right.
 const CONFIRMED_FOR: Duration = Duration::from_secs(10);
@@ -46,6 +50,7 @@ pub struct Clock {
     agreed: Mutex<Reading>,
     /// When another replica last told its time, or there was none to ask.
     compared: Mutex<Option<Instant>>,
+    is_doubtful: AtomicBool,
 }
 
 impl Clock {
@@ -57,6 +62,7 @@ impl Clock {
             own,
             agreed,
             compared,
+            is_doubtful: true.into(),
         }
     }
 
@@ -72,6 +78,11 @@ impl Clock {
         is_fresh.then(|| self.agreed())
     }
 
+    /// Whether no other replica's clock bore the agreed time out, when one was last heard.
+    pub fn is_doubtful(&self) -> bool {
+        self.is_doubtful.load(Relaxed)
+    }
+
     pub async fn keep_comparing(&self, peers: &Peers) {
         loop {
             sleep(COMPARE_EVERY).await;
@@ -83,9 +94,12 @@ impl Clock {
     /// stands in for one that is silent.
     pub async fn compare(&self, peers: &Peers) {
         let asked = Instant::now();
-        let ask = async |id| match peers.call(id, Time).await {
-            Ok(time) if asked.elapsed() < SLOWEST_ANSWER => Some(Reading::of(time)),
-            _ => None,
+        let ask = async |id| {
+            let time = peers.call(id, Time).await.ok()?;
+            Some(Reading::of(match asked.elapsed() < SLOWEST_ANSWER {
+                true => time,
+                false => self.agreed().min(Reading(time, asked).now()).max(time),
+            }))
         };
         let calls: FuturesUnordered<_> = peers.others().into_iter().map(ask).collect();
         let is_alone = calls.is_empty();
@@ -98,6 +112,10 @@ impl Clock {
         *self.reading() = Reading::of(times[1]);
         if is_alone || !answers.is_empty() {
             *self.compared() = Some(Instant::now());
+            let agrees =
+                |it: &Reading| it.now().duration_since(times[1]).unsigned_abs() < AGREEMENT;
+            self.is_doubtful
+                .store(!is_alone && !answers.iter().any(agrees), Relaxed);
         }
     }
 

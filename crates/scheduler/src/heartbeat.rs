@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use jiff::SignedDuration;
 use protocol::calls::Ping;
 use protocol::{Client, Health, Survey};
 use tokio::sync::watch;
@@ -54,6 +55,12 @@ impl Heartbeat {
                     latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);
                     self.learn_time(&latest, is_alone);
                     self.learn_role(&latest);
+                    if is_waiting
+                        && !self.time.is_known()
+                        && !std::mem::replace(&mut has_warned, true)
+                    {
+                        tracing::warn!("no gate closes until a second replica bears out the time");
+                    }
                 }
                 Err(error) if is_waiting && !std::mem::replace(&mut has_warned, true) => {
                     tracing::warn!("no gate closes until a replica tells the time: {error}");
@@ -65,14 +72,19 @@ impl Heartbeat {
 
     /// `is_alone` is whether one answer must do.
     fn learn_time(&self, latest: &HashMap<String, (Health, Instant)>, is_alone: bool) {
-        let clock =
-            |(it, at): &(Health, Instant)| Some((it.id, it.now.saturating_add(at.elapsed()).ok()?));
+        let clock = |(it, at): &(Health, Instant)| {
+            let now = it.now.saturating_add(at.elapsed()).ok()?;
+            let ahead = SignedDuration::try_from_secs_f64(it.stamps_ahead_s).ok()?;
+            Some((it.id, (now, now.saturating_add(ahead).ok()?)))
+        };
         // A replica that is listed under two addresses has one vote.
         let clocks: HashMap<_, _> = latest.values().filter_map(clock).collect();
-        let clocks: Vec<_> = clocks.into_values().collect();
-        match clocks[..] {
-            [only] if is_alone => self.time.read_alone(only, protocol::clock::now()),
-            _ => self.time.read(clocks),
+        let (clocks, stamps): (Vec<_>, Vec<_>) = clocks.into_values().unzip();
+        // The scheduler may share a lone replica's clock, so only the other replicas can vouch for it.
+        let is_sure = !latest.values().any(|it| it.0.time_is_doubtful);
+        match stamps[..] {
+            [only] if is_alone && is_sure => self.time.read_alone(only, protocol::clock::now()),
+            _ => self.time.read(clocks, &stamps),
         }
     }
 

@@ -20,7 +20,7 @@ pub struct Time(watch::Sender<Option<Reading>>);
 struct Reading {
     agreed: Timestamp,
     at: Instant,
-    /// How far behind and ahead the leader's time may be. That is a median too, so it differs only in a tie.
+    /// How far behind and ahead a stamp may be. It differs only in a tie, here or at a replica.
     lag: SignedDuration,
     lead: SignedDuration,
 }
@@ -33,8 +33,9 @@ impl Reading {
 }
 
 impl Time {
-    /// Takes the clocks of the replicas that have just answered. One alone changes nothing.
-    pub fn read(&self, mut clocks: Vec<Timestamp>) {
+    /// Takes the clocks of the replicas that have just answered, and the times that they stamp with.
+    /// One alone changes nothing.
+    pub fn read(&self, mut clocks: Vec<Timestamp>, stamps: &[Timestamp]) {
         if clocks.len() < 2 {
             return;
         }
@@ -44,10 +45,11 @@ impl Time {
         // does: a late gate costs less than one that leaves areas out.
         let last = self.0.borrow().as_ref().map(Reading::now);
         let agreed = last.map_or(early, |it| it.clamp(early, late));
-        self.set(agreed, [early, late]);
+        let widen = |[early, late]: [Timestamp; 2], it: &Timestamp| [early.min(*it), late.max(*it)];
+        self.set(agreed, stamps.iter().fold([early, late], widen));
     }
 
-    /// Takes the clock of the only replica that there is to ask.
+    /// Takes the time of the only replica that there is to ask.
     pub fn read_alone(&self, replica: Timestamp, own: Timestamp) {
         self.set(replica.min(own), [replica; 2]);
     }
@@ -135,7 +137,7 @@ mod tests {
     }
 
     async fn agreed(time: &Time, replicas: &[i64]) -> i64 {
-        time.read(replicas.iter().copied().map(at).collect());
+        time.read(replicas.iter().copied().map(at).collect(), &[]);
         hours(time.now().await)
     }
 
@@ -191,9 +193,20 @@ mod tests {
     async fn a_clock_that_is_outvoted_lifts_no_deadline() {
         for odd in [7, 34] {
             let time = Time::default();
-            agreed(&time, &[10, odd, 10]).await;
+            time.read([10, odd, 10].map(at).into(), &[at(10); 3]);
             assert_eq!(time.lead().await, SignedDuration::ZERO);
             assert_eq!(time.correct(at(9), Instant::now()).await, at(9));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_stamps_by_its_wrong_clock_is_allowed_for() {
+        for (odd, lead) in [(7, 0), (34, 24)] {
+            let (time, clocks) = (Time::default(), [10, odd, 10].map(at));
+            time.read(clocks.into(), &clocks);
+            assert_eq!(hours(time.now().await), 10);
+            assert_eq!(hours(time.correct(at(odd), Instant::now()).await), 10);
+            assert_eq!(time.lead().await.as_hours(), lead);
         }
     }
 

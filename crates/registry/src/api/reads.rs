@@ -36,10 +36,18 @@ impl Visit<'_> {
             _ => self.reads_all() || holder == identity,
         });
         let ending = ending.into_iter().map(|(who, end)| (who.to_string(), end));
+        let now = (self.replica.clock.own)();
         Ok(Health {
             schedulers,
             certificates_ending: ending.collect(),
-            now: (self.replica.clock.own)(),
+            now,
+            time_is_doubtful: self.replica.clock.is_doubtful(),
+            stamps_ahead_s: self
+                .replica
+                .clock
+                .agreed()
+                .duration_since(now)
+                .as_secs_f64(),
             ..self.replica.health()
         })
     }
