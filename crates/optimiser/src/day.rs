@@ -4,9 +4,10 @@ use grid::Complex;
 
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
+use crate::distant::Leads;
 use crate::network::{Dispatch, GridIterate, Model, Site};
 use crate::transmission::Conditions;
-use crate::{Area, Bus, GridState, Offer, Transmission, starts};
+use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Transmission, starts};
 
 pub struct Day<'a> {
     pub crew: &'a Crew,
@@ -196,25 +197,30 @@ impl<'a> Day<'a> {
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
-    pub fn on_plan(
-        &self,
+    /// Only a stricter solve can be cancelled here, since the first must leave some answer.
+    pub fn on_plan<'s>(
+        &'s self,
+        leads: &Leads<'s>,
         warmth: f64,
-        should_stop: &dyn Fn() -> bool,
-    ) -> (Candidate, Vec<GridIterate<'_>>) {
+        haste: Hurry,
+    ) -> Option<(Candidate, Vec<GridIterate<'s>>)> {
+        let is_stricter = self.model.strictness > 1.0;
         let solve = |(period, outlook)| {
             let points = self.flexible.iter().map(|it| (it.site, it.set.nearest()));
-            self.model
-                .dispatch(outlook, &self.exchanges(period, points), warmth)
+            let exchanges = self.exchanges(period, points);
+            (!is_stricter || haste() < Haste::Cancelled)
+                .then(|| self.model.dispatch(outlook, &exchanges, warmth))
         };
-        let mut solved = self.crew.map(self.outlooks.iter().enumerate(), solve);
+        let solved = self.crew.map(self.outlooks.iter().enumerate(), solve);
+        let mut solved = solved.into_iter().collect::<Option<Vec<_>>>()?;
         // In an ordinary solve, most violations are for the areas to relieve.
-        if self.model.strictness > 1.0 {
-            starts::try_others(self, &mut solved, warmth, should_stop);
+        if is_stricter {
+            starts::try_others(self, &mut solved, leads, warmth, haste);
         }
         let (periods, starts) = solved.into_iter().unzip();
         let costs = self
             .crew
             .map(&self.flexible, |it| it.cost(it.set.nearest()));
-        (Candidate::new(periods, costs.iter().sum()), starts)
+        Some((Candidate::new(periods, costs.iter().sum()), starts))
     }
 }

@@ -12,6 +12,7 @@ mod barrier;
 mod crew;
 mod day;
 mod direction;
+mod distant;
 mod joint;
 mod lanes;
 mod limit;
@@ -27,6 +28,6 @@ mod transmission;
 
 pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
 pub use network::{GridState, Violations};
-pub use problem::{Area, Ending, Offer, Outcome, Prices};
+pub use problem::{Area, Ending, Haste, Hurry, Offer, Outcome, Prices};
 pub use search::optimise;
 pub use transmission::{Bus, Outlook, Transmission};

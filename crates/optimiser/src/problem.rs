@@ -42,6 +42,22 @@ impl Prices {
     }
 }
 
+/// How pressed the caller is. Only `Cancelled` ends a solve that has no schedule fit to publish,
+/// since another would have to take the same steps again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Haste {
+    None,
+    /// Each solve ends once it keeps the limits, or shows that it can't.
+    Some,
+    /// The first schedule that may be published stands.
+    Utmost,
+    /// The answer is no longer wanted.
+    Cancelled,
+}
+
+/// Asked between steps, from any thread.
+pub type Hurry<'a> = &'a (dyn Fn() -> Haste + Sync);
+
 /// How the optimiser ended. In every case each setpoint lies in its set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {

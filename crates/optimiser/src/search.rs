@@ -7,13 +7,14 @@ use crate::area::grouped;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
+use crate::distant::Leads;
 use crate::joint::Joint;
-use crate::network::reference_prices;
+use crate::network::{PENALTY_LEFT, reference_prices};
 use crate::roster::Roster;
 use crate::standing::Standing;
 use crate::strictness::{Excess, least_violating};
 use crate::transmission::Conditions;
-use crate::{Area, Offer, Outcome, Outlook, Transmission, Violations};
+use crate::{Area, Haste, Hurry, Offer, Outcome, Outlook, Transmission, Violations};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
 const BUSES_A_THREAD: usize = 20;
@@ -21,6 +22,8 @@ const MOST_STEPS: usize = 70;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
 const PATIENT_STEPS: usize = 36;
 const STEPS_A_LATE_PROOF: usize = 6;
+/// In haste it does so once the gap is this share of the penalty, which is then near being proven.
+const HASTY_GAP: f64 = 0.5 * PENALTY_LEFT;
 /// The fewest steps before each attempt at a proof.
 const STEPS_BEFORE_PROOFS: [usize; 10] = [1, 1, 2, 2, 3, 4, 5, 6, 7, 8];
 /// After this many steps, and steps times areas, it asks for less, so that a hard day is on time.
@@ -33,22 +36,26 @@ const GAP_MULTIPLES: [f64; 2] = [1.5, 0.7];
 /// Minimises the cost of generation, each area's prices for leaving its plan, and the worth of the
 /// stored energy that is used up.
 ///
-/// It uses up to `most_threads`, and the answer doesn't depend on how many. Soon
-/// after `should_stop` says so, it returns the best schedule that it has.
+/// It uses up to `most_threads`, and the answer doesn't depend on how many.
 pub fn optimise(
     grid: &Transmission,
     outlooks: &[Outlook],
     areas: &[Area],
     most_threads: usize,
-    should_stop: &dyn Fn() -> bool,
+    haste: Hurry,
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         let prices = area_prices(areas);
         let spread = prices.dearest / reference_prices(grid, prices.median).1;
         let solve = |outlooks: &[Conditions]| {
-            least_violating(spread, |strictness| {
+            least_violating(spread, haste, |strictness, incumbent, haste| {
                 let day = Day::new(crew, grid, outlooks, areas, strictness);
-                let (on_plan, starts) = day.on_plan(Joint::warmth(&day), should_stop);
+                let warmth = Joint::warmth(&day);
+                let leads = incumbent.map(|it| it.leads(&day, areas, warmth, haste));
+                if leads.as_ref().is_some_and(Leads::is_empty) {
+                    return None;
+                }
+                let (on_plan, starts) = day.on_plan(&leads.unwrap_or_default(), warmth, haste)?;
                 let roster = Roster::new(&day, &on_plan);
                 let mut joint = Joint::new(&roster, starts);
                 let bound = joint.first_bound(&on_plan);
@@ -56,9 +63,10 @@ pub fn optimise(
                     standing: Standing::new(on_plan, bound),
                     wanted_gap: 0.0,
                     areas: day.flexible.len(),
+                    haste: Haste::None,
                 };
-                search.run(&mut joint, should_stop);
-                search.outcome(&roster, &joint, areas)
+                search.run(&mut joint, haste);
+                Some(search.outcome(&roster, &joint, areas))
             })
         };
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
@@ -88,29 +96,31 @@ struct Search {
     wanted_gap: f64,
     /// How many are flexible.
     areas: usize,
+    haste: Haste,
 }
 
 #[derive(PartialEq)]
 enum Halt {
-    ForProof,
-    OutOfTime,
-    /// The iterate is no longer finite.
-    Broken,
+    Proof,
+    LastProof,
+    /// The iterate is no longer finite, or no longer wanted.
+    Abandoned,
 }
 
 impl Search {
-    fn run(&mut self, joint: &mut Joint, should_stop: &dyn Fn() -> bool) {
+    fn run(&mut self, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
         for proofs in 0..STEPS_BEFORE_PROOFS.len() {
-            let halt = self.step_to_proof(joint, proofs, multiple, should_stop);
-            if halt == Halt::Broken {
+            let halt = self.step_to_proof(joint, proofs, multiple, haste);
+            if halt == Halt::Abandoned {
                 break;
             }
             let (found, allowance) = (joint.settle(), self.standing.allowance(joint.cost));
             let bound = joint.lower_bound(allowance);
             let is_done = self.standing.update(found, bound);
-            if is_done || halt == Halt::OutOfTime {
+            let is_enough = self.haste > Haste::None && self.standing.is_solved();
+            if is_done || is_enough || halt == Halt::LastProof {
                 break;
             }
             joint.tighten();
@@ -124,13 +134,16 @@ impl Search {
         joint: &mut Joint,
         proofs: usize,
         gap_multiple: f64,
-        should_stop: &dyn Fn() -> bool,
+        haste: Hurry,
     ) -> Halt {
         let before = joint.steps;
-        while joint.steps < MOST_STEPS && !should_stop() {
+        while joint.steps < MOST_STEPS {
+            if let Some(halt) = self.heed(haste(), joint) {
+                return halt;
+            }
             let gap = joint.improve(self.wanted_gap);
             if !gap.is_finite() {
-                return Halt::Broken;
+                return Halt::Abandoned;
             }
             let (steps, taken) = (joint.steps, joint.steps - before);
             if steps >= LATE_STEPS && steps * self.areas >= LATE_AREA_STEPS {
@@ -138,11 +151,26 @@ impl Search {
             }
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
             let is_ready = gap <= self.wanted_gap && taken >= STEPS_BEFORE_PROOFS[proofs];
-            if is_ready || (steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF) {
-                return Halt::ForProof;
+            let is_due = steps >= PATIENT_STEPS
+                || self.haste > Haste::None && gap <= HASTY_GAP * joint.penalty();
+            if is_ready || (is_due && taken >= STEPS_A_LATE_PROOF) {
+                return Halt::Proof;
             }
         }
-        Halt::OutOfTime
+        Halt::LastProof
+    }
+
+    /// When the haste grows, it ends if a schedule is in hand. A proof that failed so early would
+    /// count against the areas' sets, so it only looks whether the limits can be kept already.
+    fn heed(&mut self, haste: Haste, joint: &mut Joint) -> Option<Halt> {
+        if haste <= std::mem::replace(&mut self.haste, haste) {
+            return None;
+        }
+        if haste == Haste::Cancelled {
+            return Some(Halt::Abandoned);
+        }
+        let has_one = self.standing.is_solved() || joint.steps > 0 && joint.settle().is_lawful();
+        has_one.then_some(Halt::LastProof)
     }
 
     fn outcome(self, roster: &Roster, joint: &Joint, areas: &[Area]) -> (Outcome, Excess) {

@@ -87,7 +87,7 @@ impl Standing {
     }
 
     /// Whether the grid balances, and the bound shows that any violation is unavoidable.
-    fn is_solved(&self) -> bool {
+    pub fn is_solved(&self) -> bool {
         let (best, gap) = (&self.best, self.best.cost - self.bound.trusting);
         best.is_lawful() || best.is_balanced && gap <= PENALTY_LEFT * best.penalty()
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use clap::Parser;
 use grid::PERIOD_HOURS;
 use grid::matpower::Case;
-use optimiser::{Outlook, Transmission, optimise};
+use optimiser::{Haste, Outlook, Transmission, optimise};
 
 #[derive(Parser)]
 struct Args {
@@ -21,7 +21,9 @@ fn main() -> anyhow::Result<()> {
     let name = args.case.display().to_string();
     let grid = Transmission::new(&name, Case::parse(&name, &std::fs::read(&args.case)?)?)?;
     let started = Instant::now();
-    let outcome = optimise(&grid, &[Outlook::intact(args.load)], &[], 1, &|| false);
+    let outcome = optimise(&grid, &[Outlook::intact(args.load)], &[], 1, &|| {
+        Haste::None
+    });
     let result = serde_json::json!({
         "ending": format!("{:?}", outcome.ending),
         "cost_per_hour": outcome.costs.cost / PERIOD_HOURS,

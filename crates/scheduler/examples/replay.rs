@@ -7,7 +7,7 @@ use anyhow::Context;
 use clap::Parser;
 use flexgate_scheduler::Inputs;
 use jiff::Timestamp;
-use optimiser::{Area, AreaSet, Offer, Outcome, Prices, optimise};
+use optimiser::{Area, AreaSet, Haste, Offer, Outcome, Prices, optimise};
 use rayon::prelude::*;
 use summary::{Basis, Digest, Header, Part, Quality, Schedule, Summary};
 
@@ -68,7 +68,7 @@ fn main() -> anyhow::Result<()> {
     let mut seconds = Vec::new();
     let mut solve = || {
         let started = Instant::now();
-        let outcome = optimise(&inputs.grid, &outlooks, &areas, threads, &|| false);
+        let outcome = optimise(&inputs.grid, &outlooks, &areas, threads, &|| Haste::None);
         seconds.push(started.elapsed().as_secs_f64());
         outcome
     };

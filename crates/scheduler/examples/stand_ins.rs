@@ -8,7 +8,7 @@ use clap::Parser;
 use grid::Forecast;
 use grid::matpower::Case;
 use jiff::Timestamp;
-use optimiser::{Area, AreaSet, Offer, Outlook, Prices, Transmission, optimise};
+use optimiser::{Area, AreaSet, Haste, Offer, Outlook, Prices, Transmission, optimise};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -95,7 +95,7 @@ fn main() -> anyhow::Result<()> {
         &outlooks,
         &areas,
         rayon::current_num_threads(),
-        &|| false,
+        &|| Haste::None,
     );
     let optimise_s = started.elapsed().as_secs_f64();
 

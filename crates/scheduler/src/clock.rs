@@ -17,8 +17,8 @@ const PREPARATION: SignedDuration = SignedDuration::from_secs(60);
 /// A gate is delayed by this much at a time, so that each delay is in the log before it is taken.
 const DELAY_STEP_S: u32 = 5;
 
-/// A solve gets one such part of the time to publish, which leaves room for one after each refreeze.
-pub const SOLVES_IN_TIME: i32 = 4;
+/// A solve hurries after one such part of the time that is left, which leaves room for one after each refreeze.
+pub const SOLVES_IN_TIME: u32 = 4;
 /// The optimiser's time when no clock sets a deadline.
 const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
 
@@ -90,8 +90,14 @@ impl Clock {
         time: &Time,
         cycle: &Cycle,
     ) -> Result<(), Error> {
-        let (due, seen) = (self.due(cycle), Instant::now());
-        time.sleep_until(due).await;
+        let seen = Instant::now();
+        let due = |opened_at| {
+            self.due(&Cycle {
+                opened_at,
+                ..cycle.clone()
+            })
+        };
+        let due = time.sleep_until_after((cycle.opened_at, seen), due).await;
         loop {
             // An administrator, or the other scheduler, may have delayed it too.
             let overview = client.overview().await?;
@@ -123,7 +129,7 @@ impl Clock {
 
     /// The optimiser's time, if it has all of the time to publish.
     pub(crate) fn solve_time(clock: Option<&Self>) -> Duration {
-        let share = |it: &Self| (seconds(it.publish_within_s) / SOLVES_IN_TIME).unsigned_abs();
+        let share = |it: &Self| seconds(it.publish_within_s).unsigned_abs() / SOLVES_IN_TIME;
         clock.map_or(UNCLOCKED_SOLVE, share)
     }
 

@@ -43,7 +43,7 @@ pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
 
 #[cfg(test)]
 mod tests {
-    use optimiser::{Outlook, Transmission, optimise};
+    use optimiser::{Haste, Outlook, Transmission, optimise};
 
     use super::*;
 
@@ -59,7 +59,7 @@ mod tests {
         let case = Case::parse("case", case.as_bytes()).unwrap();
         let grid = Transmission::new("case", case).unwrap();
         let outlooks = [1.0, 0.5].map(Outlook::intact);
-        let outcome = optimise(&grid, &outlooks, &[], 1, &|| false);
+        let outcome = optimise(&grid, &outlooks, &[], 1, &|| Haste::None);
         assert_eq!(outcome.costs.overload_mw, outcome.costs.unserved_mw);
         let [line] = &congested(grid.case(), &outcome.periods)[..] else {
             panic!("the branch should be listed once: {outcome}");

@@ -13,7 +13,7 @@ use jiff::Timestamp;
 use ledger::{Cycle, Overview, Rule};
 use optimiser::Ending;
 use protocol::Client;
-use summary::{PERIOD, Schedule, ScheduleId};
+use summary::{Schedule, ScheduleId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -28,7 +28,7 @@ use crate::{Clock, plan};
 /// How long a standby waits for an active scheduler that is alive but has published nothing.
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// Only new input or a quieter machine can mend a solve that failed.
+/// Only new input can mend a solve that failed.
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(3);
 /// How long one skip is offered to a registry that doesn't answer.
 const SKIP_PATIENCE: Duration = Duration::from_secs(3);
@@ -96,14 +96,15 @@ impl Gate {
     async fn end_cycle(&self, overview: &Overview, closed_at: Timestamp) -> anyhow::Result<()> {
         let (cycle, seen) = (&overview.cycle, Instant::now());
         let Some(clock) = &self.clock else {
-            self.keep_trying(overview, seen, Clock::solve_time(None))
+            self.keep_trying(overview, seen, || Clock::solve_time(None))
                 .await;
             return Ok(());
         };
         let deadline = |closed_at| clock.deadline(cycle, closed_at);
         let left = deadline(self.time.correct(closed_at, seen).await)
             .duration_since(self.time.now().await);
-        let solve_time = Duration::try_from(left / SOLVES_IN_TIME).unwrap_or_default();
+        let ends = Instant::now() + Duration::try_from(left).unwrap_or_default();
+        let solve_time = || (ends - Instant::now()) / SOLVES_IN_TIME;
         let deadline = tokio::select! {
             // After a pause both may be ready, and the deadline must win.
             biased;
@@ -132,8 +133,13 @@ impl Gate {
         clock.deadline(cycle, closed_at).checked_add(ahead).ok()
     }
 
-    async fn keep_trying(&self, overview: &Overview, seen: Instant, mut solve_time: Duration) {
-        while let Err(error) = self.publish(overview, seen, solve_time).await {
+    async fn keep_trying(
+        &self,
+        overview: &Overview,
+        seen: Instant,
+        solve_time: impl Fn() -> Duration,
+    ) {
+        while let Err(error) = self.publish(overview, seen, solve_time()).await {
             match error.downcast_ref().and_then(protocol::Error::rule) {
                 Some(Rule::Cycle) => return,
                 Some(Rule::Refrozen) => tracing::info!("{error}"),
@@ -141,8 +147,6 @@ impl Gate {
                     tracing::error!(cycle = overview.cycle.number, "can't publish: {error:#}");
                     if error.is::<Failed>() {
                         self.metrics.failed_solves.inc();
-                        // If it was cut short, it would be cut at the same place again.
-                        solve_time = (2 * solve_time).min(PERIOD.unsigned_abs());
                         sleep(PAUSE_AFTER_FAILING).await;
                     }
                     sleep(RETRY_PAUSE).await;

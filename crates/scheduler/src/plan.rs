@@ -1,7 +1,9 @@
 //! From what the gate froze to a schedule.
 
 use ledger::{Frozen, FrozenArea};
-use optimiser::{Area, AreaSet, Ending, Offer, Outcome, Prices, Violations, optimise};
+use optimiser::{
+    Area, AreaSet, Ending, Haste, Hurry, Offer, Outcome, Prices, Violations, optimise,
+};
 use protocol::calls::MAX_MESSAGE_BYTES;
 use summary::{Basis, FallbackReason, Header, Part, Schedule};
 
@@ -24,11 +26,11 @@ pub fn plan(
     frozen: &Frozen,
     sets: &Sets,
     threads: usize,
-    should_stop: &dyn Fn() -> bool,
+    haste: Hurry,
 ) -> anyhow::Result<(Vec<Part>, Outcome)> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
-    let solve = |areas: &[Area]| optimise(&inputs.grid, &outlooks, areas, threads, should_stop);
-    plan_by(inputs, frozen, sets, &solve, should_stop)
+    let solve = |areas: &[Area]| optimise(&inputs.grid, &outlooks, areas, threads, haste);
+    plan_by(inputs, frozen, sets, &solve, haste)
 }
 
 fn plan_by(
@@ -36,7 +38,7 @@ fn plan_by(
     frozen: &Frozen,
     sets: &Sets,
     solve: &dyn Fn(&[Area]) -> Outcome,
-    should_stop: &dyn Fn() -> bool,
+    haste: Hurry,
 ) -> anyhow::Result<(Vec<Part>, Outcome)> {
     let periods = frozen.cycle.periods as usize;
     let (mut parts, mut usable) = (Vec::new(), Vec::new());
@@ -73,9 +75,9 @@ fn plan_by(
                 spoilers
                     .extend(flexible().map(|it| (it.0, "the solve failed for the whole fleet")));
             }
-            // A solve that was cut short says nothing against any set.
+            // A solve that was cancelled says nothing against any set.
             anyhow::ensure!(
-                !spoilers.is_empty() && !should_stop(),
+                !spoilers.is_empty() && haste() < Haste::Cancelled,
                 Failed(outcome.violations)
             );
         }
@@ -245,13 +247,13 @@ mod tests {
         // So little can be mended with no step at all.
         for (mw, may_succeed) in [(0.5, true), (2.0, false)] {
             let (inputs, frozen, sets) = congested_by(mw);
-            match plan(&inputs, &frozen, &sets, 1, &|| true) {
+            match plan(&inputs, &frozen, &sets, 1, &|| Haste::Cancelled) {
                 Ok((_, outcome)) => {
                     assert!(may_succeed && outcome.violations.is_none(), "{outcome}")
                 }
                 Err(error) => assert!(error.is::<Failed>()),
             }
-            let (_, outcome) = plan(&inputs, &frozen, &sets, 1, &|| false).unwrap();
+            let (_, outcome) = plan(&inputs, &frozen, &sets, 1, &|| Haste::None).unwrap();
             assert!(outcome.violations.is_none(), "{outcome}");
         }
     }
@@ -262,9 +264,9 @@ mod tests {
         frozen.areas.insert("b".into(), frozen.areas["a"].clone());
         let outlooks = inputs.outlooks(frozen.cycle.start, 1).unwrap();
         // The solve fails while the area `spoiler` is flexible, and blames those in `doubtful`.
-        let on_fallback = |spoiler: usize, doubtful: &[usize], is_late: bool| {
+        let on_fallback = |spoiler: usize, doubtful: &[usize], haste: Haste| {
             let solve = |areas: &[Area]| {
-                let mut outcome = optimise(&inputs.grid, &outlooks, areas, 1, &|| false);
+                let mut outcome = optimise(&inputs.grid, &outlooks, areas, 1, &|| Haste::None);
                 let is_flexible = |at: &usize| matches!(areas[*at].offer, Offer::Flexible { .. });
                 if is_flexible(&spoiler) {
                     outcome.ending = Ending::Failed;
@@ -272,13 +274,14 @@ mod tests {
                 }
                 outcome
             };
-            let (parts, _) = plan_by(&inputs, &frozen, &sets, &solve, &|| is_late).ok()?;
+            let (parts, _) = plan_by(&inputs, &frozen, &sets, &solve, &|| haste).ok()?;
             let unusable = Basis::Fallback(FallbackReason::Unusable);
             Some([0, 1].map(|at| parts[at].basis == unusable))
         };
-        assert_eq!(on_fallback(1, &[1], false), Some([false, true]));
-        assert_eq!(on_fallback(1, &[0], false), Some([true, true]));
-        assert_eq!(on_fallback(1, &[], false), Some([true, true]));
-        assert_eq!(on_fallback(1, &[1], true), None);
+        assert_eq!(on_fallback(1, &[1], Haste::None), Some([false, true]));
+        assert_eq!(on_fallback(1, &[0], Haste::None), Some([true, true]));
+        assert_eq!(on_fallback(1, &[], Haste::None), Some([true, true]));
+        assert_eq!(on_fallback(1, &[1], Haste::Utmost), Some([false, true]));
+        assert_eq!(on_fallback(1, &[1], Haste::Cancelled), None);
     }
 }

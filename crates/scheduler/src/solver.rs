@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use inbox::Inbox;
 use ledger::{Frozen, FrozenArea};
-use optimiser::Outcome;
+use optimiser::{Haste, Outcome};
 use summary::{Basis, Part};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -108,9 +108,10 @@ impl Solver {
         ahead.job.take()
     }
 
+    /// After `time` the solve hurries, and after twice that it takes the first schedule that it has.
     fn begin(&self, inputs: Arc<Inputs>, frozen: Arc<Frozen>, time: Duration) -> Job {
         let (sender, result) = oneshot::channel();
-        let (cache, threads, deadline) = (self.cache.clone(), self.threads, Instant::now() + time);
+        let (cache, threads, began) = (self.cache.clone(), self.threads, Instant::now());
         let job = Job {
             inputs: inputs.clone(),
             frozen: frozen.clone(),
@@ -120,9 +121,14 @@ impl Solver {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
             let sets = cache.load(digests, Effort::All).await;
             spawn_blocking(move || {
-                let should_stop = || sender.is_closed() || Instant::now() >= deadline;
+                let haste = || match began.elapsed() {
+                    _ if sender.is_closed() => Haste::Cancelled,
+                    taken if taken >= 2 * time => Haste::Utmost,
+                    taken if taken >= time => Haste::Some,
+                    _ => Haste::None,
+                };
                 if !sender.is_closed() {
-                    let plan = |sets| plan::plan(&inputs, &frozen, &sets, threads, &should_stop);
+                    let plan = |sets| plan::plan(&inputs, &frozen, &sets, threads, &haste);
                     let planned = sets.and_then(plan);
                     sender.send(planned).ok();
                 }

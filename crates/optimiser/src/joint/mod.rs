@@ -108,6 +108,11 @@ impl<'a> Joint<'a> {
         gap
     }
 
+    /// The part of the cost that is for violations.
+    pub fn penalty(&self) -> f64 {
+        self.periods.iter().map(|it| it.grid.penalty()).sum()
+    }
+
     /// Puts more into balance, since where only areas can restore it, settling is dear.
     pub fn tighten(&mut self) {
         self.pace.tighten();

@@ -84,13 +84,16 @@ impl<'a> Warm<'a> {
     }
 }
 
-/// Takes checked steps from `period`, and keeps where they end if that is better.
-fn descend<'a>(mut period: GridIterate<'a>, barrier: f64, warmth: f64, best: &mut Solved<'a>) {
+/// Where checked steps from `period` end.
+fn descend(mut period: GridIterate, barrier: f64, warmth: f64) -> Solved {
     let mut warm = Warm::at(warmth);
     period.descend(barrier, &mut warm);
-    let found = period.dispatch();
-    if found.is_better_than(&best.0) {
-        *best = (found, warm.kept.unwrap_or(period));
+    (period.dispatch(), warm.kept.unwrap_or(period))
+}
+
+pub fn keep_better<'a>(best: &mut Solved<'a>, found: Solved<'a>) {
+    if found.0.is_better_than(&best.0) {
+        *best = found;
     }
 }
 
@@ -120,7 +123,28 @@ impl Model<'_> {
     ) {
         let barrier = mw * self.dearest_mwh;
         let flat = GridIterate::new(self, outlook, best.1.exchanges.clone(), barrier);
-        descend(flat, barrier, warmth, best);
+        keep_better(best, descend(flat, barrier, warmth));
+    }
+
+    /// Finds the dispatch that other prices would give, and goes on from there at the true ones.
+    /// `tilt` gives what to add to each supply's price, as a share of an overload's penalty.
+    pub fn start_afar(
+        &self,
+        outlook: &Conditions,
+        exchanges: Vec<Complex>,
+        mut tilt: impl FnMut() -> f64,
+        warmth: f64,
+    ) -> Solved<'_> {
+        let barrier = AFRESH_MW * self.dearest_mwh;
+        let mut flat = GridIterate::new(self, outlook, exchanges, barrier);
+        for outputs in &mut flat.outputs {
+            outputs.tilt(self.money, || tilt() * self.penalties.overload_per_mva);
+        }
+        let (_, mut afar) = descend(flat, barrier, RESUMING_MW);
+        for outputs in &mut afar.outputs {
+            outputs.tilt(self.money, || 0.0);
+        }
+        afar.resume(warmth)
     }
 
     /// Returns the last iterate, and the warm one.
@@ -179,8 +203,12 @@ impl<'a> GridIterate<'a> {
         }
         self.exchanges.clone_from(&best.1.exchanges);
         self.measure();
+        keep_better(best, self.resume(warmth));
+    }
+
+    fn resume(self, warmth: f64) -> Solved<'a> {
         let barrier = RESUMING_MW * self.price_level();
-        descend(self, barrier, warmth, best);
+        descend(self, barrier, warmth)
     }
 
     pub(super) fn wanted_gap(&self) -> f64 {

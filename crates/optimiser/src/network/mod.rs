@@ -12,7 +12,7 @@ mod output;
 mod state;
 mod turn;
 
-pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved};
+pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
 pub use state::{GridState, Violations};
 
@@ -24,6 +24,10 @@ use crate::lanes::LANES;
 const REFERENCE_PRICE: f64 = 100.0;
 /// A stricter solve than this takes a larger unit, so that its penalties don't drown in rounding.
 const MOST_STRICTNESS: f64 = 1e3;
+
+/// The MVA of overload that count as much as a MW unserved, and as a per unit of voltage.
+const UNSERVED_WEIGHT: f64 = 10.0;
+const VOLTAGE_WEIGHT: f64 = 500.0;
 
 /// A bus where areas connect.
 pub(crate) struct Site {
@@ -69,8 +73,8 @@ impl<'a> Model<'a> {
         let overload_per_mva = 50.0 * strictness * reference / money;
         let penalties = Penalties {
             overload_per_mva,
-            unserved_per_mw: 10.0 * overload_per_mva,
-            voltage_per_pu: 500.0 * overload_per_mva,
+            unserved_per_mw: UNSERVED_WEIGHT * overload_per_mva,
+            voltage_per_pu: VOLTAGE_WEIGHT * overload_per_mva,
         };
         Self {
             grid,

@@ -46,6 +46,11 @@ impl<'a> Outputs<'a> {
         }
     }
 
+    /// Sets each supply's price to its own, and this much more.
+    pub fn tilt(&mut self, money: f64, mut extra: impl FnMut() -> f64) {
+        self.cost[1] = F64s(self.supplies.map(|it| it.cost[1] / money + extra()));
+    }
+
     /// Each output's own price, among the buses'.
     #[inline(always)]
     pub fn price<S: Simd>(&self, simd: S, prices: &[Complex]) -> F64<S> {

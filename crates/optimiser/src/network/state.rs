@@ -2,10 +2,10 @@
 
 use grid::Complex;
 
-use super::GridIterate;
 use super::block::{ANGLE, VOLTAGE, Vector};
 use super::flow::Flows;
 use super::node::PER_PU;
+use super::{GridIterate, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
 use crate::lanes::*;
 use crate::limit::Soft;
 use crate::transmission::Owner;
@@ -70,6 +70,11 @@ impl Violations {
             0.5 * self.unserved_mva,
         ];
         mva.iter().all(|it| *it <= 2.0 * TOLERANCE)
+    }
+
+    /// All three, weighted as their penalties are at first.
+    pub(crate) fn size(&self) -> f64 {
+        self.overload_mva + UNSERVED_WEIGHT * self.unserved_mva + VOLTAGE_WEIGHT * self.voltage_pu
     }
 
     pub fn worst(self, other: Self) -> Self {

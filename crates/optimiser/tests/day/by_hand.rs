@@ -1,6 +1,6 @@
 //! Two buses and one lossless line, where the answers are known.
 
-use flexgate_optimiser::{Area, Ending, Offer, Outlook, Transmission, optimise};
+use flexgate_optimiser::{Area, Ending, Haste, Offer, Outlook, Transmission, optimise};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, Case, Cost, Generator};
 use summary::Link;
@@ -187,7 +187,7 @@ fn with_every_area_on_fallback_only_the_generators_move() {
         supply_pu: None,
         offer: Offer::Fixed(&held),
     };
-    let outcome = optimise(&grid, &fleet.outlooks, &[area], 1, &|| false);
+    let outcome = optimise(&grid, &fleet.outlooks, &[area], 1, &|| Haste::None);
     assert_eq!(
         (outcome.ending, &outcome.setpoints[0]),
         (Ending::Optimal, &held)
@@ -198,7 +198,7 @@ fn with_every_area_on_fallback_only_the_generators_move() {
 
 #[test]
 fn stopped_at_once_it_still_has_a_schedule() {
-    let outcome = Fleet::generated(4, 8, 1).solve_with(2, &|| true);
+    let outcome = Fleet::generated(4, 8, 1).solve_with(2, &|| Haste::Cancelled);
     assert_eq!(
         (outcome.ending, outcome.violations),
         (Ending::Stopped, Default::default())
@@ -208,7 +208,10 @@ fn stopped_at_once_it_still_has_a_schedule() {
 #[test]
 fn a_violation_that_there_was_no_time_to_relieve_is_a_failure() {
     let fleet = pair(80.0, &[1.0]);
-    assert_eq!(fleet.solve_with(1, &|| true).ending, Ending::Failed);
+    assert_eq!(
+        fleet.solve_with(1, &|| Haste::Cancelled).ending,
+        Ending::Failed
+    );
     assert_eq!(fleet.solve().violations, Default::default());
 }
 

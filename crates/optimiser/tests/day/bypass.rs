@@ -1,7 +1,7 @@
 //! A strong mesh with a weak path across it. Keeping that path within its rating bends the whole
 //! dispatch, so bold steps don't converge, and there are several local optima.
 
-use flexgate_optimiser::{Ending, Outcome, Outlook};
+use flexgate_optimiser::{Ending, Haste, Outcome, Outlook, Violations};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, Generator};
 use rand::{Rng, SeedableRng};
@@ -81,7 +81,7 @@ fn mesh(seed: u64) -> Fleet {
 
 fn solved(seed: u64) -> Outcome {
     let fleet = mesh(seed);
-    let outcome = fleet.solve_with(1, &|| false);
+    let outcome = fleet.solve_with(1, &|| Haste::None);
     check_stated_violations(&fleet, &outcome).unwrap();
     outcome
 }
@@ -122,16 +122,43 @@ fn a_period_that_keeps_its_limits_shows_the_others_how() {
     }
 }
 
-/// A known issue: `journal/bugs/distant-dispatch-missed.md`. The test above finds a lawful dispatch.
+/// What is left of each period's violation when it is solved with no other.
+fn left_alone(seed: u64) -> impl Iterator<Item = Violations> {
+    mesh(seed).outlooks.into_iter().map(move |outlook| {
+        let mut fleet = mesh(seed);
+        fleet.outlooks.fill(outlook);
+        let outcome = fleet.solve_with(1, &|| Haste::None);
+        check_stated_violations(&fleet, &outcome).unwrap();
+        outcome.violations
+    })
+}
+
+#[test]
+fn with_no_such_period_a_distant_dispatch_is_found() {
+    for seed in [315, 505, 682, 2981] {
+        assert!(left_alone(seed).all(|it| it.is_none()), "{seed}");
+    }
+}
+
+#[test]
+fn the_search_afar_gives_one_schedule_on_any_number_of_threads() {
+    for seed in [49, 511, 2344] {
+        let [one, three] = [1, 3].map(|threads| mesh(seed).solve_with(threads, &|| Haste::None));
+        assert_eq!(one.periods, three.periods, "{seed}");
+    }
+}
+
+/// A known issue: `journal/bugs/distant-dispatch-missed.md`.
 #[test]
 #[should_panic(expected = "a violation could have been avoided")]
-fn with_no_such_period_a_distant_dispatch_is_missed() {
-    for seed in [315, 505, 682, 2981] {
-        for outlook in mesh(seed).outlooks {
-            let mut fleet = mesh(seed);
-            fleet.outlooks.fill(outlook);
-            let left = fleet.solve_with(1, &|| false).violations;
-            assert!(left.is_none(), "a violation could have been avoided");
-        }
-    }
+fn a_few_distant_dispatches_are_still_missed() {
+    let mut fleet = mesh(1154);
+    let load = fleet.outlooks[3].load;
+    let more = [1.05, 1.1, 1.2].map(|it| Outlook::intact(it * load));
+    fleet.outlooks.extend(more);
+    fleet.members = pair(0.0, &[1.0; 7]).members;
+    let among_others = fleet.solve_with(1, &|| Haste::None);
+    assert!(among_others.periods[0].violations.is_none());
+    let alone = left_alone(1154).next().unwrap();
+    assert!(alone.is_none(), "a violation could have been avoided");
 }

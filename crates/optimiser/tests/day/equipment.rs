@@ -1,6 +1,6 @@
 //! Each kind of limit, cost and equipment that a case can hold, on two buses with known answers.
 
-use flexgate_optimiser::{Ending, GridState, Outlook, Transmission, optimise};
+use flexgate_optimiser::{Ending, GridState, Haste, Outlook, Transmission, optimise};
 use grid::matpower::Case;
 
 use crate::by_hand::{pair, plant};
@@ -24,7 +24,7 @@ fn grid(changes: &str) -> grid::Result<Transmission> {
 #[track_caller]
 fn solve_in(changes: &str, outlook: Outlook) -> (f64, GridState) {
     let (grid, outlooks) = (grid(changes).unwrap(), [outlook]);
-    let mut outcome = optimise(&grid, &outlooks, &[], 1, &|| false);
+    let mut outcome = optimise(&grid, &outlooks, &[], 1, &|| Haste::None);
     assert_eq!(outcome.ending, Ending::Optimal, "{outcome}");
     assert!(outcome.violations.is_none(), "{outcome}");
     (4.0 * outcome.costs.cost, outcome.periods.remove(0))
@@ -90,7 +90,7 @@ fn an_angle_limit_binds_on_its_own_side() {
 #[test]
 fn an_angle_that_must_pass_its_limit_is_an_overload() {
     let grid = grid("mpc.branch(1, 12:13) = [-3 3]; mpc.gen(2, 9) = 0;").unwrap();
-    let outcome = optimise(&grid, &[Outlook::intact(1.0)], &[], 1, &|| false);
+    let outcome = optimise(&grid, &[Outlook::intact(1.0)], &[], 1, &|| Haste::None);
     assert_near(outcome.costs.overload_mw, 38.5, 0.5);
 }
 
@@ -103,7 +103,7 @@ fn a_coupler_keeps_its_rating_and_can_be_opened() {
         &[Outlook::intact(1.0)],
         &[],
         1,
-        &|| false,
+        &|| Haste::None,
     );
     assert!(outcome.violations.is_none() && outcome.ending != Ending::Failed);
     assert_near(4.0 * outcome.costs.cost, importing(70.0), 0.1);
@@ -154,7 +154,7 @@ fn a_shortage_takes_no_generator_past_its_capability_curve() {
             "mpc.gen(1, 8) = 0; mpc.gen(2, 11:16) = [{curve}]; mpc.bus(2, 3:4) = [{mw} {mvar}];"
         );
         let grid = grid(&changes).unwrap();
-        let outcome = optimise(&grid, &[Outlook::intact(1.0)], &[], 1, &|| false);
+        let outcome = optimise(&grid, &[Outlook::intact(1.0)], &[], 1, &|| Haste::None);
         assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
         let output = outcome.periods[0].generation[1];
         let [first, last] = grid.case().generators[1].capability.unwrap();

@@ -1,6 +1,8 @@
 //! Problems to solve.
 
-use flexgate_optimiser::{Area, AreaSet, Offer, Outcome, Outlook, Prices, Transmission, optimise};
+use flexgate_optimiser::{
+    Area, AreaSet, Haste, Hurry, Offer, Outcome, Outlook, Prices, Transmission, optimise,
+};
 use grid::matpower::Case;
 use jiff::Timestamp;
 use summary::{Facets, JsonFormat, Link, PERIOD, Period, Quality, Summary};
@@ -69,22 +71,17 @@ impl Fleet {
     }
 
     pub fn solve(&self) -> Outcome {
-        self.solve_with(2, &|| false)
+        self.solve_with(2, &|| Haste::None)
     }
 
-    pub fn solve_with(&self, threads: usize, should_stop: &dyn Fn() -> bool) -> Outcome {
+    pub fn solve_with(&self, threads: usize, haste: Hurry) -> Outcome {
         let summaries: Vec<_> = self.members.iter().map(|m| m.summary.clone()).collect();
         let sets = AreaSet::prepare(&summaries).into_iter().map(Result::unwrap);
-        self.solve_sets(&sets.collect::<Vec<_>>(), threads, should_stop)
+        self.solve_sets(&sets.collect::<Vec<_>>(), threads, haste)
     }
 
     /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
-    pub fn solve_sets(
-        &self,
-        sets: &[AreaSet],
-        threads: usize,
-        should_stop: &dyn Fn() -> bool,
-    ) -> Outcome {
+    pub fn solve_sets(&self, sets: &[AreaSet], threads: usize, haste: Hurry) -> Outcome {
         let grid = Transmission::new("case", self.case.clone()).unwrap();
         let plan = |it: &Member| {
             it.summary
@@ -106,7 +103,7 @@ impl Fleet {
             },
         };
         let areas: Vec<_> = self.members.iter().enumerate().map(area).collect();
-        let outcome = optimise(&grid, &self.outlooks, &areas, threads, should_stop);
+        let outcome = optimise(&grid, &self.outlooks, &areas, threads, haste);
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
             if !self.is_held {
                 member.summary.contains(setpoints).unwrap();

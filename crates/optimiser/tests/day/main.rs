@@ -5,6 +5,7 @@ mod by_hand;
 mod bypass;
 mod equipment;
 mod fleet;
+mod haste;
 mod monolithic;
 mod seeded;
 mod sets;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use flexgate_optimiser::{Ending, Outcome, Outlook};
+use flexgate_optimiser::{Ending, Haste, Outcome, Outlook};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, Cost, DcLine, Generator};
 use rand::{Rng, SeedableRng};
@@ -257,7 +257,7 @@ fn is_within(outcome: &Outcome, other: &Outcome) -> bool {
 
 /// What is wrong with the day's schedule, if anything.
 fn judge(mut fleet: Fleet, factor: f64) -> Result<(), String> {
-    let solve = |fleet: &Fleet| fleet.solve_with(1, &|| false);
+    let solve = |fleet: &Fleet| fleet.solve_with(1, &|| Haste::None);
     let outcome = solve(&fleet);
     let require =
         |holds: bool, fault: &str| holds.then_some(()).ok_or(format!("{fault}: {outcome}"));
@@ -343,7 +343,7 @@ fn close_in_on_edges(seeds: impl IntoParallelIterator<Item = u64>) {
                     outlook.load = first.load * (1.0 + 3.0 * share);
                 }
             }
-            let outcome = fleet.solve_with(1, &|| false);
+            let outcome = fleet.solve_with(1, &|| Haste::None);
             if outcome.ending == Ending::Failed {
                 return Some(format!("{name}, at {share}: {outcome}").replace('\n', " "));
             }

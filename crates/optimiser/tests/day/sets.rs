@@ -1,6 +1,6 @@
 //! Awkward sets: flat, empty, unbounded, far from the plan, or with dense links.
 
-use flexgate_optimiser::{AreaSet, Ending, Unusable};
+use flexgate_optimiser::{AreaSet, Ending, Haste, Unusable};
 use summary::{Facets, Link, Summary};
 
 use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
@@ -178,7 +178,7 @@ fn the_schedule_does_not_depend_on_what_a_summary_was_prepared_with() {
         sets.remove(0).unwrap()
     };
     let sets: Vec<_> = fleet.members.iter().map(beside_an_empty_one).collect();
-    let apart = fleet.solve_sets(&sets, 2, &|| false);
+    let apart = fleet.solve_sets(&sets, 2, &|| Haste::None);
     assert_eq!(together.setpoints, apart.setpoints);
     assert_eq!(together.costs, apart.costs);
 }

@@ -1,6 +1,6 @@
 //! Grids pushed far from what they were built for.
 
-use flexgate_optimiser::{Ending, Outcome};
+use flexgate_optimiser::{Ending, Haste, Outcome};
 use grid::matpower::Cost;
 
 use crate::by_hand::plant;
@@ -41,7 +41,7 @@ fn days_and_grids_that_do_not_fill_their_lanes_are_solved() {
 #[test]
 fn the_answer_does_not_depend_on_the_threads() {
     let fleet = Fleet::generated(18, 8, 2);
-    let [one, three] = [1, 3].map(|threads| fleet.solve_with(threads, &|| false));
+    let [one, three] = [1, 3].map(|threads| fleet.solve_with(threads, &|| Haste::None));
     assert_eq!((one.setpoints, one.costs), (three.setpoints, three.costs));
 }
 

@@ -1,0 +1,62 @@
+//! Solves that are short of time. The haste is given, so no test reads a clock.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use flexgate_optimiser::{Ending, Haste, Outcome};
+
+use crate::ac::check_stated_violations;
+use crate::by_hand::pair;
+use crate::fleet::Fleet;
+
+/// More must-run power than the load and the areas can take.
+fn surplus() -> Fleet {
+    let mut fleet = Fleet::generated(6, 8, 3);
+    for unit in &mut fleet.case.generators {
+        unit.p_min = 0.9 * unit.p_max;
+    }
+    fleet
+}
+
+/// It is in haste once it has asked so often. Also returns how often it asked, which counts its work.
+fn hurried(fleet: &Fleet, haste: Haste, after: usize) -> (Outcome, usize) {
+    let asked = AtomicUsize::new(0);
+    let outcome = fleet.solve_with(1, &|| match asked.fetch_add(1, Relaxed) < after {
+        true => Haste::None,
+        false => haste,
+    });
+    (outcome, asked.into_inner())
+}
+
+#[test]
+fn whenever_time_runs_short_a_surplus_gets_its_schedule_with_less_work() {
+    let fleet = surplus();
+    let (calm, all) = hurried(&fleet, Haste::None, 0);
+    assert!(calm.violations.unserved_mva > 10.0, "{calm}");
+    for haste in [Haste::Some, Haste::Utmost] {
+        for after in (0..all).step_by(7) {
+            let (outcome, _) = hurried(&fleet, haste, after);
+            assert_ne!(outcome.ending, Ending::Failed, "{after}: {outcome}");
+            check_stated_violations(&fleet, &outcome).unwrap();
+            let most = 1.1 * calm.violations.unserved_mva;
+            assert!(outcome.violations.unserved_mva < most, "{after}: {outcome}");
+        }
+    }
+    assert!(hurried(&fleet, Haste::Utmost, 0).1 < all / 2);
+}
+
+#[test]
+fn a_violation_that_the_areas_can_relieve_is_relieved_in_any_haste() {
+    for after in 0..20 {
+        let (outcome, _) = hurried(&pair(80.0, &[1.0]), Haste::Utmost, after);
+        assert_ne!(outcome.ending, Ending::Failed, "{after}: {outcome}");
+        assert!(outcome.violations.is_none(), "{after}: {outcome}");
+    }
+}
+
+#[test]
+fn a_cancelled_solve_begins_no_other() {
+    let fleet = surplus();
+    let (_, asked) = hurried(&fleet, Haste::Cancelled, 0);
+    assert!(asked <= 1 + fleet.outlooks.len(), "{asked}");
+}
