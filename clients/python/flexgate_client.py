@@ -76,7 +76,8 @@ class Client:
         while True:
             address = self._addresses[self._home]
             try:
-                channel = self._channels.get(address, attempt_s)
+                # Only a call may need longer. A handshake is what finds a replica silent.
+                channel = self._channels.get(address, FIRST_ATTEMPT_S)
                 send = channel.unary_unary(f"/flexgate.v1.Registry/{method}")
                 limit_s = max(attempt_s, wait_s + attempt_s / 3)
                 answer: Reply = reply.FromString(send(request.SerializeToString(), limit_s))

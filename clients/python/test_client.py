@@ -163,6 +163,19 @@ def test_a_call_that_runs_out_of_time_still_leaves_its_replica(cluster, monkeypa
     assert {it.args[0] for it in get.call_args_list} == set(replicas(cluster))
 
 
+def test_a_second_silent_replica_costs_no_more_than_the_first(admin, monkeypatch):
+    late = Failed()
+    late.code = lambda: grpc.StatusCode.DEADLINE_EXCEEDED
+    channel = Mock()
+    channel.unary_unary.return_value = Mock(side_effect=[late, b""])
+    get = Mock(side_effect=[channel, TimeoutError(), channel])
+    monkeypatch.setattr(admin._channels, "get", get)
+    admin.overview()
+    assert [it.args[1] for it in get.call_args_list] == [3, 3, 3]
+    # A replica that has just shaken hands isn't silent, so the call itself may be slow.
+    assert [it.args[1] for it in channel.unary_unary.return_value.call_args_list] == [3, 6]
+
+
 def replicas(cluster):
     return tomllib.loads((cluster / "admin/config.toml").read_text())["registry"]["replicas"]
 
