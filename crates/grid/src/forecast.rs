@@ -63,6 +63,9 @@ impl Forecast {
 
     pub(crate) fn parse_as(edition: Edition, file: &str, bytes: &[u8]) -> Result<Self> {
         let table = Table::parse_as(edition, file, bytes, &["time"])?;
+        if edition == Edition::Current {
+            table.check_titles_by_values(&["time"])?;
+        }
         let start = first_time(file, &table)?;
         let profiles = (0..table.names().len()).filter(|&at| key(&table.names()[at]) != "time");
         let columns: Vec<Column> = profiles.map(|at| Column::read(&table, at)).collect();

@@ -157,7 +157,7 @@ fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
         })
     };
     let table = Table::parse(OUTAGES, bytes, &["element", "row", "from", "until"])?;
-    table.check_titles("element", |it| element(it).is_some())?;
+    table.check_titles(&[("element", &|it| element(it).is_some())])?;
     table.rows().map(outage).collect()
 }
 

@@ -150,7 +150,7 @@ impl Reader {
         let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
         if let Some(file) = files.get(OUTAGES) {
             Table::parse(OUTAGES, &file.bytes, &["id"])?
-                .check_titles("id", |it| ids.contains(it))?;
+                .check_titles(&[("id", &|it| ids.contains(it))])?;
         }
         let outages = keyed(files, OUTAGES, &["id"], |row| {
             match ids.contains(row.text("id")) {

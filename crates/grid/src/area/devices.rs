@@ -5,9 +5,9 @@ use std::collections::{HashMap, HashSet};
 use super::DEVICES;
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
-use crate::table::{Row, Table};
+use crate::table::{Row, Table, any_number, whole};
 use crate::text::key;
-use crate::{Complex, Device, Edition, Error, Kind, Profile, Result, limits};
+use crate::{Complex, Device, Edition, Error, Kind, Problem, Profile, Result, limits};
 
 /// The header of `devices.csv`.
 pub const COLUMNS: [&str; 11] = [
@@ -44,6 +44,7 @@ pub(super) fn read(
     (edition, circuit): (Edition, Option<&Circuit>),
     devices: &mut Vec<Device>,
     problems: &mut Problems,
+    warnings: &mut Vec<Problem>,
 ) {
     let Some(table) = problems.keep(Table::parse_as(edition, DEVICES, bytes, &COLUMNS[..4])) else {
         return;
@@ -51,11 +52,12 @@ pub(super) fn read(
     if problems.keep(check_header(&table)).is_none() {
         return;
     }
+    let nodes = circuit.map(Circuit::nodes_by_number);
     if edition == Edition::Current {
         problems.keep(check_spelling(&table));
-        problems.keep(table.check_titles("kind", |it| named_kind(it).is_some()));
+        problems.keep(check_titles(&table, nodes.as_ref()));
+        warnings.extend(table.doubtful_titles());
     }
-    let nodes = circuit.map(Circuit::nodes_by_number);
     let mut ids: HashSet<&str> = HashSet::new();
     let taken: HashSet<String> = devices.iter().map(|device| device.id.clone()).collect();
     for row in table.rows().take(limits::DEVICES + 1) {
@@ -78,6 +80,20 @@ pub(super) fn read(
             devices.push(device);
         }
     }
+}
+
+/// A row above the header is a device if at most one of its required cells is wrong.
+fn check_titles(table: &Table, nodes: Option<&HashMap<u64, usize>>) -> Result<()> {
+    let is_bus = |cell: &str| {
+        let number = any_number(cell).and_then(whole);
+        number.is_some_and(|it| nodes.is_some_and(|nodes| nodes.contains_key(&it)))
+    };
+    table.check_titles(&[
+        ("id", &|it| !it.is_empty()),
+        ("bus", &is_bus),
+        ("kind", &|it| named_kind(it).is_some()),
+        ("p_mw", &|it| any_number(it).is_some()),
+    ])
 }
 
 /// Spare columns are harmless and unused ones may be left out, but both at once may be a misspelling.

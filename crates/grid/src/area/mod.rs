@@ -167,12 +167,14 @@ impl Area {
             .as_mut()
             .map(|it| std::mem::take(&mut it.devices))
             .unwrap_or_default();
+        let mut warnings = Vec::from_iter(circuit.iter().flat_map(|it| it.warnings.clone()));
         if let Some(bytes) = &files.devices {
             devices::read(
                 bytes,
                 (edition, circuit.as_ref()),
                 &mut devices,
                 &mut problems,
+                &mut warnings,
             );
         }
         if devices.len() > limits::DEVICES {
@@ -189,7 +191,7 @@ impl Area {
             settings,
             devices: devices.into(),
             forecast,
-            warnings: circuit.warnings.clone(),
+            warnings,
             circuit: Arc::new(circuit),
             uses: Arc::new(uses),
             wirings: Arc::default(),

@@ -5,6 +5,7 @@
 
 mod number;
 mod slips;
+mod titles;
 mod write;
 
 use std::fmt::Display;
@@ -16,6 +17,7 @@ use crate::error::{Problems, quoted};
 use crate::text::key;
 use crate::{Edition, Error, Result, limits, text};
 use number::Marks;
+pub(crate) use number::parse as any_number;
 use slips::Slips;
 pub use write::{Cell, Writer};
 
@@ -29,8 +31,9 @@ pub struct Table {
     file: String,
     names: Vec<String>,
     keys: Vec<String>,
-    /// The rows above the header.
+    /// The rows above the header, and what stands between the file's cells.
     titles: Vec<StringRecord>,
+    delimiter: u8,
     /// Every row's cells, end to end.
     cells: StringRecord,
     lines: Vec<u64>,
@@ -108,9 +111,11 @@ fn unquoted(cell: &str) -> &str {
 impl Table {
     /// `file` names the table in messages. The `required` names are in lower case.
     pub fn parse(file: &str, bytes: &[u8], required: &[&str]) -> Result<Self> {
-        Self::parse_as(Edition::Current, file, bytes, required)
+        let table = Self::parse_as(Edition::Current, file, bytes, required)?;
+        table.check_titles_by_values(required).map(|()| table)
     }
 
+    /// The caller must check its titles.
     pub(crate) fn parse_as(
         edition: Edition,
         file: &str,
@@ -139,6 +144,7 @@ impl Table {
             keys: names.iter().map(|name| key(name)).collect(),
             names,
             titles,
+            delimiter,
             cells: StringRecord::new(),
             lines: Vec::new(),
             marks: Marks::default(),
@@ -171,7 +177,6 @@ impl Table {
         table.marks = Marks::of(cells, delimiter);
         if edition == Edition::Current {
             problems.keep(slips.finish());
-            problems.keep(slips::check_titles(&table, required));
         }
         problems.or(table)
     }
@@ -204,17 +209,6 @@ impl Table {
             )),
             None => Ok(()),
         }
-    }
-
-    /// Refuses a row above the header whose cell in `column` is a known name. Nothing else tells a
-    /// title from a row that has few cells.
-    pub fn check_titles(&self, column: &str, is_known: impl Fn(&str) -> bool) -> Result<()> {
-        let is_data = |row: &&StringRecord| {
-            let cell = self.column(column).and_then(|at| row.get(at));
-            cell.is_some_and(|it| is_known(write::unguarded(unquoted(it))))
-        };
-        let found = self.titles.iter().find(is_data);
-        found.map_or(Ok(()), |row| Err(slips::misplaced(self, row)))
     }
 
     /// The columns' names as the file spells them.

@@ -26,7 +26,7 @@ fn could_be_grouped(cell: &str, mark: char) -> bool {
         })
 }
 
-pub(super) fn parse(cell: &str) -> Option<f64> {
+pub(crate) fn parse(cell: &str) -> Option<f64> {
     cell.parse()
         .or_else(|_| {
             cell.replacen(',', ".", 1)

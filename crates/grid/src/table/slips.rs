@@ -2,8 +2,6 @@
 
 use csv::StringRecord;
 
-use super::{Table, number, unquoted};
-use crate::error::quoted;
 use crate::{Error, Result};
 
 pub(super) struct Slips<'a> {
@@ -88,50 +86,4 @@ impl<'a> Slips<'a> {
             _ => Ok(()),
         }
     }
-}
-
-/// Whether a cell is a number, a time or a flag, as no title's words are.
-fn is_value(cell: &str) -> bool {
-    number::parse(cell).is_some()
-        || cell.parse::<jiff::Timestamp>().is_ok()
-        || ["true", "false"].contains(&&*cell.to_lowercase())
-}
-
-/// Refuses a row of data above the header, where sorting a file puts some.
-pub(super) fn check_titles(table: &Table, required: &[&str]) -> Result<()> {
-    let columns: Vec<usize> = required.iter().filter_map(|it| table.column(it)).collect();
-    let is_data = |title: &&StringRecord| {
-        let cells = columns.iter().map(|&at| (at, unquoted(&title[at])));
-        let cells: Vec<_> = cells.filter(|it| !it.1.is_empty()).collect();
-        let fits = |&(at, cell): &(usize, &str)| {
-            let mut below = table
-                .rows()
-                .map(|row| row.text(at))
-                .filter(|it| !it.is_empty())
-                .peekable();
-            below.peek().is_none() || below.any(|it| is_value(it) == is_value(cell))
-        };
-        // As `Revision,12`. A reader whose rows may look the same calls `Table::check_titles`.
-        let is_caption =
-            cells.len() < columns.len() && cells.iter().any(|it| it.0 == 0 && !is_value(it.1));
-        !is_caption
-            && title.iter().filter(|it| !it.trim().is_empty()).count() > 1
-            && cells.iter().any(|it| is_value(it.1))
-            && cells.iter().all(fits)
-    };
-    let mut whole = table
-        .titles
-        .iter()
-        .filter(|it| it.len() >= table.names.len());
-    whole
-        .find(is_data)
-        .map_or(Ok(()), |row| Err(misplaced(table, row)))
-}
-
-pub(super) fn misplaced(table: &Table, row: &StringRecord) -> Error {
-    let cause = format!(
-        "the row that starts with {} is above it, yet looks like data: move it down, or remove it",
-        quoted(&row[0])
-    );
-    Error::new(&table.file, "header", cause)
 }

@@ -259,6 +259,7 @@ fn data_above_the_header_is_refused_and_titles_are_not() {
     let (outages, switching) = (&["id"][..], &["branch", "closed"][..]);
     for (text, required) in [
         ("3,true\nbranch,closed\n", switching),
+        ("3;1\nbranch,closed\n", switching),
         ("3,,open\nbranch,closed,note\n", switching),
         (
             "2027-06-01T10:00:00Z,1\ntime,load\n2027-06-01T10:15:00Z,1\n",
@@ -276,6 +277,12 @@ fn data_above_the_header_is_refused_and_titles_are_not() {
     for (text, required) in [
         ("Outages\nid\nroof\n", outages),
         (
+            "latitude,longitude\n52.52,13.41\n\ntime,load\n2027-06-01T10:15:00Z,1\n",
+            &["time"],
+        ),
+        ("Version,3\nload,time\n1,2027-06-01T10:15:00Z\n", &["time"]),
+        ("Run,42,\n,time,load\n0,2027-06-01T10:15:00Z,1\n", &["time"]),
+        (
             "Switching,\nVersion,2\n2027,\nbranch,closed\n3,1\n",
             switching,
         ),
@@ -292,8 +299,25 @@ fn a_title_with_a_number_is_told_from_a_device_with_blank_cells() {
         sample.devices = format!("{row}{blanks}\n{}", sample.devices);
         sample
     };
-    assert_eq!(above("Revision,12").day().digest(), sample().day().digest());
-    for row in ["mill,2,load,1", "mill,2,Load"] {
+    for title in [
+        "Revision,12",
+        "Revision,2",
+        "Export,2027,Solar",
+        "mill,99,pv,1",
+    ] {
+        assert_eq!(above(title).day().digest(), sample().day().digest());
+        let warnings = above(title).area().warnings;
+        assert!(warnings.iter().any(|it| it.cause.contains("for a title")));
+    }
+    for row in [
+        "mill,2,load,1",
+        "mill,2,Load",
+        "mill,2,,1",
+        "mill,2,pv,1",
+        "mill,99,load,1",
+        ",2,load,1",
+        "mill;2;load;1,5;",
+    ] {
         above(row).is_refused(&["above"]);
     }
 }
