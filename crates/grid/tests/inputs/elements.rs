@@ -132,6 +132,21 @@ fn a_fuelled_plant_whose_name_starts_like_the_weathers_is_not_offered() {
 }
 
 #[test]
+fn a_plant_with_a_least_output_is_no_machine_if_anything_hints_at_the_weather() {
+    for ([kind, profile, name], expected) in [
+        (["Rooftop PV", "", ""], Kind::Solar),
+        (["Photovoltaic", "water_works_roof", ""], Kind::Solar),
+        (["wye", "", "RooftopPV 3"], Kind::Solar),
+        (["wye", "", "Mill"], Kind::Chp),
+        (["CHP", "", "Swindon"], Kind::Chp),
+    ] {
+        let cells = json!({"type": kind, "profile": profile, "name": name, "controllable": true, "min_p_mw": 0.2});
+        let day = town().with("sgen", cells).area().day();
+        assert_eq!(day.devices[0].kind, expected, "{kind} {profile} {name}");
+    }
+}
+
+#[test]
 fn only_plants_of_the_weather_and_stores_are_offered_unmarked() {
     let hydro = town().with(
         "sgen",
@@ -215,6 +230,7 @@ fn fixed_generation_may_fall_short_unless_it_is_known_to_be_firm() {
         json!({"type": "PV", "profile": "Gas_works"}),
         json!({"type": "Photovoltaic", "profile": "water_works_roof"}),
         json!({"type": "Solarpark", "profile": "Coal_Lane"}),
+        json!({"type": "Rooftop PV", "profile": "water_works"}),
     ] {
         let day = town().with("sgen", cells).area().setting(ERRORS).day();
         assert_near(&[shortfall(&day)], &[0.25], 1e-12);

@@ -305,6 +305,10 @@ fn labels_may_count_the_time_that_has_passed_in_any_usual_unit() {
         (json!([0.25, 0.0, 0.5]), 1.0),
         (json!(["10", "9", "11"]), 1.0),
         (json!(["23:45", "00:00", "00:15"]), 5.0),
+        (json!(["9:45", "10:00", "10:15"]), 5.0),
+        (json!(["00:00:00.000", "00:15:00.000", "00:30:00.000"]), 5.0),
+        (json!(["P0DT23H45M0S", "P1DT0H0M0S", "P1DT0H15M0S"]), 5.0),
+        (json!([1_811_700_000, 1_812_600_000, 1_813_500_000]), 5.0),
         (
             json!(["0 days 23:45:00", "1 days 00:00:00", "1 days 00:15:00"]),
             5.0,
@@ -316,12 +320,50 @@ fn labels_may_count_the_time_that_has_passed_in_any_usual_unit() {
         json!(["00:00", "01:00", "02:00"]),
         json!(["00:30", "00:15", "00:00"]),
         json!([0, 900, 1801]),
-        // Seconds since 1970 name a time, which needn't be `--start`.
-        json!([1_811_808_000, 1_811_808_900, 1_811_809_800]),
+        json!(["PT0M", "PT15M", "PT45M"]),
+        json!([0.0, 0.33, 0.67]),
     ] {
         let refusal = drawn(&labelled(index), json!(1)).unwrap_err().to_string();
         assert!(refusal.contains("--step-minutes"), "{refusal}");
     }
+}
+
+#[test]
+fn a_count_since_1970_is_a_time_in_any_unit() {
+    let ten = at_ten().start.unwrap().as_second();
+    for unit in [1, 1_000, 1_000_000, 1_000_000_000] {
+        let index = json!([900, -900, 0].map(|it| (ten + it) * unit));
+        let steps = frame(json!([7]), index, json!([[5], [1], [3]]));
+        assert_eq!(drawn(&steps, json!(1)), Ok(9.0), "{unit}");
+    }
+}
+
+#[test]
+fn an_imported_file_is_one_that_the_release_before_refuses() {
+    let net = simbench().0.to_string();
+    let (files, _) = plain().area("town.json", net.as_bytes()).unwrap();
+    // That release would ignore `p_max_mw`, if none of its own columns were missing.
+    let devices = String::from_utf8(files.devices.unwrap().to_vec()).unwrap();
+    assert!(devices.contains("p_max_mw") && !devices.contains("limit_profile"));
+}
+
+#[test]
+fn hours_may_be_rounded() {
+    let options = Import {
+        step_minutes: 5,
+        ..at_ten()
+    };
+    let labelled = |index: Value| frame(json!([7]), index, json!([[5], [1], [3]]));
+    let drawn = |hours: Value| {
+        let net = controlled(town(), ["load", "p_mw"], json!(0), &labelled(hours));
+        let net = controlled(net, ["load", "p_mw"], json!(1), &labelled(json!([1, 2, 3])));
+        imported(&options, &net).map(|it| given(&it, 0)).ok()
+    };
+    let by_steps = drawn(json!([1, 2, 3]));
+    assert!(by_steps.is_some());
+    assert_eq!(drawn(json!([0.0833, 0.1667, 0.25])), by_steps);
+    assert_eq!(drawn(json!([0.08, 0.17, 0.25])), by_steps);
+    assert_eq!(drawn(json!([0.08, 0.17, 0.33])), None);
 }
 
 #[test]

@@ -209,7 +209,10 @@ impl<'a> Devices<'a> {
     /// `devices.csv`, `profiles.csv` and the notes.
     pub fn finish(self) -> (Vec<u8>, Vec<u8>, Vec<Problem>) {
         let write = || {
-            let columns = [&DEVICE_COLUMNS[..], &RARE_DEVICE_COLUMNS].concat();
+            let mut columns = [&DEVICE_COLUMNS[..], &RARE_DEVICE_COLUMNS].concat();
+            // Version 0.2.0 ignores the limits in later columns, but refuses a file that also lacks one of its own.
+            let is_used = |name| self.entries.iter().any(|it| it.texts.contains_key(name));
+            columns.retain(|&it| it != "limit_profile" || is_used(it));
             let mut writer = Writer::new(Vec::new(), &columns)?;
             for entry in &self.entries {
                 writer.row(columns.iter().map(|it| match entry.figures.get(it) {

@@ -1,8 +1,10 @@
 //! Which time or step each row of a data frame is for. pandapower picks rows by their labels.
 
+use std::ops::Range;
+
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
-use jiff::{SignedDuration, Timestamp};
+use jiff::{SignedDuration, Span, SpanTotal, Timestamp, Unit};
 use serde_json::Value;
 
 use crate::error::quoted;
@@ -12,13 +14,16 @@ use crate::{Error, PERIOD, Result};
 /// SimBench's times are German clock times.
 const SIMBENCH_ZONE: &str = "CET-1CEST,M3.5.0,M10.5.0/3";
 const GERMAN: &str = "%d.%m.%Y %H:%M";
-/// An index from here up is milliseconds since 1970, and a smaller one counts steps.
+/// An index from here up counts milliseconds since 1970, or a finer unit.
 const LEAST_MILLISECONDS: i64 = 100_000_000_000;
-/// A first label from here up may be seconds since 1970, and so no time that has passed.
+/// One from here up counts seconds since 1970, if it rises by [`GAPS_OF_SECONDS`].
 const LEAST_SECONDS: f64 = 1e9;
+/// A smaller gap is of steps, minutes or hours, and a larger one of milliseconds that have passed.
+const GAPS_OF_SECONDS: Range<f64> = 60.0..60_000.0;
 const DAY_MINUTES: f64 = 1440.0;
-/// How far rounding may move a label, in steps.
-const ROUNDING: f64 = 1e-6;
+/// How far rounding to two places may move one label from another, and the most of a step that it may be.
+const ROUNDING: f64 = 0.01;
+const MOST_ROUNDING: f64 = 0.25;
 
 /// How a frame's rows are spaced.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,8 +36,11 @@ pub(super) enum Spacing {
 
 /// A time with no offset is UTC.
 fn time(value: &Value) -> Option<Timestamp> {
-    if let Some(count @ LEAST_MILLISECONDS..) = value.as_i64() {
-        return Timestamp::from_millisecond(count).ok();
+    if let Some(mut count) = value.as_f64().filter(|&it| it >= LEAST_MILLISECONDS as f64) {
+        while count >= 1e3 * LEAST_MILLISECONDS as f64 {
+            count /= 1e3;
+        }
+        return Timestamp::from_millisecond(count.round() as i64).ok();
     }
     let text = value.as_str()?;
     let clock = || {
@@ -48,14 +56,20 @@ fn number(value: &Value) -> Option<f64> {
     (number.abs() < LEAST_MILLISECONDS as f64).then_some(number)
 }
 
-/// The minutes of `10:15`, or of pandas' `1 days 10:15:00`.
+/// The minutes of a clock, or of a duration such as `1 days 10:15:00` or `PT15M`.
 pub(super) fn clock(value: &Value) -> Option<f64> {
     let text = value.as_str()?.trim();
-    let (days, text) = text.split_once(" days ").unwrap_or(("0", text));
-    let (hours, rest) = text.split_once(':')?;
-    let minutes = rest.strip_suffix(":00").unwrap_or(rest);
-    let whole = |it: &str| it.parse::<u16>().ok().map(f64::from);
-    Some(whole(days)? * DAY_MINUTES + whole(hours)? * 60.0 + whole(minutes)?)
+    let span: Span = (text.parse().or_else(|_| format!("{text}:00").parse())).ok()?;
+    span.total(SpanTotal::from(Unit::Minute).days_are_24_hours())
+        .ok()
+}
+
+/// Whether a frame's labels, from the least on, are seconds since 1970.
+fn counts_seconds<'a>(mut rows: impl Iterator<Item = Row<'a>>) -> bool {
+    let mut label = || number(rows.next()?.index);
+    label().is_some_and(|first| {
+        first >= LEAST_SECONDS && label().is_none_or(|it| GAPS_OF_SECONDS.contains(&(it - first)))
+    })
 }
 
 /// The first label in steps, if the labels rise by one step of so many `minutes` each.
@@ -68,15 +82,19 @@ fn first_step(labels: &[&Value], minutes: f64) -> Option<f64> {
         };
         return counted.all(is_due).then_some(start / minutes);
     }
-    let start = number(labels[0]).filter(|&it| it < LEAST_SECONDS)?;
-    let is_spaced = |gap: &f64| {
-        counted.clone().all(|(label, at)| {
-            number(label).is_some_and(|it| ((it - start) / gap - at).abs() < ROUNDING)
-        })
+    let start = number(labels[0])?;
+    let is_near =
+        |label: f64, due: f64, gap: f64| (label - due).abs() <= ROUNDING.min(MOST_ROUNDING * gap);
+    let is_spaced = |&gap: &f64| {
+        counted
+            .clone()
+            .all(|(label, at)| number(label).is_some_and(|it| is_near(it, start + gap * at, gap)))
     };
     // Steps, hours, minutes, seconds, and the milliseconds that pandas saves elapsed time in.
     let gaps = [1.0, minutes / 60.0, minutes, minutes * 60.0, minutes * 6e4];
-    Some(start / gaps.into_iter().find(is_spaced)?)
+    let gap = gaps.into_iter().find(is_spaced)?;
+    let whole = Some((start / gap).round()).filter(|it| is_near(start, it * gap, gap));
+    Some(whole.unwrap_or(start / gap))
 }
 
 /// The positions of a frame's rows from the earliest on, and their spacing. A row without a time
@@ -85,16 +103,21 @@ pub(super) fn order(frame: &Table, step_minutes: i64) -> Result<(Vec<usize>, Spa
     let refuse = |cause: &str| Err(Error::new(frame.file, frame.name, cause));
     let zone = TimeZone::posix(SIMBENCH_ZONE).expect("the rule is valid");
     let german = |row: Row| DateTime::strptime(GERMAN, row.text("time")).ok();
-    let time_of = |row: Row| match german(row) {
-        Some(clock) => zone.to_timestamp(clock).ok(),
-        None => time(row.cell("time")).or_else(|| time(row.index)),
-    };
     let mut rows: Vec<(usize, Row)> = frame.rows().enumerate().collect();
     // Clocks with no date start again at midnight, so they keep the file's order.
     let thousandths = |label| number(label).map(|it| (it * 1e3) as i64);
     rows.sort_by_cached_key(|it| (time(it.1.index), thousandths(it.1.index)));
     let order = rows.iter().map(|it| it.0).collect();
     let mut rows = rows.into_iter().map(|it| it.1);
+    let is_of_seconds = counts_seconds(rows.clone());
+    let labelled = |label: &Value| match is_of_seconds {
+        true => time(&(number(label)? * 1e3).into()),
+        false => time(label),
+    };
+    let time_of = |row: Row| match german(row) {
+        Some(clock) => zone.to_timestamp(clock).ok(),
+        None => time(row.cell("time")).or_else(|| labelled(row.index)),
+    };
     let Some(first) = rows.next() else {
         return refuse("a series has no rows");
     };
