@@ -1,9 +1,14 @@
 # split-trade-jumps-band
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, on `864b421`. `0e0760a` had no guard on a step.
-- **How it showed:** Two split busbars had a battery each. At a certified exchange, one tap kept the band up to a supply of 0.96450 pu, and the next from 0.96472 pu. In random cases, mostly with tighter bands, the gap reached 0.0027 pu. A capacitor on a split busbar does it too.
-- **Cause:** `overlap` in `crates/grid/src/circuit/substation/travel.rs` takes the same power at both ends of the band, but `dispatch` lets each split busbar's power move with its own voltage.
-- **Fix:** None has been tried: it was found late. The guard on a step needs a margin for the power that the busbars can trade.
-- **Test:** `tests/bugs/sets/split-trade-jumps-band.py`, expected to fail.
+- **How it showed:** Two split busbars had a battery each. At a certified exchange, one tap kept the band up to a supply of 0.96450 pu, and the next from 0.96472 pu.
+  A capacitor does it too. With a battery on the high side the gap reached 0.0066 pu, and pandapower's tap controller never came to rest.
+- **Cause:** `overlap` in `crates/grid/src/circuit/substation/travel.rs` took the same power at both ends of the band. Outputs, shunts and losses all follow the voltage.
+- **Fix:** `dispatch` and a running area's judge test the taps exactly, with the power that the outputs draw at each end. The judge does so for a sole busbar too. Where the exchange is shared,
+  the probes have one dispatch for the whole band, and the guard leaves room for shunts and losses. [The argument](../../docs/internals/substations.md#a-power-that-follows-the-voltage).
+- **Cost:** Of 30 random substations, most sets lost under 4% of their area, and one 13%. Of 120, two are refused, since a capacitor widens a step past their band.
+  `dispatch` follows the series twice more for each such busbar. A day whose centre needs outputs for each end may still have a certified exchange refused. That wasn't seen.
+- **Test:** `crates/summariser/tests/summaries/tap_steps.rs`. Its tests of the set, `dispatch` and the judge were seen to fail without the fix.
+  In a run by hand on the fix's last draft, pandapower's tap controller came to rest within the band in all 118 random substations that got a set, and `dispatch` refused no exchange. Before, it failed to in 11 of 30.

@@ -99,6 +99,13 @@ impl<'a> Judge<'a> {
         for end in (0..2).filter(|_| day.band[0] < day.band[1]) {
             drawn.push(self.flow(dispatch.at_end(end), day.band[end])?);
         }
+        if let [_, low, high] = &drawn[..] {
+            let ends = [(dispatch.at_end(0), &low[..]), (dispatch.at_end(1), high)];
+            let jumping = |busbar| day.jumping_taps(&self.figures, busbar, ends);
+            if let Some(taps) = (0..low.len()).find_map(jumping) {
+                return fail(taps.into(), 0.0);
+            }
+        }
         // Outputs that follow the voltage can take a bus furthest anywhere on the way.
         if let Some([low, high]) = &dispatch.ends {
             for share in (1..STEPS).map(|step| f64::from(step) / f64::from(STEPS)) {

@@ -1,10 +1,13 @@
 //! A day across its band. Split busbars, which nothing joins in a regulated substation, each have a
 //! voltage of their own within it.
 
-use crate::{Complex, Day, PowerFlow};
+use crate::circuit::Travel;
+use crate::{Complex, Day, Period, PowerFlow};
 
 /// Half of the 1 kVA by which any exchange may pass a limit.
 const FREE_CURVE_MVA: f64 = 5e-4;
+/// The taps are judged to within the drop that those 1 kVA cause.
+const FREE_TRADE_MVA: f64 = 1e-3;
 
 impl Day {
     /// For each device, the place of its busbar among the split ones. Any other counts as the first's.
@@ -48,6 +51,33 @@ impl Day {
             drawn.push(own);
         }
         drawn.iter().map(|it| it * self.network.base_mva).collect()
+    }
+
+    /// Whether a step of some busbar's taps could jump over the band.
+    pub fn has_tap_steps(&self) -> bool {
+        self.travels.iter().any(Travel::has_steps)
+    }
+
+    /// Whether such a busbar shares the exchange, so that no setpoint fixes its own power.
+    pub fn may_trade_across_steps(&self) -> bool {
+        self.travels.iter().any(|it| it.has_steps() && it.is_shared)
+    }
+
+    /// Names a busbar's taps, if at some supply no position of them keeps the band. Each of the `ends`
+    /// has the outputs with the busbar at that end of the band, and what is then drawn [by busbar](Self::by_busbar).
+    pub fn jumping_taps(
+        &self,
+        figures: &Period,
+        busbar: usize,
+        ends: [(&[Complex], &[Complex]); 2],
+    ) -> Option<&str> {
+        let (travel, base) = (self.travels.get(busbar)?, self.network.base_mva);
+        let drawn = ends.map(|(outputs, drawn)| match busbar {
+            // The first's figure includes the devices on the high side.
+            0 => drawn[0] / base + self.injections(figures, outputs)[0],
+            _ => drawn[busbar] / base,
+        });
+        (!travel.keeps(self.band, drawn, FREE_TRADE_MVA / base)).then_some(&travel.name)
     }
 
     /// About how far inside each limit on the exchange a setpoint must lie, in MVA, for a running area

@@ -1,10 +1,12 @@
 //! An area over the periods of one cycle, per unit: all that the numerics see.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use serde::Serialize;
 
+use crate::circuit::Travel;
 use crate::{
     Complex, Edition, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD,
     PERIOD_HOURS, PowerFlow, Store,
@@ -27,6 +29,8 @@ pub struct Day {
     /// For each split busbar, the branch from the interface through which alone it is fed. That has
     /// no shunt and no limit. It is empty where all share one voltage.
     pub split_busbars: Vec<usize>,
+    /// The taps of each regulated busbar, in the same order. No proof depends on them.
+    pub(crate) travels: Arc<[Travel]>,
     pub outer_limits: OuterLimits,
     pub flow: PowerFlow,
     /// The devices that are on and can be controlled, in file order.

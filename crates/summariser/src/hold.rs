@@ -12,6 +12,7 @@ use crate::{Error, borrowed, hopeless};
 const HELPER_REACH: f64 = 3e-3;
 const HELPERS: usize = 12;
 const MOST_AIMS: usize = 4;
+const HALVINGS: i32 = 10;
 /// The shares of the curtailed power to try taking off the stores. The network may need the rest.
 const SWAPS: [f64; 2] = [0.97, 0.5];
 /// The room for forecast error is only an estimate. It is raised by this where it proves too little.
@@ -169,7 +170,28 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
             return Ok(exact);
         }
     }
-    best
+    best.or_else(|error| short_of(day, judge, target).ok_or(error))
+}
+
+/// The tracer may end a little past a limit in every lane. This goes from a centre towards the
+/// target, as far as the judge allows.
+fn short_of(day: &Day, judge: &Judge, target: Complex) -> Option<Safe> {
+    let (model, powers) = (Model::new(day), store_powers(day));
+    let aim = target / day.network.base_mva;
+    let tasks = [Goal::Centre, Goal::Nearest([aim.re, aim.im])].map(|goal| Task {
+        store_power: &powers,
+        one_dispatch: true,
+        ..Task::new(0, goal)
+    });
+    let traced = Tracer::new(&model).trace(&mut Ring::default(), &tasks);
+    let [centre, near] = [0, 1].map(|it| lawful(day, judge.figures(), &powers, &traced[it]).middle);
+    let (mut safe, mut share) = (try_out(judge, centre.clone().into())?, 0.0);
+    for step in (1..=HALVINGS).map(|it| 0.5_f64.powi(it)) {
+        if let Some(further) = try_out(judge, blend(&centre, &near, share + step).into()) {
+            (safe, share) = (further, share + step);
+        }
+    }
+    Some(safe)
 }
 
 /// The tracer aims a single dispatch at the band's low end. This is how far the planned exchange there

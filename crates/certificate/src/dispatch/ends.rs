@@ -16,7 +16,7 @@ const MOST_DRIFT: f64 = 2.0;
 
 impl Course<'_> {
     /// Those of the lane's own blend, which the proof covers. Its exchange moves with the voltage
-    /// though, so at a limit on the exchange each end is aimed on its own.
+    /// though, so at a limit on the exchange, or where a tap step would jump, each end is aimed on its own.
     pub fn ends(&self, lane: &mut Lane) -> Option<Ends> {
         let own = lane.ends()?.map(|end| lawful(self.day, end));
         if !self.may_pass_a_limit(lane, &own) {
@@ -40,7 +40,8 @@ impl Course<'_> {
             let base = day.network.base_mva;
             day.exchange.worst(made * base).0 + MOST_DRIFT * errors * base > 0.0
         };
-        day.exchange.sides().next().is_some() && ends.iter().zip(day.band).any(is_near)
+        day.has_tap_steps()
+            || (day.exchange.sides().next().is_some() && ends.iter().zip(day.band).any(is_near))
     }
 
     /// The ends of a line through `middle`, as steep as that between the blends that make the

@@ -7,6 +7,7 @@ mod ends;
 mod follow;
 mod lane;
 mod search;
+mod trade;
 
 pub use columns::complete;
 
@@ -140,7 +141,9 @@ pub fn dispatch_at(
         overlooked: 0.0,
     };
     // These must make the exchanges, even where plants have lost power.
-    Ok(course.follow_once(exchanges).whole()?)
+    let outputs = course.follow_once(exchanges).whole()?;
+    Course { day, ..course }.check_trade(exchanges)?;
+    Ok(outputs)
 }
 
 /// Works out the outputs for a schedule's setpoints, which have a value for every column, and checks

@@ -70,6 +70,7 @@ impl Area {
             exchange: wiring.exchange.clone(),
             network: wiring.network.clone(),
             split_busbars: wiring.split_busbars.clone(),
+            travels: wiring.travels.clone(),
             outer_limits: wiring.outer_limits.clone(),
             flow: wiring.flow.clone(),
             stores: wiring.stores.iter().map(store).collect(),

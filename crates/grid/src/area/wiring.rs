@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use super::shares::Role;
 use super::{Area, Conditions, DEVICES};
+use crate::circuit::Travel;
 use crate::day::{Load, digest_of};
 use crate::error::quoted;
 use crate::{
@@ -21,6 +22,7 @@ pub(super) struct Wiring {
     out_of_service: BTreeSet<String>,
     pub network: Network,
     pub split_busbars: Vec<usize>,
+    pub travels: Arc<[Travel]>,
     pub flow: PowerFlow,
     pub exchange: ExchangeLimits,
     pub outer_limits: OuterLimits,
@@ -98,6 +100,7 @@ impl Area {
             },
             network,
             split_busbars: energised.split_busbars,
+            travels: energised.substation.travels.into(),
             flow,
             exchange,
             loads,

@@ -11,7 +11,7 @@ use crate::{
     Branch, Bus, Complex, Device, Edition, Error, ExchangeLimits, Problem, Result, limits,
 };
 pub(crate) use energise::Energised;
-pub(crate) use substation::{Infeed, Regulation, Scene, Substation};
+pub(crate) use substation::{Infeed, Regulation, Scene, Substation, Travel};
 
 /// A branch with less impedance than this is a coupler.
 const COUPLER_IMPEDANCE: f64 = 1e-8;
@@ -90,6 +90,8 @@ pub(crate) struct Taps {
     pub step: Complex,
     /// Whether that end's rated voltage is divided by the result instead, as at a star point.
     pub divides: bool,
+    /// Whether pandapower never moves them, for want of an angle for their step.
+    pub lacks_angle: bool,
 }
 
 impl Taps {

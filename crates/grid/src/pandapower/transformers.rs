@@ -81,6 +81,7 @@ impl Reader {
                 .map_or(0.0, |it| it - neutral),
             step,
             divides: false,
+            lacks_angle: false,
         };
         let is_real = least < most && step != Complex::ZERO && !only_shifts_phase(row);
         (is_real && self.circuit.edition == Edition::Current).then_some(taps)
@@ -93,8 +94,10 @@ impl Reader {
         }
         let mut taps = self.tap_range(row, 1 - outer, is_applied)?;
         // They move by the law that `three_windings` applies to the saved position.
+        let has_angle = matches!(row.optional("tap_step_degree"), Ok(Some(_)));
         taps.divides = !self.is_version_2;
-        if self.is_version_2 && matches!(row.optional("tap_step_degree"), Ok(Some(_))) {
+        taps.lacks_angle = !self.is_version_2 && !has_angle;
+        if self.is_version_2 && has_angle {
             taps.step = -taps.step;
         }
         Some(taps)

@@ -434,3 +434,45 @@ fn a_spare_transformer_counts_towards_the_breaker_in_front_of_it() {
     let (_, loading) = worst(&breaker(net.add("switch", open), [0, 4], 0.03));
     assert!((0.95..1.0 + 1e-6).contains(&loading), "{loading}");
 }
+
+#[test]
+fn a_spare_with_three_windings_that_is_live_from_the_high_side_is_idle() {
+    let open = |bus: usize| json!({"bus": bus, "element": 0, "et": "t3", "closed": false});
+    let spare = (three_windings().set("trafo3w", "tap_pos", -4))
+        .add("switch", open(1))
+        .add("switch", open(2));
+    let both = spare
+        .clone()
+        .with("trafo", json!({"hv_bus": 0, "lv_bus": 1}))
+        .set("trafo", "tap_changer_type", "Ratio");
+    let most_export = |net: Net| {
+        let day = regulated(&net.set("ext_grid", "min_p_mw", -1)).day();
+        day.exchange.ranges[0][0]
+    };
+    let day = spare.area().day();
+    let (drawn, _) = day.solve(&day.period(0), &[], SUPPLY[0]).unwrap();
+    let drawn = drawn.re * day.network.base_mva;
+    assert!(drawn > 0.009);
+    let gained = most_export(bank(&[json!({})])) - most_export(both);
+    assert_near(&[gained], &[drawn], 1e-7);
+}
+
+#[test]
+fn a_transformer_with_no_resistance_regulates() {
+    let lossless = json!({"vkr_percent": 0, "pfe_kw": 0, "i0_percent": 0});
+    assert_safe_and_tight(&bank(&[lossless]));
+}
+
+#[test]
+fn taps_that_pandapower_never_moves_are_not_counted_on() {
+    let open = json!({"bus": 2, "element": 0, "et": "t3", "closed": false});
+    let net = loaded(&three_windings(), Complex::ZERO)
+        .add("switch", open)
+        .set("trafo3w", "tap_at_star_point", true);
+    for side in ["hv", "mv"] {
+        let net = net.clone().set("trafo3w", "tap_side", side);
+        regulated(&net).is_refused(&["trafo3w 0", "tap_step_degree"]);
+        // Taps that stay as they were saved are read as pandapower reads them.
+        net.area().setting("regulated_substation = false").day();
+    }
+}

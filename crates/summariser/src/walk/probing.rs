@@ -44,6 +44,8 @@ impl Walker<'_> {
         sketch.points.clear();
         let (is_weak, base) = (self.is_weak(), day.network.base_mva);
         let centre = sketch.centre.exchange / base;
+        // Outputs that follow the voltage would trade power between busbars, which widens their tap steps.
+        let is_steady = day.may_trade_across_steps() && sketch.centre.witness.ends.len() == 1;
         let hinted = self.layout.spread(outer::most_hints(day));
         for (batch, probes) in self.layout.batches() {
             meter.pulse()?;
@@ -52,7 +54,7 @@ impl Walker<'_> {
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
                 margin: margin(probe, is_on_boundary(probe), is_weak),
-                one_dispatch: !is_on_boundary(probe) && !is_weak,
+                one_dispatch: is_steady || (!is_on_boundary(probe) && !is_weak),
                 rough: !is_on_boundary(probe),
                 hasty: true,
                 ..Task::new(period, probe.goal)

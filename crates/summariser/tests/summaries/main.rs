@@ -21,6 +21,7 @@ mod small_region;
 mod split_busbars;
 mod stated_limits;
 mod steadiness;
+mod tap_steps;
 mod thin;
 mod town;
 mod updates;

@@ -87,6 +87,7 @@ fn rising(taps: Taps, side: usize) -> Taps {
         saved: taps.saved * sign,
         step: taps.step * sign,
         divides: false,
+        ..taps
     }
 }
 
@@ -126,7 +127,9 @@ impl Scene<'_> {
                 link.equipment,
                 Equipment::Transformer | Equipment::TapChanger
             );
-            if !(is_transformer || feed.links.len() > 1) || !feed.chain.impedance().is_normal() {
+            if !(is_transformer || feed.links.len() > 1)
+                || !feed.chain.impedance().norm().is_normal()
+            {
                 let cause = "it leaves the high side, but isn't a transformer";
                 return Err(self.not_regulated(&branch.name, cause));
             }
@@ -165,6 +168,11 @@ impl Scene<'_> {
             (_, Some(taps)) => (Some(rising(taps, taps.acting_end())), 2 + taps.end),
             _ => (None, 0),
         };
+        if taps.is_some_and(|it| it.lacks_angle) {
+            return refuse(
+                "its taps at the star point have no tap_step_degree (0 will do), so pandapower never moves them",
+            );
+        }
         let drawn = match self.states[idle][0] {
             true => open(spare, 0).total,
             false => Complex::ZERO,

@@ -1,16 +1,18 @@
 //! The limits on a busbar's whole current that its transformers' stand-ins don't already keep:
 //! the ends and the steps of the taps, and the ratings under the current that circulates between unlike ratios.
 
-use super::Regulation;
 use super::chain::{Chain, Disc};
 use super::feeds::Feed;
-use super::travel::{gapless, tap_range};
+use super::travel::{Swing, Travel, gapless, tap_range};
+use super::{MOST_DROP, Regulation};
 use crate::Complex;
 
 /// A disc counts as within another that it passes by this share of its radius.
 const ROUNDING: f64 = 1e-9;
 /// A longer range of taps is judged at this many positions, evenly spaced.
 const MOST_POSITIONS: f64 = 128.0;
+/// About the most reactive power that the network behind a busbar loses at its rating, as a share of that.
+const LOSS_SHARE: f64 = 0.1;
 
 /// One or two discs that the current into a busbar must keep.
 pub(super) struct Guard {
@@ -139,6 +141,7 @@ pub(super) struct Positions<'a> {
     saved: Bank,
     /// The most whole current.
     most: f64,
+    swing: Swing,
 }
 
 impl<'a> Positions<'a> {
@@ -161,7 +164,36 @@ impl<'a> Positions<'a> {
             runs: runs(feeds).unwrap_or_default(),
             saved: Bank::new(feeds.iter().map(|it| it.chain).collect()),
             most: feeds.iter().map(rated).sum(),
+            swing: Swing::default(),
         }
+    }
+
+    /// Leaves room in each step for what fixed outputs swing across the band: the losses, and the
+    /// power of the shunts' `susceptance`. It is an estimate, since [`Travel`] judges the outputs.
+    pub fn allow_for_swing(&mut self, susceptance: f64) {
+        let ([bottom, top], impedance) =
+            (self.regulation.band, (self.saved.b / self.saved.a).norm());
+        let drop = impedance * (top * top - bottom * bottom);
+        self.swing = Swing {
+            fixed: drop * susceptance.max(0.0),
+            per_square: drop * LOSS_SHARE / self.most.min(MOST_DROP / impedance),
+        };
+    }
+
+    pub fn travel(&self, is_shared: bool) -> Travel {
+        let runs = self.runs.iter().filter(|it| is_whole(it));
+        Travel {
+            name: self.step_name(),
+            is_shared,
+            supply: self.regulation.supply,
+            runs: runs
+                .map(|run| run.iter().map(|it| [it.a, it.b]).collect())
+                .collect(),
+        }
+    }
+
+    fn step_name(&self) -> String {
+        format!("the tap step of {}", self.feeds[0].name)
     }
 
     /// Those that the taps can have.
@@ -182,7 +214,7 @@ impl<'a> Positions<'a> {
             let pairs = pairs
                 .filter(move |it| is_whole && it[1] * top >= lowest && it[0] * bottom <= highest);
             pairs
-                .map(|[lower, higher]| bottom * (higher / lower - 1.0))
+                .map(|[lower, higher]| (bottom + self.swing.fixed) * higher / lower - bottom)
                 .fold(0.0, f64::max)
         };
         let step = self.runs.iter().map(|run| in_use(run)).fold(0.0, f64::max);
@@ -285,8 +317,8 @@ impl<'a> Positions<'a> {
             }
         }
         for run in self.runs.iter().filter(|it| is_whole(it)) {
-            let name = format!("the tap step of {}", feeds[0].name);
-            let (part, steps) = gapless(run, regulation, lifted);
+            let name = self.step_name();
+            let (part, steps) = gapless(run, regulation, lifted, self.swing);
             add(name.clone(), tap_range(part, regulation, lifted), false);
             for pair in steps.chunks(2) {
                 add(name.clone(), [pair[0], pair[pair.len() - 1]], false);

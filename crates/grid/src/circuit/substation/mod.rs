@@ -22,6 +22,7 @@ use chain::{Chain, Disc};
 use feeds::Feed;
 use guards::{Allowed, Guard, Positions};
 pub(crate) use scene::Scene;
+pub(crate) use travel::Travel;
 
 /// Transformers in parallel must shift the phase alike, to within this many radians.
 const PHASE_TOLERANCE: f64 = 2e-3;
@@ -59,6 +60,8 @@ pub(crate) struct Substation {
     pub heads: Vec<usize>,
     /// The names of those that keep the ends and the steps of the taps, and are no equipment's rating.
     pub tap_ranges: Vec<String>,
+    /// Each busbar's taps, in the order of the heads.
+    pub travels: Vec<Travel>,
     /// The least and the most P and Q, per unit, of the branches that hang on the high side and feed nothing.
     pub idle: [Complex; 2],
     /// The closed links among those, which the network leaves out.
@@ -87,7 +90,8 @@ impl Scene<'_> {
         let is_current = circuit.edition == Edition::Current;
         let mut feeds = self.feeds(&zone, regulation)?;
         let mut substation = Substation::default();
-        let sections = self.sections(&zone, &feeds)?;
+        let mut parts = self.parts(&zone);
+        let sections = self.sections(&zone, &feeds, &mut parts)?;
         if is_current {
             let mut idle = self.idle_branches(&zone, regulation.supply[1])?;
             for (at, _, high) in self.leaving(&zone) {
@@ -129,7 +133,11 @@ impl Scene<'_> {
             if !is_current {
                 continue;
             }
-            let positions = Positions::new(&bank, regulation);
+            let mut positions = Positions::new(&bank, regulation);
+            if !is_sole {
+                positions.allow_for_swing(self.susceptance(&mut parts, bank[0].ends[1]));
+            }
+            substation.travels.push(positions.travel(!is_sole));
             if let Some(step) = positions.step_past_the_band() {
                 let cause = format!(
                     "a step of its taps moves the busbar by {step:.4} pu, so they can't keep a narrower band: widen interface_voltage_pu"
@@ -265,21 +273,19 @@ impl Scene<'_> {
         Ok(last)
     }
 
-    /// The feeds of each part of the network that only the high side joins to the rest.
-    fn sections(&self, zone: &[bool], feeds: &[Feed]) -> Result<Vec<Vec<usize>>> {
-        let (nodes, links) = (&self.circuit.nodes, &self.circuit.links);
+    /// The feeds of each of the [`parts`](Self::parts).
+    fn sections(
+        &self,
+        zone: &[bool],
+        feeds: &[Feed],
+        parts: &mut Groups,
+    ) -> Result<Vec<Vec<usize>>> {
+        let nodes = &self.circuit.nodes;
         if let Some(node) =
             (0..zone.len()).find(|&it| zone[it] && nodes[it].bus.shunt != Complex::ZERO)
         {
             let cause = "it has a shunt on the high side, whose voltage is unknown";
             return Err(self.not_regulated(&nodes[node].bus.name, cause));
-        }
-        let mut parts = Groups::new(nodes.len());
-        for (at, link) in links.iter().enumerate() {
-            let [from, to] = link.ends();
-            if self.is_closed(at) && !zone[from] && !zone[to] {
-                parts.join(from, to);
-            }
         }
         let mut sections = BTreeMap::<usize, Vec<usize>>::new();
         for (member, feed) in feeds.iter().enumerate() {

@@ -110,6 +110,32 @@ impl<'a> Scene<'a> {
         self.joined(|at| self.circuit.merges(at) || (is_current && self.is_switch(at)))
     }
 
+    /// The parts of the network that only a zone joins to each other.
+    pub(super) fn parts(&self, zone: &[bool]) -> Groups {
+        let mut parts = Groups::new(zone.len());
+        for (at, link) in self.circuit.links.iter().enumerate() {
+            let [from, to] = link.ends();
+            if self.is_closed(at) && !zone[from] && !zone[to] {
+                parts.join(from, to);
+            }
+        }
+        parts
+    }
+
+    /// That of all shunts in a node's part.
+    pub(super) fn susceptance(&self, parts: &mut Groups, node: usize) -> f64 {
+        let (circuit, own) = (self.circuit, parts.leader(node));
+        let both = |at: &usize| circuit.links[*at].branch.shunts.iter().sum::<Complex>().im;
+        let at_node = |node: usize| {
+            // A closed link is met at both its ends.
+            let closed: f64 = self.incident[node].iter().map(both).sum();
+            let hanging: f64 = self.hanging[node].iter().map(both).sum();
+            circuit.nodes[node].bus.shunt.im + closed / 2.0 + hanging
+        };
+        let nodes = (0..circuit.nodes.len()).filter(|&it| parts.leader(it) == own);
+        nodes.map(at_node).sum()
+    }
+
     /// The closed links that leave a zone, each with its end there.
     pub(super) fn leaving(&self, zone: &[bool]) -> impl Iterator<Item = (usize, &'a Link, usize)> {
         let links = self.circuit.links.iter().enumerate();
@@ -120,7 +146,7 @@ impl<'a> Scene<'a> {
             .map(|(at, link)| (at, link, usize::from(zone[link.branch.to])))
     }
 
-    /// Those that leave the high side, but for lines that lead to nothing.
+    /// Those that leave the high side, but for spurs.
     pub(super) fn feeding(&self, zone: &[bool]) -> impl Iterator<Item = (usize, &'a Link, usize)> {
         self.leaving(zone)
             .filter(|&(at, _, high)| self.spur(zone, at, high).is_none())
@@ -141,7 +167,7 @@ impl<'a> Scene<'a> {
         let (links, near) = (&self.circuit.links, self.high_side());
         let zone = self.joined(|at| links[at].equipment == Equipment::Other);
         let (changers, others): (Vec<_>, Vec<_>) = self
-            .leaving(&zone)
+            .feeding(&zone)
             .partition(|(_, link, high)| link.changes_taps(*high));
         let Some((_, changer, _)) = changers.first() else {
             return Ok(());

@@ -1,4 +1,5 @@
-//! Lines that leave the high side and lead to no device, such as a standby cable with joints.
+//! Lines that leave the high side and lead to no device, such as a standby cable with joints, or the
+//! high winding of a spare three-winding transformer.
 
 use std::collections::HashSet;
 
@@ -18,15 +19,20 @@ pub(super) struct Stretch {
 }
 
 impl Scene<'_> {
-    /// All that lies beyond a `link` from its end `near`, if that is a tree of lines and switches alone.
+    /// All that lies beyond a `link` from its end `near`, if that is a tree in which no taps act.
     pub(super) fn spur(&self, zone: &[bool], link: usize, near: usize) -> Option<Vec<Stretch>> {
         let (links, parent) = (&self.circuit.links, None);
         let (mut spur, mut seen) = (vec![Stretch { link, near, parent }], HashSet::new());
         while let Some(&Stretch { link, near, .. }) = spur.get(seen.len()) {
             let (own, parent) = (&links[link], Some(seen.len()));
             let far = own.ends()[1 - near];
-            let is_line = own.equipment == Equipment::Other && own.branch.tap == Complex::ONE;
-            if !is_line || zone[far] || self.occupied[far] || !seen.insert(far) {
+            let is_passive = match own.equipment {
+                Equipment::Other => own.branch.tap == Complex::ONE,
+                // With both others open, its taps have no busbar to follow.
+                Equipment::Winding { .. } => near == 0 && self.closed_at(far).count() == 1,
+                _ => false,
+            };
+            if !is_passive || zone[far] || self.occupied[far] || !seen.insert(far) {
                 return None;
             }
             spur.extend(self.closed_at(far).filter(|&it| it != link).map(|link| {
@@ -60,7 +66,9 @@ impl Scene<'_> {
             let branch = &links[it.link].branch;
             let beyond = fed[at] + branch.shunts[1 - it.near];
             let rise = (1.0 + branch.impedance * beyond).inv();
-            (drawn[at], rises[at]) = (branch.shunts[it.near] + beyond * rise, rise.norm());
+            // Any tap is at the near end.
+            drawn[at] = (branch.shunts[it.near] + beyond * rise) / branch.tap.norm_sqr();
+            rises[at] = (rise / branch.tap).norm();
             if let Some(parent) = it.parent {
                 fed[parent] += drawn[at];
             }
