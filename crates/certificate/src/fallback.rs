@@ -3,6 +3,7 @@
 use grid::{Complex, Day, Period, narrow};
 use num_complex::Complex32;
 
+use crate::peaks::highest_peak;
 use crate::physics::{Model, Prover, Unproven};
 use crate::polygon::dot;
 use crate::{ALLOWED_MISS, Failure};
@@ -11,6 +12,9 @@ use crate::{ALLOWED_MISS, Failure};
 const ROUNDING: f64 = 1e-7;
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
+
+/// The exchange and each bus's voltage, per unit.
+type Flow = (Complex, Vec<Complex>);
 
 /// Each flexible device's output in one period, per unit.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -107,12 +111,8 @@ impl<'a> Judge<'a> {
             }
         }
         // Outputs that follow the voltage can take a bus furthest anywhere on the way.
-        if let Some([low, high]) = &dispatch.ends {
-            for share in (1..STEPS).map(|step| f64::from(step) / f64::from(STEPS)) {
-                let outputs =
-                    Vec::from_iter(low.iter().zip(high).map(|(a, b)| a + (b - a) * share));
-                drawn.push(self.flow(&outputs, day.band[0] + (day.band[1] - day.band[0]) * share)?);
-            }
+        if let Some(ends) = &dispatch.ends {
+            drawn.extend(self.on_the_way(ends)?);
         }
         match self.prove(dispatch) {
             Ok(drifts) => self.check_exchange(&drawn, drifts).map(|()| made),
@@ -121,6 +121,31 @@ impl<'a> Judge<'a> {
             }
             Err(cause) => fail(format!("the stated forecast error: {cause}"), 0.0),
         }
+    }
+
+    /// Judges the line between two ends at even steps, and then at the peaks between those. Gives what
+    /// the busbars draw at each.
+    fn on_the_way(&self, [low, high]: &[Vec<Complex>; 2]) -> Result<Vec<Vec<Complex>>, Failure> {
+        let day = self.day;
+        let at = |share: f64| {
+            let outputs = Vec::from_iter(low.iter().zip(high).map(|(a, b)| a + (b - a) * share));
+            self.solve(&outputs, day.band[0] + (day.band[1] - day.band[0]) * share)
+        };
+        let steps = (0..=STEPS).map(|step| at(f64::from(step) / f64::from(STEPS)));
+        let steps: Vec<Flow> = steps.collect::<Result<_, _>>()?;
+        let excesses = |it: &Flow| day.network.excesses(&it.1).map(|it| it.amount).collect();
+        let mut peaks = vec![highest_peak(&Vec::from_iter(steps.iter().map(excesses)))];
+        let mut drawn = Vec::from_iter(steps.iter().map(|it| day.by_busbar(it)));
+        for (side, _) in day.exchange.sides() {
+            for busbar in 0..drawn[0].len() {
+                let parts = drawn.iter().map(|it| vec![dot(side, it[busbar])]);
+                peaks.push(highest_peak(&Vec::from_iter(parts)));
+            }
+        }
+        for share in peaks.into_iter().flatten() {
+            drawn.push(day.by_busbar(&at(share)?));
+        }
+        Ok(drawn)
     }
 
     /// Takes what each busbar draws at some voltages. Each may stand at its own worst, and forecast
@@ -169,13 +194,18 @@ impl<'a> Judge<'a> {
 
     /// The exchange in MVA, by busbar.
     fn flow(&self, outputs: &[Complex], voltage: f64) -> Result<Vec<Complex>, Failure> {
+        Ok(self.day.by_busbar(&self.solve(outputs, voltage)?))
+    }
+
+    /// A power flow that keeps the network's limits.
+    fn solve(&self, outputs: &[Complex], voltage: f64) -> Result<Flow, Failure> {
         let network = &self.day.network;
-        let Some(flow @ (_, voltages)) = &self.day.solve(&self.figures, outputs, voltage) else {
+        let Some(flow) = self.day.solve(&self.figures, outputs, voltage) else {
             return fail("voltage collapse".into(), 0.0);
         };
-        let worst = network.worst_limit(voltages);
+        let worst = network.worst_limit(&flow.1);
         match worst.amount <= ROUNDING {
-            true => Ok(self.day.by_busbar(flow)),
+            true => Ok(flow),
             false => fail(network.describe(worst.limit), 0.0),
         }
     }

@@ -19,6 +19,7 @@ mod flows;
 mod frame;
 pub mod outer;
 mod packed;
+mod peaks;
 pub mod physics;
 mod recheck;
 mod spool;

@@ -374,7 +374,7 @@ impl Day {
             let mut energy = store.energy - store.drain(outputs[store.device].re);
             if device.kind == Kind::Charger {
                 // The vehicles still want what their limit clips off.
-                let planned = device.power.re * self.profiles[0][device.profile];
+                let planned = device.power.re * self.profiles[0][device.profile].min(1.0);
                 energy += PERIOD_HOURS * planned;
             }
             (device.id.clone(), energy * self.network.base_mva)

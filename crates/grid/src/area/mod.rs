@@ -213,7 +213,8 @@ impl Area {
     pub fn clipped_chargers(&self, start: Timestamp) -> Result<BTreeMap<String, f64>> {
         let row = self.forecast.rows(start, 1)?.start;
         let share = |profile| {
-            (self.forecast.profile(profile)).map(|it| it.map_or(1.0, |it| it.values[row]))
+            (self.forecast.profile(profile))
+                .map(|it| it.map_or(1.0, |it| it.values[row].clamp(0.0, 1.0)))
         };
         let mut clipped = BTreeMap::new();
         for charger in self.devices.iter().filter(|it| it.kind == Kind::Charger) {

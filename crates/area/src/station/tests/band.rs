@@ -276,9 +276,7 @@ async fn a_charger_that_is_never_read_stays_within_its_leeway_and_is_named_when_
     assert!(!plant.rig.status().warnings.contains_key("charge.csv"));
 }
 
-/// A known issue: `journal/bugs/peak-between-samples-missed.md`.
 #[test]
-#[should_panic(expected = "the peak is misjudged")]
 fn outputs_that_follow_the_voltage_are_judged_where_they_take_a_bus_furthest() {
     for low in [0.5, 0.52, 0.54, 0.56] {
         let mut day = day_of(

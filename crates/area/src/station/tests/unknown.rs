@@ -392,9 +392,7 @@ async fn a_start_that_was_never_answered_is_told_from_a_standbys() {
     }
 }
 
-/// A known issue: `journal/bugs/share-over-one-puts-charger-behind.md`.
 #[tokio::test]
-#[should_panic(expected = "it counts as behind")]
 async fn a_charger_that_draws_its_rating_is_on_a_plan_of_more() {
     for has_orders in [false, true] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
