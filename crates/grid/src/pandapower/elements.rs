@@ -55,21 +55,12 @@ fn is_named(row: Row, starts: &str) -> bool {
     })
 }
 
-/// Any hint counts, since a plant that is taken as firm gets no room for its error.
-fn hints_at_weather(row: Row, columns: &[&str]) -> bool {
-    let stems = || SOLAR.split(' ').chain(WIND.split(' '));
-    let mut names = columns.iter().map(|it| row.text(it).to_lowercase());
-    names.any(|name| stems().any(|stem| name.contains(stem)))
-}
-
+/// Any hint of the weather counts here, since a firm plant gets no room for its error.
 fn is_firm(row: Row) -> bool {
     let names_fuel = |name: &String| words(name).next().is_some_and(is_fuel);
-    names(row).iter().any(names_fuel) && !hints_at_weather(row, &["type", "profile"])
-}
-
-/// Whether a flexible plant with a least output may be taken for a machine, which is firm too.
-fn may_be_machine(row: Row) -> bool {
-    is_firm(row) || !hints_at_weather(row, &["type", "profile", "name"])
+    let mut weather = SOLAR.split(' ').chain(WIND.split(' '));
+    let names = names(row);
+    names.iter().any(names_fuel) && !weather.any(|stem| names.iter().any(|it| it.contains(stem)))
 }
 
 /// The least and greatest power given, as far as the columns `min_NAME` and `max_NAME` state them.
@@ -172,9 +163,7 @@ impl Terms {
             _ if is_wind => Kind::Wind,
             _ if is_named(row, SOLAR) => Kind::Solar,
             _ if !is_marked => Kind::Load,
-            _ if is_current && row.optional("min_p_mw")? > Some(0.0) && may_be_machine(row) => {
-                Kind::Chp
-            }
+            _ if is_current && row.optional("min_p_mw")? > Some(0.0) && is_firm(row) => Kind::Chp,
             _ => Kind::Solar,
         })
     }

@@ -83,12 +83,13 @@ impl Table {
         })
     }
 
-    /// A row that was added by hand may have another delimiter than the file.
+    /// A row that was added by hand may have another delimiter than the file, or stand in one cell.
     fn refuse_titles(&self, is_data: impl Fn(&StringRecord) -> bool) -> Result<()> {
         for title in &self.titles {
             let line = Vec::from_iter(title).join(&char::from(self.delimiter).to_string());
-            let others = DELIMITERS.into_iter().filter(|&it| it != self.delimiter);
-            let others = others.filter_map(|it| records(&line, it).records().next()?.ok());
+            let others = DELIMITERS
+                .into_iter()
+                .filter_map(|it| records(&line, it).records().next()?.ok());
             if let Some(row) = [title.clone()].into_iter().chain(others).find(&is_data) {
                 let cause = format!(
                     "the row that starts with {} is above it, yet looks like data: move it down, or remove it",

@@ -132,12 +132,13 @@ fn a_fuelled_plant_whose_name_starts_like_the_weathers_is_not_offered() {
 }
 
 #[test]
-fn a_plant_with_a_least_output_is_no_machine_if_anything_hints_at_the_weather() {
+fn a_plant_with_a_least_output_is_a_machine_only_if_it_names_a_fuel() {
     for ([kind, profile, name], expected) in [
         (["Rooftop PV", "", ""], Kind::Solar),
         (["Photovoltaic", "water_works_roof", ""], Kind::Solar),
         (["wye", "", "RooftopPV 3"], Kind::Solar),
-        (["wye", "", "Mill"], Kind::Chp),
+        (["WT", "", ""], Kind::Solar),
+        (["", "", "Mill"], Kind::Solar),
         (["CHP", "", "Swindon"], Kind::Chp),
     ] {
         let cells = json!({"type": kind, "profile": profile, "name": name, "controllable": true, "min_p_mw": 0.2});

@@ -139,7 +139,7 @@ fn a_simbench_grid_follows_its_profiles_whether_or_not_it_is_made_flexible() {
 fn controllers_series_of_any_step_become_periods() {
     let hours = json!([1_798_758_000_000_i64, 1_798_761_600_000_i64]);
     let hourly = frame(json!([7]), hours, json!([[1.5], [0.5]]));
-    let chp = json!({"controllable": true, "min_p_mw": 0.5, "scaling": 0.5, "q_mvar": 0.4,
+    let chp = json!({"type": "CHP", "controllable": true, "min_p_mw": 0.5, "scaling": 0.5, "q_mvar": 0.4,
         "min_q_mvar": -0.3, "max_q_mvar": 0.3});
     let net = controlled(
         town().with("sgen", chp),
@@ -320,6 +320,9 @@ fn labels_may_count_the_time_that_has_passed_in_any_usual_unit() {
         json!(["00:00", "01:00", "02:00"]),
         json!(["00:30", "00:15", "00:00"]),
         json!([0, 900, 1801]),
+        // Seconds since 1970, whose gap is that of minutes or of steps.
+        json!([1_811_844_000, 1_811_844_015, 1_811_844_030]),
+        json!([1_811_844_000, 1_811_844_001, 1_811_844_002]),
         json!(["PT0M", "PT15M", "PT45M"]),
         json!([0.0, 0.33, 0.67]),
     ] {

@@ -317,6 +317,7 @@ fn a_title_with_a_number_is_told_from_a_device_with_blank_cells() {
         "mill,99,load,1",
         ",2,load,1",
         "mill;2;load;1,5;",
+        "\"mill,2,load,1\"",
     ] {
         above(row).is_refused(&["above"]);
     }

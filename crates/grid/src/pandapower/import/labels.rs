@@ -92,7 +92,13 @@ fn first_step(labels: &[&Value], minutes: f64) -> Option<f64> {
     };
     // Steps, hours, minutes, seconds, and the milliseconds that pandas saves elapsed time in.
     let gaps = [1.0, minutes / 60.0, minutes, minutes * 60.0, minutes * 6e4];
-    let gap = gaps.into_iter().find(is_spaced)?;
+    // No other count gets as far as the seconds since 1970.
+    let gaps = if start < LEAST_SECONDS {
+        &gaps[..]
+    } else {
+        &gaps[4..]
+    };
+    let gap = gaps.iter().copied().find(is_spaced)?;
     let whole = Some((start / gap).round()).filter(|it| is_near(start, it * gap, gap));
     Some(whole.unwrap_or(start / gap))
 }
