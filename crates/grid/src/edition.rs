@@ -1,7 +1,7 @@
 //! Which release's meaning an area's files are given.
 
 use crate::day::digest_of;
-use crate::{Area, AreaFiles, Conditions, Day};
+use crate::{Area, AreaFiles, Conditions, Day, Kind};
 
 /// A stored proof holds only for the day that its files meant when it was made, so the version of
 /// its evidence names an edition. The earlier ones serve only to prove such summaries again.
@@ -85,11 +85,17 @@ impl Day {
     /// A hash of all that a proof of its set reads, but for which loads may fall short.
     fn substance(&self) -> [u8; 32] {
         let loads = Vec::from_iter(self.loads.iter().map(|it| (it.bus, it.power, it.profiles)));
+        // The rule for a CHP plant's limit counts only by the ranges that it gives.
+        let (mut devices, mut ranges) = (self.devices.clone(), Vec::new());
+        for plant in devices.iter_mut().filter(|it| it.kind == Kind::Chp) {
+            ranges.extend(self.profiles.iter().map(|row| plant.range(row)));
+            plant.keeps_its_limit = false;
+        }
         digest_of(&(
             (&self.network, &self.split_busbars, &self.exchange),
             (&self.area, self.band, self.forecast_error),
             (self.start, self.periods, &self.profiles),
-            (loads, &self.devices, &self.stores),
+            (loads, devices, ranges, &self.stores),
         ))
     }
 }

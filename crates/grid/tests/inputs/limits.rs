@@ -370,3 +370,16 @@ fn a_day_asks_no_more_than_an_earlier_editions_unless_its_busbars_are_now_split(
     now.split_busbars = vec![0, 1];
     assert!(!now.asks_no_more_than(&then));
 }
+
+#[test]
+fn a_chp_plant_asks_more_than_an_earlier_editions_only_if_its_range_differs() {
+    for (limit, is_same) in [("", true), ("cars", false)] {
+        let mut sample = sample();
+        sample.devices =
+            format!("id,bus,kind,p_mw,q_mvar,p_min_mw,limit_profile\na,2,chp,5,1,4.9,{limit}");
+        let (files, periods) = (sample.files(), all_periods(&sample.area()));
+        let [now, then] =
+            [Edition::Current, Edition::Second].map(|it| files.day_as(it, &periods).unwrap());
+        assert_eq!(now.asks_no_more_than(&then), is_same, "{limit}");
+    }
+}
