@@ -8,7 +8,8 @@ State: fixed. Rank 2.
 - **Cause:** `overlap` in `crates/grid/src/circuit/substation/travel.rs` took the same power at both ends of the band. Outputs, shunts and losses all follow the voltage.
 - **Fix:** `dispatch` and a running area's judge test the taps exactly, with the power that the outputs draw at each end. The judge does so for a sole busbar too. Where the exchange is shared,
   the probes have one dispatch for the whole band, and the guard leaves room for shunts and losses. [The argument](../../docs/internals/substations.md#a-power-that-follows-the-voltage).
-- **Cost:** Of 30 random substations, most sets lost under 4% of their area, and one 13%. Of 120, two are refused, since a capacitor widens a step past their band.
-  `dispatch` follows the series twice more for each such busbar. A day whose centre needs outputs for each end may still have a certified exchange refused. That wasn't seen.
+  A margin alone failed: `dispatch` had to refuse certified exchanges in 11 of 27 random substations.
+- **Cost:** In 29 random substations with a shared exchange, the set lost 2% at the median and 13% at worst. Of 120, two are refused, since a capacitor widens a step past their band.
+  `dispatch` follows the series twice more for each such busbar. It [may refuse a certified exchange](certified-exchange-refused-for-tap-step.md).
 - **Test:** `crates/summariser/tests/summaries/tap_steps.rs`. Its tests of the set, `dispatch` and the judge were seen to fail without the fix.
-  In a run by hand on the fix's last draft, pandapower's tap controller came to rest within the band in all 118 random substations that got a set, and `dispatch` refused no exchange. Before, it failed to in 11 of 30.
+  In a run by hand on the fix's last draft, pandapower's tap controller came to rest within the band in all 118 random substations that got a set. Before the fix, it failed to in 11 of 30.

@@ -105,7 +105,8 @@ impl<'a> Judge<'a> {
         }
         if let [_, low, high] = &drawn[..] {
             let ends = [(dispatch.at_end(0), &low[..]), (dispatch.at_end(1), high)];
-            let jumping = |busbar| day.jumping_taps(&self.figures, busbar, ends);
+            let jumping =
+                |busbar| day.jumping_taps((0, &self.figures), self.model.is_some(), busbar, ends);
             if let Some(taps) = (0..low.len()).find_map(jumping) {
                 return fail(taps.into(), 0.0);
             }

@@ -8,10 +8,17 @@ use crate::{Complex, Day, Period, PowerFlow};
 const FREE_CURVE_MVA: f64 = 5e-4;
 /// The taps are judged to within the drop that those 1 kVA cause.
 const FREE_TRADE_MVA: f64 = 1e-3;
+/// The taps are judged in this many directions of forecast error, which leave out 0.5% of it.
+const ERROR_DIRECTIONS: u8 = 32;
 
 impl Day {
     /// For each device, the place of its busbar among the split ones. Any other counts as the first's.
     pub fn busbars_of_devices(&self) -> Vec<usize> {
+        let places = self.busbars_of_buses();
+        self.devices.iter().map(|it| places[it.bus]).collect()
+    }
+
+    fn busbars_of_buses(&self) -> Vec<usize> {
         let network = &self.network;
         let mut neighbours = vec![Vec::new(); network.buses.len()];
         for branch in network.branches.iter().filter(|it| it.from != 0) {
@@ -26,7 +33,7 @@ impl Day {
                 due.extend(std::mem::take(&mut neighbours[bus]));
             }
         }
-        self.devices.iter().map(|it| places[it.bus]).collect()
+        places
     }
 
     /// The same day for power flows alone. With the interface at the first of `voltages`, each split
@@ -65,9 +72,11 @@ impl Day {
 
     /// Names a busbar's taps, if at some supply no position of them keeps the band. Each of the `ends`
     /// has the outputs with the busbar at that end of the band, and what is then drawn [by busbar](Self::by_busbar).
+    /// If it `may_err`, they must keep it within the stated errors too.
     pub fn jumping_taps(
         &self,
-        figures: &Period,
+        (period, figures): (usize, &Period),
+        may_err: bool,
         busbar: usize,
         ends: [(&[Complex], &[Complex]); 2],
     ) -> Option<&str> {
@@ -77,7 +86,38 @@ impl Day {
             0 => drawn[0] / base + self.injections(figures, outputs)[0],
             _ => drawn[busbar] / base,
         });
-        (!travel.keeps(self.band, drawn, FREE_TRADE_MVA / base)).then_some(&travel.name)
+        let mut errors = vec![Complex::ZERO];
+        if may_err && travel.has_steps() {
+            errors.extend(self.errors_at(period, figures, busbar, ends.map(|it| it.0)));
+        }
+        let keeps =
+            |error| travel.keeps(self.band, drawn.map(|it| it + error), FREE_TRADE_MVA / base);
+        (!errors.into_iter().all(keeps)).then_some(&travel.name)
+    }
+
+    /// Points round all that forecast error can add to what a busbar draws, but for the losses.
+    fn errors_at(
+        &self,
+        period: usize,
+        figures: &Period,
+        busbar: usize,
+        outputs: [&[Complex]; 2],
+    ) -> Vec<Complex> {
+        if self.forecast_error == Default::default() {
+            return Vec::new();
+        }
+        let places = self.busbars_of_buses();
+        // Bus 0 is the high side.
+        let behind = |by_bus: &[f64]| -> f64 {
+            let buses = by_bus.iter().zip(&places).skip(1);
+            buses.filter(|it| *it.1 == busbar).map(|it| it.0).sum()
+        };
+        let asked = |device: usize| outputs[0][device].re.max(outputs[1][device].re);
+        let radius = behind(&figures.uncertainty);
+        let lack = behind(&self.shortfall_within(period, asked));
+        let turns = (0..ERROR_DIRECTIONS).map(|it| f64::from(it) / f64::from(ERROR_DIRECTIONS));
+        let round = turns.map(|it| Complex::from_polar(radius, std::f64::consts::TAU * it));
+        round.flat_map(|it| [it, it + lack]).collect()
     }
 
     /// About how far inside each limit on the exchange a setpoint must lie, in MVA, for a running area

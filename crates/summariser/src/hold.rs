@@ -165,9 +165,13 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
         && let Some(blend) = borrowed::dispatch_for(day, target)
     {
         let ways = [blend.middle.clone().into(), blend];
-        let mut safe = ways.into_iter().filter_map(|it| try_out(judge, it));
-        if let Some(exact) = safe.find(|it| (it.exchange - target).norm() <= ALLOWED_MISS) {
-            return Ok(exact);
+        for other in ways.into_iter().filter_map(|it| try_out(judge, it)).map(Ok) {
+            if miss(&other) <= ALLOWED_MISS {
+                return other;
+            }
+            if miss(&other) < miss(&best) - ALLOWED_MISS {
+                best = other;
+            }
         }
     }
     best.or_else(|error| short_of(day, judge, target).ok_or(error))

@@ -35,7 +35,9 @@ impl Course<'_> {
             let [low, high] = day.band.map(|it| at_end(it).unwrap_or_default());
             for (period, (low, high)) in low.iter().zip(&high).enumerate() {
                 let ends = [low, high].map(|(outputs, drawn)| (&outputs[..], &drawn[..]));
-                if let Some(taps) = day.jumping_taps(&day.period(period), busbar, ends) {
+                if let Some(taps) =
+                    day.jumping_taps((period, &day.period(period)), true, busbar, ends)
+                {
                     return Err(Failure {
                         period,
                         limit: taps.into(),
