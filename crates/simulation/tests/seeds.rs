@@ -5,7 +5,7 @@ use rayon::prelude::*;
 
 #[test]
 fn a_quick_share_of_seeds_breaks_no_promise() {
-    (0..96).into_par_iter().for_each(|seed| {
+    (0..99).into_par_iter().for_each(|seed| {
         let verdict = simulate(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
         assert!(verdict.schedules >= 2 && verdict.versions >= 8);
@@ -14,7 +14,7 @@ fn a_quick_share_of_seeds_breaks_no_promise() {
 
 #[test]
 fn bad_input_beside_faults_harms_only_those_that_get_it() {
-    (0..48).into_par_iter().for_each(|seed| {
+    (0..50).into_par_iter().for_each(|seed| {
         let verdict = simulate_bad_input(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
         assert!(verdict.schedules >= 5 && verdict.history.contains("refused"));
