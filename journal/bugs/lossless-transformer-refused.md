@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** `Complex::is_normal` asks that both parts aren't zero.
 - **Fix:** Only the impedance's size is tested.
 - **Cost:** None.
-- **Test:** `a_transformer_with_no_resistance_regulates` in `crates/grid/tests/inputs/taps.rs`. The tests in `crates/summariser/tests/summaries/tap_steps.rs` have such transformers too, and were seen to fail without the fix.
+- **Test:** `a_transformer_with_no_resistance_regulates` in `crates/grid/tests/inputs/taps.rs`, seen to fail without the fix. Its first draft did not, since a phase shift gave the impedance a real part.

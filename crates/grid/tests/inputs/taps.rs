@@ -459,7 +459,7 @@ fn a_spare_with_three_windings_that_is_live_from_the_high_side_is_idle() {
 
 #[test]
 fn a_transformer_with_no_resistance_regulates() {
-    let lossless = json!({"vkr_percent": 0, "pfe_kw": 0, "i0_percent": 0});
+    let lossless = json!({"vkr_percent": 0, "pfe_kw": 0, "i0_percent": 0, "shift_degree": 0});
     assert_safe_and_tight(&bank(&[lossless]));
 }
 
