@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use disk::{Disk, Format, offload};
 use tokio::sync::{Mutex, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::consensus::{LogId, Machine, position_of};
 use crate::rule::{Position, ReplicaId};
@@ -21,6 +21,8 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
+const CHECK_EVERY: Duration = Duration::from_secs(30);
 
 /// A position, and the members there.
 pub type Mark = (Position, BTreeSet<ReplicaId>);
@@ -29,7 +31,8 @@ pub struct Landmark {
     keys: Arc<dyn Disk>,
     machine: Machine,
     latest: watch::Sender<Option<Mark>>,
-    writing: Mutex<()>,
+    /// When the file was last seen to hold that. `None` if it has yet to be written.
+    seen_at: Mutex<Option<Instant>>,
 }
 
 impl Landmark {
@@ -43,7 +46,7 @@ impl Landmark {
             keys,
             machine,
             latest: watch::Sender::new(saved),
-            writing: Mutex::new(()),
+            seen_at: Mutex::new(Some(Instant::now())),
         }
     }
 
@@ -52,9 +55,14 @@ impl Landmark {
         self.latest.borrow().clone()
     }
 
-    /// Brings the note up to date, and returns the entry that set the members whom it vouches for.
-    pub async fn update(&self) -> Option<LogId> {
-        let _turn = self.writing.lock().await;
+    /// Makes sure of the note, and returns the entry that set the members whom it vouches for.
+    pub async fn store(&self) -> io::Result<Option<LogId>> {
+        self.update(Duration::ZERO).await
+    }
+
+    /// A file that was seen to be right within `trusted_for` is not read again.
+    async fn update(&self, trusted_for: Duration) -> io::Result<Option<LogId>> {
+        let mut seen_at = self.seen_at.lock().await;
         let (members, set_by, last) = {
             let applied = self.machine.applied();
             (
@@ -66,24 +74,30 @@ impl Landmark {
         let era = last.map(|last| position_of(last).start_of_era());
         let reached = set_by.map(position_of).max(era);
         if let Some(reached) = reached.filter(|&it| Some(it) > self.mark().map(|it| it.0)) {
-            let mark = (reached, members);
-            let copy = mark.clone();
-            let saved: io::Result<()> =
-                offload(&self.keys, move |keys| FORMAT.save(keys, FILE, &copy)).await;
-            // Keys may be mounted read-only, which must not stop a replica.
-            if let Err(error) = saved {
-                tracing::warn!(%error, "can't note the members in the identity folder, so a state folder from before they changed would go unnoticed");
-            }
-            self.latest.send_replace(Some(mark));
+            self.latest.send_replace(Some((reached, members)));
+            *seen_at = None;
         }
-        set_by
+        let is_due = seen_at.is_none_or(|at| at.elapsed() >= trusted_for);
+        if let Some(mark) = self.mark().filter(|_| is_due) {
+            // After a failed sync, the file may read well and yet not be on the disk.
+            if seen_at.take().is_none() || Self::read(&self.keys).await.as_ref() != Some(&mark) {
+                offload(&self.keys, move |keys| FORMAT.save(keys, FILE, &mark)).await?;
+            }
+            *seen_at = Some(Instant::now());
+        }
+        Ok(set_by)
     }
 
-    /// Runs for ever.
+    /// Runs for ever. Keys may be mounted read-only, which must not stop a replica.
     pub async fn keep_up(&self) {
+        let mut has_failed = false;
         loop {
-            self.update().await;
-            sleep(LOOK_EVERY).await;
+            let updated = self.update(CHECK_EVERY).await;
+            if let (Err(error), false) = (&updated, has_failed) {
+                tracing::warn!(%error, "can't write `landmark` in the identity folder, so this replica can't vouch for a change of members");
+            }
+            has_failed = updated.is_err();
+            sleep(if has_failed { RETRY_EVERY } else { LOOK_EVERY }).await;
         }
     }
 }

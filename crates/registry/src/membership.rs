@@ -131,13 +131,15 @@ impl Members {
             let each = voters.iter().filter(|_| must_all_know(voters.len()));
             for &voter in each {
                 knows(voter).await.with_context(|| {
-                    format!("replica {id} can't vote while replica {voter} is away: start that one or remove it, and ask again")
+                    format!("replica {id} can't vote while replica {voter} is away, or can't write in its identity folder: start, mend or remove that one, and ask again")
                 })?;
             }
             let enough = knows(id).await.is_some() && holds_for_majority(&voters, knows).await;
             ensure!(
                 enough,
-                Unavailable::because("too few replicas have stored the members yet")
+                Unavailable::because(
+                    "too few replicas have stored the members yet: each must be able to write in its identity folder"
+                )
             );
         }
         Ok(self.change(Change::Promote(id), &seen).await?)
@@ -157,7 +159,7 @@ impl Members {
             };
             ensure!(
                 holds_for_majority(&staying, is_whole).await,
-                "without replica {id}, no majority is running and holds every payload"
+                "without replica {id}, no majority is running and holds every payload, and can write in its identity folder"
             );
         }
         // Even if it is no member, so that an earlier order to add it is overtaken.
@@ -184,7 +186,7 @@ impl Members {
     /// The answer to [`StoredMembers`].
     pub async fn stored(&self) -> anyhow::Result<Option<LogId>> {
         self.node.raft()?;
-        let set_by = self.landmark.update().await;
+        let set_by = self.landmark.store().await?;
         self.node.log.flush().await?;
         Ok(set_by)
     }

@@ -106,9 +106,13 @@ impl Recovery {
     }
 
     /// This replica's answer to one that is starting.
-    pub fn answer(&self) -> io::Result<Holdings> {
+    pub async fn answer(&self) -> io::Result<Holdings> {
+        let may_forget = !self.peers.has_saved_boots().await;
         Ok(Holdings {
-            answer: self.own_answer(self.node.has_joined()),
+            answer: Answer {
+                may_forget,
+                ..self.own_answer(self.node.has_joined())
+            },
             addresses: self.log.addresses(),
             log_bytes: self.log.bytes()?,
         })
@@ -120,6 +124,7 @@ impl Recovery {
         let image = self.log.image();
         Answer {
             running,
+            may_forget: false,
             ballot: image.ballot,
             last: image.last(),
             cluster: image.name(),
@@ -414,6 +419,11 @@ impl Recovery {
             tracing::warn!(
                 ?silent,
                 "waiting to be added, or for the others: the cluster that answers lacks most of the replicas in this config"
+            );
+        } else if let Some(id) = round.forgetful().next() {
+            tracing::warn!(
+                ?silent,
+                "waiting for replica {id} to save word of this start: is its disk full or stuck?"
             );
         } else if self.peers.others().is_empty() {
             tracing::warn!("waiting to be formed: `replicas` in the config lists no other to ask");

@@ -92,7 +92,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
             own.fetcher.fetch_archive(&archive, voters).await?;
             own.node.install(call).await?
         },
-        _call: Recover => own.recovery.answer()?,
+        _call: Recover => own.recovery.answer().await?,
         _call: CopyLog => own.node.log.image(),
         _call: Override => own.recovery.force(),
         _call: StoredMembers => own.members.stored().await?,

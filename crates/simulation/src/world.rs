@@ -255,6 +255,12 @@ impl World {
         }
     }
 
+    /// The disk that holds a machine's key.
+    pub fn keys(&self, name: &str) -> &SimulatedDisk {
+        let machine = &self.machines[name];
+        machine.keys.as_ref().unwrap_or(&machine.disk)
+    }
+
     /// Stops a machine, and gives it a copy of a disk from elsewhere.
     pub fn swap_disk(&mut self, name: &str, disk: &SimulatedDisk) {
         self.kill(name, Loss::Wipe);

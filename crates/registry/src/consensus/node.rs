@@ -117,9 +117,8 @@ impl Node {
     pub fn stranded_behind(&self) -> Option<ReplicaId> {
         let voters = self.log.voters();
         let is_voter = |id| voters.iter().any(|set| set.contains(&id));
-        let outlooks = (self.reach.outlooks().into_iter()).filter(|&(id, _)| is_voter(id));
-        let (best, source) = outlooks.map(|(id, it)| (it.unled_at, id)).max()?;
-        let is_stranded = best > self.log.last()
+        let (best, source) = self.reach.best_unled(is_voter)?;
+        let is_stranded = Some(best) > self.log.last()
             && self.is_unled()
             && is_voter(self.id)
             && (self.reach).is_majority(self.id, &voters, |it| it.unled_at.is_some());

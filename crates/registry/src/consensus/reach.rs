@@ -77,8 +77,16 @@ impl Reach {
         lost.map(|(&id, _)| id).collect()
     }
 
-    pub fn outlooks(&self) -> BTreeMap<ReplicaId, Outlook> {
-        self.probed().outlooks.clone()
+    /// The best log of the voters that have no leader. Any other replica may hold a rehearsal's.
+    pub fn best_unled(
+        &self,
+        is_voter: impl Fn(ReplicaId) -> bool,
+    ) -> Option<(Position, ReplicaId)> {
+        let outlooks = &self.probed().outlooks;
+        let voters = outlooks.iter().filter(|&(&id, _)| is_voter(id));
+        voters
+            .filter_map(|(&id, it)| Some((it.unled_at?, id)))
+            .max()
     }
 
     /// Whether `me` and those of the replicas within its reach that `agree` are a majority.
@@ -97,4 +105,21 @@ impl Reach {
     fn probed(&self) -> MutexGuard<'_, Probed> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+#[test]
+fn a_stranded_replica_looks_only_at_the_logs_of_voters() {
+    let reach = Reach::default();
+    for id in 2..=4 {
+        let unled_at = Some(Position {
+            written_under: Default::default(),
+            index: id,
+        });
+        let lost = BTreeSet::new();
+        reach
+            .probed()
+            .outlooks
+            .insert(id, Outlook { lost, unled_at });
+    }
+    assert_eq!(reach.best_unled(|id| id <= 3).map(|it| it.1), Some(3));
 }

@@ -37,12 +37,13 @@ impl Former {
         life
     }
 
-    /// Two calls must not overlap.
-    pub(super) async fn save(&self, boots: Vec<Boot>) {
+    /// Says whether the first folder has them, whose word on the others counts. Two calls must not overlap.
+    pub(super) async fn save(&self, boots: Vec<Boot>) -> bool {
         let save = |disk| {
             let boots = boots.clone();
             offload(disk, move |disk| FORMAT.save(disk, BOOTS_FILE, &boots))
         };
-        join_all(self.0.iter().map(save)).await;
+        let saved = join_all(self.0.iter().map(save)).await;
+        saved.first().is_some_and(Result::is_ok)
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use protocol::{Error, Transport};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, SetOnce, watch};
 use tokio::time::timeout;
 
 pub(crate) use call::call;
@@ -28,6 +28,8 @@ use call::{Envelope, Era, News, Response};
 const BYTES_A_SECOND: f64 = 250e3;
 /// A leader ignores an order to stand that meets its victory, so a void ballot is looked for again.
 const VOID_EVERY: Duration = Duration::from_millis(100);
+/// Well within the timeout of the answer that waits for it.
+const SAVED_WITHIN: Duration = Duration::from_millis(300);
 
 #[derive(Debug, thiserror::Error)]
 #[error("it holds the history of another cluster")]
@@ -48,6 +50,8 @@ pub struct Peers {
     known: Mutex<Known>,
     new_boot: Notify,
     unsaved: Notify,
+    /// The boots that its next start would recall.
+    saved: watch::Sender<Option<Fingerprint>>,
     ousted: SetOnce<String>,
 }
 
@@ -98,6 +102,7 @@ impl Peers {
             }),
             new_boot: Notify::new(),
             unsaved: Notify::new(),
+            saved: watch::Sender::new(None),
             ousted: SetOnce::new(),
         }
     }
@@ -186,11 +191,27 @@ impl Peers {
     /// Keeps what it knows of boots for its next start.
     pub async fn save_boots(&self) {
         let former = self.former.lock().await;
-        let boots = {
+        let (boots, fingerprint) = {
             let Known { life, rivals, .. } = &*self.known();
-            [life.to_save(), rivals.clone()].concat()
+            (
+                [life.to_save(), rivals.clone()].concat(),
+                life.boots().fingerprint(),
+            )
         };
-        former.save(boots).await;
+        if former.save(boots).await {
+            self.saved.send_replace(Some(fingerprint));
+        }
+    }
+
+    /// Whether its next start would recall these boots. It gives the disk a moment.
+    pub async fn has_saved_boots(&self) -> bool {
+        let (mut saved, boots) = (self.saved.subscribe(), Some(self.fingerprint()));
+        if *saved.borrow() != boots {
+            self.unsaved.notify_one();
+        }
+        timeout(SAVED_WITHIN, saved.wait_for(|it| *it == boots))
+            .await
+            .is_ok()
     }
 
     /// Runs for ever.

@@ -125,6 +125,8 @@ impl Position {
 pub struct Answer {
     /// Whether it has finished its own recovery.
     pub running: bool,
+    /// Whether it has yet to save the boots under which it answers.
+    pub may_forget: bool,
     pub ballot: Ballot,
     /// `None` for an empty log.
     pub last: Option<Position>,
@@ -254,7 +256,13 @@ impl Round {
     pub fn safe_choice(&self) -> Option<Choice> {
         let mut choice = self.best_so_far()?;
         let voters = &self.answers[&choice.source].voters;
-        let running = |id| self.answers.get(&id).map(|answer| answer.running);
+        let vouches = |id| !self.forgetful().any(|it| it == id);
+        let running = |id| {
+            self.answers
+                .get(&id)
+                .filter(|_| vouches(id))
+                .map(|it| it.running)
+        };
         if !are_enough(voters, running) || self.doubt(choice).is_some() {
             return None;
         }
@@ -263,6 +271,13 @@ impl Round {
             choice.ballot = choice.ballot.max(mark.written_under).in_a_new_era(0);
         }
         Some(choice)
+    }
+
+    /// A start on an empty or a restored disk may replace a process that runs on. These replicas
+    /// could restart, forget the replacement, and count that process again.
+    pub fn forgetful(&self) -> impl Iterator<Item = ReplicaId> {
+        let is_new = self.says(self.me, |it| it.last.is_none() || it.is_restored);
+        (self.answers.iter()).filter_map(move |(&id, it)| (is_new && it.may_forget).then_some(id))
     }
 
     fn says(&self, id: ReplicaId, what: impl FnOnce(&Answer) -> bool) -> bool {

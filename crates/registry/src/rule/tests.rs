@@ -236,3 +236,15 @@ fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
         "nameless-trial-outranks-live"
     );
 }
+
+/// The trial was of 3, 4 and 5. A fix must tell this from `a_landmark_that_names_silent_replicas_is_waited_for`.
+#[test]
+#[should_panic = "outsiders-landmark-blocks-power-up"]
+fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
+    let spare = Answer {
+        landmark_members: [3, 4, 5].into(),
+        ..with_later_landmark(Answer::default())
+    };
+    let choice = round(1, &[live(false), live(false), spare]).safe_choice();
+    assert!(choice.is_some(), "outsiders-landmark-blocks-power-up");
+}

@@ -346,6 +346,29 @@ fn a_backup_outlasts_a_rollback_of_every_disk_though_the_replicas_history_is_dam
 }
 
 #[test]
+fn a_backup_outlasts_a_rollback_of_every_disk_though_old_pages_are_lost_for_good() {
+    let mut world = world(66, 3);
+    (0..18).for_each(|_| world.run_cycle().unwrap());
+    let image = Image::load_from(&backup_of(&mut world), "backup-1.log").unwrap();
+    let archive = image.replay().unwrap().state.archive;
+    let (pages, _) = archive.top(ledger::Shelf::Events, |_| false).contents();
+    (REPLICAS[..3].iter()).for_each(|name| remove(&mut world, name, pages[0]));
+    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    world.run_for(LONG);
+    REPLICAS[..3].iter().for_each(|name| world.back_up(name));
+    world.run_cycle().unwrap();
+    let backup = backup_of(&mut world);
+    assert!(!has(&backup, pages[0]));
+
+    restart(&mut world, &REPLICAS[..3], Loss::Rollback);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    let refusal = copy_state(world.disk(REPLICAS[0]), &backup)
+        .unwrap_err()
+        .to_string();
+    assert!(refusal.contains("doesn't continue"), "{refusal}");
+}
+
+#[test]
 fn a_backup_outlasts_a_rollback_of_every_disk_by_one_write() {
     for name in &REPLICAS[..3] {
         let (mut world, backup) = (world(67, 3), SimulatedDisk::new(0));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use disk::Disk;
 use flexgate_simulation::{Loss, World};
 
 use crate::backups::cycles;
@@ -77,9 +78,7 @@ fn the_last_replica_starts_without_those_that_were_removed() {
 }
 
 /// The others forget the first start of 1 in a power cut, and one hears of it from 3 as it starts again.
-#[test]
-fn a_starting_member_passes_on_no_word_that_stops_a_wiped_one() {
-    let mut world = world_with_keys_apart(75, 3);
+fn let_a_starting_member_hear_a_removed_one(mut world: World) {
     add_replica(&mut world, 4).unwrap();
     remove_replica(&mut world, 3).unwrap();
     world.set_cut(REPLICAS[2], true);
@@ -95,9 +94,21 @@ fn a_starting_member_passes_on_no_word_that_stops_a_wiped_one() {
         let is_up = world.replica(REPLICAS[0]).is_some_and(|it| it.has_joined());
         (!is_up).then_some(())
     };
-    assert_eq!(world.run_until(LONG, has_stopped), None);
+    assert_eq!(world.run_until(LONG, has_stopped), None, "it has exited");
     world.kill(REPLICAS[2], Loss::Wipe);
     assert_clean(world);
+}
+
+#[test]
+fn a_starting_member_passes_on_no_word_that_stops_a_wiped_one() {
+    let_a_starting_member_hear_a_removed_one(world_with_keys_apart(75, 3));
+}
+
+/// The bug `new-machine-exits-once`.
+#[test]
+#[should_panic = "it has exited"]
+fn a_starting_member_passes_on_no_word_that_stops_one_on_a_new_machine() {
+    let_a_starting_member_hear_a_removed_one(world(75, 3));
 }
 
 /// Replica 3 is cut off and replaced, and so is 2. Only 3 then remembers the first start of 1.
@@ -128,4 +139,35 @@ fn a_removed_replica_that_runs_on_stops_no_member() {
     assert_eq!(world.run_until(LONG, has_stopped), None);
     world.kill(REPLICAS[2], Loss::Wipe);
     assert_clean(world);
+}
+
+fn landmark(world: &World, name: &str) -> Option<Vec<u8>> {
+    world.keys(name).synced().read("landmark").unwrap()
+}
+
+#[test]
+fn a_replica_that_cant_write_its_landmark_vouches_for_no_change_of_members() {
+    let mut world = world_with_keys_apart(76, 3);
+    world.keys(REPLICAS[0]).set_capacity(Some(0));
+    add_replica(&mut world, 4).unwrap();
+    let refusal = add_replica(&mut world, 5).unwrap_err().to_string();
+    assert!(refusal.contains("identity folder"), "{refusal}");
+    world.keys(REPLICAS[0]).set_capacity(None);
+    add_replica(&mut world, 5).unwrap();
+}
+
+#[test]
+fn a_landmark_that_failed_or_was_deleted_is_written_again() {
+    let mut world = world_with_keys_apart(77, 3);
+    world.keys(REPLICAS[0]).set_capacity(Some(0));
+    add_replica(&mut world, 4).unwrap();
+    world.run_for(Duration::from_secs(2));
+    let present = landmark(&world, REPLICAS[2]);
+    assert!(present.is_some() && landmark(&world, REPLICAS[0]) != present);
+    world.keys(REPLICAS[0]).set_capacity(None);
+    world.keys(REPLICAS[1]).wipe();
+    for (name, seconds) in [(REPLICAS[0], 2), (REPLICAS[1], 30)] {
+        world.run_for(Duration::from_secs(seconds));
+        assert_eq!(landmark(&world, name), present, "{name}");
+    }
 }
