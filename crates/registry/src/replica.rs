@@ -99,7 +99,10 @@ impl Replica {
         let log = LogStore::open(id, disk.clone(), tuning.log_room_bytes);
         let mut writers = Workers::default();
         let store = Store::open(disk.clone(), clock.own.clone(), &tuning, &mut writers);
-        let former = Former(vec![disk.clone(), world.keys.clone()]);
+        let former = Former {
+            state: disk.clone(),
+            keys: world.keys.clone(),
+        };
         let life = async { Ok(former.begin_life(id, boot).await) };
         let landmark = async { Ok(Landmark::read(&world.keys).await) };
         let ((log, log_writer), store, life, landmark) =
@@ -219,6 +222,11 @@ impl Replica {
     /// Whether recovery is over, so that it may vote.
     pub fn has_joined(&self) -> bool {
         self.node.has_joined()
+    }
+
+    /// How many entries of the log it has applied.
+    pub fn applied(&self) -> u64 {
+        *self.node.machine.progress().borrow()
     }
 
     /// The voters as its log has them: one set, or two while they are being changed.

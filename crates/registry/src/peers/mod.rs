@@ -191,15 +191,12 @@ impl Peers {
     /// Keeps what it knows of boots for its next start.
     pub async fn save_boots(&self) {
         let former = self.former.lock().await;
-        let (boots, fingerprint) = {
-            let Known { life, rivals, .. } = &*self.known();
-            (
-                [life.to_save(), rivals.clone()].concat(),
-                life.boots().fingerprint(),
-            )
+        let (life, rivals) = {
+            let known = self.known();
+            (known.life.clone(), known.rivals.clone())
         };
-        if former.save(boots).await {
-            self.saved.send_replace(Some(fingerprint));
+        if former.save(&life, &rivals).await {
+            self.saved.send_replace(Some(life.boots().fingerprint()));
         }
     }
 
@@ -396,11 +393,16 @@ impl Peers {
     /// So does one that ran on through a restore, but it is a member. It starts again, and so forgets.
     fn hear(&self, theirs: &News) {
         let ours = self.known().news();
-        if ours.is_left_behind_by(theirs) {
+        if !ours.is_left_behind_by(theirs) {
+            if !theirs.is_left_behind_by(&ours) {
+                self.learn_boots(&theirs.boots);
+            }
+        } else if theirs.era.is_some_and(|it| it.has_served) {
             let cause =
                 "a restore or an override has left this replica behind: start it again to catch up";
             _ = self.ousted.set(cause.into());
-        } else if !theirs.is_left_behind_by(&ours) {
+        } else if !ours.boots.lacks_any_but(theirs.from, &theirs.boots) {
+            // One replica alone was overridden, in vain. Several may be about to elect a leader.
             self.learn_boots(&theirs.boots);
         }
     }

@@ -25,6 +25,15 @@ impl Transport for SlowLink {
     }
 }
 
+fn disk() -> Arc<dyn disk::Disk> {
+    Arc::new(disk::SimulatedDisk::new(0))
+}
+
+fn former(folders: &[Arc<dyn disk::Disk>; 2]) -> Former {
+    let [state, keys] = folders.clone();
+    Former { state, keys }
+}
+
 fn peers(life: Life, former: Former) -> Peers {
     let link = Arc::new(SlowLink::default());
     let (control, bulk) = (link.clone(), link);
@@ -34,7 +43,7 @@ fn peers(life: Life, former: Former) -> Peers {
 
 #[tokio::test(start_paused = true)]
 async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
-    let peers = peers(Life::begin(1, 1, &[]), Former::default());
+    let peers = peers(Life::begin(1, 1, &[]), former(&[disk(), disk()]));
     let send = |bytes| peers.call(2, Send(vec![0; bytes].into()));
     let sent = join_all([20 << 20, 4 << 20, 1000].map(send)).await;
     assert!(sent.iter().all(Result::is_ok));
@@ -47,7 +56,7 @@ async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
 /// A candidate that wins just as it is told to stand again ignores that, and leads a void ballot.
 #[tokio::test(start_paused = true)]
 async fn a_void_ballot_is_reported_until_it_is_given_up() {
-    let peers = peers(Life::begin(1, 1, &[]), Former::default());
+    let peers = peers(Life::begin(1, 1, &[]), former(&[disk(), disk()]));
     let ballot = |term| Ballot { term, candidate: 1 };
     let void = async || timeout(Duration::from_secs(1), peers.void_ballot()).await;
     peers.tag(ballot(1)).unwrap();
@@ -61,10 +70,10 @@ async fn a_void_ballot_is_reported_until_it_is_given_up() {
 
 #[tokio::test]
 async fn a_forgotten_start_ousts_only_once() {
-    let disk: Arc<dyn disk::Disk> = Arc::new(disk::SimulatedDisk::new(0));
+    let folders = [disk(), disk()];
     let forgotten = Life::begin(1, 9, &[]);
     for (process, is_ousted) in [(1, true), (2, false)] {
-        let former = Former(vec![disk.clone()]);
+        let former = former(&folders);
         let peers = peers(former.begin_life(1, process).await, former);
         assert!(peers.settle(peers.fingerprint()));
         peers.learn_boots(forgotten.boots());
@@ -75,16 +84,38 @@ async fn a_forgotten_start_ousts_only_once() {
 
 #[tokio::test]
 async fn a_state_folder_from_elsewhere_brings_no_boot_of_another_replica() {
-    let disks = [0, 1].map(|seed| Arc::new(disk::SimulatedDisk::new(seed)) as Arc<dyn disk::Disk>);
+    let disks = [disk(), disk()];
     let (live, rehearsed) = (Life::begin(2, 1, &[]), Life::begin(2, 2, &[]));
     for (disk, other) in disks.iter().zip([&rehearsed, &live]) {
-        Former(vec![disk.clone()]).save(other.to_save()).await;
+        former(&[disk.clone(), disk.clone()]).save(other, &[]).await;
     }
     for process in 1..3 {
-        let former = Former(disks.to_vec());
+        let former = former(&disks);
         let peers = peers(former.begin_life(1, process).await, former);
         peers.learn_boots(live.boots());
         assert!(peers.is_latest(live.own()));
         peers.save_boots().await;
+    }
+}
+
+/// The rehearsal has copies of the live identity folders. One of its machines then stands in.
+#[tokio::test]
+async fn a_rehearsals_starts_never_pass_for_the_successors_of_live_ones() {
+    let start = async |id, process, folders: &[Arc<dyn disk::Disk>; 2]| {
+        let former = former(folders);
+        peers(former.begin_life(id, process).await, former)
+    };
+    let boots = |peers: &Peers| peers.known().life.boots().clone();
+    for is_emptied in [true, false] {
+        let (keys, other_keys, state) = (disk(), disk(), disk());
+        let live = start(2, 1, &[disk(), other_keys.clone()]).await;
+        let rehearsed = start(2, 2, &[disk(), other_keys]).await;
+        let spare = start(1, 3, &[state.clone(), keys.clone()]).await;
+        spare.learn_boots(&boots(&rehearsed));
+        spare.save_boots().await;
+
+        let spare = start(1, 4, &[if is_emptied { disk() } else { state }, keys]).await;
+        spare.learn_boots(&boots(&live));
+        assert!(spare.is_latest(live.own_boot()), "emptied: {is_emptied}");
     }
 }

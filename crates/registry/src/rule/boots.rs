@@ -113,27 +113,48 @@ pub struct Life {
     /// The others' boots that an earlier life knew. They may be from another history, which would
     /// oust every replica of this one, so they stay out of the set.
     recalled: Boots,
+    /// Its own starts by the word of its identity folder. They stay out of the set too: a rehearsal
+    /// with a copy of that folder would otherwise pass for the successor of the live process.
+    earlier: Boots,
     /// Whether it has finished asking around.
     pub is_settled: bool,
 }
 
 impl Life {
-    /// `former` is what [`Self::to_save`] last gave. Word of its own can still be on its way, and
-    /// knowing those spares a needless stop.
+    #[cfg(test)]
     pub fn begin(replica: ReplicaId, process: u128, former: &[Boot]) -> Self {
+        Self::begin_after(replica, process, former, &[])
+    }
+
+    /// `former` is what [`Self::to_save`] last gave, and `earlier` what [`Self::own_starts`] did. Word
+    /// of its own can still be on its way, and knowing those spares a needless stop.
+    pub fn begin_after(
+        replica: ReplicaId,
+        process: u128,
+        former: &[Boot],
+        earlier: &[Boot],
+    ) -> Self {
+        let earlier = earlier.iter().copied().filter(|it| it.replica == replica);
+        let generation = earlier
+            .clone()
+            .map(|it| it.generation + 1)
+            .max()
+            .unwrap_or(0);
         let mut life = Self {
             own: Boot {
                 replica,
-                generation: 0,
+                generation,
                 process,
             },
             boots: Boots::default(),
             recalled: Boots::default(),
+            earlier: Boots::default(),
             is_settled: false,
         };
         let (own, others): (Vec<_>, _) = former.iter().partition(|it| it.replica == replica);
         life.boots.extend(own);
         life.recalled.extend(others);
+        life.earlier.extend(earlier);
         life.take_the_number();
         life
     }
@@ -153,13 +174,21 @@ impl Life {
         recalled.chain(&self.boots.all).copied().collect()
     }
 
+    pub fn own_starts(&self) -> Vec<Boot> {
+        let mut all = self.earlier.clone();
+        all.extend(self.boots.of(self.own.replica));
+        all.all.into_iter().collect()
+    }
+
     /// Adds another replica's boots, and says whether any was new.
     ///
     /// A settled process that hears of a rival has missed whatever that one acknowledged, whichever
     /// came first. It takes in nothing, so those that know of the rival never deal with it again.
     pub fn learn(&mut self, other: &Boots) -> Result<bool, Ousted> {
         let me = self.own.replica;
-        let is_known = |boot: Boot| self.boots.of(me).any(|it| it.process == boot.process);
+        let is_known = |boot: Boot| {
+            (self.boots.of(me).chain(self.earlier.of(me))).any(|it| it.process == boot.process)
+        };
         let floor = self.boots.floor(me);
         let mut news = other
             .of(me)
@@ -189,7 +218,7 @@ impl Life {
     fn take_the_number(&mut self) {
         let latest = self.boots.of(self.own.replica).next_back();
         if let Some(latest) = latest.filter(|&it| it != self.own) {
-            self.own.generation = latest.generation + 1;
+            self.own.generation = self.own.generation.max(latest.generation + 1);
         }
         self.boots.extend([self.own]);
     }

@@ -238,12 +238,28 @@ impl Round {
         !source.members.contains(&self.me) || is_empty
     }
 
-    /// A listed spare may run a trial. So a log that doesn't name this replica, or that is to replace a
-    /// later one, must name most of the others that the config lists.
+    /// A spare may run a trial, even one that had this replica's number. So a log must name most of the
+    /// others that the config lists, unless it is plainly this replica's own cluster's.
     pub fn fits_config(&self, choice: Choice, listed: impl Iterator<Item = ReplicaId>) -> bool {
-        let members = &self.answers[&choice.source].members;
+        let (own, members) = (
+            &self.answers[&self.me],
+            &self.answers[&choice.source].members,
+        );
         let others = BTreeSet::from_iter(listed.filter(|&id| id != self.me));
-        (members.contains(&self.me) && self.answers[&self.me].last <= Some(choice.last))
+        // An empty replica has no name to go by, only those that it knew.
+        let has_mark = own.landmark_members.iter().any(|&id| id != self.me);
+        let fellows = if has_mark {
+            &own.landmark_members
+        } else {
+            &others
+        };
+        let vouches =
+            |&id: &ReplicaId| id != self.me && members.contains(&id) && self.has_heard(id);
+        let is_plain = match own.last {
+            Some(last) => last <= choice.last,
+            None => fellows.iter().any(vouches),
+        };
+        (members.contains(&self.me) && is_plain)
             || others.is_empty()
             || is_majority(&[others], |id| members.contains(&id))
     }

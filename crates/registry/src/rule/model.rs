@@ -42,6 +42,8 @@ struct Cluster {
     stride: u64,
     /// Otherwise it may start on an old disk, which the count of lost ones leaves out.
     twin_starts_empty: bool,
+    /// Whether a start recalls the others' boots though there is no twin, as it really does.
+    always_recalls: bool,
 }
 
 /// The ballot and boot under which each entry was written. An empty log is a wiped disk.
@@ -198,8 +200,8 @@ impl Cluster {
         let node = state.node(id);
         (node.boot, node.campaign) = (boot, Campaign::default());
         let (number, mut former) = (self.number(id), node.life.to_save());
-        // The others' boots matter only beside a twin, and multiply the states.
-        if !self.has_twin() || self.flaw == Flaw::ForgetsOthers {
+        // The others' boots multiply the states.
+        if !(self.has_twin() || self.always_recalls) || self.flaw == Flaw::ForgetsOthers {
             former = vec![node.life.own()];
         }
         node.life = match self.flaw {
@@ -455,12 +457,25 @@ fn cluster(
         flaw: Flaw::None,
         stride: 1,
         twin_starts_empty: false,
+        always_recalls: false,
     }
 }
 
 #[test]
 fn three_replicas_lose_nothing_though_all_restart() {
     assert!(!cluster(3, &[1, 2], &[1, 3, 2]).loses_data());
+}
+
+#[test]
+fn three_replicas_lose_nothing_by_recalling_each_others_boots() {
+    let plain = cluster(3, &[1], &[1, 3, 2]);
+    assert!(
+        !Cluster {
+            always_recalls: true,
+            ..plain
+        }
+        .loses_data()
+    );
 }
 
 #[test]

@@ -248,3 +248,30 @@ fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() 
     let choice = round(1, &[live(false), live(false), spare]).safe_choice();
     assert!(choice.is_some(), "outsiders-landmark-blocks-power-up");
 }
+
+/// The trial was of 3, 4 and 5. Replicas 1 and 2 are silent.
+#[test]
+fn a_wiped_replica_joins_no_trial_that_had_its_number() {
+    let wiped = Answer {
+        landmark: live(false).landmark,
+        landmark_members: [1, 2, 3].into(),
+        ..Answer::default()
+    };
+    for (own, listed) in [
+        (&wiped, 1..=3),
+        (&wiped, 1..=5),
+        (&Answer::default(), 1..=3),
+    ] {
+        for era in [LIVE - 1, LATER] {
+            let trial = served(era, &[3, 4, 5], true);
+            let mut round = Round::new(3, Fingerprint::default(), own.clone());
+            (4..=5).for_each(|id| round.record(id, round.boots(), trial.clone()));
+            let choice = round.safe_choice().unwrap();
+            assert!(!round.fits_config(choice, listed.clone()));
+            // Had 4 and 5 replaced them, an up-to-date config would say so.
+            assert!(round.fits_config(choice, 3..=5));
+        }
+        let round = round(3, &[live(true), live(true), own.clone()]);
+        assert!(round.fits_config(round.safe_choice().unwrap(), listed));
+    }
+}

@@ -353,7 +353,12 @@ fn a_backup_outlasts_a_rollback_of_every_disk_though_old_pages_are_lost_for_good
     let archive = image.replay().unwrap().state.archive;
     let (pages, _) = archive.top(ledger::Shelf::Events, |_| false).contents();
     (REPLICAS[..3].iter()).for_each(|name| remove(&mut world, name, pages[0]));
-    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    for name in &REPLICAS[..3] {
+        world.kill(name, Loss::Process);
+        // Or else only the daily pass would find the loss.
+        world.disk(name).remove("whole-pages").unwrap();
+        world.start(name);
+    }
     world.run_for(LONG);
     REPLICAS[..3].iter().for_each(|name| world.back_up(name));
     world.run_cycle().unwrap();
@@ -406,6 +411,35 @@ fn a_replica_that_ran_on_through_a_restore_stops_no_restored_one() {
     world.start(REPLICAS[2]);
     assert_eq!(world.run_until(LONG, has_stopped), None);
     assert!(serves_within(&mut world, REPLICAS[2], LONG));
+}
+
+#[test]
+fn a_replica_that_was_restored_and_overridden_in_vain_stops_no_live_one() {
+    let mut world = world(59, 3);
+    let backup = backup_of(&mut world);
+    let lone = REPLICAS[2];
+    REPLICAS[..2].iter().for_each(|live| {
+        world.cut_link(live, lone);
+        world.cut_link(lone, live);
+    });
+    restore(&mut world, &backup, &[lone]);
+    world.run_for(Duration::from_secs(1));
+    let (admin, note) = (world.admin(), "its site is cut off".into());
+    world.call(LONG, async move {
+        admin.call_at(lone, ForceJoin { note }).await
+    });
+    assert!(world.replica(lone).unwrap().has_joined());
+    world.run_cycle().unwrap();
+    let published = cycles(&mut world);
+
+    world.mend_links();
+    let has_stopped = |world: &World| {
+        let is_up = |name| world.replica(name).is_some_and(|it| it.has_joined());
+        (!is_up(REPLICAS[0]) || !is_up(REPLICAS[1])).then_some(())
+    };
+    assert_eq!(world.run_until(LONG, has_stopped), None);
+    assert!(serves_within(&mut world, lone, LONG));
+    assert_eq!(cycles(&mut world), published);
 }
 
 #[test]

@@ -135,8 +135,13 @@ fn a_follower_whose_disk_hangs_sends_its_clients_elsewhere() {
     let mut world = world(7, 3);
     let (leader, others) = roles(&mut world, 3);
     (world.disk(others[0])).set_max_latency(Duration::from_hours(1000));
-    // It can still apply the first from memory.
-    (0..2).for_each(|_| assert!(writes_at(&mut world, leader, LONG)));
+    assert!(writes_at(&mut world, leader, LONG));
+    // It may apply the first from memory, and is then right to serve.
+    let written = world.replica(leader).unwrap().applied();
+    world.run_for(Duration::from_secs(3));
+    let is_level = world.replica(others[0]).unwrap().applied() >= written;
+    assert!(is_level || !world.health(others[0]).unwrap().serving);
+    assert!(writes_at(&mut world, leader, LONG));
     world.run_for(Duration::from_secs(3));
     let serving = [leader, others[0], others[1]].map(|it| world.health(it).unwrap().serving);
     assert_eq!(serving, [true, false, true]);

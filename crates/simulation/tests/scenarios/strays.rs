@@ -172,7 +172,7 @@ fn live_beside_spares() -> World {
 fn spares_from_a_trial_that_shared_a_number_disturb_no_live_replica() {
     let mut live = live_beside_spares();
     let published = cycles(&mut live);
-    let term = |world: &World| world.health(REPLICAS[2]).map(|it| it.term);
+    let term = |world: &World| [0, 1, 2].map(|at| world.health(REPLICAS[at]).map(|it| it.term));
     let before = term(&live);
     assert_eq!(
         live.run_until(LONG, |it| (term(it) != before).then_some(())),
