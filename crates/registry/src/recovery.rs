@@ -298,8 +298,14 @@ impl Recovery {
     fn safe_choice(&self, round: &Round) -> Option<Choice> {
         let has_heard_all = || self.peers.listed().all(|id| round.has_heard(id));
         let is_founder = |choice| round.is_lone_voter(choice) && self.log.image().is_as_founded();
-        let fits = |&choice: &Choice| round.fits_config(choice, self.peers.listed());
+        let fits = |&choice: &Choice| self.fits_config(round, choice);
         (round.safe_choice().filter(fits)).filter(|&choice| !is_founder(choice) || has_heard_all())
+    }
+
+    /// A config that still lists the founders shows which cluster it means, though they have all left.
+    fn fits_config(&self, round: &Round, choice: Choice) -> bool {
+        round.fits_config(choice, self.peers.listed())
+            || (self.peers.name_by_config()).is_some_and(|name| round.refills_from(choice, name))
     }
 
     /// Asks the other replicas until the answers are enough, or all have answered or failed.
@@ -413,12 +419,10 @@ impl Recovery {
                 ?silent,
                 "waiting, since {doubt}: if no other replica can start, see `admin force-join`"
             );
-        } else if (round.safe_choice())
-            .is_some_and(|it| !round.fits_config(it, self.peers.listed()))
-        {
+        } else if (round.safe_choice()).is_some_and(|it| !self.fits_config(round, it)) {
             tracing::warn!(
                 ?silent,
-                "waiting to be added, or for the others: the cluster that answers lacks most of the replicas in this config"
+                "waiting to be added, or for the others: the cluster that answers lacks most of the replicas in this config. If those have left, correct `replicas`"
             );
         } else if let Some(id) = round.forgetful().next() {
             tracing::warn!(

@@ -123,6 +123,15 @@ impl Peers {
         self.listed.iter().copied()
     }
 
+    /// The name of a cluster that this replica founded with just those that its config lists.
+    pub fn name_by_config(&self) -> Option<Name> {
+        let known = self.known();
+        let mut founders = known.addresses.clone();
+        founders.retain(|id, _| self.listed.contains(id));
+        founders.insert(self.me, known.members.get(&self.me)?.clone());
+        Some(Name::of(&founders))
+    }
+
     /// Takes addresses from the cluster's membership, for replicas that the config doesn't list.
     pub fn learn_addresses(&self, addresses: impl IntoIterator<Item = (ReplicaId, String)>) {
         let mut known = self.known();

@@ -264,6 +264,14 @@ impl Round {
             || is_majority(&[others], |id| members.contains(&id))
     }
 
+    /// Whether this replica is empty, and the chosen log names it and is of that cluster.
+    pub fn refills_from(&self, choice: Choice, name: Name) -> bool {
+        let source = &self.answers[&choice.source];
+        self.answers[&self.me].last.is_none()
+            && source.members.contains(&self.me)
+            && source.cluster == Some(name)
+    }
+
     pub fn has_heard(&self, replica: ReplicaId) -> bool {
         self.answers.contains_key(&replica)
     }

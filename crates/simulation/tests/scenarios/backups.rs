@@ -366,7 +366,8 @@ fn a_backup_outlasts_a_rollback_of_every_disk_though_old_pages_are_lost_for_good
     assert!(!has(&backup, pages[0]));
 
     restart(&mut world, &REPLICAS[..3], Loss::Rollback);
-    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    world.run_for(LONG);
+    assert!(world.health(REPLICAS[0]).unwrap().serving);
     let refusal = copy_state(world.disk(REPLICAS[0]), &backup)
         .unwrap_err()
         .to_string();
