@@ -15,9 +15,6 @@
 | An order without `seen` can be undone by its sender's own delayed one | The registry can't tell a late copy from a new order unless it says which state its sender saw. Refusing such orders would break every client of 0.2.0. `flexgate admin` always says |
 | A charger that is never read offers less and less, if its outputs follow the voltage | The area isn't told the voltage. Two plants that stand at opposite ends of the band give it the same input, and their chargers drift apart. Outputs must be safe for both. In `band.rs`'s test, over 90% of the room that it gives up is that drift. The area warns, and one reading gives it all back |
 | A rigid period may miss its setpoint by a stated tolerance | With nothing to steer, losses vary with the interface's voltage, so no one exchange is exact across the band. The summary states the tolerance, and a set with none would be empty |
-| A landmark that names replicas outside the cluster is waited for | With those silent, a trial's or an undone upgrade's looks just like that of a true history which only they hold. Going on could fork it. The log names the file to delete |
-| A clock between the end of the others' certificates and the end of a replica's own keeps it out | That is just what it would see if theirs had expired. To ask them for the time would let an expired key vouch for itself |
-| A replica on a new machine may exit once | A removed replica that runs on can still tell of an earlier start under its number. Nothing shows that this process is dead, and a live one may have acknowledged writes |
 
 ## Where the manual differed from the brief, or from itself
 

@@ -275,3 +275,12 @@ fn a_wiped_replica_joins_no_trial_that_had_its_number() {
         assert!(round.fits_config(round.safe_choice().unwrap(), listed));
     }
 }
+
+#[test]
+#[should_panic = "new-machine-joins-listed-trial"]
+fn a_new_machine_joins_no_trial_whose_spares_its_config_lists() {
+    let mut round = Round::new(3, Fingerprint::default(), Answer::default());
+    (4..=5).for_each(|id| round.record(id, round.boots(), served(LATER, &[3, 4, 5], true)));
+    let choice = (round.safe_choice()).filter(|&it| round.fits_config(it, 1..=5));
+    assert!(choice.is_none(), "new-machine-joins-listed-trial");
+}
