@@ -284,3 +284,15 @@ fn a_new_machine_joins_no_trial_whose_spares_its_config_lists() {
     let choice = (round.safe_choice()).filter(|&it| round.fits_config(it, 1..=5));
     assert!(choice.is_none(), "new-machine-joins-listed-trial");
 }
+
+#[test]
+fn an_empty_replica_waits_for_word_of_its_start_to_be_saved_but_a_restart_does_not() {
+    let forgetful = Answer {
+        may_forget: true,
+        ..live(true)
+    };
+    for (own, joins) in [(live(false), true), (Answer::default(), false)] {
+        let round = round(3, &[live(true), forgetful.clone(), own]);
+        assert_eq!(round.safe_choice().is_some(), joins);
+    }
+}

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use disk::SimulatedDisk;
 use flexgate_simulation::{Loss, World};
 use protocol::calls::{AddReplica, ForceJoin, Form, RemoveReplica};
 use protocol::{Error, Member, Span};
 use rayon::prelude::*;
+use registry::restore_state;
 
+use crate::backups::backup_of;
 use crate::damage::{is_intact, remove_replica};
 use crate::lasting::{any_writes, roles};
 use crate::payloads::{damage, latest_summary, next_upload, remove};
@@ -259,50 +262,46 @@ fn a_replaced_replica_that_ran_on_never_counts_after_a_power_cut() {
     }
 }
 
-/// Cuts the power of 1 and 2 as soon as a twin of 3 has joined, and says whether the old 3 then counts.
-fn counts_a_replaced_replica(world: &mut World, twin: &str) -> bool {
-    let has_joined = |world: &World| world.replica(twin)?.has_joined().then_some(());
-    if world.run_until(4 * LONG, has_joined).is_none() {
-        return false;
+/// A twin of 3 starts on this disk while those of 1 and 2 are very slow. They lose power as soon as
+/// it has joined. Says whether the old 3 then counts.
+fn counts_a_replaced_replica(disk: impl FnOnce(&mut World) -> SimulatedDisk) -> bool {
+    let mut world = world(49, 3);
+    let disk = disk(&mut world);
+    world.set_cut(REPLICAS[2], true);
+    let twin = world.start_twin(3);
+    world.swap_disk(&twin, &disk);
+    for name in &REPLICAS[..2] {
+        world.disk(name).set_max_latency(4 * LONG);
     }
+    world.start(&twin);
+    let has_joined = |world: &World| world.replica(&twin)?.has_joined().then_some(());
+    world.run_until(16 * LONG, has_joined).unwrap();
     for name in &REPLICAS[..2] {
         world.kill(name, Loss::Unsynced);
         world.disk(name).set_max_latency(Duration::ZERO);
         world.start(name);
     }
     world.mend_links();
-    world.set_cut(twin, true);
+    world.set_cut(&twin, true);
     world.run_for(LONG);
     world.replica(REPLICAS[2]).is_some()
 }
 
 #[test]
 fn a_replacement_joins_only_once_the_others_have_saved_word_of_it() {
-    for seed in 49..53 {
-        let mut world = world(seed, 3);
-        world.set_cut(REPLICAS[2], true);
-        for name in &REPLICAS[..2] {
-            world.disk(name).set_max_latency(3 * SECOND);
-        }
-        let twin = world.start_twin(3);
-        assert!(!counts_a_replaced_replica(&mut world, &twin), "seed {seed}");
-        assert!(world.replica(&twin).unwrap().has_joined());
-    }
+    assert!(!counts_a_replaced_replica(|world| {
+        let restored = SimulatedDisk::new(0);
+        restore_state(&backup_of(world), &restored).unwrap();
+        restored
+    }));
 }
 
 #[test]
 #[should_panic = "cloned-twin-is-forgotten"]
 fn a_copy_of_a_running_replica_joins_only_once_the_others_have_saved_word_of_it() {
-    let mut world = world(49, 3);
-    world.set_cut(REPLICAS[2], true);
-    let (twin, copy) = (world.start_twin(3), world.disk(REPLICAS[2]).synced());
-    world.swap_disk(&twin, &copy);
-    for name in &REPLICAS[..2] {
-        world.disk(name).set_max_latency(60 * SECOND);
-    }
-    world.start(&twin);
-    assert!(
-        !counts_a_replaced_replica(&mut world, &twin),
-        "cloned-twin-is-forgotten"
-    );
+    let counts = counts_a_replaced_replica(|world| {
+        world.run_for(2 * SECOND);
+        world.disk(REPLICAS[2]).synced()
+    });
+    assert!(!counts, "cloned-twin-is-forgotten");
 }
