@@ -186,7 +186,7 @@ pub struct Health {
     pub voters: Vec<u64>,
     /// How far ahead of `now` the time is with which it stamps entries.
     pub stamps_ahead_s: f64,
-    /// There are other replicas, and that time has none of their clocks behind it.
+    /// There are other voters, and no other replica's clock bears that time out.
     pub time_is_doubtful: bool,
 }
 

@@ -83,16 +83,16 @@ impl Clock {
         self.is_doubtful.load(Relaxed)
     }
 
-    pub async fn keep_comparing(&self, peers: &Peers) {
+    pub async fn keep_comparing(&self, peers: &Peers, is_only_voter: impl Fn() -> bool) {
         loop {
             sleep(COMPARE_EVERY).await;
-            self.compare(peers).await;
+            self.compare(peers, is_only_voter()).await;
         }
     }
 
     /// Takes the median of three clocks: its own, and the first two to answer. The time last agreed
-    /// stands in for one that is silent.
-    pub async fn compare(&self, peers: &Peers) {
+    /// stands in for one that is silent. The only voter needs no other clock, whatever spares it lists.
+    pub async fn compare(&self, peers: &Peers, is_only_voter: bool) {
         let asked = Instant::now();
         let ask = async |id| {
             let time = peers.call(id, Time).await.ok()?;
@@ -102,7 +102,7 @@ impl Clock {
             }))
         };
         let calls: FuturesUnordered<_> = peers.others().into_iter().map(ask).collect();
-        let is_alone = calls.is_empty();
+        let is_alone = is_only_voter || calls.is_empty();
         let answers: Vec<_> = calls.filter_map(std::future::ready).take(2).collect().await;
         let own = Reading::of((self.own)());
         let stand_in = if is_alone { own } else { *self.reading() };

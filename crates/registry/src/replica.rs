@@ -188,9 +188,12 @@ impl Replica {
         workers.spawn(async move { recovery.review_suspicions().await });
         // From the start, since a wrong clock may refuse the certificates of those that wait for it.
         let own = self.clone();
-        workers.spawn(async move { own.clock.keep_comparing(&own.peers).await });
+        workers.spawn(async move {
+            let is_only_voter = || own.is_only_voter();
+            own.clock.keep_comparing(&own.peers, is_only_voter).await
+        });
         self.recovery.recover().await?;
-        self.clock.compare(&self.peers).await;
+        self.clock.compare(&self.peers, self.is_only_voter()).await;
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
         workers.spawn(async move { leader.run(&own).await });
@@ -232,6 +235,10 @@ impl Replica {
     /// The voters as its log has them: one set, or two while they are being changed.
     pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
         self.node.log.voters()
+    }
+
+    fn is_only_voter(&self) -> bool {
+        self.voters() == [BTreeSet::from([self.node.id])]
     }
 
     /// This replica's own account of itself. It knows nothing of schedulers or the time.

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
+use summary::PERIOD;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +24,8 @@ struct Reading {
     /// How far behind and ahead a stamp may be. It differs only in a tie, here or at a replica.
     lag: SignedDuration,
     lead: SignedDuration,
+    /// When `lag` was measured.
+    lag_at: Instant,
 }
 
 impl Reading {
@@ -55,10 +58,16 @@ impl Time {
     }
 
     fn set(&self, agreed: Timestamp, [slowest, fastest]: [Timestamp; 2]) {
+        let lag = agreed.duration_since(slowest).max(SignedDuration::ZERO);
+        // A stamp stays wrong when its replica's time is put right, and counts until its cycle ends.
+        let last = *self.0.borrow();
+        let last = last.filter(|it| it.lag > lag && it.lag_at.elapsed() < PERIOD.unsigned_abs());
+        let (lag, lag_at) = last.map_or((lag, Instant::now()), |it| (it.lag, it.lag_at));
         self.0.send_replace(Some(Reading {
             agreed,
             at: Instant::now(),
-            lag: agreed.duration_since(slowest).max(SignedDuration::ZERO),
+            lag,
+            lag_at,
             lead: fastest.duration_since(agreed),
         }));
     }
@@ -208,6 +217,14 @@ mod tests {
             assert_eq!(hours(time.correct(at(odd), Instant::now()).await), 10);
             assert_eq!(time.lead().await.as_hours(), lead);
         }
+    }
+
+    #[tokio::test]
+    async fn a_slow_stamp_is_still_corrected_once_its_replica_is_put_right() {
+        let (time, clocks) = (Time::default(), [10, 7, 10].map(at));
+        time.read(clocks.into(), &clocks);
+        time.read(clocks.into(), &[at(10); 3]);
+        assert_eq!(hours(time.correct(at(7), Instant::now()).await), 10);
     }
 
     #[tokio::test]

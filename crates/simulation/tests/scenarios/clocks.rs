@@ -5,7 +5,9 @@ use std::time::Duration;
 use flexgate_simulation::{Loss, World};
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Close, Skip};
+use protocol::calls::Ping;
 
+use crate::damage::remove_replica;
 use crate::{LONG, REPLICAS, restart, serves_within, world};
 
 /// Ends a cycle through one replica, and checks the stamps that schedulers count from.
@@ -66,4 +68,25 @@ fn clocks_that_are_all_set_are_followed() {
         let closed_at = frozen.unwrap().unwrap().cycle.closed_at.unwrap();
         assert!(closed_at > Timestamp::UNIX_EPOCH + day, "{closed_at}");
     }
+}
+
+#[test]
+fn the_only_voter_goes_by_its_own_clock_whoever_else_it_lists() {
+    let (mut world, day) = (world(32, 3), SignedDuration::from_hours(24));
+    for id in [3, 2] {
+        remove_replica(&mut world, id).unwrap();
+        world.kill(REPLICAS[id as usize - 1], Loss::Wipe);
+    }
+    restart(&mut world, &REPLICAS[..1], Loss::Unsynced);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    world.set_skew(REPLICAS[0], day);
+    world.run_for(LONG);
+    let admin = world.admin();
+    let health = world.call(
+        LONG,
+        async move { admin.call_at(REPLICAS[0], Ping {}).await },
+    );
+    let health = health.unwrap().unwrap();
+    assert!(!health.time_is_doubtful, "a new scheduler would wait");
+    assert!(health.stamps_ahead_s.abs() < 1.0, "{health:?}");
 }
