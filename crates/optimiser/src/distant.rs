@@ -20,6 +20,8 @@ const STARTS: usize = 32;
 const TILTS: [f64; 3] = [0.1, 0.01, 1.0];
 /// A dispatch is worth solving the day again for, if it has under this share of its period's penalty.
 const BETTER_SHARE: f64 = 0.97;
+/// The day's worst violation may be this multiple of what it was, since each solve rounds it anew.
+const AS_LARGE: f64 = 1.001;
 
 /// The schedule to beat.
 #[derive(Clone, Copy)]
@@ -75,6 +77,7 @@ impl Incumbent<'_> {
         found.ending != Ending::Failed
             && left.is_less_than(self.excess)
             && size(found) <= size(self.outcome)
+            && found.violations.size() <= AS_LARGE * self.outcome.violations.size()
     }
 
     /// Each start's period. Each set of equipment has an equal share, spread over its violations.

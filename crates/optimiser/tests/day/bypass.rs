@@ -162,3 +162,11 @@ fn a_few_distant_dispatches_are_still_missed() {
     let alone = left_alone(1154).next().unwrap();
     assert!(alone.is_none(), "a violation could have been avoided");
 }
+
+/// Another dispatch has less violation over the day, but 316 in its worst period.
+#[test]
+fn the_search_afar_raises_no_worst_violation() {
+    let left = solved(1033).violations;
+    let size = left.overload_mva + 10.0 * left.unserved_mva + 500.0 * left.voltage_pu;
+    assert!(size < 240.0, "{left:?}");
+}
