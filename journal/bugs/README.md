@@ -11,17 +11,24 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [cloned-twin-is-forgotten](cloned-twin-is-forgotten.md) | 1 | open |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | open, and no fix is possible |
 | [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | open |
+| [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | open |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
-| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
-| [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | open |
-| [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | open |
+| [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | open |
+| [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | open |
+| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open, but rarer |
+| [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
+| [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | open |
+| [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
+| [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | open |
+| [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
+| [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -47,9 +54,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dear-area-spoils-all](dear-area-spoils-all.md) | 1 | fixed |
 | [dear-generator-no-schedule](dear-generator-no-schedule.md) | 1 | fixed |
 | [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
+| [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 1 | fixed |
 | [dispatch-refuses-inside](dispatch-refuses-inside.md) | 1 | fixed |
 | [down-over-gate-drops-running](down-over-gate-drops-running.md) | 1 | fixed |
 | [drill-deletes-users-files](drill-deletes-users-files.md) | 1 | fixed |
+| [early-machine-sets-the-time](early-machine-sets-the-time.md) | 1 | fixed |
 | [early-restore-undone](early-restore-undone.md) | 1 | fixed |
 | [early-switch-is-dropped](early-switch-is-dropped.md) | 1 | fixed |
 | [empty-battery-told-to-give](empty-battery-told-to-give.md) | 1 | fixed |
@@ -109,6 +118,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
 | [old-summary-refused](old-summary-refused.md) | 1 | fixed |
 | [one-link-skips-all](one-link-skips-all.md) | 1 | fixed |
+| [one-rehearsal-disk-erases-live](one-rehearsal-disk-erases-live.md) | 1 | fixed |
 | [one-store-overloads-grid](one-store-overloads-grid.md) | 1 | fixed |
 | [one-summary-stops-all](one-summary-stops-all.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
@@ -125,6 +135,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
 | [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
+| [reimport-misleads-old-area](reimport-misleads-old-area.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
@@ -157,6 +168,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
 | [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |
+| [solar-taken-for-chp](solar-taken-for-chp.md) | 1 | fixed |
 | [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
@@ -165,6 +177,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
+| [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
@@ -177,12 +190,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
+| [unknown-plant-taken-for-chp](unknown-plant-taken-for-chp.md) | 1 | fixed |
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
 | [void-leader](void-leader.md) | 1 | fixed |
+| [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
 | [wiped-while-running](wiped-while-running.md) | 1 | fixed |
+| [wrong-clock-start-skips-cycles](wrong-clock-start-skips-cycles.md) | 1 | fixed |
 | [zeroed-record-denied](zeroed-record-denied.md) | 1 | fixed |
 | [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
 | [add-tie-counts-twice](add-tie-counts-twice.md) | 2 | fixed |
@@ -197,6 +213,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
+| [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
 | [chp-limit-outside-outer](chp-limit-outside-outer.md) | 2 | fixed |
 | [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
@@ -212,6 +229,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
+| [epoch-seconds-taken-for-steps](epoch-seconds-taken-for-steps.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
@@ -274,16 +292,20 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
+| [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
+| [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
 | [one-replica-confirms-wrong-clock](one-replica-confirms-wrong-clock.md) | 2 | fixed |
+| [only-voter-closes-no-gate](only-voter-closes-no-gate.md) | 2 | fixed |
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
 | [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
+| [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
 | [phantom-revocation](phantom-revocation.md) | 2 | fixed |
 | [plain-outputs-lack-room](plain-outputs-lack-room.md) | 2 | fixed |
 | [plain-outputs-pass-exchange-limit](plain-outputs-pass-exchange-limit.md) | 2 | fixed |
@@ -305,6 +327,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
+| [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
@@ -326,16 +349,19 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
 | [slow-aim-leaves-other-unguarded](slow-aim-leaves-other-unguarded.md) | 2 | fixed |
+| [slow-clock-blocks-power-up](slow-clock-blocks-power-up.md) | 2 | fixed |
 | [slow-clock-restart-idles-batteries](slow-clock-restart-idles-batteries.md) | 2 | fixed |
 | [slow-clock-skips](slow-clock-skips.md) | 2 | fixed |
 | [slow-file-server-idles-batteries](slow-file-server-idles-batteries.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
 | [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
+| [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | fixed |
 | [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
+| [still-star-taps-counted-on](still-star-taps-counted-on.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
 | [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
@@ -344,6 +370,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
 | [switching-drops-charging](switching-drops-charging.md) | 2 | fixed |
 | [tap-range-refuses-area](tap-range-refuses-area.md) | 2 | fixed |
+| [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
@@ -352,6 +379,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
 | [tx-self-loop](tx-self-loop.md) | 2 | fixed |
 | [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
+| [unwritten-landmark-vouches](unwritten-landmark-vouches.md) | 2 | fixed |
 | [upgrade-drops-running](upgrade-drops-running.md) | 2 | fixed |
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
@@ -369,6 +397,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
+| [deleted-landmark-still-blocks](deleted-landmark-still-blocks.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
@@ -380,6 +409,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [explain-says-it-held](explain-says-it-held.md) | 3 | fixed |
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
+| [far-fallback-gets-no-outputs](far-fallback-gets-no-outputs.md) | 3 | fixed |
 | [far-link-defeats-clock-check](far-link-defeats-clock-check.md) | 3 | fixed |
 | [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
@@ -389,6 +419,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
 | [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
 | [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | fixed |
+| [import-refuses-more-labels](import-refuses-more-labels.md) | 3 | fixed |
 | [import-refuses-wind-series](import-refuses-wind-series.md) | 3 | fixed |
 | [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
 | [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
@@ -397,7 +428,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
+| [lossless-transformer-refused](lossless-transformer-refused.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
+| [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
 | [old-summary-newer-forecast-refused](old-summary-newer-forecast-refused.md) | 3 | fixed |
 | [older-forecast-replaces-kept-rows](older-forecast-replaces-kept-rows.md) | 3 | fixed |
@@ -407,21 +440,26 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
+| [python-second-silent-replica](python-second-silent-replica.md) | 3 | fixed |
 | [quick-readings-starve-summary](quick-readings-starve-summary.md) | 3 | fixed |
+| [quoted-row-taken-for-title](quoted-row-taken-for-title.md) | 3 | fixed |
 | [raised-penalties-inflate-savings](raised-penalties-inflate-savings.md) | 3 | fixed |
 | [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
 | [rehearsal-learner-blocks-restart](rehearsal-learner-blocks-restart.md) | 3 | fixed |
+| [removed-replica-ousts-by-relay](removed-replica-ousts-by-relay.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
+| [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
+| [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
@@ -438,5 +476,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
 | [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
+| [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
 | [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |
