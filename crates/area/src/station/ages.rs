@@ -15,19 +15,17 @@ pub struct Look {
     pub missed: Duration,
 }
 
-/// By name, when the last few files were delivered and the first look at each.
+/// By name, when the files last asked about were delivered, and the first look at each.
 #[derive(Default)]
 pub struct Ages(BTreeMap<String, Vec<(SystemTime, Look)>>);
 
 impl Ages {
     pub fn of(&mut self, name: &str, delivered: SystemTime, now: Look) -> Duration {
         let seen = self.0.entry(name.into()).or_default();
-        let first = seen.iter().find(|it| it.0 == delivered).map(|it| it.1);
-        let first = first.unwrap_or_else(|| {
-            seen.drain(..seen.len().saturating_sub(KEPT - 1));
-            seen.push((delivered, now));
-            now
-        });
+        let place = seen.iter().position(|it| it.0 == delivered);
+        let first = place.map_or(now, |it| seen.remove(it).1);
+        seen.drain(..seen.len().saturating_sub(KEPT - 1));
+        seen.push((delivered, first));
         // One from the future was stamped by a clock that has since been set back, so its age is unknown.
         let before = (first.wall.duration_since(delivered)).unwrap_or_else(|it| it.duration());
         let steady = now.steady.duration_since(first.steady);

@@ -40,6 +40,8 @@ pub struct Course {
     offer: Option<Aim>,
     /// Oldest first.
     searches: Vec<Search>,
+    /// Whether a search waits for those of earlier periods.
+    is_queued: bool,
 }
 
 impl Course {
@@ -52,12 +54,14 @@ impl Course {
             case: offer.as_ref().and_then(|aim| aim.case.clone()),
             offer,
             searches: Vec::new(),
+            is_queued: false,
         }
     }
 
     pub fn is_searching(&self) -> bool {
         let is_answered = |case| self.aim.as_ref().is_some_and(|it| it.answers(case));
-        !self.searches.is_empty() && !self.case.as_ref().is_some_and(is_answered)
+        (self.is_queued || !self.searches.is_empty())
+            && !self.case.as_ref().is_some_and(is_answered)
     }
 
     pub fn take(&mut self, mut aim: Aim) {
@@ -79,8 +83,15 @@ impl Course {
         }
     }
 
-    /// Judges its outputs by the newest input, and starts a search if they are not for that.
-    pub fn review(&mut self, station: &Arc<Station>, ties: Option<&Setting>, began: Instant) {
+    /// Judges its outputs by the newest input, and starts a search if they are not for that, and it may.
+    pub fn review(
+        &mut self,
+        station: &Arc<Station>,
+        ties: Option<&Setting>,
+        began: Instant,
+        may_search: bool,
+    ) {
+        self.is_queued = false;
         let mut answers = Vec::from_iter(self.offer.take());
         self.searches.retain(|it| match it.answer.try_recv() {
             Ok(aim) => {
@@ -132,7 +143,8 @@ impl Course {
             [old] => !old.case.is_same(&case) && old.began.elapsed() >= HEAD_START,
             _ => false,
         };
-        if !is_answered(self) && has_room {
+        self.is_queued = !may_search;
+        if !is_answered(self) && has_room && may_search {
             let stand = self
                 .aim
                 .as_ref()
@@ -167,6 +179,10 @@ impl Course {
 
 #[cfg(test)]
 impl Course {
+    pub fn searches(&self) -> usize {
+        self.searches.len()
+    }
+
     /// As if each search that is running had found this so far.
     pub fn warn_of(&self, cause: &Alarm) {
         for search in &self.searches {

@@ -11,7 +11,6 @@ use tokio::time::{sleep, timeout};
 
 use super::orders::Orders;
 use super::ration::Ration;
-use super::recall::Recall;
 use super::upkeep::TICK;
 use super::{Station, lock};
 
@@ -122,11 +121,11 @@ impl Station {
             }
             Job::Quota => Ration::save(&self.solver.ration, &self.state),
             Job::Rows => {
-                let rows = lock(&self.inbox.reader().recalled).rows.clone();
+                let kept = lock(&self.inbox.reader().recalled).kept.clone();
                 // A start takes rows from the saved forecast first, so that must be no older. The
                 // inbox reports its own failure.
                 self.inbox.sync().ok();
-                rows.map_or(Ok(()), |rows| Recall::save(&rows, &self.state))?;
+                kept.save(&self.state)?;
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
 
 use disk::RealDisk;
 use grid::table::{Row, Table};
@@ -12,6 +13,7 @@ use inbox::{Absence, Files};
 use jiff::Timestamp;
 use summary::Digest;
 
+use super::ages::{Ages, Look};
 use super::arrival::Arrivals;
 use super::charge::Charges;
 use super::clock::Clock;
@@ -44,6 +46,8 @@ pub struct Inputs {
     pub area: Arc<Area>,
     /// The [`AreaFiles::digest`] of the files that `area` was read from.
     pub files: Digest,
+    /// That of the forecast's file alone.
+    pub forecast: Digest,
     pub meter: BTreeMap<Timestamp, [f64; 2]>,
     pub charges: Arc<Charges>,
     /// Changed only when the clock that dated them is checked.
@@ -64,6 +68,7 @@ pub struct Reader {
     pub is_starting: AtomicBool,
     /// As an earlier process left them.
     gauges: Gauges,
+    ages: Mutex<Ages>,
 }
 
 impl inbox::Reader for Reader {
@@ -118,6 +123,10 @@ impl inbox::Reader for Reader {
         files: &Files,
         previous: Option<(&Files, &Inputs)>,
     ) -> std::result::Result<Inputs, String> {
+        // One that is refused now may be taken after the clock has been set.
+        for name in [FORECAST, METER, CHARGE] {
+            files.get(name).map(|file| self.age(name, file));
+        }
         self.read(files, previous)
             .map_err(|error| error.to_string())
     }
@@ -130,11 +139,22 @@ impl Reader {
             recalled: Recall::load(&state).into(),
             clock: clock.clone(),
             gauges: Gauges::load(&state),
+            ages: Mutex::default(),
             is_starting: true.into(),
             area: area.into(),
             ties: config.ties.clone(),
             arrivals: Arrivals::new(clock, config.trial),
         })
+    }
+
+    /// It goes by the steady clock from the first call on.
+    pub fn age(&self, name: &str, file: &inbox::File) -> Duration {
+        let now = Look {
+            wall: SystemTime::now(),
+            steady: Instant::now(),
+            missed: self.clock.missed(),
+        };
+        lock(&self.ages).of(name, file.delivered, now)
     }
 
     fn read(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs> {
@@ -190,9 +210,14 @@ impl Reader {
                 (charges.into(), Arc::new(gauges.into()))
             }
         };
+        let forecast = match previous.filter(|it| is_same(files, it.0, FORECAST)) {
+            Some((_, inputs)) => inputs.forecast,
+            None => Digest::of(files.get(FORECAST).map_or(&[], |it| &it.bytes)),
+        };
         let inputs = Inputs {
             serial: previous.map_or(0, |it| it.1.serial + 1),
             files: digest,
+            forecast,
             meter,
             charges,
             gauges,

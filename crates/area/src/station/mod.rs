@@ -87,7 +87,6 @@ pub struct Station {
     ties: Mutex<Option<Setting>>,
     switches: Mutex<switches::Switches>,
     meter: Mutex<meter::Meter>,
-    ages: Mutex<ages::Ages>,
     /// Why each file that the inbox accepted is still not acted on.
     unused: Mutex<BTreeMap<&'static str, Option<String>>>,
     last_case: Mutex<Option<Case>>,
@@ -167,7 +166,6 @@ impl Station {
             ties: Mutex::default(),
             switches: switches::Switches::load(&state).into(),
             meter: Mutex::default(),
-            ages: Mutex::default(),
             unused: Mutex::default(),
             last_case: Mutex::default(),
             jobs: guard::Jobs::after(newest),

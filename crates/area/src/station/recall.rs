@@ -5,9 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use disk::{Disk, Format};
-use grid::{Area, Device, Forecast, Kind, PERIOD, Profile};
+use grid::{Area, Forecast, Kind, PERIOD, Profile};
 use inbox::Snapshot;
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
 
 use super::inputs::{FORECAST, Inputs};
 
@@ -21,29 +23,52 @@ const KEPT: [i32; 2] = [12, 24];
 
 pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 
+/// What outlasts a restart.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Kept {
+    rows: Option<Excerpt>,
+    /// A forecast whose rows are not worth keeping. It is from an old copy of the state, or from
+    /// before a load was restated.
+    outdated: Option<Digest>,
+}
+
+impl Kept {
+    fn without(forecast: Option<Digest>) -> Self {
+        Self {
+            rows: None,
+            outdated: forecast,
+        }
+    }
+
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        // Older rows must not be believed at a restart.
+        (FORMAT.save(disk, FILE, self)).inspect_err(|_| drop(disk.remove(FILE)))
+    }
+}
+
 #[derive(Default)]
 pub struct Recall {
-    pub rows: Option<Arc<Excerpt>>,
-    /// Whether they have changed since this was cleared.
+    pub kept: Kept,
+    /// Whether that has changed since this was cleared.
     pub has_changed: bool,
     /// The [`Inputs::serial`] of the newest model that it was given.
     serial: u64,
-    /// A model from an old copy of the state, whose rows are not worth keeping.
-    outdated: Option<Arc<Area>>,
     /// The last model that it was given, and that with the rows put back.
     models: Option<[Arc<Area>; 2]>,
-    /// The period that `rows` were taken round.
+    /// That model's [`Inputs::forecast`].
+    forecast: Option<Digest>,
+    /// The period that the rows were taken round.
     around: Option<Timestamp>,
 }
 
 impl Recall {
     pub fn load(disk: &dyn Disk) -> Self {
-        let rows = FORMAT.load(disk, FILE).unwrap_or_else(|error| {
+        let kept = FORMAT.load(disk, FILE).unwrap_or_else(|error| {
             tracing::warn!(%error, "the forecast's recent rows are unusable");
             None
         });
         Self {
-            rows: rows.map(Arc::new),
+            kept: kept.unwrap_or_default(),
             ..Self::default()
         }
     }
@@ -53,48 +78,44 @@ impl Recall {
         let inputs =
             (snapshot.value.as_ref().ok()).filter(|_| snapshot.refused.contains_key(FORECAST));
         Self {
-            outdated: inputs.map(|it| it.area.clone()),
+            kept: Kept::without(inputs.map(|it| it.forecast)),
             ..Self::default()
         }
-    }
-
-    pub fn save(rows: &Excerpt, disk: &dyn Disk) -> io::Result<()> {
-        // Older rows must not be believed at a restart.
-        (FORMAT.save(disk, FILE, rows)).inspect_err(|_| drop(disk.remove(FILE)))
     }
 
     /// The model, with each row that its forecast has dropped as it last stood. From then on, the
     /// rows round the newest cycle's `start` are kept, or round the last that was known.
     pub fn whole(&mut self, inputs: &Inputs, start: Option<Timestamp>) -> Arc<Area> {
         let area = &inputs.area;
-        let is_outdated = (self.outdated.as_ref()).is_some_and(|it| Arc::ptr_eq(it, area));
-        if is_outdated || inputs.serial < self.serial {
+        if inputs.serial < self.serial {
             return self.lengthened(area);
         }
         self.serial = inputs.serial;
-        let known = self.rows.as_ref().map(|rows| rows.0 + PERIOD * KEPT[0]);
+        let known = (self.kept.rows.as_ref()).map(|rows| rows.0 + PERIOD * KEPT[0]);
         if (self.models.as_ref()).is_none_or(|it| !Arc::ptr_eq(&it[0], area)) {
+            // The forecast that goes with the new figures may be yet to come.
             if (self.models.as_ref()).is_some_and(|it| restates_a_load(area, &it[0])) {
-                self.rows = None;
+                (self.kept, self.has_changed) = (Kept::without(self.forecast), true);
             }
             self.models = Some([area.clone(), self.lengthened(area)]);
-            self.around = None;
+            (self.forecast, self.around) = (Some(inputs.forecast), None);
         }
         let whole = self.models.as_ref().expect("it is set")[1].clone();
         let start = start.or(known).unwrap_or(whole.forecast.start);
-        if self.around.replace(start) != Some(start)
+        if self.kept.outdated != self.forecast
+            && self.around.replace(start) != Some(start)
             && let Some(rows) = whole
                 .forecast
                 .excerpt(start - PERIOD * KEPT[0]..start + PERIOD * KEPT[1])
-            && self.rows.as_deref() != Some(&rows)
+            && self.kept.rows.as_ref() != Some(&rows)
         {
-            (self.rows, self.has_changed) = (Some(rows.into()), true);
+            (self.kept.rows, self.has_changed) = (Some(rows), true);
         }
         whole
     }
 
     fn lengthened(&self, area: &Arc<Area>) -> Arc<Area> {
-        let longer = (self.rows.as_ref())
+        let longer = (self.kept.rows.as_ref())
             .and_then(|rows| area.forecast.after(&fitted(rows, &area.forecast)?));
         longer.map_or(area.clone(), |forecast| {
             let mut whole = Area::clone(area);
@@ -138,12 +159,7 @@ pub fn check_row(area: &Area, start: Timestamp) -> Result<(), String> {
             .into_iter()
             .chain(&it.q_profile)
     });
-    for profile in profiles {
-        let name = match profile {
-            Profile::Constant => continue,
-            Profile::Load => "load",
-            Profile::Named(name) => name,
-        };
+    for name in profiles.filter_map(column) {
         if matches!(area.forecast.series(name, start, 1), Ok(Some([it])) if it.is_nan()) {
             return Err(format!("{FORECAST}: {name:?} has no row for {start}"));
         }
@@ -156,9 +172,26 @@ fn restates_a_load(new: &Area, old: &Area) -> bool {
     if Arc::ptr_eq(&new.devices, &old.devices) {
         return false;
     }
-    let is_scaled = |it: &&Device| it.kind == Kind::Load && it.profile != Profile::Constant;
-    let loads = old.devices.iter().filter(is_scaled);
-    let powers = HashMap::<_, _>::from_iter(loads.map(|it| (&it.id, it.power)));
-    let mut loads = new.devices.iter().filter(is_scaled);
-    loads.any(|it| powers.get(&it.id).is_some_and(|old| *old != it.power))
+    let [new, old] = [new, old].map(|area| {
+        let loads = area.devices.iter().filter(|it| it.kind == Kind::Load);
+        let figures = loads.filter_map(|it| Some((&it.id, (column(&it.profile)?, it.power))));
+        HashMap::<_, _>::from_iter(figures.map(|(id, it)| (id, (it.0.to_lowercase(), it.1))))
+    });
+    // A new id may be that of any load that has left its column.
+    let mut gone = HashMap::<_, Vec<_>>::new();
+    for (_, (column, power)) in old.iter().filter(|it| !new.contains_key(it.0)) {
+        gone.entry(column).or_default().push(power);
+    }
+    new.iter().any(|(id, (column, power))| match old.get(id) {
+        Some((_, before)) => before != power,
+        None => gone.get(column).is_some_and(|it| !it.contains(&power)),
+    })
+}
+
+fn column(profile: &Profile) -> Option<&str> {
+    match profile {
+        Profile::Constant => None,
+        Profile::Load => Some("load"),
+        Profile::Named(name) => Some(name),
+    }
 }

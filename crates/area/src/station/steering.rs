@@ -22,6 +22,9 @@ use crate::status::UNSAFE_BAND;
 const POLL: Duration = Duration::from_millis(10);
 const KEPT_FOR: Duration = Duration::from_mins(5);
 const CATCHING_UP: Duration = Duration::from_secs(10);
+/// How many periods are searched for at once. There are more only where gates are closed early. Each
+/// answer moves the stores, and so would waste the searches behind it, which go before any summary.
+const AT_ONCE: usize = 2;
 
 const RESTARTED: &str = "the area has restarted, and has yet to verify them again";
 const ORPHANED: &str = "the area has restarted, and has no record of their schedule";
@@ -139,7 +142,9 @@ impl Station {
         }
         // Each is written before the next is judged, whose stores start where it leaves them.
         for place in 0..courses.len() {
-            courses[place].review(self, ties.as_ref(), began);
+            let ahead = courses[..place].iter().filter(|it| it.is_searching());
+            let may_search = ahead.count() < AT_ONCE;
+            courses[place].review(self, ties.as_ref(), began, may_search);
             let is_overdue =
                 |it: &Course| it.doubt.is_some_and(|since| since.elapsed() >= PATIENCE);
             if courses.iter().any(is_overdue) {

@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
 
 use grid::{Area, Conditions, Day, Kind};
 use inbox::Snapshot;
 use jiff::Timestamp;
 use summary::Digest;
 
-use super::ages::Look;
 use super::charge::{Live, Stores};
 use super::inputs::{CHARGE, FORECAST, Inputs, METER};
 use super::{Station, lock};
@@ -287,12 +285,7 @@ impl Station {
             METER => self.config.max_age.meter_s,
             _ => self.config.max_age.charge_s,
         };
-        let now = Look {
-            wall: SystemTime::now(),
-            steady: Instant::now(),
-            missed: self.clock.missed(),
-        };
-        let age = |file: &inbox::File| lock(&self.ages).of(name, file.delivered, now);
+        let age = |file| self.inbox.reader().age(name, file);
         match snapshot.files.get(name).map(age) {
             Some(age) if age.as_secs_f64() > limit_s as f64 => {
                 Err(format!("{name} is older than its limit of {limit_s} s"))

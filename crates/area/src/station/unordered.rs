@@ -44,7 +44,9 @@ impl Station {
         let (Some(open), Ok(inputs)) = (open.filter(|it| it.is_live), inputs) else {
             return;
         };
-        let (unordered, now) = (self.unordered(), self.now());
+        // What is booked can't be taken back, so a jump of the clock waits until it is confirmed.
+        let steady = self.clock.without_jump();
+        let (unordered, now) = (self.unordered(), steady.unwrap_or_else(|| self.now()));
         let behind = now.duration_since(open.start).div_duration_f64(PERIOD);
         let behind = behind.floor() as i32;
         let forecast = &self.recall(&inputs).forecast;
@@ -68,6 +70,9 @@ impl Station {
                 let from = if has_period { now } else { since };
                 is_changed |= followed.book(start, from, &unordered(start));
             }
+        }
+        if is_changed && steady.is_none() {
+            followed.rely_on(&self.clock);
         }
         if has_row || followed.booked_until.is_some() {
             is_changed |= followed.booked_until.replace(now).is_none();

@@ -131,11 +131,39 @@ fn a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up() {
 
 #[tokio::test]
 async fn a_jump_that_is_checked_at_once_casts_no_doubt_on_what_came_before() {
-    let plant = draining([1.0; 2]).await;
-    plant.set_clock_ahead(60);
-    plant.rig.station.note_jump();
-    plant.compare_clocks();
-    assert_knows(&plant);
+    for is_confirmed in [true, false] {
+        let plant = draining([1.0; 2]).await;
+        if is_confirmed {
+            plant.compare_clocks();
+        }
+        plant.set_clock_ahead(60);
+        plant.rig.station.note_jump();
+        plant.compare_clocks();
+        assert_knows(&plant);
+    }
+}
+
+#[tokio::test]
+async fn a_clock_that_was_over_a_week_ahead_holds_up_no_later_reading() {
+    for is_at_start in [false, true] {
+        let mut plant = Plant::draining_on_time().await;
+        plant.go_to(1, 1.0);
+        plant.registry.start = at(2, 0.0);
+        plant.rig.station.attempt(guard::Job::Book);
+        plant.set_clock_ahead(200 * 60);
+        if is_at_start {
+            plant.start();
+        }
+        plant.rig.station.note_jump();
+        plant.rig.station.note_ties(&plant.registry);
+        plant.rig.guard();
+        plant.set_clock_ahead(0);
+        plant.rig.station.note_jump();
+        plant.compare_clocks();
+        plant.go_to(1, 2.0);
+        plant.read();
+        assert_eq!(plant.believed("a"), Some(plant.mwh[0]), "{is_at_start}");
+    }
 }
 
 /// A clock that drifts has another origin in the end.
@@ -286,5 +314,40 @@ fn a_reading_that_a_fast_clock_let_in_is_not_believed_after_a_restart() {
         plant.compare_clocks();
         let expected = (minute < 0.0).then_some(0.5);
         assert_eq!(plant.believed("a"), expected, "{before} {after}");
+    }
+}
+
+#[tokio::test]
+async fn a_clock_that_was_hours_ahead_books_no_clip_that_is_yet_to_come() {
+    for is_at_start in [false, true] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        // Its vehicles want 0.4 MW, and are away in period 8.
+        plant.sun = (-1..30).map(|it| (it, f64::from(it != 8))).collect();
+        plant.forecast(-1);
+        let devices = plant.rig.read("devices.csv") + "\nvans,2,charger,0.4,,,0.25,,,,sun";
+        plant.rig.put("devices.csv", &devices);
+        plant.rig.put("outages.csv", "id\nfarm");
+        plant.pass_fallback(1.4).await;
+        plant.registry.start = at(2, 0.0);
+        plant.go_to(1, 1.0);
+        plant.compare_clocks();
+        let before = plant.believed("vans").unwrap();
+        assert!(plant.rig.station.attempt(guard::Job::Book));
+        plant.set_clock_ahead(6 * 60);
+        if is_at_start {
+            plant.start();
+        }
+        plant.rig.station.note_jump();
+        plant.rig.station.note_ties(&plant.registry);
+        plant.rig.guard();
+        plant.set_clock_ahead(0);
+        plant.rig.station.note_jump();
+        plant.compare_clocks();
+        plant.read();
+        let after = plant.believed("vans").unwrap();
+        match is_at_start {
+            true => assert!(plant.rig.status().warnings["charge.csv"].contains("vans keeps to")),
+            false => assert!((after - before).abs() < 1e-9, "{before} {after}"),
+        }
     }
 }

@@ -448,3 +448,73 @@ async fn a_dropped_row_is_not_applied_to_a_load_that_has_been_restated() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_load_may_be_restated_before_its_forecast_or_under_another_id() {
+    for (id, is_first, restarts) in [
+        ("mill", true, false),
+        ("mill", true, true),
+        ("works", true, false),
+        ("works", false, false),
+    ] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 1.0);
+        let devices = plant.rig.read("devices.csv");
+        let devices = devices.replace("mill,2,load,1,", &format!("{id},2,load,0.5,"));
+        if !is_first {
+            plant.forecast(1);
+        }
+        plant.rig.put("devices.csv", &devices);
+        plant.rig.guard();
+        if restarts {
+            assert!(plant.rig.station.attempt(guard::Job::Rows));
+            plant.restart();
+        }
+        plant.load = (1..30).map(|it| (it, 2.0)).collect();
+        plant.forecast(1);
+        let alarm = plant.rig.guard();
+        assert!(
+            alarm.is_some_and(|it| it.limit.contains("no row")) && plant.orders(0).is_empty(),
+            "{id} {is_first} {restarts}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_load_that_is_only_renamed_keeps_its_dropped_row() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.forecast(1);
+    let devices = (plant.rig.read("devices.csv")).replace("mill,2,", "works,2,");
+    plant.rig.put("devices.csv", &devices);
+    assert_eq!(plant.rig.guard(), None);
+}
+
+/// Gates that are closed early leave a course for each period ahead. A search for one is wasted if an
+/// earlier one then leaves the stores elsewhere, and it goes before every area's summary.
+#[tokio::test]
+async fn many_periods_ahead_are_aimed_again_in_order_and_withdrawn_together() {
+    let mut plant = Plant::new([2.0; 2], [0.0; 2]);
+    for _ in 0..6 {
+        plant.pass_fallback(1.0).await;
+    }
+    let station = plant.rig.station.clone();
+    // A search needs this to ask for its turn.
+    let held_up = lock(&station.last_case);
+    plant.load = (0..6).map(|it| (it, 2.2)).collect();
+    plant.forecast(-1);
+    station.steer();
+    std::thread::sleep(course::PATIENCE);
+    station.steer();
+    assert!((0..6).all(|period| plant.orders(period).is_empty()));
+    let searches = Vec::from_iter(
+        lock(&station.steering)
+            .courses
+            .iter()
+            .map(|it| it.searches()),
+    );
+    assert_eq!(searches[2..], [0; 4]);
+    drop(held_up);
+    assert_eq!(plant.rig.guard(), None);
+    assert!((0..6).all(|period| plant.loading(period, false) < 0.6));
+}
