@@ -101,7 +101,7 @@ impl Clock {
         loop {
             // An administrator, or the other scheduler, may have delayed it too.
             let overview = client.overview().await?;
-            let opened_at = time.correct(cycle.opened_at, seen).await;
+            let opened_at = time.correct_for_now(cycle.opened_at, seen).await;
             let until = self.closes(&Cycle {
                 opened_at,
                 ..overview.cycle.clone()

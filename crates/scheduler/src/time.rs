@@ -24,14 +24,19 @@ struct Reading {
     /// How far behind and ahead a stamp may be. It differs only in a tie, here or at a replica.
     lag: SignedDuration,
     lead: SignedDuration,
-    /// When `lag` was measured.
-    lag_at: Instant,
+    /// The largest `lag` of late, and when it was measured.
+    past_lag: (SignedDuration, Instant),
 }
 
 impl Reading {
     fn now(&self) -> Timestamp {
         let now = self.agreed.saturating_add(self.at.elapsed());
         now.unwrap_or(self.agreed)
+    }
+
+    fn correct(&self, stamp: Timestamp, seen: Instant, lag: SignedDuration) -> Timestamp {
+        let latest = stamp.saturating_add(lag).unwrap_or(stamp);
+        latest.min(self.now().saturating_sub(seen.elapsed()).unwrap_or(stamp))
     }
 }
 
@@ -60,14 +65,13 @@ impl Time {
     fn set(&self, agreed: Timestamp, [slowest, fastest]: [Timestamp; 2]) {
         let lag = agreed.duration_since(slowest).max(SignedDuration::ZERO);
         // A stamp stays wrong when its replica's time is put right, and counts until its cycle ends.
-        let last = *self.0.borrow();
-        let last = last.filter(|it| it.lag > lag && it.lag_at.elapsed() < PERIOD.unsigned_abs());
-        let (lag, lag_at) = last.map_or((lag, Instant::now()), |it| (it.lag, it.lag_at));
+        let past = self.0.borrow().map(|it| it.past_lag);
+        let past = past.filter(|(past, at)| *past > lag && at.elapsed() < PERIOD.unsigned_abs());
         self.0.send_replace(Some(Reading {
             agreed,
             at: Instant::now(),
             lag,
-            lag_at,
+            past_lag: past.unwrap_or((lag, Instant::now())),
             lead: fastest.duration_since(agreed),
         }));
     }
@@ -96,13 +100,14 @@ impl Time {
     /// That replica's time may have been behind, or ahead.
     pub async fn correct(&self, stamp: Timestamp, seen: Instant) -> Timestamp {
         let reading = self.reading().await;
-        let latest = stamp.saturating_add(reading.lag).unwrap_or(stamp);
-        latest.min(
-            reading
-                .now()
-                .saturating_sub(seen.elapsed())
-                .unwrap_or(stamp),
-        )
+        reading.correct(stamp, seen, reading.past_lag.0)
+    }
+
+    /// The same, but only for a replica that is behind now. When all clocks are set forward, the
+    /// stamps lag for a moment, and that must not make an older event look recent.
+    pub async fn correct_for_now(&self, stamp: Timestamp, seen: Instant) -> Timestamp {
+        let reading = self.reading().await;
+        reading.correct(stamp, seen, reading.lag)
     }
 
     pub async fn sleep_until(&self, time: Timestamp) {
