@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -19,10 +19,19 @@ use summary::Digest;
 
 const PREFIX: &str = "pages-";
 const RANDOM_LETTERS: usize = 12;
+const LOST: &str = "its pages are lost";
+const UNOPENED: &str = "its pages can't be opened: check their permissions and `ulimit -n`";
 
-/// How many times this process has each pack open.
-fn open_packs() -> MutexGuard<'static, BTreeMap<PathBuf, usize>> {
-    static OPEN: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new());
+/// A pack that this process has open.
+#[derive(Default)]
+struct Open {
+    users: usize,
+    /// They share it: each period of a day may have its own pack, and an area holds several proofs.
+    file: Weak<File>,
+}
+
+fn open_packs() -> MutexGuard<'static, BTreeMap<PathBuf, Open>> {
+    static OPEN: Mutex<BTreeMap<PathBuf, Open>> = Mutex::new(BTreeMap::new());
     OPEN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -40,7 +49,7 @@ pub struct Spool(Option<Arc<Pack>>);
 #[derive(Debug)]
 pub(crate) struct Pack {
     path: PathBuf,
-    file: File,
+    file: Arc<File>,
     length: AtomicU64,
     is_kept: AtomicBool,
 }
@@ -51,8 +60,9 @@ impl Drop for Pack {
             fs::remove_file(&self.path).ok();
         }
         let mut open = open_packs();
-        if let Some(count @ 2..) = open.remove(&self.path) {
-            open.insert(self.path.clone(), count - 1);
+        match open.get_mut(&self.path) {
+            Some(pack) if pack.users > 1 => pack.users -= 1,
+            _ => drop(open.remove(&self.path)),
         }
     }
 }
@@ -92,7 +102,7 @@ impl Spool {
         let mut builder = tempfile::Builder::new();
         let builder = builder.prefix(PREFIX).rand_bytes(RANDOM_LETTERS);
         let (file, path) = builder.tempfile_in(std::path::absolute(folder)?)?.keep()?;
-        Ok(Self(Some(Pack::new(path, file, false))))
+        Ok(Self(Some(Pack::new(path, file.into(), false))))
     }
 
     /// The names of the packs in `folder` of which no evidence in this process has a page. One that
@@ -128,14 +138,29 @@ impl Spool {
 }
 
 impl Pack {
-    fn new(path: PathBuf, file: File, is_kept: bool) -> Arc<Self> {
-        *open_packs().entry(path.clone()).or_default() += 1;
+    fn new(path: PathBuf, file: Arc<File>, is_kept: bool) -> Arc<Self> {
+        let mut open = open_packs();
+        let pack = open.entry(path.clone()).or_default();
+        pack.users += 1;
+        pack.file = Arc::downgrade(&file);
         Arc::new(Self {
             path,
             file,
             length: 0.into(),
             is_kept: is_kept.into(),
         })
+    }
+
+    /// Shares the descriptor that is open, unless its file has since been removed or replaced.
+    fn open(path: PathBuf) -> io::Result<Arc<Self>> {
+        let identity = |it: fs::Metadata| (it.dev(), it.ino());
+        let named = identity(fs::metadata(&path)?);
+        let shared = open_packs().get(&path).and_then(|it| it.file.upgrade());
+        let file = match shared {
+            Some(file) if file.metadata().is_ok_and(|it| identity(it) == named) => file,
+            _ => File::open(&path)?.into(),
+        };
+        Ok(Self::new(path, file, true))
     }
 }
 
@@ -209,23 +234,27 @@ impl Blob {
 }
 
 impl Saved {
-    /// `None` if it refers to a pack that isn't in `folder`.
-    pub fn open(self, folder: Option<&Path>) -> Option<Blob> {
+    /// Fails, with the cause, if it refers to a pack that can't be opened in `folder`.
+    pub fn open(self, folder: Option<&Path>) -> Result<Blob, &'static str> {
         match self {
-            Self::Whole(bytes) => Some(Blob::Held(bytes.into_vec().into())),
+            Self::Whole(bytes) => Ok(Blob::Held(bytes.into_vec().into())),
             Self::Hashed(place, digest) => {
                 let digest = Some(digest);
                 Self::At(Place { digest, ..place }).open(folder)
             }
             Self::At(place) => {
-                let path = std::path::absolute(folder?.join(&place.file)).ok()?;
+                let path = folder.ok_or(LOST)?.join(&place.file);
+                let path = std::path::absolute(path).or(Err(LOST))?;
                 let last = LAST_OPENED.with_borrow(Weak::upgrade);
                 let pack = match last.filter(|pack| pack.path == path) {
                     Some(pack) => pack,
-                    None => Pack::new(path.clone(), File::open(path).ok()?, true),
+                    None => Pack::open(path).map_err(|error| match error.kind() {
+                        io::ErrorKind::NotFound => LOST,
+                        _ => UNOPENED,
+                    })?,
                 };
                 LAST_OPENED.set(Arc::downgrade(&pack));
-                Some(Blob::Spooled(pack, place))
+                Ok(Blob::Spooled(pack, place))
             }
         }
     }
@@ -234,6 +263,35 @@ impl Saved {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A rolling forecast leaves each period in a pack of its own, and an area holds several proofs.
+    #[test]
+    fn proofs_that_share_packs_hold_each_open_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let put = |page| Spool::in_folder(folder.path()).unwrap().put(vec![page]);
+        let made = [1, 2, 3].map(put);
+        let load = |blob: &Blob| blob.referred_to().unwrap().open(Some(folder.path()));
+        let proofs = [(); 4].map(|()| made.each_ref().map(|blob| load(blob).unwrap()));
+        let open_files = || {
+            let links = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            let files = links.filter_map(|it| fs::read_link(it.path()).ok());
+            let folder = folder.path().canonicalize().unwrap();
+            files.filter(|it| it.starts_with(&folder)).count()
+        };
+        assert_eq!(open_files(), 3);
+        assert_eq!(*proofs[3][1].read().unwrap(), [2]);
+
+        // What is loaded is what the folder has now, whatever is still open.
+        let path = made[0].file().unwrap();
+        fs::remove_file(path).unwrap();
+        assert_eq!(load(&made[0]).unwrap_err(), LOST);
+        fs::write(path, [9]).unwrap();
+        assert!(!load(&made[0]).unwrap().is_intact());
+
+        drop((made, proofs));
+        assert_eq!(open_files(), 0);
+        assert_eq!(Spool::idle_in(folder.path()).len(), 3);
+    }
 
     #[test]
     fn another_page_with_the_same_checksum_is_found_out() {

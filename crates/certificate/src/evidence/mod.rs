@@ -223,7 +223,7 @@ impl Evidence {
             _ => postcard::from_bytes(rest).map(|(it, rest)| (Some(it), rest)),
         }
         .map_err(|_| DAMAGED)?;
-        let pages: Option<_> = pages.into_iter().map(|page| page.open(folder)).collect();
+        let pages: Result<_, _> = pages.into_iter().map(|page| page.open(folder)).collect();
         Ok(Self {
             edition,
             summary,
@@ -231,7 +231,7 @@ impl Evidence {
             patterns,
             firm,
             play,
-            pages: pages.ok_or(Rejected::Unreadable("its pages are lost"))?,
+            pages: pages.map_err(Rejected::Unreadable)?,
         })
     }
 }
