@@ -18,14 +18,19 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | open |
 | [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | open |
+| [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open, but rarer |
+| [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
 | [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | open |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | open |
+| [failed-period-shows-no-shortfall](failed-period-shows-no-shortfall.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | open |
+| [little-play-refused](little-play-refused.md) | 3 | open |
+| [load-edit-pins-charger](load-edit-pins-charger.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
@@ -268,6 +273,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-limit-refused](import-limit-refused.md) | 2 | fixed |
 | [import-outage-keeps-q](import-outage-keeps-q.md) | 2 | fixed |
 | [issue-replaces-other-identity](issue-replaces-other-identity.md) | 2 | fixed |
+| [jump-books-future-clips](jump-books-future-clips.md) | 2 | fixed |
+| [jump-of-a-week-idles-batteries](jump-of-a-week-idles-batteries.md) | 2 | fixed |
 | [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
 | [late-change-of-members](late-change-of-members.md) | 2 | fixed |
 | [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
@@ -280,6 +287,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
 | [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
 | [lone-future-meter-row-taken](lone-future-meter-row-taken.md) | 2 | fixed |
+| [long-day-runs-out-of-files](long-day-runs-out-of-files.md) | 2 | fixed |
 | [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
 | [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
@@ -333,6 +341,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
+| [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
@@ -385,11 +394,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
+| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed, though not shown to be the whole cause of the soaks' failures |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
 | [clock-step-ages-inputs](clock-step-ages-inputs.md) | 3 | fixed |
+| [clocks-set-forward-delay-gate](clocks-set-forward-delay-gate.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
@@ -461,6 +472,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
+| [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
