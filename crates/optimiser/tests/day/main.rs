@@ -11,3 +11,4 @@ mod seeded;
 mod sets;
 mod spoilers;
 mod stress;
+mod surplus;
