@@ -21,6 +21,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open, but rarer |
 | [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | open |
+| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
 | [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | open |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | open |
@@ -394,7 +395,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
-| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed, though not shown to be the whole cause of the soaks' failures |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
