@@ -136,6 +136,20 @@ fn a_simbench_grid_follows_its_profiles_whether_or_not_it_is_made_flexible() {
 }
 
 #[test]
+fn a_plant_that_names_no_fuel_is_solar_and_keeps_its_least_power() {
+    let hours = json!([1_798_758_000_000_i64, 1_798_761_600_000_i64]);
+    let hourly = frame(json!([7]), hours, json!([[1.5], [0.75]]));
+    let plant = json!({"controllable": true, "min_p_mw": 0.5, "scaling": 0.5});
+    let net = town().with("sgen", plant);
+    let net = controlled(net, ["sgen", "p_mw"], json!([0]), &hourly);
+    let day = imported(&plain(), &net).unwrap();
+    assert_eq!(day.devices[0].kind, Kind::Solar);
+    let range = |period| [day.period(period).p_min[0], day.period(period).p_max[0]];
+    assert_near(&range(0), &[0.5, 1.5], 1e-7);
+    assert_near(&range(4), &[0.5, 0.75], 1e-7);
+}
+
+#[test]
 fn controllers_series_of_any_step_become_periods() {
     let hours = json!([1_798_758_000_000_i64, 1_798_761_600_000_i64]);
     let hourly = frame(json!([7]), hours, json!([[1.5], [0.5]]));
@@ -339,6 +353,10 @@ fn a_count_since_1970_is_a_time_in_any_unit() {
         let steps = frame(json!([7]), index, json!([[5], [1], [3]]));
         assert_eq!(drawn(&steps, json!(1)), Ok(9.0), "{unit}");
     }
+    let long_before = json!([1_811_808_000, 1_811_808_900, 1_811_809_800]);
+    let steps = frame(json!([7]), long_before, json!([[5], [1], [3]]));
+    let refusal = drawn(&steps, json!(1)).unwrap_err().to_string();
+    assert!(refusal.contains("has no period at"), "{refusal}");
 }
 
 #[test]
