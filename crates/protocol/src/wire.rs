@@ -211,7 +211,6 @@ structs! {
     RevokeAll = RevokeAllRequest { identity, issued_before, keep, keep_issued, note, notice }
 
     Done = Done {}
-    Ping = PingRequest {}
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
         schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
@@ -270,6 +269,7 @@ macro_rules! extended {
 extended! {
     Declare = DeclareRequest { stamp, ties_revision, fallback } + whole: bool;
     Offer = PublishRequest { refreezes, payload } + deadline: Option<Timestamp>;
+    Ping = PingRequest {} + is_heartbeat: bool;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;
     AddTie = AddTieRequest { tie, feeder, neighbour } + seen: Option<u64>;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use jiff::SignedDuration;
-use protocol::calls::Ping;
+use protocol::calls::{Ping, With};
 use protocol::{Client, Health, Survey};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -37,7 +37,7 @@ impl Heartbeat {
                 let sent = Instant::now();
                 let answer = client
                     .giving_up_after(limit)
-                    .call_at(address, Ping {})
+                    .call_at(address, With(Ping {}, true))
                     .await;
                 let limit = (3 * sent.elapsed()).clamp(ANSWER_LIFE, PATIENCE);
                 Some(((address, answer), (sent + BEAT, limit)))

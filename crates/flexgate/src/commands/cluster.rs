@@ -10,7 +10,7 @@ pub const PING_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Cluster {
-    /// A TOML file with a [registry] table. Any role's config file will do [default: flexgate.toml]
+    /// A TOML file with a [registry] table. An area's, a scheduler's or a console's will do [default: flexgate.toml]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Give up on a call after this many seconds

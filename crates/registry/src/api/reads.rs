@@ -8,7 +8,7 @@ use ledger::{AreaView, Frozen, Ledger, Overview, Record, Rule, Shelf};
 use protocol::calls::{
     Cycles, Events, Fetch, ListCycles, ListEvents, ListReports, ListRevocations, ListVersions,
     MAX_FETCH, MAX_LISTED, Payloads, Ping, ReadFrozen, Reports, Revocations, Versions, Watch,
-    WatchFleet,
+    WatchFleet, With,
 };
 use protocol::{Error, Health, Role, Span};
 use summary::Summary;
@@ -22,10 +22,12 @@ const CHARGE_EVERY: usize = 1000;
 const MAX_WAIT: Duration = Duration::from_mins(1);
 
 impl Visit<'_> {
-    pub async fn ping(self, _: Ping) -> Result<Health, Error> {
+    pub async fn ping(self, With(_, is_heartbeat): With<Ping, bool>) -> Result<Health, Error> {
         self.check_certificate()?;
         let identity = &self.caller.identity;
-        let scheduler = (identity.role == Role::Scheduler).then_some(&*identity.name);
+        // `status` asks with a scheduler's certificate too, perhaps because that has died.
+        let is_alive = is_heartbeat && identity.role == Role::Scheduler;
+        let scheduler = is_alive.then_some(&*identity.name);
         let schedulers = self.replica.peek(|ledger| {
             let last = ledger.last_ended().and_then(|it| it.schedule.as_ref());
             (self.service.schedulers).alive(scheduler, last)

@@ -230,10 +230,19 @@ async fn every_replica_puts_the_last_publisher_first_until_it_has_died() {
     assert_eq!(ping(&service, "1").await, ["2", "1"]);
 }
 
+#[tokio::test]
+async fn asking_with_a_dead_schedulers_certificate_does_not_revive_it() {
+    let exchange = Exchange::new().await;
+    let status = exchange.client("scheduler:1");
+    let health = status.call(protocol::calls::Ping {}).await.unwrap();
+    assert_eq!(health.schedulers, [""; 0]);
+    assert_eq!(ping(&exchange.service(), "2").await, ["2"]);
+}
+
 async fn ping(service: &impl protocol::Handler, scheduler: &str) -> Vec<String> {
-    use protocol::calls::{Call, Message, Ping};
+    use protocol::calls::{Call, Message, Ping, With};
     let caller = caller(&format!("scheduler:{scheduler}"));
-    let reply = service.handle(&caller, Ping::METHOD, Ping {}.encode());
+    let reply = service.handle(&caller, Ping::METHOD, With(Ping {}, true).encode());
     let health = protocol::Health::decode(reply.await.unwrap());
     health.unwrap().schedulers
 }
