@@ -90,6 +90,11 @@ impl Forecast {
         Ok(self.column(name)?.map(|column| &column.values[rows]))
     }
 
+    /// What is the same in every spelling by which a profile may name a column.
+    pub fn key(name: &str) -> String {
+        key(name)
+    }
+
     /// The largest magnitude of a profile, or 1 if it has no column.
     pub fn peak(&self, profile: &Profile) -> f64 {
         let peak = |column: &Column| column.values.iter().fold(0.0, |most, x| x.abs().max(most));

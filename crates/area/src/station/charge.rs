@@ -163,7 +163,8 @@ impl Charges {
                 }
                 Err(cause) => {
                     let last = live.as_ref().and_then(|it| it.gauges.newest(&store.id));
-                    let is_counted = !has_row && lost.or(switched).is_none();
+                    let was_never_read = live.iter().all(|it| it.gauges.was_never_read(&store.id));
+                    let is_counted = !has_row && was_never_read && lost.or(switched).is_none();
                     match last.map(usable) {
                         Some(Ok((time, mwh))) => {
                             let remark = format!("keeps its last good reading: {cause}");

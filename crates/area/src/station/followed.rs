@@ -122,13 +122,8 @@ impl Followed {
             .into_iter()
             .map(|(start, it)| (start, gain::exact(it)));
         let mut periods = BTreeMap::from_iter(periods);
-        // A record with no sum was kept while chargers with no reading counted as on plan.
-        // Its summaries rest on that, so their count starts now.
-        let long_ago = periods.remove(&Timestamp::UNIX_EPOCH).unwrap_or_else(|| {
-            let mut before = Gains::new();
-            periods.values().for_each(|it| add(&mut before, it, -1.0));
-            before
-        });
+        // 0.1.0 kept no sum, so the count starts with the oldest period that it has.
+        let long_ago = periods.remove(&Timestamp::UNIX_EPOCH).unwrap_or_default();
         let stretch = |(from, gains)| Stretch {
             from,
             until: from + PERIOD,

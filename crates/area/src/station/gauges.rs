@@ -1,7 +1,7 @@
 //! What earlier deliveries and the clock have shown about the stores' readings. It is saved, since
 //! the file in force may have older rows than one that it replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use disk::{Disk, Format};
@@ -15,10 +15,12 @@ use super::clock::Stamp;
 const FILE: &str = "readings";
 const FORMAT: Format = Format {
     name: "newest readings",
-    version: 1,
+    version: 2,
 };
 /// How far a gauge's clock may be ahead of the area's.
 pub const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
+/// How many of a store's refused rows are remembered. A gauge that runs fast adds one with each file.
+const MOST_BARRED: usize = 64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Gauges {
@@ -32,19 +34,26 @@ pub struct Gauges {
     /// Whether an earlier process noted that, perhaps before a reboot.
     #[serde(skip)]
     pub is_inherited: bool,
-    /// The file's rows that don't count, by store.
+    /// The file's rows that don't count, by store, even if that has since left the devices.
     refused: BTreeMap<String, (Timestamp, f64)>,
-    /// Rows that never will: they were refused in the file before, or nobody knows when they came.
-    barred: BTreeMap<String, (Timestamp, f64)>,
+    /// Rows that never will: they were refused in an earlier file, or nobody knows when they came.
+    barred: BTreeMap<String, Vec<(Timestamp, f64)>>,
     /// Each store's latest reading that was not in the future.
     newest: BTreeMap<String, (Timestamp, f64)>,
+    /// The stores that have ever had one, though it may be gone.
+    read: BTreeSet<String>,
+    /// Whether an earlier record was unusable, so that any store may have been read.
+    has_lost: bool,
 }
 
 impl Gauges {
     pub fn load(disk: &dyn Disk) -> Self {
         let saved = FORMAT.load(disk, FILE).unwrap_or_else(|error| {
             tracing::warn!(%error, "the record of the stores' readings is unusable");
-            None
+            Some(Self {
+                has_lost: true,
+                ..Self::default()
+            })
         });
         Self {
             is_inherited: true,
@@ -66,7 +75,9 @@ impl Gauges {
             after.seen_at = (came.now - came.ago).max(self.seen_at.min(came.now));
             (after.file, after.is_unchecked) = (file, came.unchecked.is_some());
             (after.origin, after.is_inherited) = (came.unchecked, false);
-            after.barred = self.refused.clone();
+            for (id, row) in std::mem::take(&mut after.refused) {
+                after.bar(id, row);
+            }
         }
         after.take_in(charges);
         after
@@ -81,10 +92,8 @@ impl Gauges {
         match lag {
             Some(lag) => self.seen_at += lag,
             None => {
-                let rows = charges
-                    .rows()
-                    .filter_map(|(id, row)| Some((id.clone(), row?)));
-                self.barred = rows.collect();
+                let rows = charges.rows().filter_map(|(id, row)| Some((id, row?)));
+                rows.for_each(|(id, row)| self.bar(id.clone(), row));
                 self.newest.clear();
             }
         }
@@ -92,10 +101,17 @@ impl Gauges {
         true
     }
 
+    fn bar(&mut self, id: String, row: (Timestamp, f64)) {
+        let rows = self.barred.entry(id).or_default();
+        rows.retain(|it| *it != row);
+        rows.push(row);
+        rows.drain(..rows.len().saturating_sub(MOST_BARRED));
+    }
+
     fn take_in(&mut self, charges: &Charges) {
         let mut before = std::mem::take(&mut self.newest);
-        self.refused.clear();
         for (id, mut row) in charges.rows() {
+            self.refused.remove(id);
             let refused = row.take_if(|row| self.judge(id, *row).is_err());
             self.refused.extend(refused.map(|it| (id.clone(), it)));
             let row = row.map(|(time, mwh)| (time.min(self.seen_at), mwh));
@@ -103,7 +119,13 @@ impl Gauges {
             let earlier = before.remove(id).filter(|it| it.0 <= self.seen_at);
             let newest = earlier.into_iter().chain(row).max_by_key(|it| it.0);
             self.newest.extend(newest.map(|it| (id.clone(), it)));
+            self.read.extend(newest.map(|_| id.clone()));
         }
+    }
+
+    /// Whether nothing but its outputs has ever said where a store stands.
+    pub fn was_never_read(&self, id: &str) -> bool {
+        !self.has_lost && !self.read.contains(id)
     }
 
     pub fn newest(&self, id: &str) -> Option<(Timestamp, f64)> {
@@ -115,7 +137,7 @@ impl Gauges {
         // A date that was in the future stays wrong when its time comes.
         match row.0 {
             time if time > self.seen_at + CLOCK_ERROR => Err(in_future(time)),
-            time if self.barred.get(id) == Some(&row) => Err(format!(
+            time if self.barred.get(id).is_some_and(|it| it.contains(&row)) => Err(format!(
                 "its reading is dated {time}, which may have been in the future when it came"
             )),
             _ => Ok(self.newest(id).unwrap_or(row)),

@@ -26,6 +26,7 @@ mod ration;
 mod recall;
 mod rest;
 mod rows;
+mod scales;
 mod solver;
 mod steering;
 mod study;
@@ -231,8 +232,7 @@ impl Station {
             followed.settle(setting, is_rolled_back, &self.clock);
             // A row that the forecast has since dropped may have changed first.
             if setting.is_live && (is_rolled_back || followed.is_copy) {
-                *lock(&self.inbox.reader().recalled) =
-                    recall::Recall::afresh(&self.inbox.snapshot());
+                lock(&self.inbox.reader().recalled).forget(&self.inbox.snapshot());
             }
         }
         if lock(&self.followed).take_incarnation(setting.incarnation) && setting.is_live {

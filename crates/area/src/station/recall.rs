@@ -1,22 +1,23 @@
 //! Keeps the rows that a forecast drops as it rolls on, since their periods may not have ended.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use disk::{Disk, Format};
-use grid::{Area, Forecast, Kind, PERIOD, Profile};
+use grid::{Area, Device, Forecast, PERIOD};
 use inbox::Snapshot;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use super::inputs::{FORECAST, Inputs};
+use super::scales::{self, Columns, Digests, Scales};
 
 const FILE: &str = "recent-rows";
 const FORMAT: Format = Format {
     name: "recent rows of the forecast",
-    version: 1,
+    version: 2,
 };
 /// The periods that are kept before a cycle's first, and from it on.
 const KEPT: [i32; 2] = [12, 24];
@@ -27,19 +28,16 @@ pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Kept {
     rows: Option<Excerpt>,
-    /// A forecast whose rows are not worth keeping. It is from an old copy of the state, or from
-    /// before a load was restated.
+    /// What the rows go with. The inputs reach the disk first, so a kill can leave them with other
+    /// devices.
+    scales: Option<Digests>,
+    /// A forecast from an old copy of the state. Its rows are not worth keeping.
     outdated: Option<Digest>,
+    /// The forecast that was in force when these columns were restated. It may be for the old figures.
+    restated: Option<(Digest, Columns)>,
 }
 
 impl Kept {
-    fn without(forecast: Option<Digest>) -> Self {
-        Self {
-            rows: None,
-            outdated: forecast,
-        }
-    }
-
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         // Older rows must not be believed at a restart.
         (FORMAT.save(disk, FILE, self)).inspect_err(|_| drop(disk.remove(FILE)))
@@ -74,13 +72,11 @@ impl Recall {
     }
 
     /// For a state that was put back. Its forecast is still in force if the folder's is refused.
-    pub fn afresh(snapshot: &Snapshot<Inputs>) -> Self {
+    pub fn forget(&mut self, snapshot: &Snapshot<Inputs>) {
         let inputs =
             (snapshot.value.as_ref().ok()).filter(|_| snapshot.refused.contains_key(FORECAST));
-        Self {
-            kept: Kept::without(inputs.map(|it| it.forecast)),
-            ..Self::default()
-        }
+        (self.kept.rows, self.kept.outdated) = (None, inputs.map(|it| it.forecast));
+        (self.models, self.has_changed) = (None, true);
     }
 
     /// The model, with each row that its forecast has dropped as it last stood. From then on, the
@@ -93,10 +89,7 @@ impl Recall {
         self.serial = inputs.serial;
         let known = (self.kept.rows.as_ref()).map(|rows| rows.0 + PERIOD * KEPT[0]);
         if (self.models.as_ref()).is_none_or(|it| !Arc::ptr_eq(&it[0], area)) {
-            // The forecast that goes with the new figures may be yet to come.
-            if (self.models.as_ref()).is_some_and(|it| restates_a_load(area, &it[0])) {
-                (self.kept, self.has_changed) = (Kept::without(self.forecast), true);
-            }
+            self.note_devices(inputs);
             self.models = Some([area.clone(), self.lengthened(area)]);
             (self.forecast, self.around) = (Some(inputs.forecast), None);
         }
@@ -104,14 +97,44 @@ impl Recall {
         let start = start.or(known).unwrap_or(whole.forecast.start);
         if self.kept.outdated != self.forecast
             && self.around.replace(start) != Some(start)
-            && let Some(rows) = whole
+            && let Some(mut rows) = whole
                 .forecast
                 .excerpt(start - PERIOD * KEPT[0]..start + PERIOD * KEPT[1])
-            && self.kept.rows.as_ref() != Some(&rows)
         {
-            (self.kept.rows, self.has_changed) = (Some(rows), true);
+            if let Some((forecast, columns)) = &self.kept.restated
+                && self.forecast == Some(*forecast)
+            {
+                blank(&mut rows, columns);
+            }
+            self.has_changed |= self.kept.rows.as_ref() != Some(&rows);
+            self.kept.rows = Some(rows);
         }
         whole
+    }
+
+    /// Call before a new model takes the place of the last.
+    fn note_devices(&mut self, inputs: &Inputs) {
+        let (area, last) = (&inputs.area, self.models.as_ref().map(|it| &it[0]));
+        if last.is_some_and(|it| Arc::ptr_eq(&it.devices, &area.devices)) {
+            return;
+        }
+        let scales = Scales::of(area);
+        let digests = scales.digests();
+        let before = self.kept.scales.replace(digests.clone());
+        self.has_changed |= before.as_ref() != Some(&digests);
+        let (forecast, mut columns) = match (last.zip(self.forecast), before) {
+            (Some((last, forecast)), _) => (forecast, scales.restated_since(&Scales::of(last))),
+            (None, Some(before)) => (inputs.forecast, scales::differing(&before, &digests)),
+            (None, None) => return,
+        };
+        if columns.is_empty() {
+            return;
+        }
+        (self.kept.rows.iter_mut()).for_each(|rows| blank(rows, &columns));
+        // The forecast that goes with the new figures may be yet to come.
+        let earlier = self.kept.restated.take().filter(|it| it.0 == forecast);
+        columns.extend(earlier.into_iter().flat_map(|it| it.1));
+        self.kept.restated = Some((forecast, columns));
     }
 
     fn lengthened(&self, area: &Arc<Area>) -> Arc<Area> {
@@ -139,7 +162,7 @@ fn fitted(rows: &Excerpt, forecast: &Forecast) -> Option<Excerpt> {
         let alike = || {
             let mut alike = earlier
                 .iter()
-                .filter(|it| it.0.to_lowercase() == name.to_lowercase());
+                .filter(|it| Forecast::key(it.0) == Forecast::key(&name));
             Some(alike.next().filter(|_| alike.next().is_none())?.1)
         };
         let values = earlier.get(&name).or_else(alike).cloned();
@@ -148,50 +171,34 @@ fn fitted(rows: &Excerpt, forecast: &Forecast) -> Option<Excerpt> {
     Some((*start, fitted))
 }
 
+fn blank(rows: &mut Excerpt, columns: &Columns) {
+    for (name, values) in &mut rows.1 {
+        if columns.contains(&Forecast::key(name)) {
+            values.fill(f64::NAN);
+        }
+    }
+}
+
 /// Whether a [`Recall::whole`] model has each of its devices' profiles from `start` on.
 pub fn check_row(area: &Area, start: Timestamp) -> Result<(), String> {
+    check_row_for(area, start, |_| true)
+}
+
+/// The same for some of them.
+pub fn check_row_for(
+    area: &Area,
+    start: Timestamp,
+    is_wanted: fn(&Device) -> bool,
+) -> Result<(), String> {
     let (_, row) = (area.forecast.excerpt(start..start + PERIOD)).unwrap_or_default();
     if !row.values().any(|it| it[0].is_nan()) {
         return Ok(());
     }
-    let profiles = (area.devices.iter()).flat_map(|it| {
-        [&it.profile, &it.limit_profile]
-            .into_iter()
-            .chain(&it.q_profile)
-    });
-    for name in profiles.filter_map(column) {
+    let devices = area.devices.iter().filter(|it| is_wanted(it));
+    for name in devices.flat_map(scales::columns).flatten() {
         if matches!(area.forecast.series(name, start, 1), Ok(Some([it])) if it.is_nan()) {
             return Err(format!("{FORECAST}: {name:?} has no row for {start}"));
         }
     }
     Ok(())
-}
-
-/// A load's profile has no unit of its own, so old rows say nothing of it once its figures change.
-fn restates_a_load(new: &Area, old: &Area) -> bool {
-    if Arc::ptr_eq(&new.devices, &old.devices) {
-        return false;
-    }
-    let [new, old] = [new, old].map(|area| {
-        let loads = area.devices.iter().filter(|it| it.kind == Kind::Load);
-        let figures = loads.filter_map(|it| Some((&it.id, (column(&it.profile)?, it.power))));
-        HashMap::<_, _>::from_iter(figures.map(|(id, it)| (id, (it.0.to_lowercase(), it.1))))
-    });
-    // A new id may be that of any load that has left its column.
-    let mut gone = HashMap::<_, Vec<_>>::new();
-    for (_, (column, power)) in old.iter().filter(|it| !new.contains_key(it.0)) {
-        gone.entry(column).or_default().push(power);
-    }
-    new.iter().any(|(id, (column, power))| match old.get(id) {
-        Some((_, before)) => before != power,
-        None => gone.get(column).is_some_and(|it| !it.contains(&power)),
-    })
-}
-
-fn column(profile: &Profile) -> Option<&str> {
-    match profile {
-        Profile::Constant => None,
-        Profile::Load => Some("load"),
-        Profile::Named(name) => Some(name),
-    }
 }

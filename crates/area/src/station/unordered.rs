@@ -1,13 +1,13 @@
 //! What the stores do while they have no outputs. Batteries idle, and chargers keep to their plan if they can.
 
-use grid::{Area, Kind, PERIOD, PERIOD_HOURS, Profile};
+use grid::{Area, Device, Kind, PERIOD, PERIOD_HOURS, Profile};
 use jiff::{SignedDuration, Timestamp};
 
 use super::charge::LONGEST_PROJECTION;
 use super::course::Course;
 use super::gain::{self, Gain, Gains};
 use super::guard::Job;
-use super::recall::check_row;
+use super::recall::check_row_for;
 use super::{Station, lock};
 use crate::agent::Setting;
 
@@ -24,7 +24,7 @@ impl Station {
             let Some((area, inputs)) = &model else {
                 return Gains::new();
             };
-            let mut gains = match check_row(area, start)
+            let mut gains = match check_row_for(area, start, may_be_clipped)
                 .ok()
                 .and_then(|()| area.clipped_chargers(start).ok())
             {
@@ -85,10 +85,13 @@ impl Station {
     }
 }
 
+fn may_be_clipped(device: &Device) -> bool {
+    device.kind == Kind::Charger && device.limit_profile != Profile::Constant
+}
+
 /// With no forecast for a period, a charger's limit may have kept it from anything up to its rating.
 fn at_worst(area: &Area) -> Gains {
-    let chargers = area.devices.iter().filter(|it| it.kind == Kind::Charger);
-    let limited = chargers.filter(|it| it.limit_profile != Profile::Constant);
+    let limited = area.devices.iter().filter(|it| may_be_clipped(it));
     let gain = |spread| Gain { mwh: 0.0, spread };
     (limited.map(|it| (it.id.clone(), gain([-it.p_min * PERIOD_HOURS, 0.0])))).collect()
 }

@@ -11,6 +11,7 @@ mod plant;
 mod proofs;
 mod random;
 mod readings;
+mod remembered;
 mod unknown;
 
 use std::cell::Cell;

@@ -1,0 +1,191 @@
+//! What earlier inputs said, once later ones no longer say it.
+
+use jiff::SignedDuration;
+
+use super::live::draining;
+use super::plant::{Plant, at};
+use super::*;
+
+impl Plant {
+    fn edit_devices(&self, from: &str, to: &str) {
+        let devices = self.rig.read("devices.csv");
+        assert!(devices.contains(from));
+        self.rig.put("devices.csv", &devices.replace(from, to));
+    }
+
+    fn add_device(&self, row: &str) {
+        let devices = self.rig.read("devices.csv");
+        self.rig.put("devices.csv", &format!("{devices}\n{row}"));
+    }
+
+    /// The inputs reach the disk, and nothing else does.
+    fn kill_and_restart(&mut self) {
+        self.rig.station.inbox.sync().unwrap();
+        self.restart();
+    }
+}
+
+#[tokio::test]
+async fn a_kill_just_after_a_load_is_restated_revives_no_row() {
+    for is_forecast_first in [true, false] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 1.0);
+        plant.load = (1..30).map(|it| (it, 2.0)).collect();
+        if is_forecast_first {
+            plant.forecast(1);
+            assert_eq!(plant.rig.guard(), None);
+        }
+        plant.edit_devices("load,1,", "load,0.5,");
+        plant.kill_and_restart();
+        plant.forecast(1);
+        let alarm = plant.rig.guard();
+        assert!(
+            alarm.is_some_and(|it| it.limit.contains("no row")) && plant.orders(0).is_empty(),
+            "{is_forecast_first}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_load_that_was_renamed_keeps_its_dropped_row_over_a_restart() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.forecast(1);
+    plant.edit_devices("mill,2,", "works,2,");
+    plant.rig.guard();
+    plant.kill_and_restart();
+    assert!(plant.rig.guard().is_none() && !plant.orders(0).is_empty());
+}
+
+#[tokio::test]
+async fn a_restated_load_takes_no_row_from_a_charger() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    // Its vehicles want 0.4 MW, and are away in period 1.
+    plant.sun = (-1..30).map(|it| (it, f64::from(it != 1))).collect();
+    plant.forecast(-1);
+    plant.add_device("vans,2,charger,0.4,,,0.25,,,,sun");
+    plant.rig.put("outages.csv", "id\nfarm");
+    plant.pass_fallback(1.4).await;
+    let before = plant.believed("vans").unwrap();
+    plant.go_to(0, 14.9);
+    plant.forecast(1);
+    plant.edit_devices("load,1,", "load,1.01,");
+    plant.rig.guard();
+    plant.go_to(1, 0.0);
+    plant.registry.start = at(2, 0.0);
+    plant.study();
+    plant.forecast(2);
+    plant.go_to(1, 14.0);
+    let conditions = plant.study().conditions;
+    assert_eq!(conditions.spreads.get("vans"), None);
+    assert!((conditions.stores["vans"] - before + 0.1).abs() < 1e-3);
+}
+
+#[test]
+fn a_charger_whose_reading_is_gone_does_not_count_as_never_read() {
+    const VANS: &str = "vans,2,charger,0.4,,,0.25,,,,";
+    for cause in ["taken out", "clock set", "damage"] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.add_device(VANS);
+        let text = format!("time,id,mwh\n{},vans,-0.25", plant.now());
+        plant.rig.put("charge.csv", &text);
+        plant.rig.guard();
+        plant.rig.station.inbox.sync().unwrap();
+        if cause == "clock set" {
+            *lock(&plant.clock_error) = SignedDuration::from_secs(30);
+            plant.start();
+        }
+        plant.read();
+        plant.rig.guard();
+        plant.rig.station.inbox.sync().unwrap();
+        match cause {
+            "taken out" => {
+                plant.edit_devices(VANS, "");
+                plant.add_device(VANS);
+            }
+            "damage" => fs::write(plant.rig.folder.path().join("state/readings"), [0]).unwrap(),
+            _ => *lock(&plant.clock_error) = SignedDuration::ZERO,
+        }
+        for _ in 0..2 {
+            plant.rig.guard();
+            plant.rig.station.inbox.sync().unwrap();
+            plant.start();
+            plant.rig.station.correct_clock(SignedDuration::ZERO);
+            plant.study();
+            let warning = plant.rig.status().warnings.remove("charge.csv");
+            assert!(
+                warning.is_some_and(|it| it.contains("vans keeps to its plan")),
+                "{cause}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_row_that_came_in_the_future_stays_wrong_whatever_comes_between() {
+    let row = |minute, mwh: &str| format!("{},a,{mwh}", at(0, minute));
+    let wrong = row(5.0, "1.9");
+    for between in [String::new(), row(-4.0, ""), row(-4.0, "1"), row(6.0, "1")] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.rig.station.correct_clock(SignedDuration::ZERO);
+        for (minute, row) in [(-5.0, &wrong), (-4.0, &between), (7.0, &wrong)] {
+            plant.go_to(0, minute);
+            let text = format!("time,id,mwh\n{},b,1\n{row}", plant.now());
+            plant.rig.put("charge.csv", &text);
+            plant.rig.guard();
+            plant.kill_and_restart();
+        }
+        assert_eq!(plant.believed("a"), None, "{between}");
+        plant.read();
+        assert_eq!(plant.believed("a"), Some(1.0));
+    }
+}
+
+#[test]
+fn a_chargers_lag_in_the_first_releases_record_counts() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.add_device("vans,2,charger,0.4,,,0.25,,,,");
+    let lag = |period| (at(period, 0.0), BTreeMap::from([("vans", -0.1)]));
+    let format = disk::Format {
+        name: "followed periods",
+        version: 1,
+    };
+    let record = BTreeMap::from([-3, -2].map(lag));
+    (format.save(&plant.rig.station.state, "followed", &record)).unwrap();
+    for _ in 0..2 {
+        plant.kill_and_restart();
+        assert_eq!(plant.believed("vans"), Some(-0.2));
+        assert!(plant.rig.station.attempt(Job::Book));
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_row_is_not_applied_to_anything_that_has_been_restated() {
+    const MILL: &str = "mill,2,load,1,0,,,,,mill,";
+    // The edits, and whether the running period's row is lost.
+    let cases: [(&[_], _); 5] = [
+        (&[("solar,1,", "solar,2,")], true),
+        (&[(",mill,", ",sun,")], true),
+        (
+            &[(MILL, ""), ("farm,", "mill,2,load,0.5,0,,,,,mill,\nfarm,")],
+            true,
+        ),
+        (&[("solar,1,0.3", "solar,1,0.2")], false),
+        (&[("farm,", "shop,2,load,0.01,0,,,,,mill,\nfarm,")], false),
+    ];
+    for (edits, is_lost) in cases {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 1.0);
+        plant.forecast(1);
+        for (from, to) in edits {
+            plant.edit_devices(from, to);
+        }
+        let alarm = plant.rig.guard();
+        let lacks_row = alarm.is_some_and(|it| it.limit.contains("no row"));
+        assert_eq!(
+            [lacks_row, plant.orders(0).is_empty()],
+            [is_lost; 2],
+            "{edits:?}"
+        );
+    }
+}
