@@ -19,7 +19,7 @@ use crate::agent::Setting;
 const FILE: &str = "followed";
 const FORMAT: Format = Format {
     name: "followed periods",
-    version: 2,
+    version: 3,
 };
 /// It has one sum for each period, and under the epoch the sum of those long past.
 const FIRST_FORMAT: Format = Format {
@@ -62,6 +62,9 @@ pub struct Followed {
     stretches: Vec<Stretch>,
     /// The sum of those that no reading can be from.
     long_ago: Gains,
+    /// The sum of what 0.1.0 stored, and the last period that it can have offered. It took a charger
+    /// with no reading to be on plan, and that offer is kept to.
+    overlooked: Option<(Gains, Timestamp)>,
     /// What stood before this is unknown.
     pub known_since: Option<Timestamp>,
     /// Until when the time with no outputs is booked too. `None` until a running period has had a forecast.
@@ -123,7 +126,13 @@ impl Followed {
             .map(|(start, it)| (start, gain::exact(it)));
         let mut periods = BTreeMap::from_iter(periods);
         // 0.1.0 kept no sum, so the count starts with the oldest period that it has.
-        let long_ago = periods.remove(&Timestamp::UNIX_EPOCH).unwrap_or_default();
+        let long_ago = periods.remove(&Timestamp::UNIX_EPOCH);
+        let last = periods.keys().next_back().filter(|_| long_ago.is_none());
+        let overlooked = last.map(|last| {
+            let mut sum = Gains::new();
+            periods.values().for_each(|it| add(&mut sum, it, 1.0));
+            (sum, *last + PERIOD)
+        });
         let stretch = |(from, gains)| Stretch {
             from,
             until: from + PERIOD,
@@ -131,7 +140,8 @@ impl Followed {
         };
         Self {
             stretches: periods.into_iter().map(stretch).collect(),
-            long_ago,
+            long_ago: long_ago.unwrap_or_default(),
+            overlooked,
             // It doesn't say, so no later result counts against it.
             cycle: u64::MAX,
             standing,
@@ -207,6 +217,7 @@ impl Followed {
             .iter_mut()
             .for_each(|it| it.from = it.from.max(now));
         self.long_ago.clear();
+        self.overlooked = None;
         self.known_since = Some(now);
     }
 
@@ -282,8 +293,10 @@ impl Followed {
                 it.passed(end) - it.passed(read_at.unwrap_or(it.from)) - f64::from(it.until == end);
             (share != 0.0).then(|| Some(*it.gains.get(id)? * share))?
         });
-        let long_ago = self.long_ago.get(id).filter(|_| read_at.is_none());
-        gains.chain(long_ago.copied()).sum()
+        let overlooked = self.overlooked.as_ref().filter(|it| start <= it.1);
+        let overlooked = overlooked.and_then(|it| Some(*it.0.get(id)? * -1.0));
+        let unread = self.long_ago.get(id).copied().into_iter().chain(overlooked);
+        gains.chain(unread.filter(|_| read_at.is_none())).sum()
     }
 }
 

@@ -141,24 +141,6 @@ fn a_row_that_came_in_the_future_stays_wrong_whatever_comes_between() {
     }
 }
 
-#[test]
-fn a_chargers_lag_in_the_first_releases_record_counts() {
-    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-    plant.add_device("vans,2,charger,0.4,,,0.25,,,,");
-    let lag = |period| (at(period, 0.0), BTreeMap::from([("vans", -0.1)]));
-    let format = disk::Format {
-        name: "followed periods",
-        version: 1,
-    };
-    let record = BTreeMap::from([-3, -2].map(lag));
-    (format.save(&plant.rig.station.state, "followed", &record)).unwrap();
-    for _ in 0..2 {
-        plant.kill_and_restart();
-        assert_eq!(plant.believed("vans"), Some(-0.2));
-        assert!(plant.rig.station.attempt(Job::Book));
-    }
-}
-
 #[tokio::test]
 async fn a_dropped_row_is_not_applied_to_anything_that_has_been_restated() {
     const MILL: &str = "mill,2,load,1,0,,,,,mill,";
@@ -188,4 +170,36 @@ async fn a_dropped_row_is_not_applied_to_anything_that_has_been_restated() {
             "{edits:?}"
         );
     }
+}
+
+/// 0.1.0 took a charger 0.2 MWh behind, in the two periods up to `last`.
+fn upgraded_after(last: i32) -> Plant {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.add_device("vans,2,charger,0.4,,,0.25,,,,");
+    let lag = |period| (at(period, 0.0), BTreeMap::from([("vans", -0.1)]));
+    let format = disk::Format {
+        name: "followed periods",
+        version: 1,
+    };
+    let record = BTreeMap::from([last - 1, last].map(lag));
+    (format.save(&plant.rig.station.state, "followed", &record)).unwrap();
+    plant.kill_and_restart();
+    plant
+}
+
+#[test]
+fn a_chargers_lag_in_the_first_releases_record_counts() {
+    let mut plant = upgraded_after(-2);
+    assert_eq!(plant.believed("vans"), Some(-0.2));
+    assert!(plant.rig.station.attempt(Job::Book));
+    plant.kill_and_restart();
+    assert_eq!(plant.believed("vans"), Some(-0.2));
+}
+
+/// A known issue: `journal/bugs/upgrade-forgives-charger.md`.
+#[test]
+#[should_panic(expected = "its lag is overlooked")]
+fn a_chargers_lag_is_overlooked_in_the_cycle_that_the_first_release_left_open() {
+    let believed = upgraded_after(-1).believed("vans");
+    assert_eq!(believed, Some(-0.2), "its lag is overlooked");
 }
