@@ -21,8 +21,11 @@ const PREFIX: &str = "pages-";
 const RANDOM_LETTERS: usize = 12;
 const LOST: &str = "its pages are lost";
 const UNOPENED: &str = "its pages can't be opened: check their permissions and `ulimit -n`";
+/// Once a folder has over this many packs in use, others are opened only for each read. Every period of
+/// a week may have its own, in an area's state and again in its archive.
+const MOST_HELD: usize = 128;
 
-/// A pack that this process has open.
+/// A pack that this process has in use.
 #[derive(Default)]
 struct Open {
     users: usize,
@@ -43,13 +46,14 @@ thread_local! {
 
 /// Takes one run's pages. The default holds them in memory.
 #[derive(Clone, Debug, Default)]
-pub struct Spool(Option<Arc<Pack>>);
+pub struct Spool(Option<(Arc<Pack>, Arc<File>)>);
 
 /// A file of pages. It is removed with its last page, unless saved evidence refers to it.
 #[derive(Debug)]
 pub(crate) struct Pack {
     path: PathBuf,
-    file: Arc<File>,
+    /// `None` past [`MOST_HELD`].
+    file: Option<Arc<File>>,
     length: AtomicU64,
     is_kept: AtomicBool,
 }
@@ -102,7 +106,8 @@ impl Spool {
         let mut builder = tempfile::Builder::new();
         let builder = builder.prefix(PREFIX).rand_bytes(RANDOM_LETTERS);
         let (file, path) = builder.tempfile_in(std::path::absolute(folder)?)?.keep()?;
-        Ok(Self(Some(Pack::new(path, file.into(), false))))
+        let file = Arc::new(file);
+        Ok(Self(Some((Pack::new(path, file.clone(), false), file))))
     }
 
     /// The names of the packs in `folder` of which no evidence in this process has a page. One that
@@ -121,9 +126,9 @@ impl Spool {
 
     /// A page that the disk won't take stays in memory.
     pub(crate) fn put(&self, bytes: Vec<u8>) -> Blob {
-        let spooled = self.0.as_ref().and_then(|pack| {
+        let spooled = self.0.as_ref().and_then(|(pack, file)| {
             let offset = pack.length.fetch_add(bytes.len() as u64, Relaxed);
-            pack.file.write_all_at(&bytes, offset).ok()?;
+            file.write_all_at(&bytes, offset).ok()?;
             let place = Place {
                 file: pack.path.file_name()?.to_str()?.to_owned(),
                 offset,
@@ -140,9 +145,15 @@ impl Spool {
 impl Pack {
     fn new(path: PathBuf, file: Arc<File>, is_kept: bool) -> Arc<Self> {
         let mut open = open_packs();
+        let folder = path.parent().unwrap_or(&path);
+        let neighbours = open.range(folder.to_owned()..);
+        let mut neighbours = neighbours.take_while(|it| it.0.starts_with(folder));
+        let file = neighbours.nth(MOST_HELD).is_none().then_some(file);
         let pack = open.entry(path.clone()).or_default();
         pack.users += 1;
-        pack.file = Arc::downgrade(&file);
+        if let Some(file) = &file {
+            pack.file = Arc::downgrade(file);
+        }
         Arc::new(Self {
             path,
             file,
@@ -185,7 +196,9 @@ impl Blob {
                 let length = place.length as usize;
                 buffer.resize(buffer.len().max(length), 0);
                 let bytes = &mut buffer[..length];
-                pack.file.read_exact_at(bytes, place.offset).ok()?;
+                let opened = || File::open(&pack.path).ok().map(Arc::new);
+                let file = pack.file.clone().or_else(opened)?;
+                file.read_exact_at(bytes, place.offset).ok()?;
                 (crc32fast::hash(bytes) == place.checksum).then_some(bytes)
             }
         }
@@ -264,6 +277,34 @@ impl Saved {
 mod tests {
     use super::*;
 
+    fn open_files_in(folder: &Path) -> usize {
+        let links = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let files = links.filter_map(|it| fs::read_link(it.path()).ok());
+        let folder = folder.canonicalize().unwrap();
+        files.filter(|it| it.starts_with(&folder)).count()
+    }
+
+    /// An area holds its own packs and its archive's at once, and may have only 1,024 files open.
+    #[test]
+    fn a_week_of_packs_holds_few_files_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let pages = Vec::from_iter((0..672_u16).map(|it| it.to_le_bytes().to_vec()));
+        let put = |page: &Vec<u8>| Spool::in_folder(folder.path()).unwrap().put(page.clone());
+        let check = |blobs: &[Blob]| {
+            assert!(open_files_in(folder.path()) < 256);
+            for (blob, page) in blobs.iter().zip(&pages) {
+                assert!(blob.file().is_some() && blob.read().unwrap() == *page);
+            }
+        };
+        let made = Vec::from_iter(pages.iter().map(put));
+        check(&made);
+        let saved = Vec::from_iter(made.into_iter().map(|it| it.referred_to().unwrap()));
+        let load = |it: Saved| it.open(Some(folder.path())).unwrap();
+        let loaded = Vec::from_iter(saved.into_iter().map(load));
+        check(&loaded);
+        assert!(Spool::idle_in(folder.path()).is_empty());
+    }
+
     /// A rolling forecast leaves each period in a pack of its own, and an area holds several proofs.
     #[test]
     fn proofs_that_share_packs_hold_each_open_once() {
@@ -272,12 +313,7 @@ mod tests {
         let made = [1, 2, 3].map(put);
         let load = |blob: &Blob| blob.referred_to().unwrap().open(Some(folder.path()));
         let proofs = [(); 4].map(|()| made.each_ref().map(|blob| load(blob).unwrap()));
-        let open_files = || {
-            let links = fs::read_dir("/proc/self/fd").unwrap().flatten();
-            let files = links.filter_map(|it| fs::read_link(it.path()).ok());
-            let folder = folder.path().canonicalize().unwrap();
-            files.filter(|it| it.starts_with(&folder)).count()
-        };
+        let open_files = || open_files_in(folder.path());
         assert_eq!(open_files(), 3);
         assert_eq!(*proofs[3][1].read().unwrap(), [2]);
 
