@@ -8,10 +8,13 @@ use grid::{Complex, Day, Store};
 
 use super::first::{self, First, Grade};
 use super::gain::{self, Gains};
-use super::orders::{Orders, Schedule};
+use super::orders::{Duty, Orders, Schedule};
 use super::outputs::Output;
 use super::study::Case;
 use crate::Alarm;
+
+/// Ends an alarm whose period has `unscheduled` outputs.
+pub const SAFEST_STAND: &str = ". The safest outputs stand in their place";
 
 /// What the devices are told, for one state of the input.
 #[derive(Clone)]
@@ -36,6 +39,17 @@ pub struct Found {
     pub failure: Option<Failure>,
 }
 
+impl Found {
+    /// For a schedule that has failed. Only a first period that can't be carried calls for an alarm.
+    pub fn failed(first: Option<First>, failure: Option<Failure>) -> Self {
+        Self {
+            first: first.map(First::unscheduled),
+            later: Vec::new(),
+            failure: failure.filter(|it| it.period == 0),
+        }
+    }
+}
+
 impl Aim {
     pub fn hold(orders: &Orders, shortfall: Option<Alarm>) -> Self {
         Self {
@@ -49,7 +63,7 @@ impl Aim {
     }
 
     pub fn stopgap(orders: &Orders, cause: &str) -> Self {
-        let had_passed = orders.schedule.as_ref().is_none_or(|it| it.has_passed);
+        let had_passed = orders.duty().is_none_or(|it| it == Duty::Follow);
         let alarm = had_passed.then(|| orders.alarm(cause));
         Self {
             is_stopgap: true,
@@ -129,6 +143,11 @@ pub fn carry(
     let setpoints = &schedule.delivery.part.setpoints;
     let carried =
         (schedule.evidence.as_ref()).map(|it| certificate::verify_while(day, it, setpoints));
+    if schedule.duty == Duty::Watch {
+        let carried = carried.map(|it| it.failure);
+        let without_proof = || search(day, schedule, Carried::default(), None, false).failure;
+        return Found::failed(None, carried.unwrap_or_else(without_proof));
+    }
     let carried = carried.unwrap_or_default();
     if let Some(failure) = carried.failure.as_ref().filter(|it| it.period == 0) {
         warn(failure);
@@ -176,10 +195,10 @@ fn search(
         None => found.failure.take(),
     };
     // The proof's own dispatches are not the only way to make an exchange.
-    let has_blend = blend.is_some();
+    let (has_blend, has_passed) = (blend.is_some(), schedule.duty == Duty::Follow);
     let on_forecast = LazyCell::new(|| first::on_forecast(day, exchange).map(|it| it.exact));
     // A search with no room for error is far quicker, and the alarm waits for the answer.
-    let is_lost = |_: &Failure| schedule.has_passed && !has_blend && *on_forecast == Some(false);
+    let is_lost = |_: &Failure| has_passed && !has_blend && *on_forecast == Some(false);
     let hold = || match cause
         .clone()
         .filter(|it| it.shortfall_mw > 0.0)
@@ -198,28 +217,27 @@ fn search(
             failure.period = 0;
             // Outputs that only lack room for error are better replaced than withdrawn.
             let is_in_reach = || has_blend || *on_forecast == Some(true);
-            let safest = safest.filter(|_| !schedule.has_passed || is_in_reach());
+            let safest = safest.filter(|_| !has_passed || is_in_reach());
             let safest = safest.map(|new| {
                 let is_as_good = |old: &&First| {
                     old.grade == new.grade
                         && old.miss(exchange) <= new.miss(exchange) + ALLOWED_MISS
                         && old.suits(day)
                 };
-                failure.limit += ". The safest outputs stand in their place";
+                if schedule.duty != Duty::Watch {
+                    failure.limit += SAFEST_STAND;
+                }
                 stand.filter(is_as_good).cloned().unwrap_or(new)
             });
             (safest, Some(failure))
         }
     };
-    match schedule.has_passed {
+    match has_passed {
         true => Found {
             first,
             later: Vec::new(),
             failure,
         },
-        false => Found {
-            first: first.map(First::unscheduled),
-            ..Found::default()
-        },
+        false => Found::failed(first, failure),
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::Station;
 use super::aim::{self, Aim};
-use super::orders::Orders;
+use super::orders::{Duty, Orders};
 use super::study::Case;
 use crate::Alarm;
 use crate::agent::Setting;
@@ -107,6 +107,10 @@ impl Course {
         let Some(schedule) = schedule else {
             return self.take(Aim::hold(&orders, None));
         };
+        // It has no outputs whatever the input, so the files need not wait for its search.
+        if schedule.duty == Duty::Watch && self.aim.is_none() {
+            self.take(Aim::hold(&orders, None));
+        }
         let Some(ties) = ties else { return };
         let setting = Setting {
             start: orders.start,
@@ -117,7 +121,7 @@ impl Course {
         let case = match station.case_to_follow(&setting, self.case.as_ref()) {
             Ok(case) => case,
             Err(cause) => {
-                let alarm = schedule.has_passed.then(|| orders.alarm(cause));
+                let alarm = (schedule.duty == Duty::Follow).then(|| orders.alarm(cause));
                 return self.take(Aim::hold(&orders, alarm));
             }
         };

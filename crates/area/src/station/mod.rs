@@ -56,7 +56,7 @@ use crate::{Config, Status};
 use clock::Clock;
 pub use exit::{outputs_folder, stop_early};
 use followed::Followed;
-use orders::Orders;
+use orders::{Duty, Orders};
 pub(crate) use outputs::HEADER;
 use solver::Solver;
 use study::Case;
@@ -95,7 +95,7 @@ pub struct Station {
     orders: Mutex<Vec<Arc<Orders>>>,
     steering: Mutex<steering::Steering>,
     jobs: guard::Jobs,
-    /// The safest outputs for the schedule that failed last, until its result is acknowledged.
+    /// The orders and any outputs for the schedule that failed last, until its result is acknowledged.
     unheld: Mutex<Option<Passed>>,
     /// What the local API gives while the day's files can't be written.
     unwritten: Mutex<Option<String>>,
@@ -344,9 +344,10 @@ impl Site for Arc<Station> {
             (Some(Pass::Checked((orders, aim))), _) | (None, Some((orders, aim))) => {
                 (orders, Some(aim))
             }
-            (Some(Pass::Earlier(delivery)), _) => {
-                (Orders::follow(*delivery, None, setting.is_live), None)
-            }
+            (Some(Pass::Earlier(delivery)), _) => (
+                Orders::of(*delivery, None, Duty::Follow, setting.is_live),
+                None,
+            ),
             (None, None) => (Orders::hold(cycle, setting.start, setting.is_live), None),
         };
         self.note_ties(setting);

@@ -7,6 +7,7 @@ use certificate::Evidence;
 use disk::{Disk, Format};
 use grid::PERIOD;
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::Delivery;
 
@@ -24,8 +25,8 @@ const SECOND_FORMAT: Format = Format {
     ..FORMAT
 };
 
-/// The cycle, its start and whether it is live. Then any schedule, with its evidence and its pass.
-type Stored = (u64, Timestamp, bool, Option<(Delivery, ByteBuf, bool)>);
+/// The cycle, its start and whether it is live. Then any schedule, with its evidence and its duty.
+type Stored = (u64, Timestamp, bool, Option<(Delivery, ByteBuf, Duty)>);
 
 pub struct Orders {
     pub cycle: u64,
@@ -40,8 +41,19 @@ pub struct Schedule {
     pub delivery: Delivery,
     /// It stays in the files that it was spooled to. `None` on fallback, or once it is lost.
     pub evidence: Option<Evidence>,
-    /// If it failed, the area only comes as near to its first setpoint as is safe.
-    pub has_passed: bool,
+    pub duty: Duty,
+}
+
+/// What its verification leaves the area to do about a schedule.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Duty {
+    /// It failed, so the area only comes as near to its first setpoint as is safe.
+    Approach,
+    /// It passed.
+    Follow,
+    /// Its proof couldn't carry it, so there are no outputs. The area only says whether the first
+    /// period falls short.
+    Watch,
 }
 
 impl Orders {
@@ -54,36 +66,21 @@ impl Orders {
         }
     }
 
-    pub fn follow(delivery: Delivery, evidence: Option<Evidence>, is_live: bool) -> Self {
-        Self::of(
-            Schedule {
+    pub fn of(delivery: Delivery, evidence: Option<Evidence>, duty: Duty, is_live: bool) -> Self {
+        Self {
+            cycle: delivery.header.cycle,
+            start: delivery.header.start,
+            is_live,
+            schedule: Some(Schedule {
                 delivery,
                 evidence,
-                has_passed: true,
-            },
-            is_live,
-        )
-    }
-
-    pub fn approach(delivery: Delivery, is_live: bool) -> Self {
-        Self::of(
-            Schedule {
-                delivery,
-                evidence: None,
-                has_passed: false,
-            },
-            is_live,
-        )
-    }
-
-    fn of(schedule: Schedule, is_live: bool) -> Self {
-        let header = &schedule.delivery.header;
-        Self {
-            cycle: header.cycle,
-            start: header.start,
-            is_live,
-            schedule: Some(schedule),
+                duty,
+            }),
         }
+    }
+
+    pub fn duty(&self) -> Option<Duty> {
+        self.schedule.as_ref().map(|it| it.duty)
     }
 
     pub fn evidence(&self) -> Option<&Evidence> {
@@ -112,7 +109,7 @@ impl Orders {
                 cycle,
                 start,
                 Setting::is_near(start, now),
-                Some((delivery, index, true)),
+                Some((delivery, index, Duty::Follow)),
             )
         };
         let saved = FORMAT
@@ -123,10 +120,10 @@ impl Orders {
             });
                 Some(vec![second(saved.ok()???)])
             });
-        let schedule = |(delivery, index, has_passed): (Delivery, ByteBuf, bool)| Schedule {
+        let schedule = |(delivery, index, duty): (Delivery, ByteBuf, Duty)| Schedule {
             delivery,
             evidence: Evidence::from_bytes(&index, Some(pages)).ok(),
-            has_passed,
+            duty,
         };
         let orders = |(cycle, start, is_live, saved): Stored| {
             Arc::new(Self {
@@ -144,7 +141,7 @@ impl Orders {
             let index = orders.evidence().map(Evidence::to_index).transpose()?;
             let index = ByteBuf::from(index.unwrap_or_default());
             let schedule =
-                (orders.schedule.as_ref()).map(|it| (it.delivery.clone(), index, it.has_passed));
+                (orders.schedule.as_ref()).map(|it| (it.delivery.clone(), index, it.duty));
             Ok((orders.cycle, orders.start, orders.is_live, schedule))
         };
         let all: Vec<Stored> = all.iter().map(stored).collect::<anyhow::Result<_>>()?;

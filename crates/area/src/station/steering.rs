@@ -12,7 +12,7 @@ use super::course::{Course, PATIENCE};
 use super::desk::Desk;
 use super::followed::Standing;
 use super::guard::Job;
-use super::orders::Orders;
+use super::orders::{Duty, Orders};
 use super::upkeep::TICK;
 use super::{Station, lock, outputs};
 use crate::Alarm;
@@ -84,7 +84,8 @@ impl Station {
     /// Aims the periods before the one of `setting` by the newest input, since its stores start where
     /// they end. It blocks, though not for ever if input keeps coming.
     pub(super) fn catch_up(self: &Arc<Self>, setting: &Setting) {
-        let is_earlier = |it: &Orders| it.is_live && it.start < setting.start;
+        let is_earlier =
+            |it: &Orders| it.is_live && it.start < setting.start && it.duty() != Some(Duty::Watch);
         if !lock(&self.orders).iter().any(|it| is_earlier(it)) {
             return;
         }
@@ -203,7 +204,7 @@ impl Station {
     fn cut_short(&self, steering: &Steering) -> Option<Alarm> {
         let ended = steering.ended.iter().map(|it| &it.0);
         let mut all = ended.chain(steering.courses.iter().map(|it| &it.orders));
-        let has_passed = |it: &Orders| it.schedule.as_ref().is_some_and(|it| it.has_passed);
+        let has_passed = |it: &Orders| it.duty() == Some(Duty::Follow);
         all.find(|it| has_passed(it) && it.has_ended(self.now()) && self.may_run(it))
             .map(|it| it.alarm(JUMPED))
     }

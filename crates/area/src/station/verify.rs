@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use certificate::{Evidence, Failure};
+use certificate::{ALLOWED_MISS, Evidence, Failure};
 use grid::{Area, PERIOD};
 use ledger::Verdict;
 use summary::Delivery;
@@ -11,7 +11,7 @@ use super::aim::{self, Aim, Found};
 use super::first::{First, Grade, Unheld};
 use super::guard::Job;
 use super::inputs::Inputs;
-use super::orders::Orders;
+use super::orders::{Duty, Orders};
 use super::study::Case;
 use super::{Station, gain, lock};
 use crate::agent::{Rejection, Setting};
@@ -46,7 +46,7 @@ impl Station {
             &delivery.part.setpoints,
         );
         let exchange = [setpoints[0][0], setpoints[0][1]];
-        let failed = |failure: Failure| {
+        let failed = |failure: &Failure| {
             let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
             let mut detail = match shortfall > 0.0 {
                 true => format!("{failure} (from {time}, {shortfall:.3} MW short)"),
@@ -89,14 +89,19 @@ impl Station {
                             failure: Some(failure),
                             ..
                         },
-                    ) if evidence.is_intact() => return Err(failed(failure)),
+                    ) if evidence.is_intact() => {
+                        let (rejection, evidence) = (failed(&failure), Some(evidence.clone()));
+                        let orders = Orders::of(delivery, evidence, Duty::Watch, setting.is_live);
+                        self.keep_failed(orders, case, Found::failed(None, Some(failure)));
+                        return Err(rejection);
+                    }
                     _ => return Err(Rejection::unverifiable("its private files are damaged")),
                 }
             }
         };
         match first {
             Ok(first) => {
-                let orders = Orders::follow(delivery, evidence, setting.is_live);
+                let orders = Orders::of(delivery, evidence, Duty::Follow, setting.is_live);
                 let found = Found {
                     first: Some(first.with_plain(&day, false)),
                     later,
@@ -105,25 +110,34 @@ impl Station {
                 let aim = Aim::new(&orders, case, found);
                 Ok((orders, aim))
             }
-            Err(Unheld { failure, safest }) => {
-                let mut rejection = failed(*failure);
+            Err(Unheld {
+                mut failure,
+                safest,
+            }) => {
+                let mut rejection = failed(&failure);
                 let nearest = safest
                     .as_ref()
                     .filter(|it| it.grade == Grade::Safest && evidence.is_none());
                 rejection.verification.nearest_safe = nearest.map(|it| [it.made.re, it.made.im]);
-                let orders = Orders::approach(delivery, setting.is_live);
-                let aim = Aim::new(
-                    &orders,
-                    case,
-                    Found {
-                        first: safest.map(|it| it.with_plain(&day, false)),
-                        ..Found::default()
-                    },
-                );
-                *lock(&self.unheld) = Some((orders, aim));
+                // If they make the exchange with room for the errors, only later periods fall short.
+                let is_made = (safest.as_ref()).is_some_and(|it| {
+                    it.grade == Grade::Safest && it.miss(exchange) <= ALLOWED_MISS
+                });
+                failure
+                    .limit
+                    .extend(safest.as_ref().map(|_| aim::SAFEST_STAND));
+                let first = safest.map(|it| it.with_plain(&day, false));
+                let orders = Orders::of(delivery, None, Duty::Approach, setting.is_live);
+                let found = Found::failed(first, (!is_made).then_some(*failure));
+                self.keep_failed(orders, case, found);
                 Err(rejection)
             }
         }
+    }
+
+    fn keep_failed(&self, orders: Orders, case: Case, found: Found) {
+        let aim = Aim::new(&orders, case, found);
+        *lock(&self.unheld) = Some((orders, aim));
     }
 
     /// In a period that has begun, `first` moves the stores only for the time that is left. The later

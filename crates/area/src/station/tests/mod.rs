@@ -3,6 +3,7 @@
 mod band;
 mod clocks;
 mod coarse;
+mod failed;
 mod following;
 mod in_force;
 mod live;

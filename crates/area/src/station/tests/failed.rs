@@ -1,0 +1,70 @@
+//! A period whose schedule has failed says how far it falls short, by the newest input.
+
+use super::plant::Plant;
+use super::*;
+
+fn shortfall(plant: &Plant) -> Option<f64> {
+    let alarm = plant.rig.guard()?;
+    assert_eq!(alarm.period, start());
+    Some((10.0 * alarm.shortfall_mw).round() / 10.0)
+}
+
+fn set_load(plant: &mut Plant, period: i32, mw: f64) {
+    plant.load.insert(period, mw);
+    plant.forecast(-1);
+}
+
+#[tokio::test]
+async fn a_period_that_its_proof_cannot_carry_has_an_alarm_and_never_any_outputs() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.summary(1.0).await;
+    // The batteries can give 3 MW.
+    set_load(&mut plant, 0, 5.0);
+    assert_eq!(plant.receive(schedule).await, Verdict::Failed);
+    let first = shortfall(&plant).unwrap();
+    assert!(first >= 1.0 && plant.orders(0).is_empty(), "{first}");
+    plant.go_to(0, 1.0);
+    plant.restart();
+    assert_eq!(shortfall(&plant), Some(first));
+    set_load(&mut plant, 0, 1.0);
+    assert!(shortfall(&plant).is_none() && plant.orders(0).is_empty());
+    set_load(&mut plant, 0, 6.0);
+    assert!(shortfall(&plant).unwrap() > first + 0.5 && plant.orders(0).is_empty());
+    plant.go_to(1, 0.0);
+    assert_eq!(shortfall(&plant), None);
+}
+
+#[tokio::test]
+async fn it_has_one_after_its_proof_is_lost_too() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.summary(1.0).await;
+    set_load(&mut plant, 0, 4.5);
+    assert_eq!(plant.receive(schedule).await, Verdict::Failed);
+    fs::remove_dir_all(&plant.rig.station.solver.pages).unwrap();
+    plant.restart();
+    assert!(shortfall(&plant).is_some() && plant.orders(0).is_empty());
+}
+
+#[tokio::test]
+async fn a_fallback_that_cannot_be_held_has_an_alarm_beside_its_safest_outputs() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    set_load(&mut plant, 0, 4.5);
+    let schedule = plant.fallback(1.0);
+    assert_eq!(plant.receive(schedule).await, Verdict::Failed);
+    for (load, expected) in [(4.5, Some(0.5)), (4.8, Some(0.8)), (2.0, None)] {
+        set_load(&mut plant, 0, load);
+        assert_eq!(shortfall(&plant), expected);
+        assert!(plant.orders(0)["a"].contains_key("unscheduled"));
+    }
+}
+
+#[tokio::test]
+async fn a_failure_in_a_later_period_raises_no_alarm() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.summary(1.0).await;
+    set_load(&mut plant, 2, 6.0);
+    assert_eq!(plant.receive(schedule).await, Verdict::Failed);
+    assert!(shortfall(&plant).is_none() && plant.orders(0).is_empty());
+    set_load(&mut plant, 0, 6.0);
+    assert!(shortfall(&plant).is_some());
+}
