@@ -42,7 +42,7 @@ pub struct Status {
     /// What an operator should look into, by topic, though the area carries on.
     #[serde(default)]
     pub warnings: BTreeMap<String, String>,
-    /// Set while the outputs are withdrawn, because the period being followed can't be carried.
+    /// Set while the period being followed can't be carried, whether its schedule passed or failed.
     pub alarm: Option<Alarm>,
     /// Why the outputs, the state or the archive can't be written.
     pub fault: Option<String>,
