@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use ledger::{Overview, Verdict};
+use ledger::{AreaStatus, Enrol, Fallback, Limits, Overview, Terms, Verdict};
 use protocol::calls::ReadSchedule;
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Span};
@@ -175,6 +175,15 @@ impl Exchange {
         }
     }
 
+    /// Waits until every area has a current full summary that is newer than its last in `before`.
+    async fn saved_since(&self, before: &Overview) -> Overview {
+        let number = |area: &AreaStatus| area.last_version.as_ref().unwrap().number;
+        let is_saved =
+            |(new, old): (&AreaStatus, _)| number(new) > number(old) && new.waiting_since.is_none();
+        self.until(|it| it.areas.iter().zip(&before.areas).all(is_saved))
+            .await
+    }
+
     async fn publish(&self, cycle: u64) {
         self.admin.close(cycle).await.unwrap();
         self.until(|it| it.cycle.number > cycle).await;
@@ -215,7 +224,7 @@ impl Exchange {
             fs::write(&draft, format!("time,p_mw,q_mvar\n{now},1.1,0.45\n")).unwrap();
             fs::rename(draft, self.stored.path(&format!("{area}/input/meter.csv"))).unwrap();
         }
-        let is_ready = |area: &ledger::AreaStatus| {
+        let is_ready = |area: &AreaStatus| {
             area.metered_at == now
                 && matches!(
                     area.basis,
@@ -280,6 +289,32 @@ async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wip
         assert!(started.elapsed() < STUCK, "{:?}", back_up.output());
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
+}
+
+/// In the changelog's order: the replicas, then the areas, and only then any new terms.
+#[tokio::test]
+async fn an_upgraded_area_that_is_enrolled_anew_stays_off_its_fallback() {
+    let mut exchange = Exchange::start(Stored::unpack(SECOND));
+    let stored = exchange.prepare().await;
+    AREAS.iter().for_each(|area| exchange.run("area", area));
+    let before = exchange.saved_since(&stored).await;
+    for area in &before.areas {
+        let narrower = Limits::either_way(area.terms.limits().p_mw[1] - 1.0);
+        let enrol = Enrol {
+            area: area.area.clone(),
+            operator: area.operator.clone(),
+            terms: Terms {
+                limits: Some(narrower),
+                ..area.terms.clone()
+            },
+            fallback: Fallback::default(),
+        };
+        exchange.admin.call(enrol).await.unwrap();
+    }
+    // No input changes, so only the enrolment can call for another summary.
+    exchange.saved_since(&before).await;
+    exchange.publish(OPEN_CYCLE).await;
+    exchange.assert_passed(OPEN_CYCLE).await;
 }
 
 #[rstest]
