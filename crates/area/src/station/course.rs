@@ -5,10 +5,13 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use super::Station;
+use grid::PERIOD;
+
 use super::aim::{self, Aim};
 use super::orders::{Duty, Orders};
+use super::solver::SETTLING;
 use super::study::Case;
+use super::{Station, lock};
 use crate::Alarm;
 use crate::agent::Setting;
 use crate::turns::Urgency;
@@ -125,7 +128,11 @@ impl Course {
                 return self.take(Aim::hold(&orders, alarm));
             }
         };
-        let is_new = (self.case.replace(case.clone())).is_none_or(|last| !last.is_same(&case));
+        let last = self.case.replace(case.clone());
+        let is_new = last.as_ref().is_none_or(|last| !last.is_same(&case));
+        if is_new && last.is_some_and(|last| !Arc::ptr_eq(&last.snapshot, &case.snapshot)) {
+            *lock(&station.unsettled_at) = station.now();
+        }
         let is_answered = |course: &Self| course.aim.as_ref().is_some_and(|it| it.answers(&case));
         let day = std::cell::LazyCell::new(|| station.rest_of(&case, orders.is_live, None));
         let suits = |aim: &Aim| aim.first_for(&case).is_some_and(|it| it.suits(&day));
@@ -169,7 +176,7 @@ impl Course {
                 answer,
             });
             std::thread::spawn(move || {
-                let turn = station.await_turn(Urgency::Verification);
+                let turn = station.await_turn_at(|| station.urgency_of(&orders));
                 let schedule = orders.schedule.as_ref().expect("it has one");
                 let warn = |failure: &_| _ = cause.set(Alarm::of(orders.cycle, &day, failure));
                 let found = aim::carry(&day, schedule, stand.as_ref(), is_echo, warn);
@@ -177,6 +184,20 @@ impl Course {
                 sender.send(Aim::new(&orders, case, found)).ok();
                 station.stir.notify_one();
             });
+        }
+    }
+}
+
+impl Station {
+    /// Of a search. Gates that are closed early leave many periods far ahead. If theirs went first
+    /// while input keeps coming, no area on these cores would ever get a summary.
+    fn urgency_of(&self, orders: &Orders) -> Urgency {
+        let now = self.now();
+        let is_far = orders.is_live && now + PERIOD < orders.start;
+        let stood = now.duration_since(*lock(&self.unsettled_at)).unsigned_abs();
+        match is_far && stood < SETTLING {
+            true => Urgency::Speculation,
+            false => Urgency::Verification,
         }
     }
 }

@@ -91,6 +91,8 @@ pub struct Station {
     /// Why each file that the inbox accepted is still not acted on.
     unused: Mutex<BTreeMap<&'static str, Option<String>>>,
     last_case: Mutex<Option<Case>>,
+    /// When a new input file last changed what some period's outputs must be.
+    unsettled_at: Mutex<Timestamp>,
     /// Those of `steering`, for whoever can't wait for its lock.
     orders: Mutex<Vec<Arc<Orders>>>,
     steering: Mutex<steering::Steering>,
@@ -169,6 +171,7 @@ impl Station {
             meter: Mutex::default(),
             unused: Mutex::default(),
             last_case: Mutex::default(),
+            unsettled_at: Mutex::default(),
             jobs: guard::Jobs::after(newest),
             unheld: Mutex::default(),
             unwritten: Mutex::default(),
@@ -251,6 +254,11 @@ impl Station {
 
     /// It blocks. The turn lasts until the claim is dropped, or lapses.
     fn await_turn(&self, urgency: Urgency) -> Claim {
+        self.await_turn_at(|| urgency)
+    }
+
+    /// The same, for work whose urgency may change while it waits.
+    fn await_turn_at(&self, urgency: impl Fn() -> Urgency) -> Claim {
         let effort = lock(&self.last_case)
             .as_ref()
             .map(|it| self.solver.effort(it));

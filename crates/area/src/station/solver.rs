@@ -25,7 +25,7 @@ use crate::turns::Board;
 
 /// Input is restless if it has come this soon after the last, twice running. It has settled once
 /// it has stood this long.
-const SETTLING: Duration = Duration::from_secs(1);
+pub const SETTLING: Duration = Duration::from_secs(1);
 
 /// A full summary may take half of the time to the gate, and at least and at most this long. If it
 /// looks like taking longer, a coarse one is made. A gate that can't be foreseen may close at once.

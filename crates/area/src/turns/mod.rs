@@ -236,8 +236,8 @@ impl Claim {
     }
 
     /// Blocks until it is this claim's turn.
-    pub fn await_turn(&mut self, urgency: Urgency) {
-        while !self.renew(urgency) {
+    pub fn await_turn(&mut self, urgency: impl Fn() -> Urgency) {
+        while !self.renew(urgency()) {
             self.nap();
         }
     }

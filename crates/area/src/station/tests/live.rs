@@ -518,3 +518,32 @@ async fn many_periods_ahead_are_aimed_again_in_order_and_withdrawn_together() {
     assert_eq!(plant.rig.guard(), None);
     assert!((0..6).all(|period| plant.loading(period, false) < 0.6));
 }
+
+#[tokio::test]
+async fn far_periods_wait_for_a_neighbours_summary_until_the_input_has_settled() {
+    let mut plant = Plant::new([2.0; 2], [0.0; 2]);
+    let board = crate::turns::Board::in_folder(&plant.rig.folder, 1).patient();
+    plant.start();
+    let station = Arc::get_mut(&mut plant.rig.station).unwrap();
+    Arc::get_mut(&mut station.solver).unwrap().board = board;
+    for _ in 0..4 {
+        plant.pass_fallback(1.0).await;
+    }
+    let mut neighbour = board.claim(Duration::ZERO);
+    assert!(neighbour.renew(Urgency::FirstSummary));
+
+    // The plant's clock stands still, so this input stays new.
+    plant.load = (0..4).map(|it| (it, 2.2)).collect();
+    plant.forecast(-1);
+    let began = Instant::now();
+    while given(&plant, 0) != 1.2 || began.elapsed() < course::PATIENCE {
+        assert!(began.elapsed() < Duration::from_mins(1));
+        plant.rig.station.steer();
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!((1..4).all(|period| given(&plant, period) == 0.0));
+    assert!(neighbour.renew(Urgency::FirstSummary));
+
+    plant.go_to(0, -5.9);
+    assert_eq!([0, 1, 2, 3].map(|it| given(&plant, it)), [1.2; 4]);
+}
