@@ -1,12 +1,21 @@
 # aiming-holds-up-summaries
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** model developers, with several runs of `tests/bugs/history/soak.py` on a few cores.
 - **How it showed:** An area had no summary 20 s after the faults ended (seeds 14, 91110, 91111, 91204 and 91210). Summaries waited up to 26 s behind as many as 160 searches for outputs.
-- **Cause:** The soak closes gates early, so many periods have outputs. Each new input started a search for every one, and each answer moved the stores and started another for all the later ones. Searches go before any summary.
+  It was then shown with no fault. Four areas share one core, and 20 gates are closed early. Three have fallbacks that they can't hold, and a new forecast twice a second.
+  The fourth, which takes 0.3 s for a summary in a calm, had none after 25 s, three times of three.
+- **Cause:** Gates that are closed early leave many periods with outputs. Each new input starts a search for every one, and searches went before any summary on those cores.
+  So input that came faster than a round of searches kept every summary waiting for ever.
   The first guess was that withdrawn outputs are aimed again in a loop. No such loop was found: the soak changes each forecast about once a second.
-- **Fix:** Only the first two periods that need a search get one. All are still judged at once, and withdrawn as soon as before. The failure depends on load, and four of those seeds held in one run without the fix.
-  It is not shown to help: four soaks waited up to 12 s for a summary both before and after. Their `unverifiable` results rose from 4 in 41 cycles to 65 in 88, under another load, which is not traced.
-- **Cost:** Where gates are closed early, a later period's outputs may be withdrawn while they wait for a search. Input that never stops changing can still keep two periods' searches ahead of summaries.
-- **Test:** `many_periods_ahead_are_aimed_again_in_order_and_withdrawn_together` in `crates/area/src/station/tests/live.rs`, seen to fail without the fix. The wait itself has no expected failure yet.
+- **Fix:** A search for a period that is over 15 minutes away goes last until the input has stood for a second. The fourth area then took 0.1 to 0.3 s.
+  An earlier change lets only two periods be searched for at once (`AT_ONCE`). Alone it did not help the fourth area. It stays, since it saves work: in two soaks side by side,
+  with no faults, it made 1,852 searches for 3,464, and none waited over 1.2 s for a core, against 5.8 s.
+- **A wrong suspicion:** `unverifiable` results seemed to have risen with `AT_ONCE`, but those soaks ran under different loads. Side by side there were 126 of 195 with it, and 121 of 192 without.
+  They come from `catch_up`: a verification waits up to 10 s for the earlier periods to be aimed, and the soak closes a gate each second. On cores that can't finish a round of
+  searches between two forecasts, that is still so: 157 of 198 with this fix, beside 148 without. The open cycle's summary waits for that verification too.
+  It was left, since a shorter wait would judge schedules on charge that is about to change, and a late result is within the promises.
+- **Cost:** On busy cores, a far period's outputs are replaced up to a second later, or not until the input rests, so they are more often withdrawn meanwhile, with an alarm.
+  Gates that keep to the default lead leave no such period. Searches for the running and the next period still go before any summary.
+- **Test:** `far_periods_wait_for_a_neighbours_summary_until_the_input_has_settled` and `many_periods_ahead_are_aimed_again_in_order_and_withdrawn_together` in `crates/area/src/station/tests/live.rs`, each seen to fail without its change.
