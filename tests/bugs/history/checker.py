@@ -33,11 +33,12 @@ def pages(c, method, make, cycles, step=40):
 
 def check(soak):
     c, bad = soak.c, []
+    # A gate may still be closed. Its schedule must not come after the wait for results.
+    c.stop(*c.schedulers)
     owing = lambda: [it.area for it in c.overview().areas if it.area in c.real and it.results_owed]
     if not until(lambda: not owing(), 30):
         bad.append(f"A2: results never reported by {owing()}")
-    for who in c.schedulers + c.real:
-        c.stop(who)
+    c.stop(*c.real)
     cycles, areas = c.overview().cycle.number, c.hands + c.real
     events = {
         e.revision: e
