@@ -309,6 +309,27 @@ fn only_the_requested_identity_and_key_are_certified() {
 }
 
 #[test]
+fn an_answer_that_has_expired_replaces_no_working_key() {
+    let site = Site::new();
+    let keys = site.issue("area:a");
+    let before = keys.holder().unwrap();
+    let request = pki::request(&keys, &who("area:a")).unwrap();
+
+    // The authority can't be made to sign in the past, so this signs with its key.
+    let read = |name| fs::read_to_string(site.folder.path().join("ca").join(name)).unwrap();
+    let key = rcgen::KeyPair::from_pem(&read("ca.key")).unwrap();
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&read("ca.pem"), key).unwrap();
+    let mut asked = rcgen::CertificateSigningRequestParams::from_pem(&request).unwrap();
+    asked.params.not_before = rcgen::date_time_ymd(2020, 1, 1);
+    asked.params.not_after = rcgen::date_time_ymd(2021, 1, 1);
+    let answer = asked.signed_by(&issuer).unwrap().pem() + &read("ca.pem");
+
+    let refusal = pki::accept(&keys, &answer).unwrap_err().to_string();
+    assert!(refusal.contains("expired at 2021-01-01"), "{refusal}");
+    assert_eq!(keys.holder().unwrap().serial, before.serial);
+}
+
+#[test]
 fn a_folder_keeps_its_identity_and_its_authority() {
     let (site, stranger) = (Site::new(), Site::new());
     let keys = site.issue("area:a");

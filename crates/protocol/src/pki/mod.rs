@@ -178,6 +178,11 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
         "it doesn't answer the last request made in {}",
         credentials.0.display()
     );
+    ensure!(
+        holder.expires > jiff::Timestamp::now(),
+        "its certificate expired at {}: have the request signed again",
+        holder.expires
+    );
     install(credentials, &key, certificate, authority)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
