@@ -110,10 +110,12 @@ class Client:
     def watch(self, area: str) -> Iterator[records.AreaView]:
         """An area's view now, and again whenever its records or the gate change."""
         request = calls.WatchRequest(area=area, wait_ms=WATCH_MS)
+        delay_s = 0
         while True:
             view = self.call("Watch", request, records.AreaView)
-            if view.revision != request.after:
-                request.after = view.revision
+            # A delay of the gate raises no revision, so it shows when the wait runs out.
+            if (view.revision, view.cycle.delay_s) != (request.after, delay_s):
+                request.after, delay_s = view.revision, view.cycle.delay_s
                 yield view
 
     def setpoints(self, area: str, cycle: int) -> calls.Setpoints:

@@ -131,6 +131,14 @@ def test_a_wait_may_outlast_the_clients_patience(admin, monkeypatch):
     assert limits[0] > 60
 
 
+def test_a_watch_reports_a_delay_of_the_gate_though_the_revision_stays(admin, monkeypatch):
+    states = [(5, 0), (5, 0), (5, 30), (5, 30), (6, 30)]
+    views = [records.AreaView(revision=it, cycle=records.Cycle(delay_s=s)) for it, s in states]
+    monkeypatch.setattr(admin, "call", Mock(side_effect=views))
+    watch = admin.watch("a001")
+    assert [next(watch) for _ in range(3)] == views[::2]
+
+
 class Failed(grpc.RpcError):
     """A replica's answer or, with no failure, a broken connection."""
 
