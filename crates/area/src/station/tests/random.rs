@@ -121,8 +121,20 @@ impl Run {
         true
     }
 
+    /// The status has one alarm. A failed period's counts only if it stands before this one's own.
+    fn is_alarmed(&self, period: i32) -> bool {
+        let Some(alarm) = self.plant.rig.status().alarm else {
+            return false;
+        };
+        let steering = lock(&self.plant.rig.station.steering);
+        let course = |start| steering.courses.iter().find(|it| it.orders.start == start);
+        let own = course(at(period, 0.0)).and_then(|it| it.aim.as_ref()?.shortfall.as_ref());
+        let duty = course(alarm.period).and_then(|it| it.orders.duty());
+        own.is_some() || duty.is_none_or(|it| it == Duty::Follow)
+    }
+
     fn check(&self, tally: &mut Tally) -> Result<(), String> {
-        let (plant, alarm) = (&self.plant, self.plant.rig.status().alarm);
+        let plant = &self.plant;
         let ensure = |holds: bool, what: String| holds.then_some(()).ok_or(what);
         ensure(
             plant.overrun < 1e-4,
@@ -130,7 +142,7 @@ impl Run {
         )?;
         for period in plant.period()..self.open {
             let Some(row) = plant.orders(period).remove("a") else {
-                let is_excused = alarm.is_some() || !self.passed.contains(&period);
+                let is_excused = !self.passed.contains(&period) || self.is_alarmed(period);
                 ensure(
                     is_excused,
                     format!("period {period} passed, and has no outputs and no alarm"),
