@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use grid::PERIOD;
 
 use super::aim::{self, Aim};
+use super::inherited::Inherited;
 use super::orders::{Duty, Orders};
 use super::solver::SETTLING;
 use super::study::Case;
@@ -45,6 +46,8 @@ pub struct Course {
     searches: Vec<Search>,
     /// Whether a search waits for those of earlier periods.
     is_queued: bool,
+    /// What the last process left, until a search has judged it.
+    inherited: Option<Arc<Inherited>>,
 }
 
 impl Course {
@@ -58,6 +61,15 @@ impl Course {
             offer,
             searches: Vec::new(),
             is_queued: false,
+            inherited: None,
+        }
+    }
+
+    /// One that an earlier process kept.
+    pub fn resumed(orders: Arc<Orders>, inherited: Option<Inherited>) -> Self {
+        Self {
+            inherited: inherited.map(Arc::new),
+            ..Self::new(orders, None)
         }
     }
 
@@ -72,6 +84,7 @@ impl Course {
         if let Some(last) = self.aim.as_ref().filter(|it| it.output == aim.output) {
             aim.output = last.output.clone();
         }
+        self.inherited.take_if(|_| aim.case.is_some());
         (self.aim, self.doubt) = (Some(aim.into()), None);
     }
 
@@ -162,10 +175,12 @@ impl Course {
                 .and_then(|it| it.first_for(&case))
                 .cloned();
             // In a period that has begun, booking new outputs changes the case. That must not
-            // change them again.
+            // change them again, and nor must a restart.
             let aimed_for = self.aim.as_ref().and_then(|it| it.case.as_ref());
-            let is_echo = aimed_for.is_some_and(|it| Arc::ptr_eq(&it.snapshot, &case.snapshot))
-                && station.passed(&case, orders.is_live).is_some();
+            let is_echo = aimed_for.is_some_and(|it| Arc::ptr_eq(&it.snapshot, &case.snapshot));
+            let inherited = self.inherited.clone();
+            let must_stay =
+                (is_echo || inherited.is_some()) && station.passed(&case, orders.is_live).is_some();
             let (station, day, case) = (station.clone(), Arc::clone(&day), case.clone());
             let (orders, (sender, answer)) = (orders.clone(), mpsc::channel());
             let cause = Arc::new(OnceLock::new());
@@ -179,7 +194,8 @@ impl Course {
                 let turn = station.await_turn_at(|| station.urgency_of(&orders));
                 let schedule = orders.schedule.as_ref().expect("it has one");
                 let warn = |failure: &_| _ = cause.set(Alarm::of(orders.cycle, &day, failure));
-                let found = aim::carry(&day, schedule, stand.as_ref(), is_echo, warn);
+                let stand = stand.or_else(|| inherited?.on(&day));
+                let found = aim::carry(&day, schedule, stand.as_ref(), must_stay, warn);
                 drop(turn);
                 sender.send(Aim::new(&orders, case, found)).ok();
                 station.stir.notify_one();

@@ -43,6 +43,17 @@ impl First {
         })
     }
 
+    /// From the rows of a file, if they keep the limits. Only [`Self::again`] makes them scheduled.
+    pub fn as_written(day: &Day, dispatch: Dispatch, plain: Vec<Complex>) -> Option<Self> {
+        let judged = |grade| Self::judged(day, dispatch.clone(), grade).ok();
+        let mut first = judged(Grade::Safest).or_else(|| judged(Grade::Unsure))?;
+        if dispatch.ends.is_some() {
+            let plain = Plain::judged(plain, &first, day, &judge(day, first.grade));
+            first.plain = plain.breaks.is_none().then(|| plain.into());
+        }
+        Some(first)
+    }
+
     pub fn miss(&self, [p, q]: [f64; 2]) -> f64 {
         (self.made - Complex::new(p, q)).norm()
     }

@@ -15,6 +15,7 @@ mod followed;
 mod gain;
 mod gauges;
 mod guard;
+mod inherited;
 mod inputs;
 mod meter;
 mod orders;
@@ -148,7 +149,7 @@ impl Station {
         let orders = Orders::load(&state, &solver.pages, clock.now());
         let newest = orders.last().map(|it| it.cycle);
         let standing = outputs::standing(&outputs);
-        let steering = steering::Steering::of(&orders, &standing);
+        let steering = steering::Steering::of(&orders, &standing, &outputs);
         let followed = Followed::load(&state, &config.state, standing, &clock);
         Ok(Arc::new(Self {
             area: inbox.reader().area.clone(),

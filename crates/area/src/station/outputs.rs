@@ -17,14 +17,14 @@ use super::first::First;
 use super::followed::Standing;
 use super::rows::Rows;
 
-const NOW: &str = "now.csv";
-const RUNNING: &str = "running.csv";
+pub const NOW: &str = "now.csv";
+pub const RUNNING: &str = "running.csv";
 const SETPOINTS: &str = "setpoints.csv";
 const DEVICES: &str = "devices.csv";
 const JSON: &str = "schedule.json";
 pub const HEADER: &str = "time,id,p_mw,q_mvar\n";
-const COLUMNS: [&str; 4] = ["time", "id", "p_mw", "q_mvar"];
-const END_COLUMNS: [&str; 4] = ["p_low_mw", "q_low_mvar", "p_high_mw", "q_high_mvar"];
+pub const COLUMNS: [&str; 4] = ["time", "id", "p_mw", "q_mvar"];
+pub const END_COLUMNS: [&str; 4] = ["p_low_mw", "q_low_mvar", "p_high_mw", "q_high_mvar"];
 const UNSCHEDULED: &str = "unscheduled";
 /// Small enough to stay in a core's cache.
 const BUFFER_BYTES: usize = 1 << 18;

@@ -26,20 +26,22 @@ pub struct Plain {
 }
 
 impl Plain {
+    pub fn judged(outputs: Vec<Complex>, first: &First, day: &Day, judge: &Judge) -> Self {
+        let made = day.solve(judge.figures(), &outputs, day.middle_voltage());
+        let miss = |(made, _)| Complex::norm(made * day.network.base_mva - first.made);
+        Self {
+            miss: made.map_or(f64::INFINITY, miss),
+            breaks: (judge.keeps(&outputs.clone().into()).err()).map(|it| it.limit),
+            outputs,
+        }
+    }
+
     /// The stores give what they do in `first` if they can, so that their charge is known whichever
     /// the plant follows.
     pub fn beside(first: &First, day: &Day, judge: &Judge) -> Self {
         let (middle, exchange) = (&first.dispatch.middle, [first.made.re, first.made.im]);
         let pinned = pinned(day, middle);
-        let judged = |outputs: Vec<Complex>| {
-            let made = day.solve(judge.figures(), &outputs, day.middle_voltage());
-            let miss = |(made, _)| Complex::norm(made * day.network.base_mva - first.made);
-            Self {
-                miss: made.map_or(f64::INFINITY, miss),
-                breaks: (judge.keeps(&outputs.clone().into()).err()).map(|it| it.limit),
-                outputs,
-            }
-        };
+        let judged = |outputs| Self::judged(outputs, first, day, judge);
         let days = || {
             [&pinned, day]
                 .into_iter()

@@ -1,6 +1,7 @@
 //! Keeps the outputs true to the newest input. Whenever it changes, each schedule whose period is yet
 //! to end is aimed again, and whatever can't be carried is withdrawn. The results in the registry stand.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use super::course::{Course, PATIENCE};
 use super::desk::Desk;
 use super::followed::Standing;
 use super::guard::Job;
+use super::inherited::Inherited;
 use super::orders::{Duty, Orders};
 use super::upkeep::TICK;
 use super::{Station, lock, outputs};
@@ -44,9 +46,12 @@ pub struct Steering {
 }
 
 impl Steering {
-    pub fn of(orders: &[Arc<Orders>], standing: &Standing) -> Self {
+    pub fn of(orders: &[Arc<Orders>], standing: &Standing, folder: &Path) -> Self {
         let is_orphan = |start: &Timestamp| orders.iter().all(|it| it.start != *start);
-        let courses = orders.iter().map(|it| Course::new(it.clone(), None));
+        let mut left = Inherited::read(folder);
+        let courses = orders
+            .iter()
+            .map(|it| Course::resumed(it.clone(), left.remove(&it.start)));
         Self {
             courses: courses.collect(),
             orphans: standing.keys().copied().filter(is_orphan).collect(),

@@ -13,6 +13,7 @@ mod proofs;
 mod random;
 mod readings;
 mod remembered;
+mod restarts;
 mod unknown;
 
 use std::cell::Cell;

@@ -1,0 +1,69 @@
+//! A restart moves no outputs that are still right.
+
+use super::plant::Plant;
+use super::*;
+
+/// The batteries hold period 0's exchange. The sun then comes out, which leaves them right, though a
+/// fresh search would use it.
+async fn held_before_sunshine(mut plant: Plant) -> Plant {
+    plant.load.insert(0, 2.5);
+    plant.forecast(-1);
+    plant.pass_fallback(1.5).await;
+    plant.sun.insert(0, 0.9);
+    plant.forecast(-1);
+    assert_eq!((plant.rig.guard(), plant.told(0, "farm")), (None, 0.0));
+    plant
+}
+
+#[tokio::test]
+async fn right_outputs_outlast_a_restart_in_either_file_and_before_their_period() {
+    for (minute, is_last) in [(-3.0, true), (9.0, true), (11.0, false)] {
+        let mut plant = held_before_sunshine(Plant::new([1.0; 2], [0.02; 2])).await;
+        plant.go_to(0, minute);
+        if !is_last {
+            plant.pass_fallback(1.0).await;
+        }
+        let before = plant.orders(0);
+        plant.restart();
+        assert_eq!(plant.orders(0), before, "{minute}");
+        live::assert_knows(&plant);
+    }
+}
+
+#[tokio::test]
+async fn so_do_those_for_the_ends_of_the_band() {
+    let mut plant = held_before_sunshine(Plant::narrow([1.0; 2], 0.04)).await;
+    plant.go_to(0, 9.0);
+    let before = plant.orders(0);
+    assert!(before["b"].contains_key("p_low_mw"));
+    plant.restart();
+    let after = plant.orders(0);
+    // The middle of two rounded ends may differ in its last digit.
+    for (id, row) in &before {
+        let is_same = |(name, value): (&String, &f64)| (after[id][name] - value).abs() < 2e-9;
+        assert!(row.iter().all(is_same), "{before:?}\n{after:?}");
+    }
+}
+
+#[tokio::test]
+async fn they_come_back_after_a_start_that_was_slow_to_reach_the_registry() {
+    let mut plant = held_before_sunshine(Plant::new([1.0; 2], [0.0; 2])).await;
+    plant.go_to(0, 9.0);
+    let before = plant.orders(0);
+    plant.start();
+    tokio::time::sleep(course::PATIENCE).await;
+    assert!(plant.rig.guard().is_some() && plant.orders(0).is_empty());
+    plant.study();
+    assert_eq!((plant.rig.guard(), plant.orders(0)), (None, before));
+}
+
+#[tokio::test]
+async fn outputs_that_became_wrong_meanwhile_are_replaced() {
+    let mut plant = held_before_sunshine(Plant::new([1.0; 2], [0.0; 2])).await;
+    plant.go_to(0, 9.0);
+    plant.load.insert(0, 3.5);
+    plant.forecast(-1);
+    plant.restart();
+    let given: f64 = ["a", "b", "farm"].map(|id| plant.told(0, id)).iter().sum();
+    assert!((given - 2.0).abs() < 0.01, "{given}");
+}
