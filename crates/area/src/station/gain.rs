@@ -64,12 +64,13 @@ pub fn exact(energies: BTreeMap<String, f64>) -> Gains {
 
 /// In a whole first period of `outputs`.
 pub fn of_outputs(day: &Day, outputs: &[Complex]) -> Gains {
-    let mut gains = day.stores_after(outputs);
-    for store in &day.stores {
-        let gain = gains.entry(day.devices[store.device].id.clone());
-        // To the milliwatt-hour, so that the same outputs gain the same from any charge.
-        let start = store.energy * day.network.base_mva;
-        gain.and_modify(|after| *after = ((*after - start) * 1e9).round() / 1e9);
+    // From nothing, so that the same outputs gain exactly the same from any charge. Otherwise booking
+    // them again could change the charge, and that the gain, for ever.
+    let mut emptied = day.clone();
+    emptied.stores.iter_mut().for_each(|it| it.energy = 0.0);
+    let mut gains = emptied.stores_after(outputs);
+    for gain in gains.values_mut() {
+        *gain = (*gain * 1e9).round() / 1e9;
     }
     exact(gains)
 }

@@ -67,3 +67,15 @@ async fn outputs_that_became_wrong_meanwhile_are_replaced() {
     let given: f64 = ["a", "b", "farm"].map(|id| plant.told(0, id)).iter().sum();
     assert!((given - 2.0).abs() < 0.01, "{given}");
 }
+
+#[test]
+fn outputs_that_were_read_back_gain_the_same_from_any_charge() {
+    let mut day = grid::Day::clone(&Plant::new([1.0; 2], [0.0; 2]).study().day);
+    // What it takes from a battery lies halfway between two milliwatt-hours.
+    let outputs = vec![grid::Complex::from(0.669459033); day.devices.len()];
+    let first = gain::of_outputs(&day, &outputs);
+    for step in 0..100 {
+        day.stores[0].energy = 0.5 + 0.0137 * f64::from(step);
+        assert_eq!(gain::of_outputs(&day, &outputs), first);
+    }
+}
