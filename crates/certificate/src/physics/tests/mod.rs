@@ -7,6 +7,7 @@ mod limits;
 mod meshes;
 pub mod pair;
 mod solutions;
+mod split;
 mod strands;
 mod terms;
 
