@@ -52,10 +52,11 @@ struct Stance {
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
-        self.prove_coarse().or_else(|refusal| {
+        let plain = self.prove_coarse().or_else(|refusal| {
             let warm = &mut WarmStart::default();
             Self::all_firm(&self.checker, &self.meter, refusal, warm)?.prove_coarse()
-        })
+        });
+        plain.or_else(|refusal| self.or_with_play(refusal, Self::prove_coarse))
     }
 
     fn prove_coarse(&self) -> Result<Certified, Error> {

@@ -61,8 +61,12 @@ impl Pending<'_> {
         let walked = match job.walk(self.open, self.settings.threads) {
             Ok(walked) => walked,
             Err(refusal) => {
-                let run = Run::all_firm(&run.checker, &run.meter, refusal, warm)?;
-                return run.full(&self.settings, warm);
+                return match Run::all_firm(&run.checker, &run.meter, refusal, warm) {
+                    Ok(firm) => firm.full(&self.settings, warm),
+                    Err(refusal) => run.or_with_play(refusal, |played| {
+                        played.full(&self.settings, &mut WarmStart::default())
+                    }),
+                };
             }
         };
         for fresh in walked {

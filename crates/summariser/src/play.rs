@@ -18,13 +18,15 @@ use crate::{Error, allowances, reserves};
 
 /// Each is tried in turn: the share of a store's range that its baseline must leave alone, and the share
 /// of its headroom that becomes play. With nothing set aside, the stores rest.
-const TRIES: [[f64; 2]; 6] = [
+const TRIES: [[f64; 2]; 8] = [
     [0.0, 0.8],
     [0.0, 0.95],
     [0.5, 0.8],
     [0.25, 0.8],
     [0.75, 0.95],
     [0.95, 0.95],
+    [0.0, 0.99],
+    [0.0, 0.998],
 ];
 /// The slack that each round of shifting energy aims for.
 const ROUNDS: [f64; 6] = [AIMS[0], AIMS[0], AIMS[1], AIMS[1], AIMS[2], AIMS[2]];

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use certificate::{Checker, Frame, Role, Spool};
+use certificate::{Certified, Checker, Frame, Role, Spool};
 use grid::Day;
 
 use crate::across::{Across, Traced};
@@ -82,6 +82,25 @@ impl<'a> Run<'a> {
             levelling: Vec::new(),
             steps: point::steps(day),
         }))
+    }
+
+    /// Has `prove` try again with play, if that could mend the `refusal`. Otherwise that stands.
+    ///
+    /// A centre may keep its limits without play, but only by an exchange that swings across the band.
+    pub(crate) fn or_with_play(
+        &self,
+        refusal: Error,
+        prove: impl FnOnce(&Self) -> Result<Certified, Error>,
+    ) -> Result<Certified, Error> {
+        let has_play = self.frames.iter().any(|it| !it.play.is_empty());
+        if has_play || !matches!(refusal, Error::TooRigid { .. }) {
+            return Err(refusal);
+        }
+        let run = Self::with_play(self.checker.clone(), self.meter.again().into())?;
+        match run.as_ref().map(prove) {
+            Some(outcome @ (Ok(_) | Err(Error::Cancelled))) => outcome,
+            _ => Err(refusal),
+        }
     }
 
     /// Starts afresh with every period held firm, unless that can't mend the `refusal`.

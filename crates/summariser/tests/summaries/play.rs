@@ -79,7 +79,7 @@ fn the_checker_books_the_play_of_every_period_on_both_sides() {
 /// It needs 1.41 MWh at the band's low end, and holds half of its size.
 #[test]
 fn a_day_that_needs_nearly_all_of_a_stores_charge_is_certified() {
-    for mwh in [3.0, 3.2] {
+    for mwh in [2.92, 3.0, 3.2] {
         let day = day(mwh);
         assert_safe(&day, &certified(&day), 6);
     }
@@ -123,4 +123,28 @@ fn a_bus_whose_limits_are_close_together_gets_a_dispatch_for_each_end() {
     };
     let day = town.day();
     assert_safe(&day, &certified(&day), 6);
+}
+
+/// The near battery's Q just holds the far bus without play, but swings the exchange to do so.
+#[test]
+fn a_day_that_needs_only_a_little_play_is_certified() {
+    let town = Town {
+        branches: vec![([1, 2], [0.03, 0.1, 8.0]), ([2, 3], [3.0, 1.5, 3.0])],
+        edits: vec![[
+            "3 1 0 0 0 0 1 1 0 20 1 1.1 0.9",
+            "3 1 0 0 0 0 1 1 0 20 1 1.028 0.972",
+        ]],
+        devices: [
+            "mill,2,load,1.5,0,,,,",
+            "near,2,battery,3,3,18,0.5,,",
+            "far,3,battery,2,0,3,0.5,,",
+        ]
+        .map(String::from)
+        .into(),
+        ..town(3.0)
+    };
+    let day = town.day();
+    assert_safe(&day, &certified(&day), 6);
+    let coarse = Run::new(&day, Spool::default(), &()).unwrap().coarse();
+    assert_safe(&day, &coarse.unwrap(), 6);
 }
