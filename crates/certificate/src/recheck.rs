@@ -112,7 +112,10 @@ fn prove(
         hints: page.hints,
     };
     let mut stage = checker.stage(index, &page.frame);
-    if page.proved_powers != stage.proved_powers() {
+    let powers = stage.proved_powers();
+    let may_err = day.forecast_error.solar > 0.0;
+    let of_earlier_releases = &powers[..if may_err { day.devices.len() } else { 0 }];
+    if page.proved_powers != powers && page.proved_powers != of_earlier_releases {
         return Err(Rejected::period(index, CHANGED));
     }
     // The release that made a triangulation finds the same one. Another must prove its pulls afresh.

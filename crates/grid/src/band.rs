@@ -60,6 +60,21 @@ impl Day {
         drawn.iter().map(|it| it * self.network.base_mva).collect()
     }
 
+    /// What a busbar's transformers carry, in MVA, given what is `drawn` [by busbar](Self::by_busbar).
+    pub fn behind(
+        &self,
+        figures: &Period,
+        outputs: &[Complex],
+        drawn: &[Complex],
+        busbar: usize,
+    ) -> Complex {
+        match busbar {
+            // The first's figure includes the devices on the high side.
+            0 => drawn[0] + self.injections(figures, outputs)[0] * self.network.base_mva,
+            _ => drawn[busbar],
+        }
+    }
+
     /// Whether a step of some busbar's taps could jump over the band.
     pub fn has_tap_steps(&self) -> bool {
         self.travels.iter().any(Travel::has_steps)
@@ -81,11 +96,8 @@ impl Day {
         ends: [(&[Complex], &[Complex]); 2],
     ) -> Option<&str> {
         let (travel, base) = (self.travels.get(busbar)?, self.network.base_mva);
-        let drawn = ends.map(|(outputs, drawn)| match busbar {
-            // The first's figure includes the devices on the high side.
-            0 => drawn[0] / base + self.injections(figures, outputs)[0],
-            _ => drawn[busbar] / base,
-        });
+        let drawn =
+            ends.map(|(outputs, drawn)| self.behind(figures, outputs, drawn, busbar) / base);
         let mut errors = vec![Complex::ZERO];
         if may_err && travel.has_steps() {
             errors.extend(self.errors_at(period, figures, busbar, ends.map(|it| it.0)));

@@ -226,9 +226,9 @@ impl<'a> Checker<'a> {
 }
 
 fn proved_powers(day: &Day, figures: &grid::Period) -> Vec<f32> {
-    let may_err = day.forecast_error.solar > 0.0;
-    let powers = if may_err { &figures.p_max[..] } else { &[] };
-    powers.iter().map(|&power| power as f32).collect()
+    let least = day.stores.iter().map(|it| &figures.p_min[it.device]);
+    let powers = figures.p_max.iter().chain(least);
+    powers.map(|&power| power as f32).collect()
 }
 
 fn fingerprint(lasting: Digest, period: &grid::Period) -> Digest {

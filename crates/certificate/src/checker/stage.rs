@@ -73,7 +73,7 @@ impl<'a> Stage<'a> {
         &self.figures
     }
 
-    /// Each device's most power, if the proof leaves room for solar forecast error.
+    /// Each device's most power, and then each store's least.
     pub(crate) fn proved_powers(&self) -> Vec<f32> {
         proved_powers(self.checker.day, &self.figures)
     }

@@ -7,7 +7,7 @@ use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use serde_bytes::Bytes;
 
-use super::search::Spot;
+use super::search::{Spot, Weights};
 use crate::packed::Unpacked;
 use crate::{Decoder, Evidence, Frame, PerPole, Triangulation, Witness};
 
@@ -30,6 +30,8 @@ pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {
 /// The witnesses of one period, read against the devices and the forecast as they are now.
 pub struct Opened<'a> {
     pub figures: Period,
+    /// The same with the stores' ranges as proved, if any has grown. Positions are read against those.
+    narrowed: Option<Period>,
     pub triangulation: Triangulation,
     frame: Frame,
     witnesses: Unpacked<&'a Bytes>,
@@ -49,6 +51,7 @@ impl<'a> Opened<'a> {
         let page = evidence.page_in(period, buffer)?;
         let mut opened = Self {
             figures: day.period(period),
+            narrowed: None,
             triangulation: page.triangulation,
             frame: page.frame,
             witnesses: page.witnesses.unpack(evidence.devices.len()),
@@ -64,6 +67,7 @@ impl<'a> Opened<'a> {
             overlooked
         };
         opened.keep_proved_powers(day, &page.proved_powers, overlooked);
+        opened.keep_proved_stores(day, evidence, &page.proved_powers);
         Some(opened)
     }
 
@@ -80,6 +84,9 @@ impl<'a> Opened<'a> {
                 let is_overlooked =
                     day.devices[index].kind.is_weather() && now >= (1.0 - overlooked) * proved;
                 let most = if is_overlooked {
+                    // Its least falls with its power, once that is below it.
+                    let least = &mut self.figures.p_min[index];
+                    *least = least.max(day.devices[index].p_min.min(proved));
                     proved
                 } else {
                     now.min(proved)
@@ -90,14 +97,34 @@ impl<'a> Opened<'a> {
         }
     }
 
-    /// Devices that have gone since the proof are dropped, and new ones stay on their plan.
+    /// A store's blend keeps the range that was proved. Its energy limits may still use all that it has now.
+    fn keep_proved_stores(&mut self, day: &Day, evidence: &Evidence, proved_powers: &[f32]) {
+        let (most, least) =
+            (proved_powers.split_at_checked(evidence.devices.len())).unwrap_or_default();
+        for (index, store) in day.stores.iter().enumerate() {
+            let (at, figures) = (store.device, &self.figures);
+            let place = self.places.map_or(Some((at, Some(index))), |it| it[at]);
+            let proved = |(device, store): Place| Some([*least.get(store?)?, *most.get(device)?]);
+            let now = [figures.p_min[at], figures.p_max[at]];
+            if let Some(proved @ [low, high]) = place.and_then(proved)
+                && (low > now[0] as f32 || high < now[1] as f32)
+            {
+                let narrowed = self.narrowed.get_or_insert_with(|| figures.clone());
+                [narrowed.p_min[at], narrowed.p_max[at]] =
+                    proved.map(|it| f64::from(it).max(now[0]).min(now[1]));
+            }
+        }
+    }
+
+    /// Devices that have gone since the proof are dropped, and it counts on nothing from new ones: a
+    /// plant gives its least, and a store keeps to its plan.
     fn witness(&self, slot: usize) -> Option<Witness> {
         let mut witness = self.witnesses.witness(slot)?;
         if let Some(places) = self.places {
             let moved = |end: &Vec<i16>| {
                 let (in_p, in_q) = end.split_at(end.len() / 2);
                 let in_p =
-                    (places.iter()).map(|place| place.map_or(i16::MAX, |place| in_p[place.0]));
+                    (places.iter()).map(|place| place.map_or(-i16::MAX, |place| in_p[place.0]));
                 let in_q = (places.iter()).map(|place| place.map_or(0, |place| in_q[place.0]));
                 in_p.chain(in_q).collect()
             };
@@ -164,7 +191,7 @@ impl Stand {
 
 /// Blends at one stand and one set of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
-    triangulation: &'a Triangulation,
+    pub triangulation: &'a Triangulation,
     opened: &'a Opened<'a>,
     decoder: Decoder<'a>,
     /// Each witness's outputs at this voltage.
@@ -178,10 +205,11 @@ pub struct Blender<'a> {
 
 impl<'a> Blender<'a> {
     pub fn new(day: &'a Day, opened: &'a Opened, along_band: Vec<f32>, poles: PerPole) -> Self {
+        let figures = opened.narrowed.as_ref().unwrap_or(&opened.figures);
         Self {
             triangulation: &opened.triangulation,
             opened,
-            decoder: Decoder::new(day, &opened.figures, &opened.frame),
+            decoder: Decoder::new(day, figures, &opened.frame),
             decoded: vec![None; opened.triangulation.corners.len()],
             is_damaged: false,
             along_band,
@@ -201,10 +229,23 @@ impl<'a> Blender<'a> {
 
     /// The outputs at a spot, per unit, and what the imaginary device adds, in MVA.
     pub fn at(&mut self, spot: Spot) -> (Vec<Complex>, Complex) {
-        let own = 1.0 - self.poles.iter().sum::<f64>();
-        let corners = self.triangulation.triangles[spot.triangle]
+        self.between(self.triangulation.triangles[spot.triangle], spot.weights)
+    }
+
+    /// The outputs at one corner, blended with the poles.
+    pub fn at_corner(&mut self, corner: u8) -> Vec<Complex> {
+        self.between([corner; 3], [1.0, 0.0, 0.0]).0
+    }
+
+    /// The weight that the poles leave to the corners.
+    pub fn own(&self) -> f64 {
+        1.0 - self.poles.iter().sum::<f64>()
+    }
+
+    fn between(&mut self, corners: [u8; 3], weights: Weights) -> (Vec<Complex>, Complex) {
+        let corners = corners
             .iter()
-            .zip(spot.weights.map(|weight| own * weight));
+            .zip(weights.map(|weight| self.own() * weight));
         let (mut parts, mut centre, mut nudge) = (Vec::new(), 0.0, Complex::ZERO);
         for (&corner, weight) in corners.chain(self.triangulation.poles.iter().zip(self.poles)) {
             let index = usize::from(corner);

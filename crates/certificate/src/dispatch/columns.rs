@@ -1,9 +1,8 @@
 //! Finds values for a summary's further columns, given only a series of exchanges.
 
-use clarabel::algebra::CscMatrix;
-use clarabel::solver::{DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT};
 use summary::Summary;
 
+use super::rows::Rows;
 use crate::energy::{POLES, USE};
 
 /// Among equally near series, prefer the one that moves the stores least.
@@ -90,60 +89,4 @@ fn constraints(summary: &Summary, exchanges: &[[f64; 2]]) -> Rows {
         rows.push(terms, link.max);
     }
     rows
-}
-
-/// The constraints `A x <= b` of a sparse linear program.
-#[derive(Default)]
-struct Rows {
-    rows: Vec<usize>,
-    columns: Vec<usize>,
-    values: Vec<f64>,
-    bounds: Vec<f64>,
-}
-
-impl Rows {
-    fn push(&mut self, terms: impl IntoIterator<Item = (usize, f64)>, bound: f64) {
-        for (column, value) in terms.into_iter().filter(|(_, value)| *value != 0.0) {
-            self.rows.push(self.bounds.len());
-            self.columns.push(column);
-            self.values.push(value);
-        }
-        self.bounds.push(bound);
-    }
-
-    /// The most by which a point passes any row.
-    fn breach(&self, point: &[f64]) -> f64 {
-        let mut rests = self.bounds.clone();
-        for ((&row, &column), value) in self.rows.iter().zip(&self.columns).zip(&self.values) {
-            rests[row] -= value * point[column];
-        }
-        -rests.into_iter().fold(0.0, f64::min)
-    }
-
-    /// The solver's last iterate, which the caller must check.
-    fn minimise(&self, costs: &[f64], gap: f64) -> Option<Vec<f64>> {
-        let (height, width) = (self.bounds.len(), costs.len());
-        let matrix = CscMatrix::new_from_triplets(
-            height,
-            width,
-            self.rows.clone(),
-            self.columns.clone(),
-            self.values.clone(),
-        );
-        let settings = DefaultSettings {
-            verbose: false,
-            tol_feas: 1e-10,
-            tol_gap_abs: gap,
-            ..DefaultSettings::default()
-        };
-        let (quadratic, cones) = (CscMatrix::zeros((width, width)), [NonnegativeConeT(height)]);
-        let mut solver =
-            DefaultSolver::new(&quadratic, costs, &matrix, &self.bounds, &cones, settings).ok()?;
-        solver.solve();
-        let solution = solver.solution.x;
-        solution
-            .iter()
-            .all(|value| value.is_finite())
-            .then_some(solution)
-    }
 }

@@ -4,10 +4,12 @@ use grid::{Complex, Day, Period, Store};
 
 use super::lane::Lane;
 use super::{Failure, ROUNDING};
+use crate::power_range;
 
 /// The energy limit that changed one of a period's outputs most, if any did.
 pub type Spent = Result<Option<String>, Failure>;
 
+#[derive(Clone)]
 pub struct Devices<'a> {
     day: &'a Day,
     /// Each store's, after the periods so far.
@@ -71,6 +73,31 @@ impl<'a> Devices<'a> {
             failure.map_or_else(|| Ok(store.map(limit_of)), Err)
         };
         failures.into_iter().zip(most_changed).map(spent).collect()
+    }
+
+    /// Each device's least and most P in the next period, which is `period`.
+    pub fn powers(&self, period: usize, figures: &Period) -> Vec<[f64; 2]> {
+        let own = |device| power_range(self.day, figures, device);
+        let mut powers = Vec::from_iter((0..self.day.devices.len()).map(own));
+        for (store, energy) in self.day.stores.iter().zip(&self.energies) {
+            let limits = [store.energy_max[period], store.energy_min[period]];
+            let [lowest, highest] = limits.map(|it| store.output_for(energy - it));
+            let [least, most] = powers[store.device];
+            // Rounding may leave a store that has no choice just short of its limit.
+            let (low, high) = (lowest.max(least), highest.min(most));
+            powers[store.device] = match low > high && low - high <= ROUNDING {
+                true => [low.min(most); 2],
+                false => [low, high],
+            };
+        }
+        powers
+    }
+
+    /// Books the next period's outputs, which are within [`Self::powers`].
+    pub fn spend(&mut self, outputs: &[Complex]) {
+        for (store, energy) in self.day.stores.iter().zip(&mut self.energies) {
+            *energy -= store.drain(outputs[store.device].re);
+        }
     }
 
     fn keep_powers(&self, figures: &Period, outputs: &mut [Complex]) {

@@ -3,8 +3,10 @@
 use grid::{Complex, Day};
 
 use super::blender::{self, Opened, Stand};
-use super::devices::Devices;
+use super::devices::{Devices, Spent};
 use super::lane::{self, Lane};
+use super::mend::Mender;
+use super::trim::Anchor;
 use super::{ALLOWED_MISS, Carried, Failure, Outputs, ROUNDING};
 use crate::flows::{Flows, LANES};
 use crate::{Evidence, fit_stores};
@@ -21,6 +23,10 @@ pub struct Course<'a> {
     pub voltages: &'a [f64],
     /// The share of its proved power that a plant may lack, without the exchange having to make up for it.
     pub overlooked: f64,
+    /// The blend that each period [keeps](Course::anchors), if any.
+    pub anchors: &'a [Option<Anchor>],
+    /// Whether devices may leave the blends, where those fail.
+    pub mends: bool,
 }
 
 /// How far one try at a series got.
@@ -51,28 +57,54 @@ impl Course<'_> {
     /// If plants have lost power within the stated error, and nothing can make up for it, the
     /// exchange may rise by what they lack.
     pub fn follow(&self, exchanges: &[[f64; 2]]) -> Carried {
-        let exact = self.follow_once(exchanges);
         // The proved powers are rounded.
-        let overlooked = self.day.forecast_error.solar * (1.0 + 1e-5);
-        if exact.failure.is_some() && overlooked > 0.0 && !self.evidence.is_held_firm() {
-            let lenient = Self {
+        let error = self.day.forecast_error.solar * (1.0 + 1e-5);
+        let may_overlook = error > 0.0 && !self.evidence.is_held_firm();
+        let others: &[_] = match may_overlook {
+            true => &[(error, false), (0.0, true), (error, true)],
+            false => &[(0.0, true)],
+        };
+        let mut best = self.follow_once(exchanges);
+        for &(overlooked, mends) in others {
+            if best.failure.is_none() {
+                break;
+            }
+            let other = Self {
                 overlooked,
+                mends,
                 ..*self
             }
             .follow_once(exchanges);
             // A later period that fails either way must not take the earlier ones with it.
-            if lenient.outputs.len() > exact.outputs.len() {
-                return lenient;
+            if other.outputs.len() > best.outputs.len() {
+                best = other;
             }
         }
-        exact
+        best
+    }
+
+    /// With `mends`, it turns to mending only where blends alone don't get through.
+    pub fn follow_exactly(&self, exchanges: &[[f64; 2]]) -> Carried {
+        let blended = Self {
+            mends: false,
+            ..*self
+        }
+        .follow_once(exchanges);
+        let mended = (self.mends && blended.failure.is_some()).then(|| self.follow_once(exchanges));
+        mended
+            .filter(|it| it.outputs.len() > blended.outputs.len())
+            .unwrap_or(blended)
     }
 
     /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
     /// A store sums those errors over the day, which can be too much for the period in which it
     /// meets a limit. A second try then spreads them over the periods before.
-    pub fn follow_once(&self, exchanges: &[[f64; 2]]) -> Carried {
+    fn follow_once(&self, exchanges: &[[f64; 2]]) -> Carried {
         let (mut first, mut second) = (Try::default(), Try::default());
+        if self.mends {
+            let failure = self.judge_mending(exchanges, &mut first).err();
+            return first.until(failure);
+        }
         let failure = self.judge(exchanges, &[], &mut first).err();
         let most_spread = ALLOWED_MISS * self.day.periods as f64;
         if (failure.as_ref()).is_some_and(|it| it.shortfall_mw <= most_spread)
@@ -109,6 +141,12 @@ impl Course<'_> {
             let mut lanes: Vec<Lane> = lanes
                 .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, &stand))
                 .collect();
+            lanes.iter_mut().for_each(|it| it.is_hasty = self.mends);
+            for (lane, anchor) in lanes.iter_mut().zip(self.anchors.iter().skip(first)) {
+                if let Some(anchor) = anchor {
+                    lane.keep(anchor, true, &mut flows);
+                }
+            }
             lane::aim(&mut lanes, &mut flows);
             if let Some(lane) = lanes.iter().position(Lane::is_damaged) {
                 return Err(damaged(first + lane));
@@ -159,52 +197,100 @@ impl Course<'_> {
                 }
             }
             let spent = devices.keep_limits(first, &mut lanes);
-            let aimed = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
-            let mut made = aimed;
-            if self.overlooked > 0.0 {
-                for (period, lane) in (first..).zip(&mut lanes) {
-                    for (output, most) in lane.outputs.iter_mut().zip(day.period(period).p_max) {
-                        output.re = output.re.min(most);
-                    }
+            self.settle(first, (&mut lanes, spent), flows, exchanges, done)
+        })
+    }
+
+    /// Judges the lanes from period `first` on, whose outputs keep the devices' limits.
+    fn settle(
+        &self,
+        first: usize,
+        (lanes, spent): (&mut [Lane], Vec<Spent>),
+        flows: &mut Flows,
+        exchanges: &[[f64; 2]],
+        done: &mut Try,
+    ) -> Result<(), Failure> {
+        let day = self.day;
+        let aimed = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+        let mut made = aimed;
+        if self.overlooked > 0.0 {
+            for (period, lane) in (first..).zip(&mut *lanes) {
+                for (output, most) in lane.outputs.iter_mut().zip(day.period(period).p_max) {
+                    output.re = output.re.min(most);
                 }
-                made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
             }
-            let results = aimed
-                .into_iter()
-                .zip(made)
-                .zip(flows.worst_limits())
-                .zip(spent);
-            for ((period, mut lane), (((aimed, made), worst), spent)) in
-                (first..).zip(lanes).zip(results)
-            {
-                done.was_held |= spent != Ok(None);
-                let (spent, [p, q]) = (spent?, exchanges[period]);
-                let miss = made
-                    .and(aimed)
-                    .map(|aimed| (aimed - Complex::new(p, q)).norm());
-                let (beyond, side) = day.exchange.worst(made.unwrap_or_default());
-                let (limit, shortfall_mw) = match miss {
-                    None => ("voltage collapse".into(), lane.retreat()),
-                    Some(_) if worst.amount > ROUNDING => {
-                        (day.network.describe(worst.limit), lane.retreat())
+            made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+        }
+        let results = aimed
+            .into_iter()
+            .zip(made)
+            .zip(flows.worst_limits())
+            .zip(spent);
+        for ((period, lane), (((aimed, made), worst), spent)) in (first..).zip(lanes).zip(results) {
+            done.was_held |= spent != Ok(None);
+            let (spent, [p, q]) = (spent?, exchanges[period]);
+            let miss = made
+                .and(aimed)
+                .map(|aimed| (aimed - Complex::new(p, q)).norm());
+            let (beyond, side) = day.exchange.worst(made.unwrap_or_default());
+            let (limit, shortfall_mw) = match miss {
+                None => ("voltage collapse".into(), lane.retreat()),
+                Some(_) if worst.amount > ROUNDING => {
+                    (day.network.describe(worst.limit), lane.retreat())
+                }
+                Some(_) if beyond > ALLOWED_MISS => (day.exchange.describe(side), beyond),
+                Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => {
+                    (spent.unwrap_or_else(|| REACH.into()), miss)
+                }
+                Some(_) => {
+                    if period == 0 {
+                        done.ends = self.ends(lane);
                     }
-                    Some(_) if beyond > ALLOWED_MISS => (day.exchange.describe(side), beyond),
-                    Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => {
-                        (spent.unwrap_or_else(|| REACH.into()), miss)
-                    }
-                    Some(_) => {
-                        if period == 0 {
-                            done.ends = self.ends(&mut lane);
-                        }
-                        done.outputs.push(lane.outputs);
-                        continue;
-                    }
+                    done.outputs.push(std::mem::take(&mut lane.outputs));
+                    continue;
+                }
+            };
+            return Err(Failure {
+                period,
+                limit,
+                shortfall_mw,
+            });
+        }
+        Ok(())
+    }
+
+    /// Goes period by period, and [mends](Mender) each that its blend doesn't carry.
+    fn judge_mending(&self, exchanges: &[[f64; 2]], done: &mut Try) -> Result<(), Failure> {
+        let day = self.day;
+        let mut devices = Devices::new(day);
+        self.aim(0, |first, mut lanes, flows| {
+            for (period, lane) in (first..).zip(lanes.chunks_mut(1)) {
+                let (before, blend) = (devices.clone(), lane[0].outputs.clone());
+                let spent = devices.keep_limits(period, lane);
+                let Err(failure) = self.settle(period, (lane, spent), flows, exchanges, done)
+                else {
+                    continue;
                 };
-                return Err(Failure {
-                    period,
-                    limit,
-                    shortfall_mw,
-                });
+                // Plants may now have more than was proved, or lack what is overlooked.
+                let mut figures = day.period(period);
+                for (most, &proved) in figures.p_max.iter_mut().zip(&lane[0].figures.p_max) {
+                    *most = most.max(proved);
+                }
+                let mender = Mender {
+                    day,
+                    figures: &figures,
+                    voltages: &self.voltages[..1],
+                    powers: &before.powers(period, &figures),
+                    target: lane[0].own_target(),
+                };
+                // A running area holds its first period to the whole band.
+                let voltages = &[self.voltages[0], day.band[0], day.band[1]];
+                let across = (period == 0).then(|| Mender { voltages, ..mender }.mend(&blend));
+                let mended = across.flatten().or_else(|| mender.mend(&blend));
+                lane[0].outputs = mended.ok_or(failure)?;
+                devices = before;
+                devices.spend(&lane[0].outputs);
+                self.settle(period, (lane, vec![Ok(None)]), flows, exchanges, done)?;
             }
             Ok(())
         })

@@ -4,15 +4,19 @@ use grid::{Complex, Day, Period};
 
 use super::ALLOWED_MISS;
 use super::blender::{Blender, Opened, Stand};
+use super::mend::Mender;
 use super::search::{self, Spot, Surface};
-use crate::FREE_NUDGE_MVA;
-use crate::energy::{POLES, PerPole};
+use super::trim::{Anchor, Freedom, Trim};
+use crate::energy::{POLES, PerPole, USE};
 use crate::flows::{Case, Flows, LANES};
+use crate::{FREE_NUDGE_MVA, power_range};
 
 /// The search stops at this miss, in MVA.
-const FINE_MISS: f64 = 8e-5;
+pub const FINE_MISS: f64 = 8e-5;
 /// How far a flow that only corrects the aim may be off, in MVA.
 const ESTIMATE_ERROR: f64 = 2e-5;
+/// What a trim may leave.
+pub const TRIMMED_MISS: f64 = 0.9 * ALLOWED_MISS;
 /// A larger miss calls for the slow search.
 const FAIR_MISS: f64 = 1.5e-4;
 /// After the first slow search, a larger miss means that new input has put the setpoint out of reach.
@@ -31,12 +35,17 @@ pub struct Lane<'a> {
     blender: Blender<'a>,
     surface: Surface,
     target: Complex,
+    energy_use: f64,
     /// The best spot so far, and its miss.
     best: (Spot, f64),
     /// Whether correcting its aim no longer moves it.
     is_stuck: bool,
+    /// Whether its outputs are its spot's, trimmed. It is then not aimed.
+    is_kept: bool,
+    /// Whether it leaves out the slowest searches.
+    pub is_hasty: bool,
     /// Where it stands, with the outputs there and what the imaginary device adds, in MVA.
-    spot: Spot,
+    pub spot: Spot,
     pub outputs: Vec<Complex>,
     nudge: Complex,
 }
@@ -49,7 +58,7 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
     let sizes = lanes.iter().map(|lane| lane.surface.size());
     let tolerance = ESTIMATE_ERROR / sizes.fold(1.0, f64::max);
     for _ in 0..MOST_AIMS {
-        let is_open = |lane: &Lane| lane.best.1 > FINE_MISS && !lane.is_stuck;
+        let is_open = |lane: &Lane| lane.best.1 > FINE_MISS && !lane.is_stuck && !lane.is_kept;
         if !lanes.iter().any(is_open) {
             break;
         }
@@ -67,7 +76,7 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
             lane.is_stuck = (*aim - last).norm() < STUCK * miss.norm();
         }
     }
-    for lane in lanes {
+    for lane in lanes.iter_mut().filter(|it| !it.is_kept) {
         lane.search_if_needed(flows, tolerance);
         if lane.spot != lane.best.0 {
             lane.stand(lane.best.0);
@@ -85,8 +94,11 @@ impl<'a> Lane<'a> {
             blender: Blender::new(day, opened, stand.devices.clone(), poles),
             surface: Surface::new(&opened.triangulation, stand.mean, poles),
             target: Complex::new(setpoint[0], setpoint[1]),
+            energy_use: setpoint.get(USE).copied().unwrap_or(0.0),
             best: (Spot::default(), f64::INFINITY),
             is_stuck: false,
+            is_kept: false,
+            is_hasty: false,
             spot: Spot::default(),
             outputs: Vec::new(),
             nudge: Complex::ZERO,
@@ -95,6 +107,11 @@ impl<'a> Lane<'a> {
 
     pub fn case(&self) -> Case<'_> {
         (self.figures, &self.outputs)
+    }
+
+    /// What the real devices must make of its setpoint, in MVA.
+    pub fn own_target(&self) -> Complex {
+        self.target - self.nudge
     }
 
     /// By how much its best spot misses, in MVA.
@@ -132,6 +149,46 @@ impl<'a> Lane<'a> {
         })
     }
 
+    /// Stays on a spot, and trims what its blend misses by. If it `insists`, and small moves leave
+    /// too much, it goes on to any others.
+    pub fn keep(&mut self, anchor: &Anchor, insists: bool, flows: &mut Flows) {
+        self.stand(anchor.spot);
+        let (target, blender) = (self.own_target(), &mut self.blender);
+        let most_share = self.energy_use / blender.own().max(f64::MIN_POSITIVE);
+        let (outputs, miss) = match anchor.freedom {
+            Freedom::Mending => self.mended(),
+            _ => {
+                let mut trim = Trim::new(self.day, self.figures, blender, anchor, most_share);
+                trim.hold((self.day, self.voltage), blender, flows, &anchor.held);
+                let may_move = |it: Option<usize>| it.is_none() || it != anchor.still;
+                let mut found = trim.aim(blender, flows, target, may_move);
+                if insists && found.1 > TRIMMED_MISS {
+                    trim.most_cost = f64::INFINITY;
+                    found = trim.aim(blender, flows, target, |_| true);
+                }
+                found
+            }
+        };
+        (self.outputs, self.best, self.is_kept) = (outputs, (anchor.spot, miss), true);
+    }
+
+    /// Its outputs, with the devices moved to make the setpoint, and a bound on their miss.
+    fn mended(&self) -> (Vec<Complex>, f64) {
+        let (day, figures) = (self.day, self.figures);
+        let powers = (0..day.devices.len()).map(|it| power_range(day, figures, it));
+        let mender = Mender {
+            day,
+            figures,
+            voltages: &[self.voltage],
+            powers: &Vec::from_iter(powers),
+            target: self.own_target(),
+        };
+        match mender.mend(&self.outputs) {
+            Some(outputs) => (outputs, FAIR_MISS),
+            None => (self.outputs.clone(), f64::INFINITY),
+        }
+    }
+
     fn stand(&mut self, spot: Spot) {
         self.spot = spot;
         (self.outputs, self.nudge) = self.blender.at(spot);
@@ -143,7 +200,7 @@ impl<'a> Lane<'a> {
                 None | Some(8) => self.best.1.is_infinite(),
                 Some(_) => self.best.1 > HOPELESS_MISS,
             };
-            if self.best.1 <= FAIR_MISS || is_hopeless {
+            if self.best.1 <= FAIR_MISS || is_hopeless || (self.is_hasty && beam.is_some()) {
                 return;
             }
             let triangles = self.surface.triangles();

@@ -1,13 +1,17 @@
 //! From setpoints to device outputs. Every answer is checked by a full AC power flow.
 
+mod anchors;
 mod blender;
 mod columns;
 mod devices;
 mod ends;
 mod follow;
 mod lane;
+mod mend;
+mod rows;
 mod search;
 mod trade;
+mod trim;
 
 pub use columns::complete;
 
@@ -134,15 +138,29 @@ pub fn dispatch_at(
         return Err(Refusal::Outside { period, mva });
     }
     let course = Course {
-        day: apart.as_ref().unwrap_or(day),
+        day,
         evidence,
         setpoints: &setpoints,
         voltages,
         overlooked: 0.0,
+        anchors: &[],
+        mends: false,
     };
+    let anchors = &course.anchors();
+    let mut course = Course { anchors, ..course };
     // These must make the exchanges, even where plants have lost power.
-    let outputs = course.follow_once(exchanges).whole()?;
-    Course { day, ..course }.check_trade(exchanges)?;
+    let follow = |course| {
+        let day = apart.as_ref().unwrap_or(day);
+        Course { day, ..course }.follow_exactly(exchanges).whole()
+    };
+    let mut outputs = follow(course);
+    // Only blends have the proof's room for forecast error, so nothing else will do while it holds.
+    if outputs.is_err() && crate::check(day, summary.clone(), evidence.clone()).is_err() {
+        course.mends = true;
+        outputs = follow(course);
+    }
+    let outputs = outputs?;
+    course.check_trade(exchanges)?;
     Ok(outputs)
 }
 
@@ -180,6 +198,8 @@ pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> C
         setpoints,
         voltages: &[day.middle_voltage()],
         overlooked: 0.0,
+        anchors: &[],
+        mends: false,
     };
     course.follow(&exchanges)
 }

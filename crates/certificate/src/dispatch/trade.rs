@@ -24,7 +24,7 @@ impl Course<'_> {
                     voltages: &voltages,
                     ..*self
                 };
-                let periods = course.follow_once(exchanges).outputs.into_iter();
+                let periods = course.follow_exactly(exchanges).outputs.into_iter();
                 let states = periods.enumerate().map_while(|(period, outputs)| {
                     let flow = day.solve(&day.period(period), &outputs, voltages[0])?;
                     Some((outputs, day.by_busbar(&flow)))

@@ -52,7 +52,8 @@ pub(crate) struct Page<B = ByteBuf> {
     /// Stored last, since only `check` reads them.
     #[serde(skip)]
     pub hints: Vec<(u8, Hint)>,
-    /// Each device's most power in the proof, if that leaves room for solar forecast error.
+    /// Each device's most power in the proof, and then each store's least. Before version 6 it has
+    /// only the first part, and that only under a solar error.
     pub proved_powers: Vec<f32>,
 }
 

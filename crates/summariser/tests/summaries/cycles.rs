@@ -1,11 +1,14 @@
 //! From one cycle to the next: reusing periods, and verifying against an area that has changed.
 
-use certificate::{Certified, Spool, check, complete, verify};
+use certificate::{Certified, Spool, check, complete, dispatch, verify};
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
-use grid::{Area, Conditions, Day};
+use grid::{Area, Complex, Conditions, Day};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
+use crate::feasible::furthest;
 use crate::feeder::{self, BATTERY, CHARGER, PERIODS, SOLAR};
-use crate::judge::{assert_safe, full};
+use crate::judge::{assert_safe, full, on_the_edge, replay};
 
 /// The plan with `extra_mw` more import in the first period, or the nearest series in the set.
 fn near_plan(certified: &Certified, extra_mw: f64) -> Vec<Vec<f64>> {
@@ -124,4 +127,77 @@ fn verification_follows_a_small_change_and_names_what_a_large_one_breaks() {
         (failure.period, &failure.limit[..]),
         (feeder::RUSH.start, "the current limit of branch 3")
     );
+}
+
+#[test]
+fn devices_that_have_gained_power_keep_their_outputs() {
+    let cases = [
+        (
+            "roofs,4,solar,2,0.5,,,,,sun,",
+            "roofs,4,solar,2.4,0.5,,,,,sun,",
+        ),
+        (
+            "cars,3,charger,1,,,9,,,cars,load",
+            "cars,3,charger,1,,,9,,,cars,",
+        ),
+        (
+            "yard,2,battery,0.3,0.2,,9,0.5,,,",
+            "yard,2,battery,0.5,0.2,,9,0.5,,,",
+        ),
+    ];
+    for (before, after) in cases {
+        let [before, after] = [before, after].map(|it| feeder::day(&[it, BATTERY]));
+        let certified = full(&before).unwrap();
+        for seed in 0..4 {
+            let setpoints = on_the_edge(certified.summary(), &mut ChaCha8Rng::seed_from_u64(seed));
+            let [old, new] =
+                [&before, &after].map(|day| verify(day, certified.evidence(), &setpoints).unwrap());
+            let pairs = old.iter().flatten().zip(new.iter().flatten());
+            let moved = pairs
+                .map(|(old, new)| (old - new).norm())
+                .fold(0.0, f64::max);
+            assert!(moved < 1e-4, "{}: {moved}", after.devices[0].id);
+        }
+    }
+}
+
+#[test]
+fn a_changed_load_that_the_devices_can_make_up_for_is_carried() {
+    // The last section can't carry the mill, so every witness has the battery give power.
+    let day = |mill_mw: f64, hydro_mw: f64| {
+        let mill = format!("mill,4,load,{mill_mw},0,,,,,rush,");
+        let hydro = format!("hydro,2,load,{},0,,,,,rush,", -hydro_mw);
+        let batteries = [
+            "far,4,battery,2,0.5,,8,0.5,,,",
+            "near,2,battery,2,0.5,,8,0.5,,,",
+        ];
+        feeder::day(&[&mill, &hydro, batteries[0], batteries[1]])
+    };
+    let certified = full(&day(3.0, 1.0)).unwrap();
+    let (summary, evidence) = (certified.summary(), certified.evidence());
+    let plans = Vec::from_iter(summary.periods.iter().map(|it| it.plan));
+    let (mut most_import, edge) = (plans.clone(), furthest(&summary.periods[17], Complex::ONE));
+    most_import[17] = [edge.re, edge.im];
+    // The second must move power from one battery to the other.
+    for (wished, now) in [(&most_import, day(2.9, 1.0)), (&plans, day(3.2, 1.2))] {
+        let setpoints = complete(summary, wished).unwrap();
+        let exchanges = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
+        let by_dispatch = dispatch(&now, summary, evidence, &exchanges, now.middle_voltage());
+        for outputs in [
+            verify(&now, evidence, &setpoints).unwrap(),
+            by_dispatch.unwrap(),
+        ] {
+            replay(&now, summary, &exchanges, &outputs, now.middle_voltage());
+        }
+        let failure = verify(&day(5.0, 3.0), evidence, &setpoints).unwrap_err();
+        assert_eq!(failure.period, feeder::RUSH.start);
+    }
+}
+
+#[test]
+fn a_plant_that_the_proof_lacks_gives_nothing() {
+    let certified = full(&feeder::day(&[BATTERY])).unwrap();
+    let day = feeder::day(&[BATTERY, SOLAR]);
+    let outputs = verify(&day, certified.evidence(), &near_plan(&certified, 0.0)).unwrap();
+    assert!(outputs.iter().all(|it| it[1].norm() < 1e-6), "{outputs:?}");
 }

@@ -154,3 +154,25 @@ fn limits_hold_while_loads_stray_by_the_stated_error() {
     assert!(!survives("{ load = 0, solar = 0 }"));
     assert!(survives("{ load = 0.2, solar = 0 }"));
 }
+
+#[test]
+fn a_plant_below_its_least_may_lack_its_error_without_moving_a_store() {
+    let day = |mw: f64| {
+        let mut files = stating("{ load = 0, solar = 0.3 }", &[]);
+        let devices = format!(
+            "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile,p_min_mw
+roofs,4,solar,{mw},0.3,,,cars,0.5\nshed,4,battery,0.5,0.3,0.2,0.5,,"
+        );
+        files.devices = Some(devices.into());
+        feeder::day_of(&files)
+    };
+    let (before, after) = (day(1.0), day(0.8));
+    let certified = full(&before).unwrap();
+    let plans = Vec::from_iter(certified.summary().periods.iter().map(|it| it.plan));
+    let setpoints = complete(certified.summary(), &plans).unwrap();
+    let [old, new] =
+        [before, after].map(|day| verify(&day, certified.evidence(), &setpoints).unwrap());
+    for (old, new) in old.iter().zip(&new) {
+        assert!((old[1] - new[1]).norm() < 1e-4, "{old:?}, {new:?}");
+    }
+}

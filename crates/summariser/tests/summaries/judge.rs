@@ -113,7 +113,7 @@ pub fn assert_safe(day: &Day, certified: &Certified, series: u64) {
     }
 }
 
-fn replay(
+pub fn replay(
     day: &Day,
     summary: &Summary,
     exchanges: &[[f64; 2]],

@@ -17,6 +17,7 @@ mod outer;
 mod pace;
 mod play;
 mod properties;
+mod shared_exchange;
 mod small_region;
 mod split_busbars;
 mod stated_limits;

@@ -42,7 +42,7 @@ const SOLE: Substation = Substation {
     ..HIGH_SIDE
 };
 
-fn table(name: &str, columns: &str, rows: &[String]) -> String {
+pub fn table(name: &str, columns: &str, rows: &[String]) -> String {
     let columns = Vec::from_iter(columns.split(' ').chain(["in_service"]));
     let index = Vec::from_iter(0..rows.len());
     let data = Vec::from_iter(rows.iter().map(|it| format!("[{it}, true]"))).join(",");
