@@ -80,6 +80,8 @@ impl Plant {
             &format!("time,p_mw,q_mvar\n{},1,0", plant.now()),
         );
         plant.read();
+        // Otherwise the start may find the rig's own farm saved, and take this one for a restatement.
+        plant.rig.station.inbox.sync().unwrap();
         plant.restart();
         plant
     }
