@@ -19,3 +19,5 @@ State: fixed. Rank 3.
 - **Cost:** On busy cores, a far period's outputs are replaced up to a second later, or not until the input rests, so they are more often withdrawn meanwhile, with an alarm.
   Gates that keep to the default lead leave no such period. Searches for the running and the next period still go before any summary.
 - **Test:** `far_periods_wait_for_a_neighbours_summary_until_the_input_has_settled` and `many_periods_ahead_are_aimed_again_in_order_and_withdrawn_together` in `crates/area/src/station/tests/live.rs`, each seen to fail without its change.
+  With the fix, none of the five seeds left an area without a summary. Seed 91111 failed for another cause: its checker killed the areas just as a last schedule was published, and then missed their results.
+  The checker now stops the schedulers before it waits for results, and that seed then held.
