@@ -159,7 +159,7 @@ fn follows(later: Folder, earlier: Folder) -> Result<bool> {
     let (mut committed, end) = (earlier.1.clone(), sure_until(earlier.0, earlier.1));
     (committed.entries).retain(|it| Some(position_of(it.log_id)) <= end);
     ensure!(
-        is_same_era && !lacks_last_event(later, (earlier.0, &committed))?,
+        !lacks_last_event(later, (earlier.0, &committed))?,
         "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-1.log and backup-2.log away to give that history up"
     );
     Ok(false)
