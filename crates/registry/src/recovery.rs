@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -21,7 +21,7 @@ use crate::consensus::{Image, LogStore, Node, State};
 use crate::landmark::Landmark;
 use crate::payloads::{Fetcher, Stocktake};
 use crate::peers::{OtherCluster, Peers, call};
-use crate::rule::{Answer, Choice, ReplicaId, Round, is_majority};
+use crate::rule::{Answer, Choice, Doubt, Fingerprint, ReplicaId, Round, is_majority};
 use crate::store::Purpose;
 use crate::{Unavailable, WallClock};
 
@@ -128,6 +128,7 @@ impl Recovery {
             ballot: image.ballot,
             last: image.last(),
             cluster: image.name(),
+            is_unnamed: image.name() != image.given_name(),
             is_of_earlier_release: image.is_of_earlier_release,
             is_restored: image.restored_at.is_some() && image.restored_at == image.last(),
             voters: image.voters(),
@@ -139,14 +140,14 @@ impl Recovery {
     }
 
     /// Whether the replica at this address holds the log of another cluster. A rehearsal has this
-    /// one's name, and so may a cluster that an earlier release formed.
+    /// one's name, and a log that an earlier release wrote has none.
     pub async fn is_of_another_cluster(&self, id: ReplicaId, address: &str) -> bool {
         let ours = BTreeSet::from_iter(self.log.voters().into_iter().flatten());
         match self.peers.call_at(address, id, Recover).await {
             Ok(Holdings { answer, .. }) => answer.last.is_some_and(|last| {
                 answer.members.is_disjoint(&ours) || Some(last.start_of_era()) > self.log.last()
             }),
-            Err(error) => error.downcast::<OtherCluster>().is_ok(),
+            Err(error) => OtherCluster::is_cause_of(&error),
         }
     }
 
@@ -249,6 +250,11 @@ impl Recovery {
             let forced = self.forced.load(Ordering::Relaxed);
             self.peers.unsettle();
             let round = self.ask_around().await;
+            if let Some(name) = round.only_name()
+                && self.peers.turn_to(name).await
+            {
+                continue;
+            }
             if let Some(choice) = self.choose(&round, forced)
                 && self.peers.settle(round.boots())
                 && let Some(image) = self.copy(&round, choice, forced).await?
@@ -282,11 +288,15 @@ impl Recovery {
             }
             // The history that it replaces may have begun an era since `restore` was run.
             Some(choice) if choice.is_restored() => choice,
-            None if forced => round.best_so_far().inspect(|_| {
+            None if forced => {
+                let best = round
+                    .best_so_far()
+                    .filter(|&it| round.doubt_despite_override(it).is_none())?;
                 tracing::warn!(
                     "joining on an administrator's override: whatever only the silent replicas hold is lost"
                 );
-            })?,
+                best
+            }
             choice => return choice,
         };
         choice.ballot = round.new_era();
@@ -312,7 +322,9 @@ impl Recovery {
     async fn ask_around(&self) -> Round {
         loop {
             let boots = self.peers.fingerprint();
-            let mut round = Round::new(self.id, boots, self.own_answer(false));
+            let own = self.own_answer(false);
+            let is_named = own.given_name().is_some();
+            let mut round = Round::new(self.id, boots, own);
             let mut asked = BTreeSet::new();
             let mut calls = FuturesUnordered::new();
             let is_enough = |round: &Round| {
@@ -326,11 +338,10 @@ impl Recovery {
                     .into_iter()
                     .filter(|&id| asked.insert(id))
                 {
-                    calls
-                        .push(async move { (id, self.peers.call_under(boots, id, Recover).await) });
+                    calls.push(async move { (id, self.ask(boots, id, is_named).await) });
                 }
                 match calls.next().await {
-                    Some((id, Ok(theirs))) => {
+                    Some((id, Some(theirs))) => {
                         self.log_bytes
                             .fetch_max(theirs.log_bytes, Ordering::Relaxed);
                         round.record(id, boots, theirs.answer);
@@ -348,6 +359,19 @@ impl Recovery {
         }
     }
 
+    /// A replica with no name shares boots with one cluster at a time, but must hear of any other.
+    /// Such an answer never helps it to join: it waits while it hears two, and else turns to that one.
+    async fn ask(&self, boots: Fingerprint, id: ReplicaId, is_named: bool) -> Option<Holdings> {
+        match self.peers.call_under(boots, id, Recover).await {
+            Ok(theirs) => Some(theirs),
+            Err(error) if is_named || !OtherCluster::is_cause_of(&error) => None,
+            Err(_) => {
+                let theirs = self.peers.call_any_cluster(id, Recover).await.ok()?;
+                (self.peers.is_other_cluster(theirs.answer.given_name())).then_some(theirs)
+            }
+        }
+    }
+
     /// The chosen log under the chosen ballot, or `None` if it can't be had just now.
     async fn copy(&self, round: &Round, choice: Choice, forced: bool) -> io::Result<Option<Image>> {
         if Bug::VoteAfterWipe.is_planted() && self.log.last_index().is_some() {
@@ -357,6 +381,7 @@ impl Recovery {
             return Ok(None);
         };
         image.ballot = image.ballot.max(choice.ballot);
+        image.cluster = image.name().unwrap_or_default();
         if let Some(snapshot) = &image.snapshot {
             let archive = State::decode(&snapshot.state)?.archive;
             if let Err(error) = self.fetcher.fetch_archive(&archive, &image.voters()).await {
@@ -393,6 +418,9 @@ impl Recovery {
         let round = self.ask_around().await;
         let choice = round.best_so_far();
         let choice = choice.context("no replica that answers has a log to start from")?;
+        if let Some(doubt) = round.doubt_despite_override(choice) {
+            bail!("{doubt}, so an override could follow the wrong one: stop that trial first");
+        }
         let image = self.chosen_log(&round, choice).await;
         let image = image.ok_or_else(|| Unavailable::because("the best log is out of reach"))?;
         let (ledger, all) = (image.replay()?.state.ledger, Revoked::default());
@@ -415,14 +443,15 @@ impl Recovery {
                 "waiting: replicas {foreign:?} hold another cluster's history than this one does. Empty the state folder of any that is from a trial"
             );
         } else if let Some(doubt) = round.best_so_far().and_then(|best| round.doubt(best)) {
-            tracing::warn!(
-                ?silent,
-                "waiting, since {doubt}: if no other replica can start, see `admin force-join`"
-            );
+            let last_resort = match doubt {
+                Doubt::TwoClusters(..) => "",
+                _ => ": if no other replica can start, see `admin force-join`",
+            };
+            tracing::warn!(?silent, "waiting, since {doubt}{last_resort}");
         } else if (round.safe_choice()).is_some_and(|it| !self.fits_config(round, it)) {
             tracing::warn!(
                 ?silent,
-                "waiting to be added, or for the others: the cluster that answers lacks most of the replicas in this config. If those have left, correct `replicas`"
+                "waiting to be added, or for the others: the cluster that answers lacks replicas in this config, and may be a trial. If those have left, or are spares, take them out of `replicas`"
             );
         } else if let Some(id) = round.forgetful().next() {
             tracing::warn!(

@@ -111,7 +111,7 @@ impl Replica {
         peers.learn_addresses(log.addresses());
         let own = peers.clone();
         writers.spawn(async move { own.keep_saving_boots().await });
-        peers.set_cluster(log.image().name());
+        peers.set_cluster(log.image().given_name());
         let replayed = log.image().replay()?;
         revoked.suspect(&replayed.state.ledger);
         // Another replica's snapshot may link to these, and hold the only copy of one, damaged.

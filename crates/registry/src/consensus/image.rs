@@ -11,7 +11,7 @@ use openraft::{BasicNode, EntryPayload, StoredMembership};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use super::{Entry, LOG_FILE, LogId, Membership, State, Types, position_of};
+use super::{Entry, LOG_FILE, LogId, Membership, State, Types, addresses_of, position_of};
 use crate::rule::{Ballot, Name, Position, ReplicaId};
 
 /// The version covers the layout of the ledger, its entries and its records too.
@@ -183,9 +183,14 @@ impl Image {
         self.last_log_id().map(position_of)
     }
 
-    /// `None` while it is empty.
+    /// `None` while it is empty, or as an earlier release left it.
+    pub fn given_name(&self) -> Option<Name> {
+        Some(self.cluster).filter(|&it| it != Name::default())
+    }
+
+    /// The name that it has, or else is to be given. `None` while it is empty.
     pub fn name(&self) -> Option<Name> {
-        self.last().map(|_| self.cluster)
+        (self.given_name()).or_else(|| Some(Name::of(&addresses_of(self.membership()?))))
     }
 
     /// Applies all its entries, committed or not.

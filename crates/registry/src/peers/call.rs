@@ -49,7 +49,7 @@ pub(crate) use call;
 pub struct Envelope<C> {
     /// Guards against a wrong address, through which one replica could be counted as two.
     pub to: ReplicaId,
-    /// The cluster that the sender's log is of. An empty replica deals with any.
+    /// The cluster whose boots the sender has. One that has none yet deals with any.
     pub cluster: Option<Name>,
     /// If given, the request is served only under exactly these boots.
     pub under: Option<Fingerprint>,
@@ -61,6 +61,8 @@ pub struct Envelope<C> {
 #[derive(Serialize, Deserialize)]
 pub struct News {
     pub from: ReplicaId,
+    /// The cluster that these boots are of.
+    pub cluster: Option<Name>,
     /// The entry that sets the members in the sender's log.
     pub members_set_by: Option<Position>,
     pub era: Option<Era>,

@@ -10,7 +10,6 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::ensure;
 use bytes::Bytes;
 use protocol::{Error, Transport};
 use tokio::sync::{Notify, SetOnce, watch};
@@ -30,10 +29,17 @@ const BYTES_A_SECOND: f64 = 250e3;
 const VOID_EVERY: Duration = Duration::from_millis(100);
 /// Well within the timeout of the answer that waits for it.
 const SAVED_WITHIN: Duration = Duration::from_millis(300);
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 #[error("it holds the history of another cluster")]
 pub struct OtherCluster;
+
+impl OtherCluster {
+    pub fn is_cause_of(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|it| it.is::<Self>())
+    }
+}
 
 /// A transport for each [`Lane`].
 pub struct Lanes {
@@ -56,6 +62,7 @@ pub struct Peers {
 }
 
 struct Known {
+    /// That of its log. If that has no name, the one whose boots it has taken in.
     cluster: Option<Name>,
     /// The replicas that were of another cluster when they last answered.
     foreign: BTreeSet<ReplicaId>,
@@ -152,6 +159,24 @@ impl Peers {
         self.known().cluster = cluster;
     }
 
+    pub fn is_other_cluster(&self, cluster: Option<Name>) -> bool {
+        self.known().is_other_cluster(cluster)
+    }
+
+    /// If it has the boots of another cluster than this, it drops them and says so. They would oust
+    /// this one's replicas. It then needs a new boot, as after a restart, so call it before it settles.
+    pub async fn turn_to(&self, cluster: Name) -> bool {
+        if !self.is_other_cluster(Some(cluster)) {
+            return false;
+        }
+        let former = self.former.lock().await;
+        let life = (former.begin_life(self.me, self.own_boot().next_process())).await;
+        let mut known = self.known();
+        (known.life, known.cluster) = (life, Some(cluster));
+        known.foreign.clear();
+        true
+    }
+
     pub fn foreign(&self) -> BTreeSet<ReplicaId> {
         self.known().foreign.clone()
     }
@@ -197,16 +222,18 @@ impl Peers {
         self.known().life.is_settled = false;
     }
 
-    /// Keeps what it knows of boots for its next start.
-    pub async fn save_boots(&self) {
+    /// Keeps what it knows of boots for its next start, and says whether it could.
+    pub async fn save_boots(&self) -> bool {
         let former = self.former.lock().await;
         let (life, rivals) = {
             let known = self.known();
             (known.life.clone(), known.rivals.clone())
         };
-        if former.save(&life, &rivals).await {
+        let is_saved = former.save(&life, &rivals).await;
+        if is_saved {
             self.saved.send_replace(Some(life.boots().fingerprint()));
         }
+        is_saved
     }
 
     /// Whether its next start would recall these boots. It gives the disk a moment.
@@ -224,7 +251,9 @@ impl Peers {
     pub async fn keep_saving_boots(&self) {
         loop {
             self.unsaved.notified().await;
-            self.save_boots().await;
+            while !self.save_boots().await {
+                _ = timeout(SAVE_AGAIN_AFTER, self.unsaved.notified()).await;
+            }
         }
     }
 
@@ -252,17 +281,26 @@ impl Peers {
 
     /// A call that is no part of any quorum of Raft's or of recovery's.
     pub async fn call<C: Call>(&self, to: ReplicaId, call: C) -> io::Result<C::Reply> {
-        self.exchange(None, &self.address(to)?, to, call).await
+        self.call_at(&self.address(to)?, to, call).await
     }
 
-    /// The same, to a replica whose address is not to be kept.
+    /// The same, to a replica of whichever cluster.
+    pub async fn call_any_cluster<C: Call>(&self, to: ReplicaId, call: C) -> io::Result<C::Reply> {
+        let envelope = Envelope {
+            cluster: None,
+            ..self.envelope(None, to, call)
+        };
+        self.exchange(&self.address(to)?, envelope).await
+    }
+
+    /// [`Self::call`], to a replica whose address is not to be kept.
     pub async fn call_at<C: Call>(
         &self,
         address: &str,
         to: ReplicaId,
         call: C,
     ) -> io::Result<C::Reply> {
-        self.exchange(None, address, to, call).await
+        self.exchange(address, self.envelope(None, to, call)).await
     }
 
     /// A call that counts only if both sides know exactly these boots.
@@ -272,8 +310,8 @@ impl Peers {
         to: ReplicaId,
         call: C,
     ) -> io::Result<C::Reply> {
-        self.exchange(Some(boots), &self.address(to)?, to, call)
-            .await
+        let envelope = self.envelope(Some(boots), to, call);
+        self.exchange(&self.address(to)?, envelope).await
     }
 
     fn address(&self, id: ReplicaId) -> io::Result<String> {
@@ -281,20 +319,22 @@ impl Peers {
         Ok(address.ok_or(io::ErrorKind::NotConnected)?)
     }
 
-    async fn exchange<C: Call>(
-        &self,
-        under: Option<Fingerprint>,
-        address: &str,
-        to: ReplicaId,
-        call: C,
-    ) -> io::Result<C::Reply> {
-        let mut envelope = Envelope {
+    fn envelope<C>(&self, under: Option<Fingerprint>, to: ReplicaId, call: C) -> Envelope<C> {
+        Envelope {
             to,
             cluster: self.known().cluster,
             under,
             news: None,
             call,
-        };
+        }
+    }
+
+    async fn exchange<C: Call>(
+        &self,
+        address: &str,
+        mut envelope: Envelope<C>,
+    ) -> io::Result<C::Reply> {
+        let Envelope { to, under, .. } = envelope;
         loop {
             let answer = self.send(address, &envelope).await?;
             let response = postcard::from_bytes(&answer).map_err(io::Error::other)?;
@@ -352,9 +392,15 @@ impl Peers {
     ) -> Result<Bytes, Error> {
         let envelope: Envelope<C> = postcard::from_bytes(&body).map_err(Error::invalid)?;
         drop(body);
-        if matches!(self.known().cluster.zip(envelope.cluster), Some((own, theirs)) if own != theirs)
-        {
+        let (me, to, under) = (self.me, envelope.to, envelope.under);
+        let cluster = (envelope.news.as_ref()).map_or(envelope.cluster, |it| it.cluster);
+        if self.is_other_cluster(cluster) {
             return encode(&Response::<()>::OtherCluster).map_err(Error::invalid);
+        }
+        // Before any word of boots: a rehearsal has this cluster's name, and its starts would oust ours.
+        if to != me {
+            let wrong = Response::<()>::Failed(format!("this is replica {me}, not replica {to}"));
+            return encode(&wrong).map_err(Error::invalid);
         }
         if let Some(news) = envelope.news.filter(|it| !self.is_hearsay(it)) {
             self.hear(&news);
@@ -363,7 +409,6 @@ impl Peers {
                 known.entry(id).or_insert(address);
             }
         }
-        let (me, to, under) = (self.me, envelope.to, envelope.under);
         let refusal = || {
             let known = self.known();
             let differ = under.is_some_and(|under| under != known.life.boots().fingerprint());
@@ -372,11 +417,7 @@ impl Peers {
         if let Some(refusal) = refusal() {
             return encode(&refusal).map_err(Error::invalid);
         }
-        let reply = async {
-            ensure!(to == me, "this is replica {me}, not replica {to}");
-            respond(envelope.call).await
-        };
-        let response = match reply.await {
+        let response = match respond(envelope.call).await {
             Ok(reply) => Response::Reply(reply),
             Err(error) => Response::Failed(format!("{error:#}")),
         };
@@ -401,10 +442,15 @@ impl Peers {
 
     /// So does one that ran on through a restore, but it is a member. It starts again, and so forgets.
     fn hear(&self, theirs: &News) {
-        let ours = self.known().news();
+        let known = &mut *self.known();
+        if known.is_other_cluster(theirs.cluster) {
+            return;
+        }
+        known.cluster = known.cluster.or(theirs.cluster);
+        let ours = known.news();
         if !ours.is_left_behind_by(theirs) {
             if !theirs.is_left_behind_by(&ours) {
-                self.learn_boots(&theirs.boots);
+                self.take_in(known, &theirs.boots);
             }
         } else if theirs.era.is_some_and(|it| it.has_served) {
             let cause =
@@ -412,12 +458,11 @@ impl Peers {
             _ = self.ousted.set(cause.into());
         } else if !ours.boots.lacks_any_but(theirs.from, &theirs.boots) {
             // One replica alone was overridden, in vain. Several may be about to elect a leader.
-            self.learn_boots(&theirs.boots);
+            self.take_in(known, &theirs.boots);
         }
     }
 
-    fn learn_boots(&self, boots: &Boots) {
-        let mut known = self.known();
+    fn take_in(&self, known: &mut Known, boots: &Boots) {
         match known.life.learn(boots) {
             Ok(true) => {
                 self.new_boot.notify_one();
@@ -437,9 +482,14 @@ impl Peers {
 }
 
 impl Known {
+    fn is_other_cluster(&self, cluster: Option<Name>) -> bool {
+        matches!(self.cluster.zip(cluster), Some((own, theirs)) if own != theirs)
+    }
+
     fn news(&self) -> News {
         News {
             from: self.life.own().replica,
+            cluster: self.cluster,
             members_set_by: self.present.1,
             era: self.era,
             boots: self.life.boots().clone(),

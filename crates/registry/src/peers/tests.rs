@@ -25,6 +25,12 @@ impl Transport for SlowLink {
     }
 }
 
+impl Peers {
+    fn learn_boots(&self, boots: &Boots) {
+        self.take_in(&mut self.known(), boots);
+    }
+}
+
 fn disk() -> Arc<dyn disk::Disk> {
     Arc::new(disk::SimulatedDisk::new(0))
 }

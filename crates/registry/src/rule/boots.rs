@@ -24,6 +24,13 @@ pub struct Boot {
     process: u128,
 }
 
+impl Boot {
+    /// For a process that begins a new life without starting again.
+    pub fn next_process(self) -> u128 {
+        self.process.wrapping_add(1)
+    }
+}
+
 /// The latest starts that a replica has heard of. It only ever moves up, so no set recurs.
 ///
 /// A replica that starts again has a new boot, which no earlier set holds.

@@ -21,12 +21,20 @@ pub enum Doubt {
         "replicas {0} and {1} hold the histories of two clusters (empty the state folder of any that is from a trial)"
     )]
     TwoClusters(ReplicaId, ReplicaId),
+    #[error(
+        "replica {0} has the best log, and none that this one knew has heard of it (empty its state folder if that is from a trial, or this one's if the others were replaced while it was away)"
+    )]
+    Stranger(ReplicaId),
 }
 
 impl Answer {
     /// Whether it is in an era that has no entry yet.
     fn has_begun_anew(&self) -> bool {
         self.era().is_some_and(|era| era < self.ballot.era())
+    }
+
+    fn knows(&self, id: ReplicaId) -> bool {
+        self.members.contains(&id) || self.landmark_members.contains(&id)
     }
 
     /// Whether it took part in an earlier era, and shows no sign of this one.
@@ -40,19 +48,15 @@ impl Answer {
 
 impl Round {
     pub fn doubt(&self, choice: Choice) -> Option<Doubt> {
-        // Only an empty replica hears from two names.
-        let name = self.answers[&choice.source].cluster;
-        let is_other = |it: &Answer| it.cluster.is_some() && it.cluster != name;
-        if let Some((&other, _)) = self.answers.iter().find(|(_, it)| is_other(it)) {
-            return Some(Doubt::TwoClusters(choice.source, other));
+        if let Some(doubt) = self.two_clusters(choice) {
+            return Some(doubt);
+        }
+        if self.is_from_a_stranger(choice) {
+            return Some(Doubt::Stranger(choice.source));
         }
         let source = &self.answers[&choice.source];
         let voters = &source.voters;
-        if self.have_gone_back(choice) {
-            return None;
-        }
-        let mut missed = self.missed_landmarks(choice);
-        if let Some((id, _)) = missed.find(|&(id, mark)| !self.is_void(id, mark, voters)) {
+        if let Some(id) = self.outdated_by(choice) {
             return Some(Doubt::Outdated(id));
         }
         // An era is elected by a majority, so it takes lost disks for a majority never to have heard of it.
@@ -78,6 +82,49 @@ impl Round {
         (most_are_blank && !is_seed).then_some(Doubt::MostAreBlank)
     }
 
+    /// An override says to stop waiting, but not which of two clusters is meant.
+    pub fn doubt_despite_override(&self, choice: Choice) -> Option<Doubt> {
+        let name = self.answers[&choice.source].cluster;
+        let rival = self.claims.iter().find(|&(_, &it)| Some(it) != name);
+        (self.two_clusters(choice)).or_else(|| Some(Doubt::TwoClusters(choice.source, *rival?.0)))
+    }
+
+    /// Only a replica that has no name yet hears from two.
+    fn two_clusters(&self, choice: Choice) -> Option<Doubt> {
+        let name = self.answers[&choice.source].cluster;
+        // At an upgrade, one that missed a change of members must hear the rest, and they it.
+        let is_upgrading = self.answers[&self.me].is_unnamed;
+        let is_other = |it: &Answer| {
+            it.cluster.is_some() && it.cluster != name && !(is_upgrading && it.is_unnamed)
+        };
+        let (&other, _) = self.answers.iter().find(|(_, it)| is_other(it))?;
+        Some(Doubt::TwoClusters(choice.source, other))
+    }
+
+    /// An unnamed log has only its members to tell a later log of its cluster from a trial's.
+    fn is_from_a_stranger(&self, choice: Choice) -> bool {
+        let own = &self.answers[&self.me];
+        let vouches = |(&id, it): (&ReplicaId, &Answer)| own.knows(id) && it.knows(choice.source);
+        own.is_unnamed
+            && own.cluster != self.answers[&choice.source].cluster
+            && !self.answers.iter().any(vouches)
+    }
+
+    /// A replica whose landmark is of a history that may go on beyond the chosen log.
+    fn outdated_by(&self, choice: Choice) -> Option<ReplicaId> {
+        let voters = &self.answers[&choice.source].voters;
+        let found = if self.have_gone_back(choice) {
+            // That gives up what came later, unless its members can run on without those who answer.
+            self.landmarks_beyond(choice).find(|(id, _)| {
+                let members = std::slice::from_ref(&self.answers[id].landmark_members);
+                is_majority(members, |id| !self.has_heard(id))
+            })
+        } else {
+            (self.missed_landmarks(choice)).find(|&(id, mark)| !self.is_void(id, mark, voters))
+        };
+        found.map(|(id, _)| id)
+    }
+
     /// Whether a majority was restored, or overridden, to this log. One replica alone may have
     /// been so long ago, in vain, and removed since.
     fn have_gone_back(&self, choice: Choice) -> bool {
@@ -91,14 +138,18 @@ impl Round {
         &self,
         choice: Choice,
     ) -> impl Iterator<Item = (ReplicaId, Position)> {
+        // A new era outdoes them if a cluster was formed in it, or a majority stands behind it.
+        let counts = choice.last.index == 0 || self.live().is_some() || self.have_gone_back(choice);
+        let era = if counts { choice.ballot.era() } else { 0 };
+        (self.landmarks_beyond(choice)).filter(move |(_, it)| it.written_under.era() >= era)
+    }
+
+    fn landmarks_beyond(&self, choice: Choice) -> impl Iterator<Item = (ReplicaId, Position)> {
         let source = &self.answers[&choice.source];
         let heeded =
             (self.answers.iter()).filter(|&(&id, _)| id == self.me || source.has_voter(id));
         let marks = heeded.filter_map(|(&id, it)| Some((id, it.landmark?)));
-        // A new era outdoes them if a cluster was formed in it, or a majority stands behind it.
-        let counts = choice.last.index == 0 || self.live().is_some() || self.have_gone_back(choice);
-        let era = if counts { choice.ballot.era() } else { 0 };
-        marks.filter(move |(_, it)| *it > choice.last && it.written_under.era() >= era)
+        marks.filter(move |(_, it)| *it > choice.last)
     }
 
     /// Whether a landmark's own members show that it is of no history to wait for. Were it of the

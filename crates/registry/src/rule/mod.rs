@@ -33,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 pub use boots::{Boot, Boots, Fingerprint, Life};
+pub use doubt::Doubt;
 
 /// A replica's number, from 1.
 pub type ReplicaId = u64;
@@ -41,7 +42,8 @@ pub type ReplicaId = u64;
 const ERA_BITS: u32 = 20;
 
 /// Tells clusters apart, whatever numbers they share. It comes from the founders' numbers and
-/// addresses, and a restore keeps it. All that an earlier release formed have the default.
+/// addresses, and a restore keeps it. One that an earlier release formed is named after the members
+/// that it has when it is upgraded, and has the default until then.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Name(u128);
 
@@ -132,6 +134,9 @@ pub struct Answer {
     pub last: Option<Position>,
     /// The cluster that its log is of, unless that is empty.
     pub cluster: Option<Name>,
+    /// Whether that is only the name that its log would be given. A log of the same cluster that
+    /// has seen other members would get another.
+    pub is_unnamed: bool,
     /// Whether an earlier release wrote its log.
     pub is_of_earlier_release: bool,
     /// Whether its log is as a restore left it.
@@ -155,6 +160,10 @@ impl Answer {
 
     fn has_voter(&self, id: ReplicaId) -> bool {
         self.voters.iter().any(|set| set.contains(&id))
+    }
+
+    pub fn given_name(&self) -> Option<Name> {
+        self.cluster.filter(|_| !self.is_unnamed)
     }
 }
 
@@ -180,6 +189,8 @@ pub struct Round {
     me: ReplicaId,
     boots: Fingerprint,
     answers: BTreeMap<ReplicaId, Answer>,
+    /// The clusters of those that take it for a voter, whether or not their answers count.
+    claims: BTreeMap<ReplicaId, Name>,
 }
 
 impl Round {
@@ -188,6 +199,7 @@ impl Round {
             me,
             boots,
             answers: BTreeMap::from([(me, own)]),
+            claims: BTreeMap::new(),
         }
     }
 
@@ -198,6 +210,8 @@ impl Round {
     /// Counts an answer, if it was given under this round's boots.
     pub fn record(&mut self, from: ReplicaId, boots: Fingerprint, answer: Answer) {
         if boots == self.boots {
+            let claim = answer.given_name().filter(|_| answer.has_voter(self.me));
+            self.claims.extend(claim.map(|name| (from, name)));
             self.answers.insert(from, answer);
             self.drop_other_clusters();
         }
@@ -206,6 +220,9 @@ impl Round {
     /// A replica that is listed, or being added, may have formed a cluster of its own. It then
     /// counts as silent, which is always safe.
     fn drop_other_clusters(&mut self) {
+        if let Some(own) = self.answers[&self.me].given_name() {
+            (self.answers).retain(|_, it| it.cluster.is_none_or(|name| name == own));
+        }
         let voters = |it: &Answer| BTreeSet::from_iter(it.voters.iter().flatten().copied());
         let all = self.answers.values().map(voters);
         let ours = Vec::from_iter(all.filter(|it| it.contains(&self.me)));
@@ -259,9 +276,28 @@ impl Round {
             Some(last) => last <= choice.last,
             None => fellows.iter().any(vouches),
         };
+        let may_be_new = own.last.is_none() && !(has_mark && is_plain);
+        if may_be_new && self.may_belong_to_the_silent(choice, &others) {
+            return false;
+        }
         (members.contains(&self.me) && is_plain)
             || others.is_empty()
             || is_majority(&[others], |id| members.contains(&id))
+    }
+
+    /// Whether the silent among these could be this replica's cluster, and the chosen log a trial's.
+    /// It takes two, since a cluster of two that has lost this replica's disk has lost half.
+    fn may_belong_to_the_silent(&self, choice: Choice, listed: &BTreeSet<ReplicaId>) -> bool {
+        let source = &self.answers[&choice.source];
+        let is_being_added = source.members.contains(&self.me) && !source.has_voter(self.me);
+        let silent = BTreeSet::from_iter(listed.iter().copied().filter(|&id| !self.has_heard(id)));
+        !is_being_added && silent.len() >= 2 && !silent.is_subset(&source.members)
+    }
+
+    /// The cluster of all that have answered with a name, if they agree.
+    pub fn only_name(&self) -> Option<Name> {
+        let mut names = self.answers.values().filter_map(Answer::given_name);
+        names.next().filter(|&first| names.all(|it| it == first))
     }
 
     /// Whether this replica is empty, and the chosen log names it and is of that cluster.
@@ -280,14 +316,18 @@ impl Round {
     pub fn safe_choice(&self) -> Option<Choice> {
         let mut choice = self.best_so_far()?;
         let voters = &self.answers[&choice.source].voters;
-        let vouches = |id| !self.forgetful().any(|it| it == id);
+        // An empty or a restored disk replaces a process on purpose, so all that count must recall it.
+        let is_new = self.says(self.me, |it| it.last.is_none() || it.is_restored);
+        let vouches = |id| !(is_new && self.says(id, |it| it.may_forget));
         let running = |id| {
             self.answers
                 .get(&id)
                 .filter(|_| vouches(id))
                 .map(|it| it.running)
         };
-        if !are_enough(voters, running) || self.doubt(choice).is_some() {
+        // Any other may be a copy. To ask no more than a write does lets a stuck minority stop no start.
+        let will_be_recalled = is_majority(voters, |id| self.says(id, |it| !it.may_forget));
+        if !(are_enough(voters, running) && will_be_recalled) || self.doubt(choice).is_some() {
             return None;
         }
         // So that no disk from the same place as a landmark can outrank this history.
@@ -297,11 +337,10 @@ impl Round {
         Some(choice)
     }
 
-    /// A start on an empty or a restored disk may replace a process that runs on. These replicas
-    /// could restart, forget the replacement, and count that process again.
+    /// A start may replace a process that runs on. These replicas could restart, forget the
+    /// replacement, and count that process again.
     pub fn forgetful(&self) -> impl Iterator<Item = ReplicaId> {
-        let is_new = self.says(self.me, |it| it.last.is_none() || it.is_restored);
-        (self.answers.iter()).filter_map(move |(&id, it)| (is_new && it.may_forget).then_some(id))
+        (self.answers.iter()).filter_map(|(&id, it)| it.may_forget.then_some(id))
     }
 
     fn says(&self, id: ReplicaId, what: impl FnOnce(&Answer) -> bool) -> bool {

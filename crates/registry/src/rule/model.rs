@@ -42,6 +42,8 @@ struct Cluster {
     stride: u64,
     /// Otherwise it may start on an old disk, which the count of lost ones leaves out.
     twin_starts_empty: bool,
+    /// Whose disks take no word of a start. If there are any, no disk is wiped.
+    stuck: &'static [ReplicaId],
     /// Whether a start recalls the others' boots though there is no twin, as it really does.
     always_recalls: bool,
 }
@@ -195,13 +197,15 @@ impl Cluster {
     fn restart(&self, state: &mut State, wiped: bool) -> Option<()> {
         let id = *self.restarts.get(state.restarts)?;
         (wiped || id <= self.replicas || !self.twin_starts_empty).then_some(())?;
+        (!wiped || self.stuck.is_empty()).then_some(())?;
         state.restarts += 1;
         let boot = 1 << state.restarts;
         let node = state.node(id);
         (node.boot, node.campaign) = (boot, Campaign::default());
         let (number, mut former) = (self.number(id), node.life.to_save());
         // The others' boots multiply the states.
-        if !(self.has_twin() || self.always_recalls) || self.flaw == Flaw::ForgetsOthers {
+        let recalls = (self.has_twin() || self.always_recalls) && !self.stuck.contains(&id);
+        if !recalls || self.flaw == Flaw::ForgetsOthers {
             former = vec![node.life.own()];
         }
         node.life = match self.flaw {
@@ -264,6 +268,7 @@ impl Cluster {
         }
         let mut answer = self.answer(state.node(second));
         answer.running |= self.flaw == Flaw::StartingReplicasVouch;
+        answer.may_forget = self.stuck.contains(&second);
         let boots = state.node(second).boots();
         if let Role::Starting(round) = &mut state.node(first).role
             && !round.has_heard(self.number(second))
@@ -457,6 +462,7 @@ fn cluster(
         flaw: Flaw::None,
         stride: 1,
         twin_starts_empty: false,
+        stuck: &[],
         always_recalls: false,
     }
 }
@@ -529,6 +535,14 @@ fn twins_lose_nothing_though_all_the_others_restart() {
     assert!(!twins.loses_data());
     let flaw = Flaw::ForgetsOthers;
     assert!(Cluster { flaw, ..twins }.loses_data());
+}
+
+#[test]
+fn a_twin_on_a_copied_disk_loses_nothing_though_the_others_disks_are_stuck() {
+    for stuck in [&[1][..], &[2], &[1, 2]] {
+        let twins = cluster(3, &[1], &[4, 1, 2]);
+        assert!(!Cluster { stuck, ..twins }.loses_data(), "{stuck:?}");
+    }
 }
 
 #[test]

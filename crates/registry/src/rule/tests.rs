@@ -33,6 +33,14 @@ fn live(running: bool) -> Answer {
     served(LIVE, &[1, 2, 3], running)
 }
 
+fn named(answer: Answer) -> Answer {
+    let founders = answer.members.iter().map(|&id| (id, String::new()));
+    Answer {
+        cluster: Some(Name::of(&founders.collect())),
+        ..answer
+    }
+}
+
 fn with_later_landmark(answer: Answer) -> Answer {
     Answer {
         landmark: Some(end_in(LATER).start_of_era()),
@@ -119,16 +127,6 @@ fn an_upgrade_that_was_taken_back_leaves_no_landmark_to_wait_for() {
 
 #[test]
 fn an_empty_replica_that_hears_two_clusters_follows_only_a_running_majority_of_its_own() {
-    let named = |answer: Answer| Answer {
-        cluster: Some(Name::of(
-            &answer
-                .members
-                .iter()
-                .map(|&id| (id, String::new()))
-                .collect(),
-        )),
-        ..answer
-    };
     let trial = named(served(LATER, &[3, 4, 5], false));
     for (me, running) in [(3, true), (3, false), (4, true), (4, false)] {
         let mut answers = vec![named(live(running)); 3];
@@ -162,7 +160,7 @@ fn a_later_era_waits_for_the_voters_of_the_log_that_it_would_replace() {
     }
 }
 
-/// As the spares of a rehearsal do, and those of a trial that an earlier release formed.
+/// As the spares of a rehearsal do.
 #[test]
 fn spares_with_the_clusters_own_name_count_no_live_replica_as_theirs() {
     let spare = served(LATER, &[3, 4, 5], false);
@@ -206,7 +204,7 @@ fn a_spare_on_a_rehearsals_disk_holds_up_no_voter_beside_a_running_majority() {
     assert_eq!(round(1, &answers).safe_choice().unwrap().last, end_in(LIVE));
 }
 
-/// Earlier releases formed both, so they have one name. The live one has since begun an era.
+/// The two have one name, and the live one has since begun an era.
 #[test]
 fn an_older_trial_that_runs_replaces_no_log() {
     let trial = served(LIVE - 1, &[3, 4, 5], true);
@@ -221,20 +219,25 @@ fn an_older_trial_that_runs_replaces_no_log() {
 }
 
 #[test]
-#[should_panic = "nameless-trial-outranks-live"]
 fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
-    let live = |running| served(0, &[1, 2, 3], running);
-    let mut trial = served(0, &[3, 4, 5], true);
-    trial.last.as_mut().unwrap().index += 1;
-    let round = round(
-        3,
-        &[live(true), live(true), live(false), trial.clone(), trial],
-    );
-    let choice = (round.safe_choice()).filter(|&it| round.fits_config(it, 1..=5));
-    assert!(
-        choice.is_none_or(|it| it.source <= 3),
-        "nameless-trial-outranks-live"
-    );
+    let of_era_0 = |voters: &[ReplicaId], is_unnamed| Answer {
+        is_unnamed,
+        landmark: None,
+        landmark_members: [].into(),
+        ..named(served(0, voters, !is_unnamed))
+    };
+    let trials = [&[3, 4, 5][..], &[2, 3, 4], &[1, 2, 3, 4, 5]];
+    for (voters, unnamed) in trials.iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
+        let [own, fellow] = [1, 2].map(|bit| of_era_0(&[1, 2, 3], unnamed & bit > 0));
+        let mut trial = of_era_0(voters, unnamed & 4 > 0);
+        trial.last.as_mut().unwrap().index += 1;
+        let mut round = round(3, &[fellow.clone(), fellow, own, trial.clone(), trial]);
+        for silent in [0, 1, 2] {
+            round.answers.remove(&silent);
+            let choice = round.safe_choice();
+            assert!(choice.is_none_or(|it| it.source <= 3), "{voters:?}");
+        }
+    }
 }
 
 /// The trial was of 3, 4 and 5. A fix must tell this from `a_landmark_that_names_silent_replicas_is_waited_for`.
@@ -277,12 +280,11 @@ fn a_wiped_replica_joins_no_trial_that_had_its_number() {
 }
 
 #[test]
-#[should_panic = "new-machine-joins-listed-trial"]
 fn a_new_machine_joins_no_trial_whose_spares_its_config_lists() {
     let mut round = Round::new(3, Fingerprint::default(), Answer::default());
     (4..=5).for_each(|id| round.record(id, round.boots(), served(LATER, &[3, 4, 5], true)));
     let choice = (round.safe_choice()).filter(|&it| round.fits_config(it, 1..=5));
-    assert!(choice.is_none(), "new-machine-joins-listed-trial");
+    assert!(choice.is_none());
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::damage::{is_intact, remove_replica};
 use crate::lasting::{any_writes, writes_at};
 use crate::members::add_replica;
 use crate::payloads::{damage, latest_summary, remove};
-use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
+use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world, world_with_keys_apart};
 
 pub fn backup_of(world: &mut World) -> SimulatedDisk {
     world.run_for(Duration::from_secs(2));
@@ -327,6 +327,39 @@ fn backups_go_on_after_a_cut_and_a_restart() {
 }
 
 #[test]
+fn backups_go_on_after_a_cut_and_an_override() {
+    let mut world = world(69, 3);
+    let backup = backup_of_a_cut_leader(&mut world);
+    world.kill(REPLICAS[2], Loss::Unsynced);
+    restart(&mut world, &REPLICAS[..2], Loss::Unsynced);
+    force_join(&mut world, REPLICAS[0]);
+    world.run_for(LONG);
+    copy_state(world.disk(REPLICAS[0]), &backup).unwrap();
+    let files = backup.list("").unwrap();
+    assert!(files.iter().any(|it| it.starts_with("overwritten-")));
+}
+
+/// The backup is of 1, 2 and 3. The cluster is now of 2 to 6, and 1 runs on an empty disk.
+#[test]
+fn two_of_five_that_are_restored_from_before_a_growth_form_no_cluster_of_their_own() {
+    let mut world = world_with_keys_apart(70, 3);
+    let backup = backup_of(&mut world);
+    (4..=6).for_each(|id| add_replica(&mut world, id).unwrap());
+    remove_replica(&mut world, 1).unwrap();
+    world.run_cycle().unwrap();
+    let published = cycles(&mut world);
+    let later = [REPLICAS[3], REPLICAS[4], "registry-6"];
+    later.iter().for_each(|name| world.set_cut(name, true));
+    world.kill(REPLICAS[0], Loss::Wipe);
+    restore(&mut world, &backup, &REPLICAS[1..3]);
+    world.start(REPLICAS[0]);
+    assert!(!serves_within(&mut world, REPLICAS[1], LONG));
+    world.mend_links();
+    assert!(serves_within(&mut world, REPLICAS[1], LONG));
+    assert_eq!(cycles(&mut world), published);
+}
+
+#[test]
 fn a_backup_outlasts_a_rollback_of_every_disk_though_the_replicas_history_is_damaged() {
     let mut world = world(66, 3);
     (0..18).for_each(|_| world.run_cycle().unwrap());
@@ -354,11 +387,11 @@ fn a_backup_outlasts_a_rollback_of_every_disk_though_old_pages_are_lost_for_good
     let (pages, _) = archive.top(ledger::Shelf::Events, |_| false).contents();
     (REPLICAS[..3].iter()).for_each(|name| remove(&mut world, name, pages[0]));
     for name in &REPLICAS[..3] {
-        world.kill(name, Loss::Process);
+        world.kill(name, Loss::Unsynced);
         // Or else only the daily pass would find the loss.
         world.disk(name).remove("whole-pages").unwrap();
-        world.start(name);
     }
+    REPLICAS[..3].iter().for_each(|name| world.start(name));
     world.run_for(LONG);
     REPLICAS[..3].iter().for_each(|name| world.back_up(name));
     world.run_cycle().unwrap();
@@ -366,8 +399,15 @@ fn a_backup_outlasts_a_rollback_of_every_disk_though_old_pages_are_lost_for_good
     assert!(!has(&backup, pages[0]));
 
     restart(&mut world, &REPLICAS[..3], Loss::Rollback);
+    // The page counts as missing for good, so it must lack just that.
+    let health = |world: &World| {
+        let it = world.health(REPLICAS[0])?;
+        Some((it.serving, it.payloads_missing, it.payloads_lost))
+    };
+    let is_well = |world: &World| (health(world)? == (true, 1, 1)).then_some(());
+    world.run_until(LONG, is_well).unwrap();
     world.run_for(LONG);
-    assert!(world.health(REPLICAS[0]).unwrap().serving);
+    assert_eq!(health(&world), Some((true, 1, 1)));
     let refusal = copy_state(world.disk(REPLICAS[0]), &backup)
         .unwrap_err()
         .to_string();

@@ -14,6 +14,7 @@ mod revocations;
 mod slow_disks;
 mod starts;
 mod strays;
+mod unnamed;
 
 use std::time::Duration;
 

@@ -264,8 +264,8 @@ fn a_replaced_replica_that_ran_on_never_counts_after_a_power_cut() {
 
 /// A twin of 3 starts on this disk while those of 1 and 2 are very slow. They lose power as soon as
 /// it has joined. Says whether the old 3 then counts.
-fn counts_a_replaced_replica(disk: impl FnOnce(&mut World) -> SimulatedDisk) -> bool {
-    let mut world = world(49, 3);
+fn counts_a_replaced_replica(seed: u64, disk: fn(&mut World) -> SimulatedDisk) -> bool {
+    let mut world = world(seed, 3);
     let disk = disk(&mut world);
     world.set_cut(REPLICAS[2], true);
     let twin = world.start_twin(3);
@@ -289,19 +289,30 @@ fn counts_a_replaced_replica(disk: impl FnOnce(&mut World) -> SimulatedDisk) -> 
 
 #[test]
 fn a_replacement_joins_only_once_the_others_have_saved_word_of_it() {
-    assert!(!counts_a_replaced_replica(|world| {
-        let restored = SimulatedDisk::new(0);
-        restore_state(&backup_of(world), &restored).unwrap();
-        restored
-    }));
+    for seed in 49..53 {
+        assert!(!counts_a_replaced_replica(seed, |_| SimulatedDisk::new(0)));
+        assert!(!counts_a_replaced_replica(seed, |world| {
+            let restored = SimulatedDisk::new(0);
+            restore_state(&backup_of(world), &restored).unwrap();
+            restored
+        }));
+    }
 }
 
 #[test]
-#[should_panic = "cloned-twin-is-forgotten"]
 fn a_copy_of_a_running_replica_joins_only_once_the_others_have_saved_word_of_it() {
-    let counts = counts_a_replaced_replica(|world| {
-        world.run_for(2 * SECOND);
-        world.disk(REPLICAS[2]).synced()
-    });
-    assert!(!counts, "cloned-twin-is-forgotten");
+    for seed in 49..53 {
+        assert!(!counts_a_replaced_replica(seed, |world| {
+            world.run_for(2 * SECOND);
+            world.disk(REPLICAS[2]).synced()
+        }));
+    }
+}
+
+#[test]
+fn one_stuck_disk_of_three_keeps_neither_other_from_starting() {
+    let mut world = world(49, 3);
+    world.disk(REPLICAS[0]).set_max_latency(400 * LONG);
+    restart(&mut world, &REPLICAS[1..3], Loss::Unsynced);
+    assert!(any_writes(&mut world, &REPLICAS[1..3], LONG));
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flexgate_simulation::{Loss, World};
 use protocol::Member;
-use protocol::calls::{AddReplica, Form};
+use protocol::calls::{AddReplica, ForceJoin, Form};
 
 use crate::backups::{backup_of, cycles, force_join, restore};
 use crate::members::add_replica;
@@ -142,10 +142,10 @@ fn a_replica_that_formed_a_cluster_by_itself_is_neither_added_nor_followed() {
     }
 }
 
-/// Replicas 4 and 5 start on the disks of a trial of 3, 4 and 5.
-fn live_beside_spares() -> World {
-    let (mut live, mut trial) = (world(84, 3), World::new(85, 5));
-    trial.run_for(4 * LONG);
+/// A trial of 3, 4 and 5, whose era begins this long after the live cluster's.
+pub fn trial_after(time: Duration) -> World {
+    let mut trial = World::new(85, 5);
+    trial.run_for(time);
     for name in &REPLICAS[2..] {
         trial.config(name).retain(|&id, _| id >= 3);
         trial.start(name);
@@ -159,7 +159,12 @@ fn live_beside_spares() -> World {
     let formed = async move { admin.call_at(REPLICAS[2], Form { members }).await };
     trial.call(LONG, formed).unwrap().unwrap();
     trial.run_for(Duration::from_secs(1));
+    trial
+}
 
+/// Replicas 4 and 5 start on the trial's disks.
+fn live_beside_spares() -> World {
+    let (mut live, trial) = (world(84, 3), trial_after(4 * LONG));
     live.add_spare(5);
     for name in &REPLICAS[3..] {
         live.swap_disk(name, trial.disk(name));
@@ -198,7 +203,7 @@ fn a_wiped_replica_joins_no_trial_that_answers_first() {
     assert!(serves_within(&mut live, REPLICAS[2], LONG));
 }
 
-fn restart_while_only_spares_answer(live: &mut World, loss: Loss) {
+pub fn restart_while_only_spares_answer(live: &mut World, loss: Loss) {
     (REPLICAS[..2].iter()).for_each(|name| live.set_paused(name, true));
     restart(live, &REPLICAS[2..3], loss);
     live.run_for(Duration::from_millis(500));
@@ -218,4 +223,55 @@ fn a_spare_on_a_rehearsals_disk_is_not_added() {
     live.run_for(Duration::from_secs(1));
     let refusal = add_replica(&mut live, 4).unwrap_err();
     assert!(refusal.to_string().contains("another cluster"), "{refusal}");
+}
+
+/// Has a live replica's config list the spares too.
+pub fn list_spares(live: &mut World, name: &str) {
+    let spares = (4..).zip(REPLICAS[3..].iter().map(|it| it.to_string()));
+    live.config(name).extend(spares);
+}
+
+/// The spares run the trial, since an empty replica 3 has answered them. It hears both clusters.
+fn live_beside_a_running_trial() -> World {
+    let mut live = live_beside_spares();
+    list_spares(&mut live, REPLICAS[2]);
+    restart_while_only_spares_answer(&mut live, Loss::Wipe);
+    assert!(serves_within(&mut live, REPLICAS[3], LONG));
+    live
+}
+
+#[test]
+fn a_new_machine_waits_for_the_silent_replicas_that_a_listed_trial_lacks() {
+    let mut live = live_beside_a_running_trial();
+    (REPLICAS[..2].iter()).for_each(|name| live.set_cut(name, true));
+    restart(&mut live, &REPLICAS[2..3], Loss::Wipe);
+    assert!(!serves_within(&mut live, REPLICAS[2], LONG));
+    live.mend_links();
+    restart(&mut live, &REPLICAS[3..], Loss::Wipe);
+    assert!(serves_within(&mut live, REPLICAS[2], LONG));
+    assert_eq!(
+        live.replica(REPLICAS[2]).unwrap().voters(),
+        [[1, 2, 3].into()]
+    );
+}
+
+#[test]
+fn an_empty_replica_that_hears_two_clusters_refuses_an_override() {
+    let mut live = live_beside_spares();
+    live.set_cut(REPLICAS[2], true);
+    list_spares(&mut live, REPLICAS[2]);
+    restart(&mut live, &REPLICAS[2..3], Loss::Wipe);
+    restart(&mut live, &REPLICAS[..2], Loss::Unsynced);
+    live.mend_links();
+    live.run_for(LONG);
+    let (admin, note) = (live.admin(), "it waits".into());
+    let forced = async move { admin.call_at(REPLICAS[2], ForceJoin { note }).await };
+    let refusal = live.call(LONG, forced).unwrap().unwrap_err();
+    assert!(refusal.to_string().contains("two clusters"), "{refusal}");
+    restart(&mut live, &REPLICAS[3..], Loss::Wipe);
+    assert!(serves_within(&mut live, REPLICAS[2], LONG));
+    assert_eq!(
+        live.replica(REPLICAS[2]).unwrap().voters(),
+        [[1, 2, 3].into()]
+    );
 }

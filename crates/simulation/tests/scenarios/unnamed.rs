@@ -1,0 +1,82 @@
+//! Logs of earlier releases, which gave a cluster neither a name nor an era of its own.
+
+use std::time::Duration;
+
+use flexgate_simulation::{Loss, World};
+use registry::Image;
+
+use crate::backups::cycles;
+use crate::damage::remove_replica;
+use crate::members::add_replica;
+use crate::strays::{list_spares, restart_while_only_spares_answer, trial_after};
+use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
+
+/// Stops the replicas, and leaves their disks as an earlier release would have.
+fn unname(world: &mut World, names: &[&str]) {
+    for name in names {
+        world.kill(name, Loss::Unsynced);
+        let disk = world.disk(name);
+        let mut image = Image::load(disk).unwrap();
+        image.cluster = Default::default();
+        image.save(disk).unwrap();
+        for file in ["landmark", "boots", "own-boots"] {
+            disk::Disk::remove(disk, file).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
+    for is_upgraded_first in [true, false] {
+        let (mut live, mut trial) = (world(84, 3), trial_after(Duration::ZERO));
+        for _ in 0..30 {
+            restart(&mut trial, &REPLICAS[2..], Loss::Unsynced);
+            assert!(serves_within(&mut trial, REPLICAS[3], LONG));
+        }
+        let published = cycles(&mut live);
+        unname(&mut live, &REPLICAS[..3]);
+        unname(&mut trial, &REPLICAS[3..]);
+        let end = |world: &World, name| Image::load(world.disk(name)).unwrap().last().unwrap();
+        let (ours, theirs) = (end(&live, REPLICAS[2]), end(&trial, REPLICAS[3]));
+        assert!(ours < theirs && ours.start_of_era() == theirs.start_of_era());
+        if is_upgraded_first {
+            REPLICAS[..3].iter().for_each(|name| live.start(name));
+            assert!(serves_within(&mut live, REPLICAS[2], LONG));
+        }
+
+        live.add_spare(5);
+        for name in &REPLICAS[3..] {
+            live.swap_disk(name, trial.disk(name));
+            live.config(name).clear();
+            live.start(name);
+        }
+        REPLICAS[..2].iter().for_each(|name| live.start(name));
+        list_spares(&mut live, REPLICAS[2]);
+        restart_while_only_spares_answer(&mut live, Loss::Unsynced);
+        (REPLICAS[3..].iter()).for_each(|name| live.kill(name, Loss::Wipe));
+        assert!(serves_within(&mut live, REPLICAS[2], LONG));
+        assert_eq!(cycles(&mut live), published);
+        for name in &REPLICAS[..3] {
+            assert!(serves_within(&mut live, name, LONG));
+            assert_eq!(live.replica(name).unwrap().voters(), [[1, 2, 3].into()]);
+        }
+    }
+}
+
+/// Its own members would give it another name than the others take.
+#[test]
+fn a_replica_that_slept_through_a_replacement_is_upgraded_with_the_rest() {
+    for sleeper in [1, 3] {
+        let mut world = world(87, 3);
+        let members = [REPLICAS[0], REPLICAS[2], REPLICAS[3]];
+        world.kill(REPLICAS[sleeper - 1], Loss::Unsynced);
+        add_replica(&mut world, 4).unwrap();
+        remove_replica(&mut world, 2).unwrap();
+        world.kill(REPLICAS[1], Loss::Wipe);
+        world.run_cycle().unwrap();
+        unname(&mut world, &members);
+        members.iter().for_each(|name| world.start(name));
+        assert!(members.iter().all(|it| serves_within(&mut world, it, LONG)));
+        assert_clean(world);
+    }
+}
