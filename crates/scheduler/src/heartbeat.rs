@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use jiff::SignedDuration;
 use protocol::calls::{Ping, With};
-use protocol::{Client, Health, Survey};
+use protocol::{Client, Error, Health, Survey};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -35,10 +35,8 @@ impl Heartbeat {
             let ping = move |(due, limit): (Instant, Duration)| async move {
                 sleep_until(due).await;
                 let sent = Instant::now();
-                let answer = client
-                    .giving_up_after(limit)
-                    .call_at(address, With(Ping {}, true))
-                    .await;
+                let client = client.giving_up_after(limit);
+                let answer = dated(client.call_at(address, With(Ping {}, true)), limit).await;
                 let limit = (3 * sent.elapsed()).clamp(ANSWER_LIFE, PATIENCE);
                 Some(((address, answer), (sent + BEAT, limit)))
             };
@@ -49,9 +47,9 @@ impl Heartbeat {
         while let Some((address, answer)) = answers.next().await {
             let is_waiting = !self.time.is_known() && started.elapsed() >= PATIENCE;
             match answer {
-                Ok(health) => {
+                Ok((health, at)) => {
                     let is_alone = is_waiting || replicas.len() == 1 || health.members.len() == 1;
-                    latest.insert(address.clone(), (health, Instant::now()));
+                    latest.insert(address.clone(), (health, at));
                     latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);
                     self.learn_time(&latest, is_alone);
                     self.learn_role(&latest);
@@ -75,7 +73,10 @@ impl Heartbeat {
         let clock = |(it, at): &(Health, Instant)| {
             let now = it.now.saturating_add(at.elapsed()).ok()?;
             let ahead = SignedDuration::try_from_secs_f64(it.stamps_ahead_s).ok()?;
-            Some((it.id, (now, now.saturating_add(ahead).ok()?)))
+            // One that has just started has only its own clock, and stamps nothing yet.
+            let may_stamp = it.serving || !it.time_is_doubtful;
+            let stamp = now.saturating_add(ahead).ok()?;
+            Some((it.id, (now, may_stamp.then_some(stamp))))
         };
         // A replica that is listed under two addresses has one vote.
         let clocks: HashMap<_, _> = latest.values().filter_map(clock).collect();
@@ -83,8 +84,10 @@ impl Heartbeat {
         // The scheduler may share a lone replica's clock, so only the other replicas can vouch for it.
         let is_sure = !latest.values().any(|it| it.0.time_is_doubtful);
         match stamps[..] {
-            [only] if is_alone && is_sure => self.time.read_alone(only, protocol::clock::now()),
-            _ => self.time.read(clocks, &stamps),
+            [Some(only)] if is_alone && is_sure => {
+                self.time.read_alone(only, protocol::clock::now());
+            }
+            _ => (self.time).read(clocks, &Vec::from_iter(stamps.into_iter().flatten())),
         }
     }
 
@@ -98,6 +101,62 @@ impl Heartbeat {
                 tracing::info!(active, "its role changed");
             }
             self.metrics.active.set(active.into());
+        }
+    }
+}
+
+/// An answer, and when it came. One that is read after a pause tells a time that has long passed.
+async fn dated(
+    ping: impl Future<Output = Result<Health, Error>>,
+    limit: Duration,
+) -> Result<(Health, Instant), Error> {
+    let sent = Instant::now();
+    let (health, at) = (ping.await?, Instant::now());
+    match at - sent <= limit {
+        true => Ok((health, at)),
+        false => Err(Error::Unknown("its answer was read too late".into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::Timestamp;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_that_waited_through_a_pause_tells_no_time() {
+        let ping = || async {
+            std::thread::sleep(Duration::from_millis(20));
+            Ok(Health::default())
+        };
+        assert!(dated(ping(), Duration::from_millis(10)).await.is_err());
+        assert!(dated(ping(), Duration::MAX).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_is_starting_with_a_slow_clock_lifts_no_deadline() {
+        let at = |hours: i64| Timestamp::from_second(3600 * hours).unwrap();
+        for (serving, closed) in [(false, 9), (true, 10)] {
+            let heartbeat = Heartbeat {
+                name: String::new(),
+                is_active: watch::Sender::default(),
+                time: Time::default(),
+                metrics: Metrics::default(),
+            };
+            let answer = |(id, hours)| {
+                let health = Health {
+                    id,
+                    now: at(hours),
+                    serving: serving || hours == 10,
+                    time_is_doubtful: hours != 10,
+                    ..Health::default()
+                };
+                (id.to_string(), (health, Instant::now()))
+            };
+            heartbeat.learn_time(&[(1, 10), (2, 10), (3, 7)].map(answer).into(), false);
+            let found = heartbeat.time.correct(at(9), Instant::now()).await;
+            assert_eq!((found.as_second() + 1800) / 3600, closed);
         }
     }
 }

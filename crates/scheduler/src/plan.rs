@@ -253,8 +253,11 @@ mod tests {
                 }
                 Err(error) => assert!(error.is::<Failed>()),
             }
-            let (_, outcome) = plan(&inputs, &frozen, &sets, 1, &|| Haste::None).unwrap();
-            assert!(outcome.violations.is_none(), "{outcome}");
+            for haste in [Haste::None, Haste::Some, Haste::Utmost] {
+                let (parts, outcome) = plan(&inputs, &frozen, &sets, 1, &|| haste).unwrap();
+                assert!(outcome.violations.is_none(), "{haste:?}: {outcome}");
+                assert_eq!(parts[0].basis, frozen.areas["a"].basis, "{haste:?}");
+            }
         }
     }
 

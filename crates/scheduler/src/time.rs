@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep};
 
 /// A reading may move the time, so a sleeper looks again this often.
 const LONGEST_NAP: Duration = Duration::from_millis(250);
+/// A smaller lag than this is only the time that answers take.
+const SLIGHT_LAG: SignedDuration = SignedDuration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Time(watch::Sender<Option<Reading>>);
@@ -26,6 +28,8 @@ struct Reading {
     lead: SignedDuration,
     /// The largest `lag` of late, and when it was measured.
     past_lag: (SignedDuration, Instant),
+    /// Nothing has been stamped with more than a slight lag since then.
+    lagged_until: Option<Instant>,
 }
 
 impl Reading {
@@ -54,7 +58,7 @@ impl Time {
         let last = self.0.borrow().as_ref().map(Reading::now);
         let agreed = last.map_or(early, |it| it.clamp(early, late));
         let widen = |[early, late]: [Timestamp; 2], it: &Timestamp| [early.min(*it), late.max(*it)];
-        self.set(agreed, stamps.iter().fold([early, late], widen));
+        self.set(agreed, stamps.iter().fold([agreed; 2], widen));
     }
 
     /// Takes the time of the only replica that there is to ask.
@@ -65,13 +69,20 @@ impl Time {
     fn set(&self, agreed: Timestamp, [slowest, fastest]: [Timestamp; 2]) {
         let lag = agreed.duration_since(slowest).max(SignedDuration::ZERO);
         // A stamp stays wrong when its replica's time is put right, and counts until its cycle ends.
-        let past = self.0.borrow().map(|it| it.past_lag);
+        let last = *self.0.borrow();
+        let past = last.map(|it| it.past_lag);
         let past = past.filter(|(past, at)| *past > lag && at.elapsed() < PERIOD.unsigned_abs());
+        // A lag may have lasted until the first reading without it.
+        let lagged_until = match last.map_or(lag, |it| it.lag.max(lag)) > SLIGHT_LAG {
+            true => Some(Instant::now()),
+            false => last.and_then(|it| it.lagged_until),
+        };
         self.0.send_replace(Some(Reading {
             agreed,
             at: Instant::now(),
             lag,
             past_lag: past.unwrap_or((lag, Instant::now())),
+            lagged_until,
             lead: fastest.duration_since(agreed),
         }));
     }
@@ -100,7 +111,9 @@ impl Time {
     /// That replica's time may have been behind, or ahead.
     pub async fn correct(&self, stamp: Timestamp, seen: Instant) -> Timestamp {
         let reading = self.reading().await;
-        reading.correct(stamp, seen, reading.past_lag.0)
+        let for_now = reading.correct(stamp, seen, reading.lag);
+        let for_then = |until| reading.correct(stamp, seen.min(until), reading.past_lag.0);
+        (reading.lagged_until).map_or(for_now, |until| for_now.max(for_then(until)))
     }
 
     /// The same, but only for a replica that is behind now. When all clocks are set forward, the
@@ -151,7 +164,8 @@ mod tests {
     }
 
     async fn agreed(time: &Time, replicas: &[i64]) -> i64 {
-        time.read(replicas.iter().copied().map(at).collect(), &[]);
+        let clocks: Vec<_> = replicas.iter().copied().map(at).collect();
+        time.read(clocks.clone(), &clocks);
         hours(time.now().await)
     }
 
@@ -195,16 +209,18 @@ mod tests {
 
     #[tokio::test]
     async fn a_stamp_from_the_future_is_corrected_and_an_old_one_stands() {
-        let time = Time::default();
-        agreed(&time, &[10, 34, 10]).await;
-        for (stamped, corrected) in [(34, 10), (9, 9)] {
-            let found = time.correct(at(stamped), Instant::now()).await;
-            assert_eq!(hours(found), corrected);
+        for stamps in [[10, 34, 10], [10; 3]] {
+            let time = Time::default();
+            time.read([10, 34, 10].map(at).into(), &stamps.map(at));
+            for (stamped, corrected) in [(34, 10), (9, 9)] {
+                let found = time.correct(at(stamped), Instant::now()).await;
+                assert_eq!(hours(found), corrected);
+            }
         }
     }
 
     #[tokio::test]
-    async fn a_clock_that_is_outvoted_lifts_no_deadline() {
+    async fn an_outvoted_clock_whose_stamps_are_right_lifts_no_deadline() {
         for odd in [7, 34] {
             let time = Time::default();
             time.read([10, odd, 10].map(at).into(), &[at(10); 3]);
@@ -230,6 +246,28 @@ mod tests {
         time.read(clocks.into(), &clocks);
         time.read(clocks.into(), &[at(10); 3]);
         assert_eq!(hours(time.correct(at(7), Instant::now()).await), 10);
+    }
+
+    #[tokio::test]
+    async fn a_lag_that_has_passed_lifts_no_deadline_of_a_later_gate() {
+        let time = Time::default();
+        time.read([10, 7, 10].map(at).into(), &[10, 7, 10].map(at));
+        time.read([at(10); 3].into(), &[at(10); 3]);
+        let closed_at = time.now().await;
+        sleep(Duration::from_millis(20)).await;
+        let found = time.correct(closed_at, Instant::now()).await;
+        assert_eq!(found, closed_at);
+    }
+
+    #[tokio::test]
+    async fn the_first_two_answers_after_a_silence_lift_no_deadline() {
+        for odd in [7, 34] {
+            let time = Time::default();
+            time.read([10, odd, 10].map(at).into(), &[at(10); 3]);
+            time.read([10, odd].map(at).into(), &[at(10); 2]);
+            assert_eq!(time.lead().await.as_hours(), 0);
+            assert_eq!(hours(time.correct(at(9), Instant::now()).await), 9);
+        }
     }
 
     #[tokio::test]

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use flexgate_simulation::Loss;
-use jiff::Timestamp;
+use flexgate_simulation::{Loss, World};
+use jiff::{SignedDuration, Timestamp};
 use ledger::{AddTie, Close, Delay, RemoveTie, Rule, SetStanding, Standing};
 use protocol::calls::{AddReplica, Offer, Ping, RemoveReplica, With};
 use protocol::{Error, Role};
@@ -12,10 +12,23 @@ use summary::{Basis, Costs, FallbackReason, Header, Part, Schedule};
 use crate::lasting::roles;
 use crate::{LONG, REPLICAS, assert_clean, world};
 
+/// Sets a replica's clock fast. A scheduler adds any lead of its stamps to the deadline, so they
+/// must have none.
+fn outvote(world: &mut World, name: &'static str, hours: i64) {
+    world.set_skew(name, SignedDuration::from_hours(hours));
+    world.run_for(Duration::from_secs(3));
+    let admin = world.admin();
+    let health = world.call(LONG, async move { admin.call_at(name, Ping {}).await });
+    let lead_s = health.unwrap().unwrap().stamps_ahead_s + 3600.0 * hours as f64;
+    assert!(lead_s.abs() < 0.1, "{lead_s}");
+}
+
 /// A follower stamps the schedule in time, but can't call the leader until a later one is elected.
 #[test]
 fn a_schedule_that_reaches_the_leader_after_its_deadline_is_refused() {
-    for (allowed_ms, expected) in [(200, Err(Some(Rule::Schedule))), (5000, Ok(()))] {
+    let (late, in_time) = ((200, Err(Some(Rule::Schedule))), (5000, Ok(())));
+    for (fast_hours, (allowed_ms, expected)) in [(0, late), (0, in_time), (24, late), (24, in_time)]
+    {
         let mut world = world(0, 3);
         for name in ["scheduler-1", "scheduler-2", "a1", "a2", "a3", "a4"] {
             world.kill(name, Loss::Unsynced);
@@ -46,6 +59,9 @@ fn a_schedule_that_reaches_the_leader_after_its_deadline_is_refused() {
         world.run_for(Duration::from_secs(1));
 
         let (leader, others) = roles(&mut world, 3);
+        if fast_hours > 0 {
+            outvote(&mut world, others[0], fast_hours);
+        }
         world.kill(leader, Loss::Unsynced);
         let deadline = Timestamp::UNIX_EPOCH + world.now() + Duration::from_millis(allowed_ms);
         let scheduler = world.client(Role::Scheduler, "scheduler-1");
