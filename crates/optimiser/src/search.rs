@@ -19,11 +19,13 @@ use crate::{Area, Haste, Hurry, Offer, Outcome, Outlook, Transmission, Violation
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
 const BUSES_A_THREAD: usize = 20;
 const MOST_STEPS: usize = 70;
+/// A surplus needs damped steps, so a stricter solve that has no schedule yet may take this many.
+const MOST_SURPLUS_STEPS: usize = 200;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
 const PATIENT_STEPS: usize = 36;
 const STEPS_A_LATE_PROOF: usize = 6;
-/// In haste it does so once the gap is this share of the penalty, which is then near being proven.
-const HASTY_GAP: f64 = 0.5 * PENALTY_LEFT;
+/// At a gap of this share of the penalty, that is near being proven. In haste it then looks too.
+const PROVING_GAP: f64 = 0.5 * PENALTY_LEFT;
 /// The fewest steps before each attempt at a proof.
 const STEPS_BEFORE_PROOFS: [usize; 10] = [1, 1, 2, 2, 3, 4, 5, 6, 7, 8];
 /// After this many steps, and steps times areas, it asks for less, so that a hard day is on time.
@@ -63,6 +65,7 @@ pub fn optimise(
                     standing: Standing::new(on_plan, bound),
                     wanted_gap: 0.0,
                     areas: day.flexible.len(),
+                    is_stricter: strictness > 1.0,
                     haste: Haste::None,
                 };
                 search.run(&mut joint, haste);
@@ -96,6 +99,7 @@ struct Search {
     wanted_gap: f64,
     /// How many are flexible.
     areas: usize,
+    is_stricter: bool,
     haste: Haste,
 }
 
@@ -111,8 +115,9 @@ impl Search {
     fn run(&mut self, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
-        for proofs in 0..STEPS_BEFORE_PROOFS.len() {
-            let halt = self.step_to_proof(joint, proofs, multiple, haste);
+        for proofs in 0.. {
+            let fewest_steps = STEPS_BEFORE_PROOFS[proofs.min(STEPS_BEFORE_PROOFS.len() - 1)];
+            let halt = self.step_to_proof(joint, fewest_steps, multiple, haste);
             if halt == Halt::Abandoned {
                 break;
             }
@@ -120,7 +125,9 @@ impl Search {
             let bound = joint.lower_bound(allowance);
             let is_done = self.standing.update(found, bound);
             let is_enough = self.haste > Haste::None && self.standing.is_solved();
-            if is_done || is_enough || halt == Halt::LastProof {
+            let is_spent = joint.steps >= self.most_steps(joint)
+                || proofs + 1 >= STEPS_BEFORE_PROOFS.len() && !self.may_go_on(joint);
+            if is_done || is_enough || is_spent || halt == Halt::LastProof {
                 break;
             }
             joint.tighten();
@@ -128,16 +135,27 @@ impl Search {
         }
     }
 
-    /// Steps until another proof is worth trying, after this many that failed.
+    fn may_go_on(&self, joint: &Joint) -> bool {
+        self.is_stricter && joint.has_surplus() && !self.standing.has_schedule()
+    }
+
+    fn most_steps(&self, joint: &Joint) -> usize {
+        match self.may_go_on(joint) {
+            true => MOST_SURPLUS_STEPS,
+            false => MOST_STEPS,
+        }
+    }
+
+    /// Steps until another proof is worth trying.
     fn step_to_proof(
         &mut self,
         joint: &mut Joint,
-        proofs: usize,
+        fewest_steps: usize,
         gap_multiple: f64,
         haste: Hurry,
     ) -> Halt {
         let before = joint.steps;
-        while joint.steps < MOST_STEPS {
+        while joint.steps < self.most_steps(joint) {
             if let Some(halt) = self.heed(haste(), joint) {
                 return halt;
             }
@@ -150,14 +168,21 @@ impl Search {
                 self.standing.ask_for_less();
             }
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
-            let is_ready = gap <= self.wanted_gap && taken >= STEPS_BEFORE_PROOFS[proofs];
+            if self.is_stricter
+                && steps >= PATIENT_STEPS
+                && let Some(penalty) = self.standing.unproven_penalty()
+            {
+                // At the gap that the savings allow, a small violation could never be proven.
+                self.wanted_gap = self.wanted_gap.min(PROVING_GAP * penalty);
+            }
+            let is_ready = gap <= self.wanted_gap && taken >= fewest_steps;
             let is_due = steps >= PATIENT_STEPS
-                || self.haste > Haste::None && gap <= HASTY_GAP * joint.penalty();
+                || self.haste > Haste::None && gap <= PROVING_GAP * joint.penalty();
             if is_ready || (is_due && taken >= STEPS_A_LATE_PROOF) {
                 return Halt::Proof;
             }
         }
-        Halt::LastProof
+        Halt::Proof
     }
 
     /// When the haste grows, it ends if a schedule is in hand. A proof that failed so early would

@@ -92,6 +92,16 @@ impl Standing {
         best.is_lawful() || best.is_balanced && gap <= PENALTY_LEFT * best.penalty()
     }
 
+    /// Whether it could end now with a schedule that is lawful or proven.
+    pub fn has_schedule(&self) -> bool {
+        self.is_solved() || self.lawful.is_some() || self.proven.is_some()
+    }
+
+    /// The best's penalty, if there is no schedule until that is proven or avoided.
+    pub fn unproven_penalty(&self) -> Option<f64> {
+        (self.best.is_balanced && !self.has_schedule()).then(|| self.best.penalty())
+    }
+
     pub fn finish(mut self) -> (Ending, Candidate, Bound) {
         if !self.is_solved()
             && let Some(lawful) = self.lawful.take()

@@ -10,6 +10,7 @@ mod coupling;
 mod pace;
 mod period;
 mod proof;
+mod surplus;
 mod team;
 
 use coupling::{Changes, reconcile};
@@ -103,9 +104,15 @@ impl<'a> Joint<'a> {
         self.steps += 1;
         let gap = self.advance();
         self.reached = self.barrier;
-        self.barrier = predicted.starting_at(gap).bold_target(wanted_gap);
+        let least_gap: f64 = self.periods.iter().map(|it| it.surplus.least_gap()).sum();
+        self.barrier = (predicted.starting_at(gap)).bold_target(wanted_gap.max(least_gap));
         self.pace.approach(gap / wanted_gap);
         gap
+    }
+
+    /// Whether a surplus sets some period's prices.
+    pub fn has_surplus(&self) -> bool {
+        self.periods.iter().any(|it| it.surplus.is_deep())
     }
 
     /// The part of the cost that is for violations.
@@ -127,7 +134,9 @@ impl<'a> Joint<'a> {
         });
         let (periods, prices): (Vec<_>, Vec<_>) = periods.into_iter().unzip();
         let rises = rises(&self.periods);
-        let next = (BARRIER_FALL * self.barrier, self.pace.damping);
+        let dampings = self.periods.iter().map(|it| it.surplus.area_damping());
+        let damping = dampings.fold(self.pace.damping, f64::max);
+        let next = (BARRIER_FALL * self.barrier, damping);
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
         let areas = crew.map(teams, |(team, drifts)| {
             team.advance(&rises, &prices, next, drifts)

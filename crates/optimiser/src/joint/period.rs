@@ -4,6 +4,7 @@ use grid::Complex;
 
 use super::corrector;
 use super::coupling::Changes;
+use super::surplus::Surplus;
 use super::team::TeamIterate;
 use crate::barrier::{Aim, Reach};
 use crate::lanes::along;
@@ -29,6 +30,7 @@ const JAM_RELIEF: f64 = 3.0;
 pub struct Period<'a> {
     pub index: usize,
     pub grid: GridIterate<'a>,
+    pub surplus: Surplus,
     is_jammed: bool,
     give: f64,
     /// The change in prices from the last solve.
@@ -54,6 +56,7 @@ impl<'a> Period<'a> {
         Self {
             index,
             grid,
+            surplus: Surplus::new(),
             is_jammed: false,
             give: SITE_GIVE,
             rises: vec![Complex::ZERO; sites],
@@ -86,6 +89,7 @@ impl<'a> Period<'a> {
                 }
             }
         }
+        self.surplus.steady(grid);
         grid.factor();
         grid.ready_probes();
         self.extras.fill(Complex::ZERO);
@@ -95,6 +99,7 @@ impl<'a> Period<'a> {
     pub fn tighten(&mut self) {
         // Damping that grew would hold the voltages short of the optimum, and ruin the bound.
         self.grid.calm(0.0);
+        self.surplus.ease();
         if !self.grid.is_balanced() {
             self.give /= STIFFENING;
         }
@@ -164,6 +169,7 @@ impl<'a> Period<'a> {
     pub fn advance(&mut self) -> (Reach, f64) {
         let reach = self.respond();
         self.grid.advance(reach.step());
+        self.surplus.follow(reach.step());
         self.is_jammed = reach.step().shorter() < SHORT_STEP;
         (reach, self.grid.cost())
     }

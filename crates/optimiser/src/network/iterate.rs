@@ -44,7 +44,7 @@ pub struct GridIterate<'a> {
     direction: Vec<Vector>,
     /// The extra curvature that the last factorisation needed.
     pub damping: f64,
-    pub(super) least_damping: f64,
+    pub least_damping: f64,
 }
 
 impl<'a> GridIterate<'a> {

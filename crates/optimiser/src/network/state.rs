@@ -5,7 +5,7 @@ use grid::Complex;
 use super::block::{ANGLE, VOLTAGE, Vector};
 use super::flow::Flows;
 use super::node::PER_PU;
-use super::{GridIterate, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
+use super::{GridIterate, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
 use crate::lanes::*;
 use crate::limit::Soft;
 use crate::transmission::Owner;
@@ -13,6 +13,8 @@ use crate::transmission::Owner;
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
 const VOLTAGE_RADIUS: f64 = 0.1;
+/// No ordinary price is as far below zero as this.
+const SURPLUS_PRICE: f64 = 3.0 * REFERENCE_PRICE;
 /// Smaller violations than these are rounding, in MW and in thousandths of a per unit.
 pub(super) const TOLERANCE: f64 = 1e-3;
 
@@ -157,6 +159,13 @@ impl GridIterate<'_> {
         prices.iter().map(Complex::l1_norm).sum::<f64>() / prices.len() as f64
     }
 
+    /// How far the mean price of power is below zero, if only a penalty could put it there, or else 0.
+    pub fn surplus_depth(&self) -> f64 {
+        let prices = &self.prices[..self.model.grid.buses.len()];
+        let depth = -prices.iter().map(|it| it.re).sum::<f64>() / prices.len() as f64;
+        beyond(depth, SURPLUS_PRICE)
+    }
+
     /// The scale of the period's prices.
     pub(super) fn price_level(&self) -> f64 {
         self.model.dearest_mwh.max(self.mean_price())
@@ -165,7 +174,6 @@ impl GridIterate<'_> {
     /// With the equations linearised here and the exchanges as they are, no hour costs less.
     /// This is weak duality, so it holds for any multipliers within their penalties.
     pub fn lower_bound(&self) -> f64 {
-        let mut pull = vec![[0.0; 4]; self.prices.len()];
         let lagrangian = dispatch!(simd => {
             let mut sum = zero(simd);
             for limit in self.limits() {
@@ -177,12 +185,18 @@ impl GridIterate<'_> {
             for outputs in &self.outputs {
                 sum += outputs.cost(simd) - outputs.regret(outputs.price(simd, &self.prices));
             }
-            self.gradient(simd, None, &mut pull);
             sum.reduce_sum()
         });
+        lagrangian - self.doubt()
+    }
+
+    /// The most that the gradient in angles and voltages could take off the Lagrangian.
+    pub fn doubt(&self) -> f64 {
+        let mut pull = vec![[0.0; 4]; self.prices.len()];
+        dispatch!(simd => self.gradient(simd, None, &mut pull));
         let doubt =
             |left: &Vector| ANGLE_RADIUS * left[ANGLE].abs() + VOLTAGE_RADIUS * left[VOLTAGE].abs();
-        lagrangian - pull.iter().map(doubt).sum::<f64>()
+        pull.iter().map(doubt).sum()
     }
 
     /// The same for other exchanges, which only shift it by what they pay.

@@ -170,3 +170,14 @@ fn the_search_afar_raises_no_worst_violation() {
     let size = left.overload_mva + 10.0 * left.unserved_mva + 500.0 * left.voltage_pu;
     assert!(size < 240.0, "{left:?}");
 }
+
+/// A known issue: `journal/bugs/hurried-solve-keeps-violation.md`.
+#[test]
+#[should_panic(expected = "haste left a violation")]
+fn a_hurried_solve_still_keeps_a_violation_that_a_calm_one_avoids() {
+    for seed in [259, 270, 315, 434, 505] {
+        assert!(solved(seed).violations.is_none(), "{seed}");
+        let hurried = mesh(seed).solve_with(1, &|| Haste::Utmost);
+        assert!(hurried.violations.is_none(), "haste left a violation");
+    }
+}

@@ -1,7 +1,9 @@
 //! A surplus that many areas can nearly take up.
 
-use flexgate_optimiser::{Ending, Outlook};
+use flexgate_optimiser::{Ending, Outcome, Outlook};
+use rayon::prelude::*;
 
+use crate::ac::check_stated_violations;
 use crate::fleet::{Fleet, Member};
 
 const PERIODS: usize = 6;
@@ -27,17 +29,44 @@ fn surplus(areas: usize, share: f64) -> Fleet {
     fleet
 }
 
-/// A known issue: `journal/bugs/wide-surplus-unproven.md`. The band that fails is narrow, so one
-/// day could pass by luck after any change to the steps.
+fn true_schedule(areas: usize, share: f64) -> Outcome {
+    let fleet = surplus(areas, share);
+    let outcome = fleet.solve();
+    assert_ne!(
+        outcome.ending,
+        Ending::Failed,
+        "a surplus got no schedule: {areas} areas, {share}: {outcome}"
+    );
+    check_stated_violations(&fleet, &outcome).unwrap();
+    outcome
+}
+
+/// The hard band is narrow, so one day could pass by luck. The last four lie just beyond it.
 #[test]
-#[should_panic(expected = "a surplus got no schedule")]
-fn a_surplus_just_past_what_the_areas_can_take_still_defeats_the_solve() {
-    for (areas, share) in [(48, 0.43), (100, 0.44), (48, 0.428), (48, 0.432)] {
-        let outcome = surplus(areas, share).solve();
-        assert_ne!(
-            outcome.ending,
-            Ending::Failed,
-            "a surplus got no schedule: {areas} areas, {share}: {outcome}"
-        );
-    }
+fn a_surplus_just_past_what_the_areas_can_take_gets_a_schedule() {
+    let of_48 = [0.4285, 0.429, 0.43, 0.432].map(|share| (48, share, 0.428));
+    let of_100 = [0.438, 0.44].map(|share| (100, share, 0.436));
+    let beyond = [
+        (48, 0.435, 0.428),
+        (48, 0.44, 0.428),
+        (100, 0.45, 0.436),
+        (100, 0.46, 0.436),
+    ];
+    let days = [&of_48[..], &of_100, &beyond].concat();
+    days.into_par_iter().for_each(|(areas, share, lawful)| {
+        let outcome = true_schedule(areas, share);
+        // The setpoints of the lawful day would leave no more than the difference.
+        let most = (share - lawful) * PEAK_MVA * (areas * PERIODS) as f64;
+        let left = outcome.periods.iter().map(|it| it.violations.unserved_mva);
+        assert!(left.sum::<f64>() <= 1.05 * most, "{share}: {outcome}");
+    });
+}
+
+#[test]
+fn a_surplus_that_they_can_only_just_take_leaves_no_violation() {
+    let days = [(48, 0.425), (48, 0.428), (100, 0.43), (100, 0.436)];
+    days.into_par_iter().for_each(|(areas, share)| {
+        let outcome = true_schedule(areas, share);
+        assert!(outcome.violations.is_none(), "{share}: {outcome}");
+    });
 }
