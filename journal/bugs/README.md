@@ -17,21 +17,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | open |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | open |
-| [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | open |
-| [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open, but rarer |
-| [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | open |
-| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | open |
+| [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | open |
+| [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
 | [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | open |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | open |
-| [failed-period-shows-no-shortfall](failed-period-shows-no-shortfall.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
-| [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | open |
-| [little-play-refused](little-play-refused.md) | 3 | open |
-| [load-edit-pins-charger](load-edit-pins-charger.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
@@ -106,15 +100,18 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
+| [less-load-fails-schedule](less-load-fails-schedule.md) | 1 | fixed |
 | [listed-trial-lets-empty-replica-vote](listed-trial-lets-empty-replica-vote.md) | 1 | fixed |
 | [lone-trial-erases-live](lone-trial-erases-live.md) | 1 | fixed |
 | [long-feeder-refused](long-feeder-refused.md) | 1 | fixed |
 | [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
 | [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
+| [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
+| [more-sun-fails-schedule](more-sun-fails-schedule.md) | 1 | fixed |
 | [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
@@ -135,6 +132,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
 | [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
+| [plant-below-least-fails-schedule](plant-below-least-fails-schedule.md) | 1 | fixed |
 | [power-cut-blanks-saved-switches](power-cut-blanks-saved-switches.md) | 1 | fixed |
 | [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
 | [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |
@@ -150,6 +148,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
 | [restart-forgets-forecast-before](restart-forgets-forecast-before.md) | 1 | fixed |
 | [restart-forgets-running-change](restart-forgets-running-change.md) | 1 | fixed |
+| [restart-moves-right-outputs](restart-moves-right-outputs.md) | 1 | fixed |
 | [restart-passes-on-stale-booking](restart-passes-on-stale-booking.md) | 1 | fixed |
 | [restart-revives-older-charge](restart-revives-older-charge.md) | 1 | fixed |
 | [restart-with-ties-unverifiable](restart-with-ties-unverifiable.md) | 1 | fixed |
@@ -200,6 +199,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
+| [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed in the upgrade's steps |
 | [void-leader](void-leader.md) | 1 | fixed |
 | [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
@@ -221,6 +221,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
+| [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | fixed |
+| [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | fixed |
 | [chp-limit-outside-outer](chp-limit-outside-outer.md) | 2 | fixed |
 | [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
 | [clock-set-right-idles-batteries](clock-set-right-idles-batteries.md) | 2 | fixed |
@@ -261,6 +263,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [future-charge-believed](future-charge-believed.md) | 2 | fixed |
 | [future-meter-row-hides-right-ones](future-meter-row-hides-right-ones.md) | 2 | fixed |
 | [future-row-believed-in-next-file](future-row-believed-in-next-file.md) | 2 | fixed |
+| [future-row-returns-after-a-gap](future-row-returns-after-a-gap.md) | 2 | fixed |
 | [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
@@ -276,6 +279,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [issue-replaces-other-identity](issue-replaces-other-identity.md) | 2 | fixed |
 | [jump-books-future-clips](jump-books-future-clips.md) | 2 | fixed |
 | [jump-of-a-week-idles-batteries](jump-of-a-week-idles-batteries.md) | 2 | fixed |
+| [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | fixed |
 | [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
 | [late-change-of-members](late-change-of-members.md) | 2 | fixed |
 | [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
@@ -290,6 +294,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lone-future-meter-row-taken](lone-future-meter-row-taken.md) | 2 | fixed |
 | [long-day-runs-out-of-files](long-day-runs-out-of-files.md) | 2 | fixed |
 | [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
+| [long-week-runs-out-of-files](long-week-runs-out-of-files.md) | 2 | fixed |
 | [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
@@ -338,6 +343,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
+| [reimported-plant-meets-old-row](reimported-plant-meets-old-row.md) | 2 | fixed |
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
@@ -371,6 +377,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
+| [status-revives-dead-scheduler](status-revives-dead-scheduler.md) | 2 | fixed |
 | [still-star-taps-counted-on](still-star-taps-counted-on.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
@@ -392,9 +399,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unwritten-landmark-vouches](unwritten-landmark-vouches.md) | 2 | fixed |
 | [upgrade-drops-running](upgrade-drops-running.md) | 2 | fixed |
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
+| [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed in the upgrade's steps |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
+| [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
+| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
@@ -418,6 +428,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [explain-ignores-trial](explain-ignores-trial.md) | 3 | fixed |
 | [explain-misses-skip](explain-misses-skip.md) | 3 | fixed |
 | [explain-says-it-held](explain-says-it-held.md) | 3 | fixed |
+| [failed-period-shows-no-shortfall](failed-period-shows-no-shortfall.md) | 3 | fixed |
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
 | [far-fallback-gets-no-outputs](far-fallback-gets-no-outputs.md) | 3 | fixed |
@@ -437,6 +448,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [jump-withdraws-silently](jump-withdraws-silently.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
+| [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
+| [little-play-refused](little-play-refused.md) | 3 | fixed |
+| [load-edit-pins-charger](load-edit-pins-charger.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
 | [lossless-transformer-refused](lossless-transformer-refused.md) | 3 | fixed |
@@ -489,5 +503,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
+| [watch-misses-delay](watch-misses-delay.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
 | [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** As in [slow-start-lifts-deadline](slow-start-lifts-deadline.md), that replica's time counted as a lag of the stamps, though it could stamp nothing. So the cycle seemed to have only just opened.
 - **Fix:** The first of that bug's.
 - **Cost:** None.
-- **Test:** `a_replica_that_is_starting_with_a_slow_clock_lifts_no_deadline` in `crates/scheduler/src/heartbeat.rs` shows that no such lag is counted, and was seen to fail without the fix. The tester's script now holds.
+- **Test:** `a_replica_that_is_starting_with_a_wrong_clock_lifts_no_deadline` in `crates/scheduler/src/heartbeat.rs` shows that no such lag is counted, and was seen to fail without the fix. The tester's script now holds.

@@ -24,8 +24,8 @@ const MOST_SURPLUS_STEPS: usize = 200;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
 const PATIENT_STEPS: usize = 36;
 const STEPS_A_LATE_PROOF: usize = 6;
-/// At a gap of this share of the penalty, that is near being proven. In haste it then looks too.
-const PROVING_GAP: f64 = 0.5 * PENALTY_LEFT;
+/// In haste it does so once the gap is this share of the penalty, which is then near being proven.
+const HASTY_GAP: f64 = 0.5 * PENALTY_LEFT;
 /// The fewest steps before each attempt at a proof.
 const STEPS_BEFORE_PROOFS: [usize; 10] = [1, 1, 2, 2, 3, 4, 5, 6, 7, 8];
 /// After this many steps, and steps times areas, it asks for less, so that a hard day is on time.
@@ -168,16 +168,9 @@ impl Search {
                 self.standing.ask_for_less();
             }
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
-            if self.is_stricter
-                && steps >= PATIENT_STEPS
-                && let Some(penalty) = self.standing.unproven_penalty()
-            {
-                // At the gap that the savings allow, a small violation could never be proven.
-                self.wanted_gap = self.wanted_gap.min(PROVING_GAP * penalty);
-            }
             let is_ready = gap <= self.wanted_gap && taken >= fewest_steps;
             let is_due = steps >= PATIENT_STEPS
-                || self.haste > Haste::None && gap <= PROVING_GAP * joint.penalty();
+                || self.haste > Haste::None && gap <= HASTY_GAP * joint.penalty();
             if is_ready || (is_due && taken >= STEPS_A_LATE_PROOF) {
                 return Halt::Proof;
             }

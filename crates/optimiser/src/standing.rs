@@ -97,11 +97,6 @@ impl Standing {
         self.is_solved() || self.lawful.is_some() || self.proven.is_some()
     }
 
-    /// The best's penalty, if there is no schedule until that is proven or avoided.
-    pub fn unproven_penalty(&self) -> Option<f64> {
-        (self.best.is_balanced && !self.has_schedule()).then(|| self.best.penalty())
-    }
-
     pub fn finish(mut self) -> (Ending, Candidate, Bound) {
         if !self.is_solved()
             && let Some(lawful) = self.lawful.take()

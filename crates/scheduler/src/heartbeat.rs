@@ -87,6 +87,7 @@ impl Heartbeat {
             [Some(only)] if is_alone && is_sure => {
                 self.time.read_alone(only, protocol::clock::now());
             }
+            [Some(only)] if is_sure => self.time.catch_up(only, protocol::clock::now()),
             _ => (self.time).read(clocks, &Vec::from_iter(stamps.into_iter().flatten())),
         }
     }
@@ -134,16 +135,48 @@ mod tests {
         assert!(dated(ping(), Duration::MAX).await.is_ok());
     }
 
+    fn heartbeat() -> Heartbeat {
+        Heartbeat {
+            name: String::new(),
+            is_active: watch::Sender::default(),
+            time: Time::default(),
+            metrics: Metrics::default(),
+        }
+    }
+
     #[tokio::test]
-    async fn a_replica_that_is_starting_with_a_slow_clock_lifts_no_deadline() {
-        let at = |hours: i64| Timestamp::from_second(3600 * hours).unwrap();
-        for (serving, closed) in [(false, 9), (true, 10)] {
-            let heartbeat = Heartbeat {
-                name: String::new(),
-                is_active: watch::Sender::default(),
-                time: Time::default(),
-                metrics: Metrics::default(),
+    async fn beside_one_replica_the_time_follows_a_slow_own_clock_that_is_put_right() {
+        let (now, hour) = (protocol::clock::now(), SignedDuration::from_hours(1));
+        for (replica, time_is_doubtful, behind) in
+            [(0, false, 0), (5, false, 0), (0, true, 1), (-5, false, 1)]
+        {
+            let heartbeat = heartbeat();
+            heartbeat.time.read_alone(now, now - hour);
+            let health = Health {
+                now: now + hour * replica,
+                serving: true,
+                time_is_doubtful,
+                ..Health::default()
             };
+            heartbeat.learn_time(&[(String::new(), (health, Instant::now()))].into(), false);
+            let found = now.duration_since(heartbeat.time.now().await);
+            assert_eq!(
+                (found + hour / 2).div_duration_f64(hour).floor(),
+                f64::from(behind)
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_is_starting_with_a_wrong_clock_lifts_no_deadline() {
+        let at = |hours: i64| Timestamp::from_second(3600 * hours).unwrap();
+        for (serving, odd, closed, lead) in [
+            (false, 7, 9, 0),
+            (true, 7, 10, 0),
+            (false, 34, 9, 0),
+            (true, 34, 9, 24),
+        ] {
+            let heartbeat = heartbeat();
             let answer = |(id, hours)| {
                 let health = Health {
                     id,
@@ -154,9 +187,11 @@ mod tests {
                 };
                 (id.to_string(), (health, Instant::now()))
             };
-            heartbeat.learn_time(&[(1, 10), (2, 10), (3, 7)].map(answer).into(), false);
+            heartbeat.learn_time(&[(1, 10), (2, 10), (3, odd)].map(answer).into(), false);
             let found = heartbeat.time.correct(at(9), Instant::now()).await;
             assert_eq!((found.as_second() + 1800) / 3600, closed);
+            let found = heartbeat.time.lead().await;
+            assert_eq!((found.as_secs() + 1800) / 3600, lead);
         }
     }
 }

@@ -66,6 +66,14 @@ impl Time {
         self.set(replica.min(own), [replica; 2]);
     }
 
+    /// The same, but only if both are well ahead of the time: a clock that was slow has been put right.
+    pub fn catch_up(&self, replica: Timestamp, own: Timestamp) {
+        let last = self.0.borrow().as_ref().map(Reading::now);
+        if last.is_some_and(|it| replica.min(own).duration_since(it) > SLIGHT_LAG) {
+            self.read_alone(replica, own);
+        }
+    }
+
     fn set(&self, agreed: Timestamp, [slowest, fastest]: [Timestamp; 2]) {
         let lag = agreed.duration_since(slowest).max(SignedDuration::ZERO);
         // A stamp stays wrong when its replica's time is put right, and counts until its cycle ends.

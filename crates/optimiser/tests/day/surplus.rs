@@ -70,3 +70,12 @@ fn a_surplus_that_they_can_only_just_take_leaves_no_violation() {
         assert!(outcome.violations.is_none(), "{share}: {outcome}");
     });
 }
+
+/// A known issue: `journal/bugs/slight-overload-unproven.md`. The first day that fails ends it.
+#[test]
+#[should_panic(expected = "a surplus got no schedule")]
+fn a_surplus_that_overloads_a_large_grid_by_a_few_kw_still_defeats_the_solve() {
+    for share in [0.381_875, 0.381_86, 0.381_9] {
+        true_schedule(380, share);
+    }
+}
