@@ -11,21 +11,16 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [cloned-twin-is-forgotten](cloned-twin-is-forgotten.md) | 1 | open |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | open, and no fix is possible |
-| [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | open |
-| [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | open |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
-| [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | open |
+| [slight-overload-unproven](slight-overload-unproven.md) | 1 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open, but rarer |
+| [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
 | [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | open |
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
-| [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | open |
-| [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
-| [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
@@ -46,6 +41,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [clock-blip-drops-running](clock-blip-drops-running.md) | 1 | fixed |
 | [clock-jump-while-cut-off](clock-jump-while-cut-off.md) | 1 | fixed |
 | [clock-set-right-keeps-wrong-booking](clock-set-right-keeps-wrong-booking.md) | 1 | fixed |
+| [cloned-twin-is-forgotten](cloned-twin-is-forgotten.md) | 1 | fixed |
 | [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
 | [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
 | [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
@@ -114,6 +110,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [more-sun-fails-schedule](more-sun-fails-schedule.md) | 1 | fixed |
 | [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
+| [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | fixed |
+| [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
@@ -129,6 +127,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outputs-only-safe-mid-band](outputs-only-safe-mid-band.md) | 1 | fixed |
 | [outputs-overwrite-devices](outputs-overwrite-devices.md) | 1 | fixed |
 | [outputs-rewritten](outputs-rewritten.md) | 1 | fixed |
+| [override-picks-trial](override-picks-trial.md) | 1 | fixed |
 | [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
 | [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
@@ -156,6 +155,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
 | [restore-undone](restore-undone.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
+| [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
 | [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | fixed |
 | [revoke-padded-serial](revoke-padded-serial.md) | 1 | fixed |
 | [revoke-unretires](revoke-unretires.md) | 1 | fixed |
@@ -201,6 +201,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed in the upgrade's steps |
 | [void-leader](void-leader.md) | 1 | fixed |
+| [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | fixed |
 | [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
 | [wiped-while-running](wiped-while-running.md) | 1 | fixed |
@@ -318,7 +319,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
 | [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
+| [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
+| [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
 | [phantom-revocation](phantom-revocation.md) | 2 | fixed |
 | [plain-outputs-lack-room](plain-outputs-lack-room.md) | 2 | fixed |
@@ -369,6 +372,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-clock-restart-idles-batteries](slow-clock-restart-idles-batteries.md) | 2 | fixed |
 | [slow-clock-skips](slow-clock-skips.md) | 2 | fixed |
 | [slow-file-server-idles-batteries](slow-file-server-idles-batteries.md) | 2 | fixed |
+| [slow-start-lifts-deadline](slow-start-lifts-deadline.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
 | [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
@@ -414,12 +418,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
+| [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | fixed |
 | [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | fixed |
 | [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
 | [deleted-landmark-still-blocks](deleted-landmark-still-blocks.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
+| [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | fixed |
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
 | [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed in the upgrade's steps |
@@ -445,10 +451,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-refuses-wind-series](import-refuses-wind-series.md) | 3 | fixed |
 | [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
 | [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
+| [isolated-clock-delays-gate](isolated-clock-delays-gate.md) | 3 | fixed |
 | [jump-withdraws-silently](jump-withdraws-silently.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
+| [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
 | [load-edit-pins-charger](load-edit-pins-charger.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
@@ -484,6 +492,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
+| [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |

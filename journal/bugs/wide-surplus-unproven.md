@@ -16,4 +16,4 @@ State: fixed. Rank 1.
   On 14 days in the band, 42 of 54 solves failed before. With only two of the three parts, 10 or 11 did, and with all three none.
   A constant damping mended the band, but crawled on 3 of the 200 days of `the_slightest_violation_gets_a_schedule`, so each failed proof now eases it. A damping of up to twice the price was too slow on the PGLib case, and a barrier five times higher never came down.
 - **Cost:** More steps for a surplus, and other setpoints on days that have one.
-- **Test:** `crates/optimiser/tests/day/surplus.rs`.
+- **Test:** `a_surplus_just_past_what_the_areas_can_take_gets_a_schedule`, in `crates/optimiser/tests/day/surplus.rs`, was the expected failure before the fix. The PGLib case now ends with a schedule, after 96 steps. A much narrower band remains: [slight-overload-unproven](slight-overload-unproven.md).
