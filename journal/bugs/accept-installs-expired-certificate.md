@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** It checked the signer, the identity and the key, but not the date.
 - **Fix:** It refuses one that has expired. The request stays, so that it can be signed again.
 - **Cost:** A machine whose clock is past a new certificate's end must be set first.
-- **Test:** `an_answer_that_has_expired_replaces_no_working_key`, in `crates/protocol/tests/tls.rs`, failed before the fix.
+- **Test:** `an_answer_that_is_not_valid_now_replaces_no_working_key`, in `crates/protocol/tests/tls.rs`, failed before the fix.

@@ -309,24 +309,28 @@ fn only_the_requested_identity_and_key_are_certified() {
 }
 
 #[test]
-fn an_answer_that_has_expired_replaces_no_working_key() {
+fn an_answer_that_is_not_valid_now_replaces_no_working_key() {
     let site = Site::new();
     let keys = site.issue("area:a");
     let before = keys.holder().unwrap();
     let request = pki::request(&keys, &who("area:a")).unwrap();
 
-    // The authority can't be made to sign in the past, so this signs with its key.
+    // The authority can't be made to sign for another time, so this signs with its key.
     let read = |name| fs::read_to_string(site.folder.path().join("ca").join(name)).unwrap();
     let key = rcgen::KeyPair::from_pem(&read("ca.key")).unwrap();
     let issuer = rcgen::Issuer::from_ca_cert_pem(&read("ca.pem"), key).unwrap();
-    let mut asked = rcgen::CertificateSigningRequestParams::from_pem(&request).unwrap();
-    asked.params.not_before = rcgen::date_time_ymd(2020, 1, 1);
-    asked.params.not_after = rcgen::date_time_ymd(2021, 1, 1);
-    let answer = asked.signed_by(&issuer).unwrap().pem() + &read("ca.pem");
-
-    let refusal = pki::accept(&keys, &answer).unwrap_err().to_string();
-    assert!(refusal.contains("expired at 2021-01-01"), "{refusal}");
-    assert_eq!(keys.holder().unwrap().serial, before.serial);
+    for (year, cause) in [
+        (2020, "expired at 2021-01-01"),
+        (2200, "valid only from 2200-01-01"),
+    ] {
+        let mut asked = rcgen::CertificateSigningRequestParams::from_pem(&request).unwrap();
+        asked.params.not_before = rcgen::date_time_ymd(year, 1, 1);
+        asked.params.not_after = rcgen::date_time_ymd(year + 1, 1, 1);
+        let answer = asked.signed_by(&issuer).unwrap().pem() + &read("ca.pem");
+        let refusal = pki::accept(&keys, &answer).unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{refusal}");
+        assert_eq!(keys.holder().unwrap().serial, before.serial);
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
@@ -178,14 +179,23 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
         "it doesn't answer the last request made in {}",
         credentials.0.display()
     );
-    ensure!(
-        holder.expires > jiff::Timestamp::now(),
-        "its certificate expired at {}: have the request signed again",
-        holder.expires
-    );
+    check_dates(&holder)?;
     install(credentials, &key, certificate, authority)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
+}
+
+fn check_dates(holder: &Caller) -> Result<()> {
+    let (now, from, until) = (Timestamp::now(), holder.issued - BACKDATED, holder.expires);
+    ensure!(
+        now < until,
+        "its certificate expired at {until}: have the request signed again"
+    );
+    ensure!(
+        from <= now,
+        "its certificate is valid only from {from}: set this machine's clock, or the authority's"
+    );
+    Ok(())
 }
 
 fn is_signed(certificate: &[u8], authority: &[u8]) -> Result<bool> {
