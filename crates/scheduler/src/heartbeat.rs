@@ -37,17 +37,19 @@ impl Heartbeat {
                 let sent = Instant::now();
                 let client = client.giving_up_after(limit);
                 let answer = dated(client.call_at(address, With(Ping {}, true)), limit).await;
-                let limit = (3 * sent.elapsed()).clamp(ANSWER_LIFE, PATIENCE);
-                Some(((address, answer), (sent + BEAT, limit)))
+                let took = sent.elapsed();
+                let limit = (3 * took).clamp(ANSWER_LIFE, PATIENCE);
+                Some(((address, answer, took), (sent + BEAT, limit)))
             };
             stream::unfold((started, ANSWER_LIFE), ping).boxed()
         });
         let mut answers = stream::select_all(pings.collect::<Vec<_>>());
         let (mut latest, mut has_warned) = (HashMap::new(), false);
-        while let Some((address, answer)) = answers.next().await {
+        while let Some((address, answer, took)) = answers.next().await {
             let is_waiting = !self.time.is_known() && started.elapsed() >= PATIENCE;
             match answer {
-                Ok((health, at)) => {
+                Ok((mut health, at)) => {
+                    self.allow_for_delay(&mut health, took).await;
                     let is_alone = is_waiting || replicas.len() == 1 || health.members.len() == 1;
                     latest.insert(address.clone(), (health, at));
                     latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);
@@ -65,6 +67,18 @@ impl Heartbeat {
                 }
                 Err(_) => {}
             }
+        }
+    }
+
+    /// A slow answer may be as old as it `took`, so it shows a lag only beyond that.
+    async fn allow_for_delay(&self, health: &mut Health, took: Duration) {
+        if took > ANSWER_LIFE && self.time.is_known() {
+            let behind = self.time.now().await.duration_since(health.now);
+            let lag = behind.as_secs_f64() - health.stamps_ahead_s;
+            let delay = Duration::try_from_secs_f64(lag)
+                .unwrap_or_default()
+                .min(took);
+            health.now = health.now.saturating_add(delay).unwrap_or(health.now);
         }
     }
 
@@ -141,6 +155,23 @@ mod tests {
             is_active: watch::Sender::default(),
             time: Time::default(),
             metrics: Metrics::default(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_that_was_held_up_shows_no_lag_within_its_delay() {
+        let at = |seconds| Timestamp::from_second(seconds).unwrap();
+        let heartbeat = heartbeat();
+        heartbeat.time.read(vec![at(100); 3], &[at(100); 3]);
+        for (told, taken) in [(96, 100), (98, 100), (50, 54), (103, 103)] {
+            let mut health = Health {
+                now: at(told),
+                ..Health::default()
+            };
+            heartbeat
+                .allow_for_delay(&mut health, Duration::from_secs(4))
+                .await;
+            assert_eq!(health.now, at(taken));
         }
     }
 

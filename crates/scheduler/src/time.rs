@@ -53,10 +53,13 @@ impl Time {
         }
         clocks.sort_unstable();
         let [early, late] = [clocks.len() - 1, clocks.len()].map(|count| clocks[count / 2]);
-        // In a tie, the one that hasn't jumped wins. With nothing to tell that by, the earlier
-        // does: a late gate costs less than one that leaves areas out.
+        // In a tie, the one that hasn't jumped wins. At first only the stamps can tell, if all have
+        // one. In doubt the earlier wins: a late gate costs less than one that leaves areas out.
         let last = self.0.borrow().as_ref().map(Reading::now);
-        let agreed = last.map_or(early, |it| it.clamp(early, late));
+        let stamped = stamps.iter().min().filter(|_| stamps.len() == clocks.len());
+        let agreed = last
+            .or(stamped.copied())
+            .map_or(early, |it| it.clamp(early, late));
         let widen = |[early, late]: [Timestamp; 2], it: &Timestamp| [early.min(*it), late.max(*it)];
         self.set(agreed, stamps.iter().fold([agreed; 2], widen));
     }
@@ -204,6 +207,23 @@ mod tests {
             10,
             "two-clocks-tie"
         );
+    }
+
+    #[tokio::test]
+    async fn a_new_scheduler_settles_a_tie_by_the_stamps_if_both_replicas_have_one() {
+        for (clocks, stamps) in [
+            ([9, 10], &[10, 10][..]),
+            ([10, 11], &[10, 10]),
+            ([10, 11], &[10, 11]),
+            ([10, 11], &[11]),
+        ] {
+            let time = Time::default();
+            time.read(
+                clocks.map(at).into(),
+                &Vec::from_iter(stamps.iter().copied().map(at)),
+            );
+            assert_eq!(hours(time.now().await), 10, "{clocks:?} {stamps:?}");
+        }
     }
 
     #[tokio::test]
