@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use disk::SimulatedDisk;
 use flexgate_simulation::{Loss, World};
-use registry::Image;
+use registry::{Image, copy_state};
 
-use crate::backups::cycles;
+use crate::backups::{cycles, force_join, restore};
 use crate::damage::remove_replica;
 use crate::members::add_replica;
 use crate::strays::{list_spares, restart_while_only_spares_answer, trial_after};
@@ -79,4 +80,40 @@ fn a_replica_that_slept_through_a_replacement_is_upgraded_with_the_rest() {
         assert!(members.iter().all(|it| serves_within(&mut world, it, LONG)));
         assert_clean(world);
     }
+}
+
+/// Whether a replica that was away catches up, once a backup from before the upgrade is restored.
+fn outlasts_a_restore(is_grown_after_the_backup: bool) -> bool {
+    let mut world = world(88, 3);
+    world.run_cycle().unwrap();
+    unname(&mut world, &REPLICAS[..3]);
+    let backup = SimulatedDisk::new(0);
+    copy_state(world.disk(REPLICAS[0]), &backup).unwrap();
+    REPLICAS[..3].iter().for_each(|name| world.start(name));
+    assert!(serves_within(&mut world, REPLICAS[2], LONG));
+    if is_grown_after_the_backup {
+        add_replica(&mut world, 4).unwrap();
+        world.run_cycle().unwrap();
+        unname(&mut world, &REPLICAS[..4]);
+        REPLICAS[..4].iter().for_each(|name| world.start(name));
+        assert!(serves_within(&mut world, REPLICAS[2], LONG));
+        world.kill(REPLICAS[3], Loss::Wipe);
+    }
+    world.kill(REPLICAS[2], Loss::Unsynced);
+    restore(&mut world, &backup, &REPLICAS[..2]);
+    force_join(&mut world, REPLICAS[0]);
+    assert!(serves_within(&mut world, REPLICAS[1], LONG));
+    world.start(REPLICAS[2]);
+    serves_within(&mut world, REPLICAS[2], LONG)
+}
+
+#[test]
+fn a_backup_from_before_the_upgrade_is_restored_under_the_same_name() {
+    assert!(outlasts_a_restore(false));
+}
+
+#[test]
+#[should_panic = "old-backup-renames-cluster"]
+fn a_backup_from_before_the_upgrade_with_other_members_still_shuts_out_a_replica() {
+    assert!(outlasts_a_restore(true), "old-backup-renames-cluster");
 }
