@@ -16,14 +16,18 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slight-overload-unproven](slight-overload-unproven.md) | 1 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open, but rarer |
 | [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
+| [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
 | [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | open |
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
+| [failed-period-overloads-without-alarm](failed-period-overloads-without-alarm.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
+| [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
+| [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -268,6 +272,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
+| [held-answers-lift-deadline](held-answers-lift-deadline.md) | 2 | fixed |
 | [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
 | [held-up-cycle-takes-older-reading](held-up-cycle-takes-older-reading.md) | 2 | fixed |
 | [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
@@ -351,6 +356,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
+| [restart-in-a-tie-lifts-deadline](restart-in-a-tie-lifts-deadline.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
@@ -408,6 +414,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
+| [accept-installs-future-certificate](accept-installs-future-certificate.md) | 3 | fixed |
 | [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
