@@ -52,6 +52,7 @@ The [docs](../README.md) describe the present.
 | | [simulation](simulation.md) | The seeded simulation |
 | | [audit](audit.md) | An independent audit of the promises |
 | | [leads-area](leads-area.md), [leads-tools](leads-tools.md) | Suspicions that were tried, and what came of each |
+| | [leads-untried](leads-untried.md) | Suspicions that nobody has settled |
 | | [limits](limits.md) | What no fix can lift, and where the manual differs from the brief |
 | | [bugs](bugs/README.md) | Every known bug, with its cause and its fix |
 

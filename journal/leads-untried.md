@@ -1,0 +1,20 @@
+# Leads that nobody has settled
+
+Testers and developers, all models, left these. None has been shown to break a promise on the real programs, and none has a test.
+
+| part | lead | from |
+| --- | --- | --- |
+| Registry | At an upgrade, a trial of an earlier release with the very same numbers is not told apart, if its disk is in a live replica | Reading |
+| | Two empty replicas that each heard another cluster go on ignoring each other once those are gone | Seen once |
+| | At an upgrade, `pass_on_override` may pick an empty replica that hears two names, and so refuses | Reading |
+| | A hung `identity` disk may keep an empty replica out, since `Former::save` waits for it | Reading |
+| | A wiped replica that lists only departed ones asks whether the cluster is formed, which misleads | Seen |
+| Scheduler | On days with a surplus or negative prices, `cost_lower_bound` was 4 to 22% under the cost | Seen |
+| | The stated cost at [the edge of a violation](bugs/slight-overload-unproven.md) can be far from its neighbours' | Seen |
+| | A wide surplus on a large grid may outlast the deadline on few cores | 146 s on two, with no haste |
+| Area | One forecast changes the running row, the next drops it, and a kill comes before `recent-rows` is saved. The older row may come back | Reading |
+| | A future charge row that a fast clock let in may be believed, if one file lacks it and the next repeats it | Reading |
+| | The status holds one alarm, so a failed period's hides a later period's | Reading |
+| | Mended outputs of later periods pass a power flow, but have no proved room for forecast error | Reading |
+| | An area with no flexible device has a standing alarm in the console, for an error of 2.3 kVA | Seen |
+| Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
