@@ -49,7 +49,7 @@ impl Heartbeat {
             let is_waiting = !self.time.is_known() && started.elapsed() >= PATIENCE;
             match answer {
                 Ok((mut health, at)) => {
-                    self.allow_for_delay(&mut health, took).await;
+                    self.allow_for_delay(&mut health, at, took).await;
                     let is_alone = is_waiting || replicas.len() == 1 || health.members.len() == 1;
                     latest.insert(address.clone(), (health, at));
                     latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);
@@ -71,14 +71,16 @@ impl Heartbeat {
     }
 
     /// A slow answer may be as old as it `took`, so it shows a lag only beyond that.
-    async fn allow_for_delay(&self, health: &mut Health, took: Duration) {
+    async fn allow_for_delay(&self, health: &mut Health, at: Instant, took: Duration) {
         if took > ANSWER_LIFE && self.time.is_known() {
             let behind = self.time.now().await.duration_since(health.now);
-            let lag = behind.as_secs_f64() - health.stamps_ahead_s;
-            let delay = Duration::try_from_secs_f64(lag)
-                .unwrap_or_default()
-                .min(took);
-            health.now = health.now.saturating_add(delay).unwrap_or(health.now);
+            let behind = behind.as_secs_f64() - at.elapsed().as_secs_f64();
+            // Each has its own allowance: a clock that was lifted past the time would move it on.
+            let [clock, stamp] = [behind, behind - health.stamps_ahead_s]
+                .map(|it| it.clamp(0.0, took.as_secs_f64()));
+            let lifted = health.now.saturating_add(Duration::from_secs_f64(clock));
+            health.now = lifted.unwrap_or(health.now);
+            health.stamps_ahead_s += stamp - clock;
         }
     }
 
@@ -169,9 +171,31 @@ mod tests {
                 ..Health::default()
             };
             heartbeat
-                .allow_for_delay(&mut health, Duration::from_secs(4))
+                .allow_for_delay(&mut health, Instant::now(), Duration::from_secs(4))
                 .await;
             assert_eq!(health.now, at(taken));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_answer_lifts_neither_its_clock_nor_its_stamp_past_the_time() {
+        let at = |seconds| Timestamp::from_second(seconds).unwrap();
+        let heartbeat = heartbeat();
+        heartbeat.time.read(vec![at(100); 3], &[at(100); 3]);
+        // The stamp is a second behind its clock, or right beside a clock that is fast or slow.
+        for (told, taken) in [
+            ((98, -1.0), (100, 0.0)),
+            ((197, -100.0), (197, -97.0)),
+            ((47, 50.0), (51, 49.0)),
+        ] {
+            let mut health = Health {
+                now: at(told.0),
+                stamps_ahead_s: told.1,
+                ..Health::default()
+            };
+            let took = Duration::from_secs(4);
+            (heartbeat.allow_for_delay(&mut health, Instant::now(), took)).await;
+            assert_eq!((health.now, health.stamps_ahead_s), (at(taken.0), taken.1));
         }
     }
 
