@@ -19,6 +19,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
 | [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | open |
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | open |
+| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | open, but one cause is fixed |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
 | [failed-period-overloads-without-alarm](failed-period-overloads-without-alarm.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
@@ -415,7 +416,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
 | [accept-installs-future-certificate](accept-installs-future-certificate.md) | 3 | fixed |
-| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
@@ -499,6 +499,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
+| [slow-links-close-gate-early](slow-links-close-gate-early.md) | 3 | fixed |
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |

@@ -1,6 +1,6 @@
 # aiming-holds-up-summaries
 
-State: fixed. Rank 3.
+State: open, but one cause is fixed. Rank 3.
 
 - **Found by:** model developers, with several runs of `tests/bugs/history/soak.py` on a few cores.
 - **How it showed:** An area had no summary 20 s after the faults ended (seeds 14, 91110, 91111, 91204 and 91210). Summaries waited up to 26 s behind as many as 160 searches for outputs.
@@ -21,3 +21,5 @@ State: fixed. Rank 3.
 - **Test:** `far_periods_wait_for_a_neighbours_summary_until_the_input_has_settled` and `many_periods_ahead_are_aimed_again_in_order_and_withdrawn_together` in `crates/area/src/station/tests/live.rs`, each seen to fail without its change.
   With the fix, none of the five seeds left an area without a summary. Seed 91111 failed for another cause: its checker killed the areas just as a last schedule was published, and then missed their results.
   The checker now stops the schedulers before it waits for results, and that seed then held.
+- **What remains:** A tester's own load still showed it in 2 of 14 runs, on a debug build with two busy cores and a gate about every 1.2 s. In the one whose logs were kept, two areas fell behind after tie switches, and the last saved its summary 25 s after the faults ended.
+  The wait for `catch_up` may be the cause, but that was not traced. No test in CI shows this part.
