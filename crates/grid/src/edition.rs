@@ -11,8 +11,53 @@ pub enum Edition {
     First,
     /// That of evidence 5, which took a substation's taps on trust, and moved some stores' limits.
     Second,
+    /// That of evidence 6, which passed over controllers and some saved taps.
+    Third,
     #[default]
     Current,
+}
+
+/// What the readers model. By default that is everything: a switch is off only to read files as an
+/// earlier edition did, for its stored proofs. The readers know nothing else of editions.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Meaning {
+    pub edition: Edition,
+    /// Limits on the exchange, on angles, of impedances and of shares, and whatever may hide others.
+    pub stated_limits: bool,
+    /// That the tap changers which feed an area hold its band.
+    pub substations: bool,
+    /// That a column which also scales loads is clipped, not refused, where it is no share.
+    pub loads_excuse_shares: bool,
+    /// The ends and steps of a substation's taps, its switchgear and its idle branches.
+    pub tap_travel: bool,
+    /// Limits of devices that differ with direction, and which plants are firm.
+    pub device_ranges: bool,
+    /// Taps at star points, second taps, uncancelled shifts, and lines onto buses out of service.
+    pub rare_branches: bool,
+    /// Masks in MATPOWER programs, and the checks for slips in a file's text.
+    pub strict_text: bool,
+}
+
+impl Edition {
+    fn meaning(self) -> Meaning {
+        let [second, third] = [Self::Second, Self::Third].map(|since| self >= since);
+        Meaning {
+            edition: self,
+            stated_limits: second,
+            substations: second,
+            loads_excuse_shares: self == Self::Second,
+            tap_travel: third,
+            device_ranges: third,
+            rare_branches: third,
+            strict_text: third,
+        }
+    }
+}
+
+impl Default for Meaning {
+    fn default() -> Self {
+        Edition::Current.meaning()
+    }
 }
 
 /// What a stored proof is worth today.
@@ -28,7 +73,7 @@ pub enum Standing {
 impl AreaFiles {
     /// The day that the files mean under an edition.
     pub fn day_as(&self, edition: Edition, conditions: &Conditions) -> crate::Result<Day> {
-        Area::parse_as(self, edition)?.day(conditions)
+        Area::parse_as(self, edition.meaning())?.day(conditions)
     }
 
     /// Runs `prove` on the day that the files meant under the proof's own `edition`, which alone
@@ -46,7 +91,9 @@ impl AreaFiles {
         }
         let holds = |now: &Day| now.asks_no_more_than(&then) || prove(now).is_ok();
         let standing = match self.day_as(Edition::Current, conditions).ok().filter(holds) {
-            Some(now) if now.has_cautious_limits() => Standing::Understated,
+            Some(now) if edition < Edition::Third && now.has_cautious_limits() => {
+                Standing::Understated
+            }
             Some(now) if edition == Edition::First && now.has_doubted_plants() => {
                 Standing::Understated
             }
@@ -73,10 +120,13 @@ impl Day {
 
     /// Whether whatever was proved of an `earlier` edition's day holds for this one.
     pub fn asks_no_more_than(&self, earlier: &Self) -> bool {
-        // Only the current edition has limits on the exchange hold under forecast error.
+        if earlier.edition >= Edition::Third {
+            return self.substance() == earlier.substance() && self.wiring == earlier.wiring;
+        }
+        // Before the third edition, limits on the exchange didn't hold under forecast error.
         let has_drift =
             self.forecast_error != Default::default() && self.exchange.sides().next().is_some();
-        // Only it leaves room for what fixed devices may lack. With no cap to reach, plants lack nothing.
+        // Nor was there room for what fixed devices may lack. With no cap to reach, plants lack nothing.
         let lacks = |period| self.shortfall_within(period, |_| f64::MIN);
         let has_shortfall = (0..self.periods).flat_map(lacks).any(|it| it > 0.0);
         self.substance() == earlier.substance() && !has_drift && !has_shortfall

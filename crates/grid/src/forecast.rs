@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use crate::error::{Problems, quoted};
 use crate::table::{Row, Table};
 use crate::text::key;
-use crate::{Device, Edition, Error, PERIOD, Profile, Result};
+use crate::{Device, Error, Meaning, PERIOD, Profile, Result};
 
 type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 
@@ -58,12 +58,12 @@ impl Column {
 impl Forecast {
     /// Reads a `profiles.csv`. `file` names it in messages.
     pub fn parse(file: &str, bytes: &[u8]) -> Result<Self> {
-        Self::parse_as(Edition::Current, file, bytes)
+        Self::parse_as(Meaning::default(), file, bytes)
     }
 
-    pub(crate) fn parse_as(edition: Edition, file: &str, bytes: &[u8]) -> Result<Self> {
-        let table = Table::parse_as(edition, file, bytes, &["time"])?;
-        if edition == Edition::Current {
+    pub(crate) fn parse_as(meaning: Meaning, file: &str, bytes: &[u8]) -> Result<Self> {
+        let table = Table::parse_as(meaning, file, bytes, &["time"])?;
+        if meaning.strict_text {
             table.check_titles_by_values(&["time"])?;
         }
         let start = first_time(file, &table)?;

@@ -33,6 +33,7 @@ mod text;
 pub use area::{Area, AreaFiles, Conditions, DEVICE_COLUMNS, ForecastError, Settings, Survey};
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
+use edition::Meaning;
 pub use edition::{Edition, Standing};
 pub use error::{Error, Problem, Result};
 pub use exchange::ExchangeLimits;

@@ -20,7 +20,7 @@ impl Checker<'_> {
     pub fn cut(&self, proven: &ProvenTriangulation, facets: &[Facet]) -> Vec<Facet> {
         // Under the earlier editions, such a limit bound only the setpoint.
         let room = match self.day.edition {
-            Edition::Current => proven.drifts,
+            Edition::Third | Edition::Current => proven.drifts,
             _ => Default::default(),
         };
         let tolerance_mva = (proven.nudge_mva() - FREE_NUDGE_MVA).max(0.0);

@@ -115,7 +115,7 @@ impl<'a> Checker<'a> {
             }
         }
         let band_room = |period| match edition {
-            Edition::Current => day.band_room(period),
+            Edition::Third | Edition::Current => day.band_room(period),
             _ => Default::default(),
         };
         let model = Model::of_edition(day, edition)?;

@@ -169,7 +169,7 @@ impl<'a> Bounder<'a> {
         let base = self.day.network.base_mva;
         let corners = Polygon::within(loose.iter().copied()).0;
         let limits = match self.edition {
-            Edition::Current => &self.day.outer_limits.exchange,
+            Edition::Third | Edition::Current => &self.day.outer_limits.exchange,
             _ => &self.day.exchange,
         };
         let limits = (limits.sides()).map(|(normal, mva)| widen(&(normal, mva / base)));

@@ -23,7 +23,7 @@ pub struct Curbed {
 /// For each period, the stores that are curbed in it.
 pub fn curbed(day: &Day, edition: Edition) -> Vec<Vec<Curbed>> {
     let noise = match edition {
-        Edition::Current => CHARGE_NOISE,
+        Edition::Third | Edition::Current => CHARGE_NOISE,
         _ => 0.0,
     };
     let mut periods = vec![Vec::new(); day.periods];

@@ -6,7 +6,7 @@ use super::shares::Role;
 use super::{Area, Conditions, DEVICES, PROFILES};
 use crate::error::quoted;
 use crate::store::EnergyLimits;
-use crate::{Day, Device, Edition, Error, Kind, Profile, Result, Store, limits};
+use crate::{Day, Device, Error, Kind, Profile, Result, Store, limits};
 
 impl Area {
     /// The area over one cycle's periods.
@@ -29,7 +29,7 @@ impl Area {
             };
             device.stops = profiles.iter().any(is_off);
             // The earlier editions gave it none all day.
-            if device.stops && self.circuit.edition != Edition::Current {
+            if device.stops && !self.circuit.meaning.device_ranges {
                 let planned = device.q_profile.map_or(device.power.im, |_| 0.0);
                 device.q_min = planned.clamp(device.q_min, device.q_max);
                 (device.q_max, device.stops) = (device.q_min, false);
@@ -40,8 +40,8 @@ impl Area {
             let device = &self.devices[own];
             let state = conditions.stores.get(&device.id).unwrap_or(&device.energy);
             // A battery may hold less than it should, and raising its charge would invent energy.
-            let emptiest = match (device.kind, self.circuit.edition) {
-                (Kind::Battery, Edition::Current) => device.energy_min.min(0.0),
+            let emptiest = match (device.kind, self.circuit.meaning.device_ranges) {
+                (Kind::Battery, true) => device.energy_min.min(0.0),
                 _ => device.energy_min,
             };
             let energy = (state / base).clamp(emptiest / base, device.energy_max / base);
@@ -63,7 +63,7 @@ impl Area {
         };
         Ok(Day {
             area: self.settings.id.clone(),
-            edition: self.circuit.edition,
+            edition: self.circuit.meaning.edition,
             start: conditions.start,
             periods: conditions.periods,
             band: self.band(),
@@ -91,9 +91,9 @@ impl Area {
             return Ok(vec![1.0; rows.len()]);
         };
         let values = column.values[rows].iter();
-        Ok(match self.circuit.edition {
-            Edition::Second | Edition::Current => values.map(|&it| role.clip(it)).collect(),
-            Edition::First => values.copied().collect(),
+        Ok(match self.circuit.meaning.stated_limits {
+            true => values.map(|&it| role.clip(it)).collect(),
+            false => values.copied().collect(),
         })
     }
 

@@ -7,7 +7,7 @@ use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::table::{Row, Table, any_number, whole};
 use crate::text::key;
-use crate::{Complex, Device, Edition, Error, Kind, Problem, Profile, Result, limits};
+use crate::{Complex, Device, Error, Kind, Meaning, Problem, Profile, Result, limits};
 
 /// The header of `devices.csv`.
 pub const COLUMNS: [&str; 11] = [
@@ -41,19 +41,19 @@ pub const RARE_COLUMNS: [&str; 9] = [
 /// still find every problem but an unknown bus.
 pub(super) fn read(
     bytes: &[u8],
-    (edition, circuit): (Edition, Option<&Circuit>),
+    (meaning, circuit): (Meaning, Option<&Circuit>),
     devices: &mut Vec<Device>,
     problems: &mut Problems,
     warnings: &mut Vec<Problem>,
 ) {
-    let Some(table) = problems.keep(Table::parse_as(edition, DEVICES, bytes, &COLUMNS[..4])) else {
+    let Some(table) = problems.keep(Table::parse_as(meaning, DEVICES, bytes, &COLUMNS[..4])) else {
         return;
     };
     if problems.keep(check_header(&table)).is_none() {
         return;
     }
     let nodes = circuit.map(Circuit::nodes_by_number);
-    if edition == Edition::Current {
+    if meaning.strict_text {
         problems.keep(check_spelling(&table));
         problems.keep(check_titles(&table, nodes.as_ref()));
         warnings.extend(table.doubtful_titles());
@@ -71,10 +71,10 @@ pub(super) fn read(
         if let Some(kind) = problems.keep(kind(row)) {
             let mut cells = Cells { row, problems };
             let mut device = cells.device(kind, node);
-            if edition == Edition::Current {
+            if meaning.device_ranges {
                 cells.own_ranges(&mut device);
             }
-            if edition >= Edition::Second {
+            if meaning.stated_limits {
                 cells.rare(&mut device);
             }
             devices.push(device);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Area, SETTINGS};
 use crate::circuit::{Energised, Regulation, Scene, Substation};
-use crate::{Complex, Edition, Error, ExchangeLimits, Result};
+use crate::{Complex, Error, ExchangeLimits, Result};
 
 /// The narrowest range of exchange that is accepted, in MW or Mvar: a few times the 1 kVA by which
 /// any exchange may miss.
@@ -20,7 +20,7 @@ impl Area {
         let scene = || self.scene(&states);
         let substation = self.regulation().map(|it| scene().substation(&it));
         if substation.is_none()
-            && self.circuit.edition == Edition::Current
+            && self.circuit.meaning.tap_travel
             && settings.band.is_some()
             && settings.regulated_substation.is_none()
             && self.circuit.links.iter().any(|it| it.changes_taps(0))
@@ -39,7 +39,7 @@ impl Area {
     pub(super) fn regulation(&self) -> Option<Regulation> {
         let (settings, circuit) = (&self.settings, &self.circuit);
         let is_shown = || {
-            circuit.edition >= Edition::Second
+            circuit.meaning.substations
                 && settings.band.is_some()
                 && !self
                     .scene(&circuit.saved_states())

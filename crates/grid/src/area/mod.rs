@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::{
-    Device, Edition, Error, Forecast, Kind, PERIOD_HOURS, Problem, Result, limits, matpower,
+    Device, Error, Forecast, Kind, Meaning, PERIOD_HOURS, Problem, Result, limits, matpower,
     pandapower, read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
@@ -154,15 +154,15 @@ impl Area {
 
     /// Validates the files, and reports every problem at once.
     pub fn parse(files: &AreaFiles) -> Result<Self> {
-        Self::parse_as(files, Edition::Current)
+        Self::parse_as(files, Meaning::default())
     }
 
-    pub(crate) fn parse_as(files: &AreaFiles, edition: Edition) -> Result<Self> {
+    pub(crate) fn parse_as(files: &AreaFiles, meaning: Meaning) -> Result<Self> {
         let network_file = settings::network_file(&files.settings)?;
         let mut problems = Problems::default();
         let settings = problems.keep(Settings::parse(&files.settings));
-        let mut circuit = problems.keep(read_circuit(&network_file, &files.network, edition));
-        let forecast = problems.keep(Forecast::parse_as(edition, PROFILES, &files.profiles));
+        let mut circuit = problems.keep(read_circuit(&network_file, &files.network, meaning));
+        let forecast = problems.keep(Forecast::parse_as(meaning, PROFILES, &files.profiles));
         let mut devices = circuit
             .as_mut()
             .map(|it| std::mem::take(&mut it.devices))
@@ -171,7 +171,7 @@ impl Area {
         if let Some(bytes) = &files.devices {
             devices::read(
                 bytes,
-                (edition, circuit.as_ref()),
+                (meaning, circuit.as_ref()),
                 &mut devices,
                 &mut problems,
                 &mut warnings,
@@ -182,7 +182,7 @@ impl Area {
         }
         let uses = Uses::new(&devices);
         if let Some(forecast) = &forecast {
-            problems.keep(uses.check(forecast, edition));
+            problems.keep(uses.check(forecast, meaning));
         }
         let (Some(settings), Some(circuit), Some(forecast)) = (settings, circuit, forecast) else {
             return Err(problems.into_error());
@@ -201,7 +201,7 @@ impl Area {
     /// The same area with another `profiles.csv`, which saves parsing its network again.
     pub fn with_profiles(&self, profiles: &[u8]) -> Result<Self> {
         let forecast = Forecast::parse(PROFILES, profiles)?;
-        self.uses.check(&forecast, self.circuit.edition)?;
+        self.uses.check(&forecast, self.circuit.meaning)?;
         Ok(Self {
             forecast,
             ..self.clone()
@@ -276,10 +276,10 @@ fn read_devices(folder: &Path) -> Result<Option<Vec<u8>>> {
     }
 }
 
-fn read_circuit(file: &str, bytes: &[u8], edition: Edition) -> Result<Circuit> {
+fn read_circuit(file: &str, bytes: &[u8], meaning: Meaning) -> Result<Circuit> {
     if file.to_lowercase().ends_with(".json") {
-        pandapower::read(file, bytes, edition)
+        pandapower::read(file, bytes, meaning)
     } else {
-        matpower::Case::parse_as(edition, file, bytes)?.circuit(file, edition)
+        matpower::Case::parse_as(meaning, file, bytes)?.circuit(file, meaning)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use super::{DEVICES, PROFILES};
 use crate::error::{Problems, quoted};
-use crate::{Device, Edition, Error, Forecast, Kind, Profile, Result};
+use crate::{Device, Error, Forecast, Kind, Meaning, Profile, Result};
 
 /// A share this far past its range is a forecast's overshoot or an inverter's standby draw. One
 /// further out must be in percent or in MW.
@@ -77,13 +77,12 @@ impl Uses {
     }
 
     /// Each must exist, and hold numbers that suit its role.
-    pub fn check(&self, forecast: &Forecast, edition: Edition) -> Result<()> {
+    pub fn check(&self, forecast: &Forecast, meaning: Meaning) -> Result<()> {
         let mut problems = Problems::default();
-        // The second edition only clipped a column that also scales loads.
         let of_loads = self
             .0
             .iter()
-            .filter(|it| it.1 == Role::Load && edition == Edition::Second);
+            .filter(|it| it.1 == Role::Load && meaning.loads_excuse_shares);
         let factors = of_loads.filter_map(|it| forecast.profile(&it.0).ok()?);
         let factors: HashSet<_> = factors.map(std::ptr::from_ref).collect();
         for (profile, role, device) in &self.0 {
@@ -95,8 +94,7 @@ impl Uses {
                     problems.add(Error::new(DEVICES, place, cause));
                 }
                 (Ok(Some(column)), _, Some(range))
-                    if edition >= Edition::Second
-                        && !factors.contains(&std::ptr::from_ref(column)) =>
+                    if meaning.stated_limits && !factors.contains(&std::ptr::from_ref(column)) =>
                 {
                     problems.keep(forecast.check_share(column, range, device));
                 }

@@ -9,8 +9,8 @@ use crate::circuit::Travel;
 use crate::day::{Load, digest_of};
 use crate::error::quoted;
 use crate::{
-    Complex, Device, Edition, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits,
-    PowerFlow, Profile, Result,
+    Complex, Device, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits, PowerFlow,
+    Profile, Result,
 };
 
 /// An area tries out its switching file alone, and then works with its ties too.
@@ -67,7 +67,7 @@ impl Area {
         })?;
         let (mut loads, mut devices, mut stores) = (Vec::new(), Vec::new(), Vec::new());
         let (mut columns, base) = (Columns::default(), network.base_mva);
-        let is_current = self.circuit.edition == Edition::Current;
+        let has_ranges = self.circuit.meaning.device_ranges;
         for (index, device) in self.devices.iter().enumerate() {
             let is_on = |_: &usize| !conditions.out_of_service.contains(&device.id);
             let Some(bus) = energised.positions[device.node].filter(is_on) else {
@@ -79,11 +79,11 @@ impl Area {
                     bus,
                     power: device.power / base,
                     profiles: [&device.profile, reactive].map(|it| columns.of(it, Role::Load)),
-                    may_fall_short: is_current && !device.is_firm,
+                    may_fall_short: has_ranges && !device.is_firm,
                 });
                 continue;
             }
-            let mut flexible = per_unit(device, bus, base, is_current, &mut columns);
+            let mut flexible = per_unit(device, bus, base, has_ranges, &mut columns);
             if device.kind.is_store() {
                 flexible.store = Some(stores.len());
                 stores.push((devices.len(), index));
@@ -128,7 +128,7 @@ fn per_unit<'a>(
     device: &'a Device,
     bus: usize,
     base: f64,
-    is_current: bool,
+    has_ranges: bool,
     columns: &mut Columns<'a>,
 ) -> Flexible {
     let within = |value: f64, most: f64| value.clamp(-most, most) / base;
@@ -155,9 +155,9 @@ fn per_unit<'a>(
             .q_profile
             .as_ref()
             .map(|it| columns.of(it, Role::Load)),
-        keeps_its_limit: is_current && device.kind == Kind::Chp,
+        keeps_its_limit: has_ranges && device.kind == Kind::Chp,
     };
-    if is_current {
+    if has_ranges {
         let most = flexible.most_active();
         (flexible.p_min, flexible.p_max) = (
             flexible.p_min.clamp(-most, most),

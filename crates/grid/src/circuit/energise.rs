@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::substation::{StandIn, Substation};
 use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Node, is_coupler, order};
-use crate::{Branch, Bus, Complex, Edition, Error, Network, Result, limits};
+use crate::{Branch, Bus, Complex, Error, Network, Result, limits};
 
 pub(crate) struct Energised {
     pub network: Network,
@@ -98,7 +98,7 @@ impl Circuit {
             }
             let highest = if bus == 0 { band[1] } else { buses[bus].v_max };
             let is_overloaded = |end: usize| drawn.ends[end].norm() * highest > branch.limits[end];
-            if self.edition >= Edition::Second && (0..2).any(is_overloaded) {
+            if self.meaning.stated_limits && (0..2).any(is_overloaded) {
                 let cause = "it joins no two buses, yet draws more current than its limit";
                 return Err(Error::new(&self.file, &branch.name, cause));
             }

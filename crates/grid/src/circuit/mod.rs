@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use crate::error::Problems;
 use crate::{
-    Branch, Bus, Complex, Device, Edition, Error, ExchangeLimits, Problem, Result, limits,
+    Branch, Bus, Complex, Device, Error, ExchangeLimits, Meaning, Problem, Result, limits,
 };
 pub(crate) use energise::Energised;
 pub(crate) use substation::{Infeed, Regulation, Scene, Substation, Travel};
@@ -24,7 +24,7 @@ const COUPLER_BASE_MVA: f64 = 100.0;
 #[derive(Debug, Default)]
 pub(crate) struct Circuit {
     pub file: String,
-    pub edition: Edition,
+    pub meaning: Meaning,
     pub base_mva: f64,
     pub interface: usize,
     /// The interface's voltage in the file.
@@ -194,7 +194,7 @@ impl Circuit {
             })?;
             // One that is closed onto a bus out of service still charges from its other end.
             let link = &self.links[row - 1];
-            *state = match closed && link.charges_alone && self.edition == Edition::Current {
+            *state = match closed && link.charges_alone && self.meaning.rare_branches {
                 true => link.ends().map(|node| self.nodes[node].in_service),
                 false => [closed; 2],
             };

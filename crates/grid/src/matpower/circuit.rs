@@ -4,14 +4,14 @@ use super::{BusKind, Case};
 use crate::circuit::{Circuit, Equipment, Link, Node};
 use crate::error::Problems;
 use crate::{
-    Branch, Complex, Device, Edition, Error, ExchangeLimits, Problem, Profile, Result, limits,
+    Branch, Complex, Device, Error, ExchangeLimits, Meaning, Problem, Profile, Result, limits,
 };
 
 /// Of the fields that aren't read, those that hold only costs, or loosen a limit.
 const HARMLESS: [&str; 3] = ["gencost", "N", "softlims"];
 
 impl Case {
-    pub(crate) fn circuit(&self, file: &str, edition: Edition) -> Result<Circuit> {
+    pub(crate) fn circuit(&self, file: &str, meaning: Meaning) -> Result<Circuit> {
         let references: Vec<usize> = (0..self.buses.len())
             .filter(|&at| self.buses[at].kind == BusKind::Reference)
             .collect();
@@ -25,7 +25,7 @@ impl Case {
         let mut problems = Problems::default();
         let mut circuit = Circuit {
             file: file.to_owned(),
-            edition,
+            meaning,
             base_mva: self.base_mva,
             interface,
             setpoint: problems
@@ -37,7 +37,7 @@ impl Case {
         self.add_generators(&mut circuit, &mut problems);
         for (branch, row) in self.branches.iter().zip(1..) {
             let mut link = self.link(branch, row);
-            if edition >= Edition::Second {
+            if meaning.stated_limits {
                 keep_angle(branch, &mut link, &mut circuit);
             }
             circuit.links.push(link);
@@ -52,7 +52,7 @@ impl Case {
         let tables = unread
             .copied()
             .chain(others.map(|it| (&**it, "equipment or limits")));
-        for (name, holds) in tables.filter(|_| edition >= Edition::Second) {
+        for (name, holds) in tables.filter(|_| meaning.stated_limits) {
             let cause = format!(
                 "it may hold {holds}, and isn't modelled. If it doesn't matter, end the file with mpc.{name} = [];"
             );
@@ -90,7 +90,7 @@ impl Case {
                     let cause = "a generator that controls its voltage isn't modelled: make its bus type 1 to fix its output";
                     problems.add(Error::new(&circuit.file, place, cause));
                 }
-                BusKind::Reference if circuit.edition == Edition::First => {}
+                BusKind::Reference if !circuit.meaning.stated_limits => {}
                 BusKind::Reference if !std::mem::replace(&mut has_grid, true) => {
                     let ranges = [
                         [generator.p_min, generator.p_max],

@@ -10,7 +10,7 @@ use super::matrix::{Matrix, Value};
 use super::scanner::{Scanner, Step};
 use crate::error::quoted;
 use crate::table::whole;
-use crate::{Edition, limits};
+use crate::{Meaning, limits};
 
 pub(super) type Variables<'a> = HashMap<&'a str, Value>;
 
@@ -45,7 +45,7 @@ pub(super) type Selection = [Vec<usize>; 2];
 pub(super) struct Evaluator<'a, 'b> {
     pub scanner: &'b mut Scanner<'a>,
     pub variables: &'b Variables<'a>,
-    pub edition: Edition,
+    pub meaning: Meaning,
     /// Numbers computed or copied so far, which bounds both time and memory.
     pub work: &'b mut usize,
 }
@@ -226,9 +226,7 @@ impl Evaluator<'_, '_> {
                 self.spend(argument.size())?;
                 argument.map(function)
             }
-            (None, false)
-                if ["true", "false"].contains(&name) && self.edition == Edition::Current =>
-            {
+            (None, false) if ["true", "false"].contains(&name) && self.meaning.strict_text => {
                 let cells = Matrix::row(constants::number(name).into_iter().collect());
                 Ok(Value::Matrix(Matrix {
                     is_mask: true,

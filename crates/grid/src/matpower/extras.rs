@@ -2,7 +2,7 @@
 
 use super::matrix::Value;
 use super::program::Fields;
-use crate::Edition;
+use crate::Meaning;
 
 /// MATPOWER's own fields, with its results and the bookkeeping of its solvers.
 const OWN: &str = "bus gen branch gencost dcline dclinecost areas if reserves softlims \
@@ -21,10 +21,10 @@ const SWITCHED: [(&str, &[usize]); 2] = [("storage", &[17]), ("switch", &[5, 7])
 const PLANNED: &str = "ne_branch";
 
 /// The names of the tables that may hold equipment or limits, in order.
-pub(super) fn unknown(edition: Edition, fields: &Fields) -> Vec<String> {
+pub(super) fn unknown(meaning: Meaning, fields: &Fields) -> Vec<String> {
     let unknown = fields
         .iter()
-        .filter(|(name, value)| may_matter(edition, name, value));
+        .filter(|(name, value)| may_matter(meaning, name, value));
     let mut names: Vec<String> = unknown.map(|(name, _)| name.clone()).collect();
     names.sort_unstable();
     names
@@ -35,23 +35,23 @@ fn has(list: &str, word: &str) -> bool {
 }
 
 /// `bus_name` and `zone_data` describe, but `zone_limits` and `zone_storage` don't.
-fn describes(edition: Edition, name: &str) -> bool {
+fn describes(meaning: Meaning, name: &str) -> bool {
     let lower = name.to_lowercase();
     let words = || lower.split(['_', '.']);
-    match edition {
-        Edition::Current => {
+    match meaning.strict_text {
+        true => {
             words()
                 .rfind(|it| !has(NEUTRAL, it))
                 .is_some_and(|it| has(DESCRIPTIVE, it))
                 && !words().any(|it| has(LIMITING, it))
         }
-        _ => words().any(|it| has(DESCRIPTIVE, it)),
+        false => words().any(|it| has(DESCRIPTIVE, it)),
     }
 }
 
-fn may_matter(edition: Edition, name: &str, value: &Value) -> bool {
+fn may_matter(meaning: Meaning, name: &str, value: &Value) -> bool {
     let root = name.split('.').next().unwrap_or(name);
-    if has(OWN, root) || root == PLANNED || describes(edition, name) {
+    if has(OWN, root) || root == PLANNED || describes(meaning, name) {
         return false;
     }
     match value {

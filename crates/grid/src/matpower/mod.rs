@@ -10,7 +10,7 @@ mod scanner;
 mod tables;
 mod write;
 
-use crate::{Complex, Edition, Result, TwoPort, limits, text};
+use crate::{Complex, Meaning, Result, TwoPort, limits, text};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Case {
@@ -129,16 +129,16 @@ impl Branch {
 impl Case {
     /// Runs a case file. `file` names it in messages.
     pub fn parse(file: &str, bytes: &[u8]) -> Result<Self> {
-        Self::parse_as(Edition::Current, file, bytes)
+        Self::parse_as(Meaning::default(), file, bytes)
     }
 
-    pub(crate) fn parse_as(edition: Edition, file: &str, bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn parse_as(meaning: Meaning, file: &str, bytes: &[u8]) -> Result<Self> {
         // Published cases have headers in many encodings, and only ASCII carries meaning.
         let fields = program::run(
-            edition,
+            meaning,
             file,
             &text::decode_lossy(file, bytes, limits::MATPOWER_BYTES)?,
         )?;
-        tables::read(edition, file, &fields)
+        tables::read(meaning, file, &fields)
     }
 }

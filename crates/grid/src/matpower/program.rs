@@ -7,7 +7,7 @@ use super::expression::{Evaluator, Selection, Variables};
 use super::matrix::{Matrix, Value};
 use super::scanner::{Scanner, Step};
 use crate::error::quoted;
-use crate::{Edition, Error, Result, limits, text};
+use crate::{Error, Meaning, Result, limits, text};
 
 /// The fields of the structure that the case returns.
 pub(super) type Fields = HashMap<String, Value>;
@@ -15,18 +15,18 @@ pub(super) type Fields = HashMap<String, Value>;
 struct Program<'a> {
     scanner: Scanner<'a>,
     variables: Variables<'a>,
-    edition: Edition,
+    meaning: Meaning,
     work: usize,
     /// The variable that the function returns, once its heading is read.
     output: Option<&'a str>,
     ended: bool,
 }
 
-pub(super) fn run(edition: Edition, file: &str, text: &str) -> Result<Fields> {
+pub(super) fn run(meaning: Meaning, file: &str, text: &str) -> Result<Fields> {
     let mut program = Program {
         scanner: Scanner::new(text),
         variables: Variables::new(),
-        edition,
+        meaning,
         work: 0,
         output: None,
         ended: false,
@@ -71,7 +71,7 @@ impl<'a> Program<'a> {
         Evaluator {
             scanner: &mut self.scanner,
             variables: &self.variables,
-            edition: self.edition,
+            meaning: self.meaning,
             work: &mut self.work,
         }
     }
@@ -207,7 +207,7 @@ impl<'a> Program<'a> {
         let mut evaluator = Evaluator {
             scanner: &mut self.scanner,
             variables: &self.variables,
-            edition: self.edition,
+            meaning: self.meaning,
             work: &mut self.work,
         };
         let selection = evaluator.subscripts(table)?;

@@ -135,7 +135,7 @@ impl Tables<'_> {
     }
 }
 
-pub(super) fn read(edition: crate::Edition, file: &str, fields: &Fields) -> Result<Case> {
+pub(super) fn read(meaning: crate::Meaning, file: &str, fields: &Fields) -> Result<Case> {
     let mut tables = Tables {
         file,
         fields,
@@ -190,7 +190,7 @@ pub(super) fn read(edition: crate::Edition, file: &str, fields: &Fields) -> Resu
         branches,
         dc_lines,
         unread,
-        other_tables: super::extras::unknown(edition, fields),
+        other_tables: super::extras::unknown(meaning, fields),
     })
 }
 

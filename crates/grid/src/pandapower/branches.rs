@@ -5,7 +5,7 @@ use std::f64::consts::TAU;
 use super::json::Row;
 use super::{Reader, Step};
 use crate::circuit::Link;
-use crate::{Branch, Complex, Edition, Result};
+use crate::{Branch, Complex, Result};
 
 /// A closed switch with an impedance has twice as much resistance as reactance.
 const SWITCH_DIRECTION: Complex = Complex::new(2.0, 1.0);
@@ -133,7 +133,7 @@ impl Reader {
             ..plain(row, self.both_ends(row)?, impedance / size)
         };
         // pandapower's optimal power flow takes sn_mva as its rating.
-        if self.circuit.edition >= Edition::Second {
+        if self.circuit.meaning.stated_limits {
             branch.limits = [size; 2];
         }
         self.circuit.links.push(Link::new(branch, [in_service; 2]));

@@ -6,7 +6,7 @@ use super::Reader;
 use super::json::{Row, without_python_words};
 use crate::circuit::Equipment;
 use crate::table::whole;
-use crate::{Edition, Result, limits};
+use crate::{Result, limits};
 
 /// What a saved Python object wraps.
 pub(super) fn inside(value: &Value) -> &Value {
@@ -63,7 +63,7 @@ impl Reader {
             Some("trafo3w") => "t3",
             _ => "",
         };
-        if self.circuit.edition < Edition::Current || !holds_low_side || et.is_empty() {
+        if !self.circuit.meaning.tap_travel || !holds_low_side || et.is_empty() {
             self.warn(
                 row.problem("controllers aren't run, so taps and outputs stay as they were saved"),
             );

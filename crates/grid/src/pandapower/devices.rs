@@ -82,7 +82,7 @@ impl Reader {
     pub(super) fn element(&mut self, row: Row, node: usize) -> Result<()> {
         let plan = power(row, "p_mw", "q_mvar")? * row.number("scaling")? * sign(row);
         let terms = Terms {
-            edition: self.circuit.edition,
+            meaning: self.circuit.meaning,
             power_factor: None,
         };
         let (mut device, warning) =

@@ -2,7 +2,7 @@
 //! stays in the network file or `import` moves it to `devices.csv`.
 
 use super::json::Row;
-use crate::{Complex, Device, Edition, Kind, Problem, Result};
+use crate::{Complex, Device, Kind, Meaning, Problem, Result};
 
 /// How far rounding may take a plan past a limit, as a share of the plan.
 const ROUNDING: f64 = 1e-6;
@@ -20,7 +20,7 @@ pub(super) type Plan = [[f64; 2]; 2];
 /// How elements are read.
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
-    pub edition: Edition,
+    pub meaning: Meaning,
     /// Offers every solar plant, wind plant and store. One that states no reactive limits can go
     /// down to this power factor at full power.
     pub power_factor: Option<f64>,
@@ -149,38 +149,35 @@ impl Terms {
         if row.table.name == "load" {
             return Ok(Kind::Load);
         }
-        let (is_marked, is_current) = (
-            row.is_set("controllable")?,
-            self.edition == Edition::Current,
-        );
+        let (is_marked, has_ranges) = (row.is_set("controllable")?, self.meaning.device_ranges);
         let is_offered = is_marked || self.power_factor.is_some();
         let is_wind = row.text("type").to_lowercase().contains("wind")
             || row.text("type").eq_ignore_ascii_case("wp")
-            || (is_current && is_named(row, WIND));
+            || (has_ranges && is_named(row, WIND));
         Ok(match row.table.name {
             _ if !is_offered => Kind::Load,
             "storage" => Kind::Battery,
             _ if is_wind => Kind::Wind,
             _ if is_named(row, SOLAR) => Kind::Solar,
             _ if !is_marked => Kind::Load,
-            _ if is_current && row.optional("min_p_mw")? > Some(0.0) && is_firm(row) => Kind::Chp,
+            _ if has_ranges && row.optional("min_p_mw")? > Some(0.0) && is_firm(row) => Kind::Chp,
             _ => Kind::Solar,
         })
     }
 
     fn store(self, row: Row, [least, most]: [f64; 2], device: &mut Device) -> Result<()> {
-        let (mut stated, is_current) = (stated(row, "p_mw")?, self.edition == Edition::Current);
+        let (mut stated, has_ranges) = (stated(row, "p_mw")?, self.meaning.device_ranges);
         // SimBench's stores have a bound that would never let them charge, though their profiles do.
         if !row.is_set("controllable")? && !row.text("profile").is_empty() {
             stated[0] = stated[0].filter(|&it| it != 0.0);
         }
         let nulls = match row.optional("sn_mva")? {
             Some(rating) => [-rating, rating],
-            None if is_current => [least.min(0.0), most.max(0.0)],
+            None if has_ranges => [least.min(0.0), most.max(0.0)],
             None => [least, most],
         };
         [device.p_min, device.p_max] = range(stated, nulls);
-        if is_current && !(device.p_min..=device.p_max).contains(&0.0) {
+        if has_ranges && !(device.p_min..=device.p_max).contains(&0.0) {
             return row.refuse(
                 "a store must be able to stand idle, but min_p_mw and max_p_mw leave out 0",
             );
@@ -197,7 +194,7 @@ impl Terms {
             return row.bad_cell("soc_percent", "within 0 and 100");
         }
         device.energy = percent / 100.0 * device.energy_max;
-        if is_current && let Some(figure) = row.optional("efficiency_percent")? {
+        if has_ranges && let Some(figure) = row.optional("efficiency_percent")? {
             // SimBench's column holds a share, whatever its name says.
             device.efficiency = if figure > 1.0 { figure / 100.0 } else { figure };
             if !(0.01..=1.0).contains(&device.efficiency) {

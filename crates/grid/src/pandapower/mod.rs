@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::circuit::{Circuit, Node};
 use crate::error::Problems;
-use crate::{Edition, Error, ExchangeLimits, Problem, Result, limits, text};
+use crate::{Error, ExchangeLimits, Meaning, Problem, Result, limits, text};
 use branches::{IMPEDANCE, LINE, TRAFO, TRAFO3W};
 pub use import::Import;
 use json::{Net, Row};
@@ -68,16 +68,16 @@ struct Reader {
     buses_without_limits: usize,
 }
 
-pub(crate) fn read(file: &str, bytes: &[u8], edition: Edition) -> Result<Circuit> {
+pub(crate) fn read(file: &str, bytes: &[u8], meaning: Meaning) -> Result<Circuit> {
     let text = json::without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
     let net = Net::parse(file, &text)?;
-    if edition >= Edition::Second {
+    if meaning.stated_limits {
         series::refuse_any(&net)?;
     }
-    circuit(&net, edition)
+    circuit(&net, meaning)
 }
 
-fn circuit(net: &Net, edition: Edition) -> Result<Circuit> {
+fn circuit(net: &Net, meaning: Meaning) -> Result<Circuit> {
     let file = net.file;
     let positive = |name: &str| {
         let number = net
@@ -88,7 +88,7 @@ fn circuit(net: &Net, edition: Edition) -> Result<Circuit> {
     };
     let circuit = Circuit {
         file: file.to_owned(),
-        edition,
+        meaning,
         base_mva: positive("sn_mva")?,
         ..Circuit::default()
     };
@@ -201,7 +201,7 @@ impl Reader {
         }
         self.kilovolts[position] = row.positive("vn_kv")?;
         let mut stated = [row.optional("min_vm_pu")?, row.optional("max_vm_pu")?];
-        if self.circuit.edition >= Edition::Second {
+        if self.circuit.meaning.stated_limits {
             stated = [0, 1].map(|end| stated[end].filter(|&it| it != FILLED_VOLTAGE_LIMITS[end]));
         }
         self.buses_without_limits += usize::from(stated.contains(&None));
@@ -215,7 +215,7 @@ impl Reader {
             return Ok(());
         };
         self.external_grids += 1;
-        if self.circuit.edition >= Edition::Second {
+        if self.circuit.meaning.stated_limits {
             let range = |name: &str| {
                 let least = row
                     .bound(&format!("min_{name}"))?

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::Reader;
 use super::json::{Net, Row};
 use crate::circuit::Link;
-use crate::{Complex, Edition, Error, Result};
+use crate::{Complex, Error, Result};
 
 /// How far the phase shifts round a loop may be from cancelling, in radians.
 const PHASE_TOLERANCE: f64 = 1e-9;
@@ -54,7 +54,7 @@ pub(super) fn check(net: &Net, reader: &Reader) -> Result<()> {
         "enforce_p_lims": false, "enforce_q_lims": false, "ac": true, "calculate_voltage_angles": true,
     });
     let options = saved(net);
-    if reader.circuit.edition == Edition::Current
+    if reader.circuit.meaning.rare_branches
         && options["calculate_voltage_angles"].is_null()
         && leaves_shifts_out(net, reader)?
         && matters("calculate_voltage_angles", net, reader)?
@@ -106,7 +106,7 @@ fn matters(option: &str, net: &Net, reader: &Reader) -> Result<bool> {
         "neglect_open_switch_branches" => Ok(links.iter().any(|it| it.closed[0] != it.closed[1])),
         "enforce_p_lims" => any(&devices, &|row| is_clipped(row, "p_mw")),
         "enforce_q_lims" => any(&devices, &|row| is_clipped(row, "q_mvar")),
-        "calculate_voltage_angles" => Ok(reader.circuit.edition >= Edition::Second
+        "calculate_voltage_angles" => Ok(reader.circuit.meaning.stated_limits
             && !shifts_cancel(links, reader.circuit.nodes.len())),
         _ => Ok(true),
     }

@@ -8,7 +8,7 @@ use super::Reader;
 use super::branches::rating_factor;
 use super::json::Row;
 use crate::circuit::{Equipment, Node, Taps};
-use crate::{Branch, Complex, Edition, Result, limits};
+use crate::{Branch, Complex, Result, limits};
 
 const SIDES: [&str; 3] = ["hv", "mv", "lv"];
 const HIGH_KILOVOLTS: f64 = 60.0;
@@ -58,9 +58,9 @@ impl Reader {
             .contains(&Ok(true));
         let is_denied = row.flag("autoTap") == Ok(false);
         let is_high = figure("vn_hv_kv") >= Some(HIGH_KILOVOLTS) && !is_denied;
-        let sets_voltage = match self.circuit.edition {
-            Edition::Current => SIDES.contains(&row.text("tap_side")) && !only_shifts_phase(row),
-            _ => row.text("tap_side") == "hv",
+        let sets_voltage = match self.circuit.meaning.tap_travel {
+            true => SIDES.contains(&row.text("tap_side")) && !only_shifts_phase(row),
+            false => row.text("tap_side") == "hv",
         };
         sets_voltage && figure("tap_min") < figure("tap_max") && (is_marked || is_high)
     }
@@ -84,7 +84,7 @@ impl Reader {
             lacks_angle: false,
         };
         let is_real = least < most && step != Complex::ZERO && !only_shifts_phase(row);
-        (is_real && self.circuit.edition == Edition::Current).then_some(taps)
+        (is_real && self.circuit.meaning.tap_travel).then_some(taps)
     }
 
     /// The same for a winding whose own terminal is at its end `outer`.
@@ -115,8 +115,7 @@ impl Reader {
         );
         let inductive = (whole * whole - real * real).max(0.0).sqrt();
         // Version 2 takes a negative current as capacitive.
-        let is_capacitive =
-            whole < 0.0 && self.is_version_2 && self.circuit.edition >= Edition::Second;
+        let is_capacitive = whole < 0.0 && self.is_version_2 && self.circuit.meaning.stated_limits;
         Ok(Complex::new(
             real,
             if is_capacitive { inductive } else { -inductive },
@@ -144,11 +143,9 @@ impl Reader {
         );
         // Version 2 has no type, and every tap counts. Version 3 has no column for a second
         // tap's type until one is given.
-        let is_current = self.circuit.edition == Edition::Current;
-        let needs_type = is_current
-            && !self.is_version_2
-            && tap == "tap2"
-            && !row.table.has("tap2_phase_shifter");
+        let is_exact = self.circuit.meaning.rare_branches;
+        let needs_type =
+            is_exact && !self.is_version_2 && tap == "tap2" && !row.table.has("tap2_phase_shifter");
         let kind = match (
             row.table.has(&column("changer_type")) || needs_type,
             row.is_set(&column("phase_shifter"))?,
@@ -170,7 +167,7 @@ impl Reader {
                 "step_degree",
                 !at_star_point
                     || figure("step_degree")?.is_some()
-                    || (is_current && self.is_version_2),
+                    || (is_exact && self.is_version_2),
             ),
         ];
         if let Some((missing, _)) = needs.iter().find(|(_, is_given)| !is_given) {
@@ -323,7 +320,7 @@ impl Reader {
             match tap.filter(|&(tapped, _)| tapped == side) {
                 Some((_, factor)) if row.is_set("tap_at_star_point")? => {
                     // Version 2 turns the step half round instead, if it has an angle to turn.
-                    let is_turned = self.is_version_2 && self.circuit.edition == Edition::Current;
+                    let is_turned = self.is_version_2 && self.circuit.meaning.rare_branches;
                     pair.taps[1 - outer] = match (is_turned, row.optional("tap_step_degree")?) {
                         (false, _) => factor.inv(),
                         (true, Some(_)) => 2.0 - factor,
@@ -334,8 +331,7 @@ impl Reader {
                 None => {}
             }
             let taps = self.winding_taps(row, outer, tap.is_some());
-            let has_tap_changer =
-                self.circuit.edition == Edition::Current && self.has_tap_changer(row);
+            let has_tap_changer = self.circuit.meaning.tap_travel && self.has_tap_changer(row);
             let link = self.add_link("t3", row, self.branch(pair), [row.flag("in_service")?; 2])?;
             link.taps = taps.filter(|_| side == row.text("tap_side"));
             if at == 0 {

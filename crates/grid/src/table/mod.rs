@@ -15,7 +15,7 @@ use jiff::Timestamp;
 
 use crate::error::{Problems, quoted};
 use crate::text::key;
-use crate::{Edition, Error, Result, limits, text};
+use crate::{Error, Meaning, Result, limits, text};
 use number::Marks;
 pub(crate) use number::parse as any_number;
 use slips::Slips;
@@ -111,13 +111,13 @@ fn unquoted(cell: &str) -> &str {
 impl Table {
     /// `file` names the table in messages. The `required` names are in lower case.
     pub fn parse(file: &str, bytes: &[u8], required: &[&str]) -> Result<Self> {
-        let table = Self::parse_as(Edition::Current, file, bytes, required)?;
+        let table = Self::parse_as(Meaning::default(), file, bytes, required)?;
         table.check_titles_by_values(required).map(|()| table)
     }
 
     /// The caller must check its titles.
     pub(crate) fn parse_as(
-        edition: Edition,
+        meaning: Meaning,
         file: &str,
         bytes: &[u8],
         required: &[&str],
@@ -169,13 +169,13 @@ impl Table {
             }
         }
         // An id such as 3.1 is no number, and shows no mark.
-        let id = table.column("id").filter(|_| edition == Edition::Current);
+        let id = table.column("id").filter(|_| meaning.strict_text);
         let cells = table.cells.iter().enumerate();
         let cells = cells
             .filter(|(at, _)| Some(at % table.names.len()) != id)
             .map(|it| it.1);
         table.marks = Marks::of(cells, delimiter);
-        if edition == Edition::Current {
+        if meaning.strict_text {
             problems.keep(slips.finish());
         }
         problems.or(table)

@@ -49,7 +49,7 @@ pub fn ends(
     let restate = |(at, branch): (usize, &grid::Branch)| {
         // The earlier editions' bounds took each stand-in's limits as necessary.
         let outer = day.outer_limits.currents.get(&at);
-        let limits = (outer.filter(|_| edition == Edition::Current)).unwrap_or(&branch.limits);
+        let limits = (outer.filter(|_| edition >= Edition::Third)).unwrap_or(&branch.limits);
         let pair = (branch.from.max(branch.to), branch.from.min(branch.to));
         let link = (circuit.links).partition_point(|link| (link.high, link.low) < pair);
         let index = line_of_link[link];

@@ -5,7 +5,7 @@ use super::idle::Idle;
 use super::{Regulation, Scene};
 use crate::circuit::energise::open;
 use crate::circuit::{Equipment, Groups, Link, Taps};
-use crate::{Complex, Edition, Error, Result, limits};
+use crate::{Complex, Error, Result, limits};
 
 /// Each takes a pass over the high side.
 const MOST_BREAKERS: usize = 1000;
@@ -94,7 +94,7 @@ fn rising(taps: Taps, side: usize) -> Taps {
 impl Scene<'_> {
     /// `zone` marks the nodes of the high side.
     pub(super) fn feeds(&self, zone: &[bool], regulation: &Regulation) -> Result<Vec<Feed>> {
-        let is_current = self.circuit.edition == Edition::Current;
+        let has_travel = self.circuit.meaning.tap_travel;
         let is_near = |it: &&Link| zone[it.branch.from] || zone[it.branch.to];
         let shows_taps = self
             .circuit
@@ -106,7 +106,7 @@ impl Scene<'_> {
         for (at, link, high) in self.feeding(zone) {
             let (branch, low) = (&link.branch, 1 - high);
             let feed = match link.equipment {
-                Equipment::Winding { .. } if is_current && high == 0 => {
+                Equipment::Winding { .. } if has_travel && high == 0 => {
                     self.three_windings(at, regulation)?
                 }
                 _ => Feed {
@@ -138,7 +138,7 @@ impl Scene<'_> {
                 true => link.has_taps() || feed.taps.is_some() || !shows_taps,
                 false => link.changes_taps(high),
             };
-            if is_current && !regulates {
+            if has_travel && !regulates {
                 let cause = "it feeds a busbar, but has no on-load tap changer";
                 return Err(self.not_regulated(&branch.name, cause));
             }

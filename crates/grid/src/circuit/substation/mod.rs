@@ -17,7 +17,7 @@ mod travel;
 use std::collections::BTreeMap;
 
 use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Groups};
-use crate::{Branch, Complex, Edition, Error, Result};
+use crate::{Branch, Complex, Error, Result};
 use chain::{Chain, Disc};
 use feeds::Feed;
 use guards::{Allowed, Guard, Positions};
@@ -87,12 +87,12 @@ pub(crate) struct Infeed {
 impl Scene<'_> {
     pub fn substation(&self, regulation: &Regulation) -> Result<Substation> {
         let (circuit, zone) = (self.circuit, self.high_side());
-        let is_current = circuit.edition == Edition::Current;
+        let has_travel = circuit.meaning.tap_travel;
         let mut feeds = self.feeds(&zone, regulation)?;
         let mut substation = Substation::default();
         let mut parts = self.parts(&zone);
         let sections = self.sections(&zone, &feeds, &mut parts)?;
-        if is_current {
+        if has_travel {
             let mut idle = self.idle_branches(&zone, regulation.supply[1])?;
             for (at, _, high) in self.leaving(&zone) {
                 if let Some(spur) = self.spur(&zone, at, high) {
@@ -128,9 +128,9 @@ impl Scene<'_> {
         let lifted = if is_sole { bottom.midpoint(top) } else { top };
         for members in &sections {
             let bank: Vec<&Feed> = members.iter().map(|&it| &feeds[it]).collect();
-            let coupler = self.coupler(&bank, &zone, &leaders).filter(|_| is_current);
+            let coupler = self.coupler(&bank, &zone, &leaders).filter(|_| has_travel);
             self.check_parallel(&bank, coupler.is_none().then_some(&leaders))?;
-            if !is_current {
+            if !has_travel {
                 continue;
             }
             let mut positions = Positions::new(&bank, regulation);

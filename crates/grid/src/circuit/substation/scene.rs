@@ -1,7 +1,7 @@
 //! A circuit under one state of its switches, and what it shows of a substation.
 
 use crate::circuit::{Circuit, Equipment, Groups, Link, is_coupler};
-use crate::{Complex, Edition, Error, Result};
+use crate::{Complex, Error, Result};
 
 pub(crate) struct Scene<'a> {
     pub(super) circuit: &'a Circuit,
@@ -106,8 +106,8 @@ impl<'a> Scene<'a> {
 
     /// For each node, whether it is on the interface's busbar or in its switchgear.
     pub(super) fn high_side(&self) -> Vec<bool> {
-        let is_current = self.circuit.edition == Edition::Current;
-        self.joined(|at| self.circuit.merges(at) || (is_current && self.is_switch(at)))
+        let has_travel = self.circuit.meaning.tap_travel;
+        self.joined(|at| self.circuit.merges(at) || (has_travel && self.is_switch(at)))
     }
 
     /// The parts of the network that only a zone joins to each other.

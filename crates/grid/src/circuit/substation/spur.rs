@@ -7,7 +7,7 @@ use super::Scene;
 use super::idle::Idle;
 use crate::circuit::Equipment;
 use crate::circuit::energise::open;
-use crate::{Complex, Edition, Error, Result};
+use crate::{Complex, Error, Result};
 
 /// A closed link of a spur. It comes after the one that feeds it.
 #[derive(Clone, Copy)]
@@ -40,7 +40,7 @@ impl Scene<'_> {
                 Stretch { link, near, parent }
             }));
         }
-        (self.circuit.edition == Edition::Current).then_some(spur)
+        (self.circuit.meaning.tap_travel).then_some(spur)
     }
 
     /// What a spur draws. Its branches and buses must keep their limits across the `supply`.

@@ -15,7 +15,7 @@ use super::json::{Net, Row, without_python_words};
 use super::series::{self, DRIVEN, Series};
 use crate::circuit::{Circuit, Scene};
 use crate::error::Problems;
-use crate::{AreaFiles, Edition, Problem, Result, limits, text};
+use crate::{AreaFiles, Meaning, Problem, Result, limits, text};
 use devices::Devices;
 use forecast::Profiles;
 
@@ -47,9 +47,12 @@ impl Import {
     pub fn area(&self, file: &str, bytes: &[u8]) -> Result<(AreaFiles, Vec<Problem>)> {
         let text = without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
         let net = Net::parse(file, &text)?;
-        let (circuit, series) = (super::circuit(&net, Edition::Current)?, Series::read(&net)?);
+        let (circuit, series) = (
+            super::circuit(&net, Meaning::default())?,
+            Series::read(&net)?,
+        );
         let terms = Terms {
-            edition: Edition::Current,
+            meaning: Meaning::default(),
             power_factor: self.flexible_power_factor,
         };
         let mut devices = Devices::new(
