@@ -1,10 +1,10 @@
 # half-written-file-believed
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester, from the manual of `0e0760a`.
-- **How it showed:** A file that was written in place could be read half written, and `1.25` taken as `1`.
-- **Cause:** Whatever parsed was taken as whole.
-- **Fix:** Partly. A file that changes in place waits until it has stood for 0.1 s, or for up to 2 s if it ends within a row. What is left: a writer that pauses for longer, or that makes a new file in place. No full fix exists. A list that is cut between rows has the same bytes as a finished shorter one, which the manual says to accept, and any wait that ends can be outlasted by a pause. The system doesn't tell them apart either: a writer may close the file after each row, or keep a finished one open, and nothing shows a writer on another machine. An end mark would refuse every file that is right today. Only renaming or `PUT` is sure.
-- **Cost:** A file that is written in place is noticed up to 2 s later.
-- **Test:** `crates/inbox/tests/inbox.rs`, `a_row_that_is_half_written_in_place_waits_for_its_end`, which failed with the fix taken out. `a_writer_that_pauses_between_rows_is_taken_to_have_finished` shows what is left, and is expected to fail.
+- **How it showed:** A file that was written in place could be read half written: `1.25` was taken as `1`, and a list that was cut between rows lost its outages.
+- **Cause:** Whatever parsed was taken as whole, once it had stood for 0.1 s, or for 2 s if it ended within a row. Any wait that ends can be outlasted by a pause.
+- **Fix:** No wait ends in belief. A file that was written in place is refused while its last line has no end, while it is only the beginning of the one in force, or while a list lacks a row that the one in force has. Such a list's own rows apply beside the lost ones. [The journal](../files-written-in-place.md) has the options, and what nothing can show.
+- **Cost:** To take a row out of a list, rename the file in or send it. An editor that saves in place no longer does.
+- **Test:** `crates/inbox/tests/cut.rs`, which cuts a file at every byte.

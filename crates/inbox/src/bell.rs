@@ -1,4 +1,4 @@
-//! Wakes a thread when a file enters or leaves a folder.
+//! What the kernel tells of files: when one enters or leaves a folder, and whether it is being written.
 //!
 //! Linux allows each user only 128 inotify instances, which a machine of areas would use up. Its
 //! older `F_NOTIFY` has no such limit. That sends a signal, which here goes only to the waiting thread.
@@ -8,16 +8,25 @@ use std::marker::PhantomData;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::time::Duration;
-use std::{mem, ptr, thread};
+use std::{io, mem, ptr, thread};
 
 use libc::c_int;
 
 // From linux/fcntl.h. The libc crate lacks them.
+const F_SETSIG: c_int = 10;
 const F_SETOWN_EX: c_int = 15;
 const F_OWNER_TID: c_int = 0;
 const DN_CREATE: c_int = 4;
 const DN_DELETE: c_int = 8;
 const DN_MULTISHOT: c_int = 1 << 31;
+/// A network's file system refuses a lease for other reasons too.
+const LOCAL: [libc::c_long; 5] = [
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::BTRFS_SUPER_MAGIC,
+    libc::TMPFS_MAGIC,
+    libc::OVERLAYFS_SUPER_MAGIC,
+];
 
 /// Files often come several at a time, and a new one that is written in place is empty at first.
 const PAUSE: Duration = Duration::from_millis(10);
@@ -57,6 +66,29 @@ impl Bell {
         }
         has_rung
     }
+}
+
+/// Whether a process on this machine has the file open for writing. Only its owner is told.
+#[allow(unsafe_code)]
+pub fn has_writer(path: &Path) -> bool {
+    let is_local = |file: &File| {
+        // SAFETY: all zeros is a valid value, which the call fills in.
+        let kind = unsafe {
+            let mut system: libc::statfs = mem::zeroed();
+            libc::fstatfs(file.as_raw_fd(), &mut system);
+            system.f_type
+        };
+        LOCAL.contains(&kind)
+    };
+    File::open(path).ok().filter(is_local).is_some_and(|file| {
+        // SAFETY: the calls take no pointers. The lease ends when the file is closed, and a writer
+        // that comes before that raises only a signal that is ignored.
+        let is_refused = unsafe {
+            libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
+                && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) != 0
+        };
+        is_refused && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+    })
 }
 
 #[allow(unsafe_code)]

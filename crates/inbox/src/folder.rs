@@ -1,18 +1,15 @@
 //! Finding out what a folder holds. What can't be read is never taken as removed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::Metadata;
 use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
 
-use crate::{Absence, File, Files, Reader};
+use crate::entry::{Entry, FINISHING, Identity, Version, identity};
+use crate::{Absence, Arrival, File, Files, Reader};
 
-/// How long a file that was written in place must stand, if it ends as a whole one does.
-pub const STANDING: Duration = Duration::from_millis(100);
-/// How long a writer gets to finish a file, or to replace one that it has removed.
-const FINISHING: Duration = Duration::from_secs(2);
+/// After a longer gap between two looks, as in a pause, the folder was not being watched.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
 
 /// What a folder says.
 #[derive(Clone, Default, PartialEq)]
@@ -23,42 +20,11 @@ pub struct Found {
     pub unreadable: BTreeMap<String, String>,
 }
 
-/// Tells a file from another that has since been given its inode.
-type Identity = (u64, Option<SystemTime>);
-
-fn identity(file: &Metadata) -> Identity {
-    (file.ino(), file.created().ok())
-}
-
-/// Tells whether a file has changed, without reading it.
-type Stamp = (Identity, u64, i64, i64);
-
-fn stamp(file: &Metadata) -> Stamp {
-    (identity(file), file.size(), file.ctime(), file.ctime_nsec())
-}
-
-/// A sender can set any time of modification, but not the time at which the file last changed here.
-fn delivered(file: &Metadata) -> io::Result<SystemTime> {
-    let changed = Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
-    Ok((file.modified()?.min(UNIX_EPOCH + changed)).min(SystemTime::now()))
-}
-
-/// What is known of one name.
-#[derive(Default)]
-struct Entry {
-    /// The last version that was taken as whole.
-    taken: Option<(Stamp, File)>,
-    /// A later one: its stamp, when that was first seen, and when the first such was.
-    unfinished: Option<(Stamp, Instant, Instant)>,
-    /// When it went missing, if this process saw that.
-    removed_at: Option<Instant>,
-    /// Whether something since has suggested an accident.
-    is_accident: bool,
-}
-
 pub struct Folder {
     path: PathBuf,
     identity: Option<Identity>,
+    /// When the last look began, if it could list the folder.
+    looked: Option<SystemTime>,
     entries: BTreeMap<String, Entry>,
 }
 
@@ -67,13 +33,14 @@ impl Folder {
         Self {
             path,
             identity: None,
+            looked: None,
             entries: BTreeMap::new(),
         }
     }
 
     /// Whether a file may be half written, so that it is worth looking again soon.
     pub fn is_unsettled(&self) -> bool {
-        self.entries.values().any(|it| it.unfinished.is_some())
+        self.entries.values().any(Entry::is_unsettled)
     }
 
     /// Reads what has changed, and whatever could not be read before. A file that has been `sent`
@@ -84,7 +51,11 @@ impl Folder {
         in_force: &Files,
         sent: Option<(&str, &File)>,
     ) -> Found {
-        let listing = self.list();
+        let (now, listing) = (SystemTime::now(), self.list());
+        let looked = std::mem::replace(&mut self.looked, listing.is_ok().then_some(now));
+        let is_same = (listing.as_ref()).is_ok_and(|it| self.identity.replace(it.0) == Some(it.0));
+        let gap = looked.and_then(|it| now.duration_since(it).ok());
+        let was_watched = is_same && gap.is_some_and(|it| it < LONGEST_GAP);
         let (mut found, mut missing) = (Found::default(), Vec::new());
         let mut names = BTreeSet::new();
         // One file may name another.
@@ -99,8 +70,17 @@ impl Folder {
                 }
                 let entry = self.entries.entry(name.clone()).or_default();
                 let listed = listing.as_ref().map_err(String::clone);
-                match listed.and_then(|_| entry.read(&self.path.join(&name))) {
-                    Ok(Some(file)) => drop(found.files.insert(name, file)),
+                let (place, before) = ((&*self.path, &*name), in_force.get(&name));
+                let known = entry.taken.as_ref().map(|it| it.file.clone());
+                match listed.and_then(|_| entry.read(reader, place, before)) {
+                    Ok(Some(version)) => {
+                        if known.as_ref() != Some(&version.file) {
+                            let at = version.changed().max(looked.unwrap_or(version.changed()));
+                            let at = at.min(SystemTime::now());
+                            reader.arrived(&name, Arrival { at, was_watched });
+                        }
+                        found.take(name, version, in_force);
+                    }
                     Ok(None) => missing.push(name),
                     Err(cause) => {
                         *entry = Entry::default();
@@ -110,8 +90,7 @@ impl Folder {
             }
         }
         (self.entries).retain(|name, _| names.contains(name) || sent.is_some());
-        if let Ok((identity, others)) = listing {
-            let is_same = self.identity.replace(identity) == Some(identity);
+        if let Ok((_, others)) = listing {
             let others = Vec::from_iter(others.iter().filter(|it| !names.contains(*it)));
             let is_needed = |name: &&String| reader.absence(name) == Absence::Mistaken;
             let is_whole = is_same
@@ -179,62 +158,20 @@ impl Folder {
 }
 
 impl Found {
+    fn take(&mut self, name: String, version: &Version, in_force: &Files) {
+        let mut file = version.file.clone();
+        if let Some(cut) = &version.cut {
+            self.distrust(&name, in_force, cut.cause.clone());
+            let Some(mended) = &cut.mended else { return };
+            file.bytes = mended.clone();
+        }
+        self.files.insert(name, file);
+    }
+
     fn distrust(&mut self, name: &str, in_force: &Files, cause: String) {
         let kept = in_force.get(name).map(|file| (name.into(), file.clone()));
         self.files.extend(kept);
         self.unreadable.insert(name.into(), cause);
-    }
-}
-
-impl Entry {
-    /// The newest version that looks whole, or `None` if there is no such file.
-    fn read(&mut self, path: &Path) -> Result<Option<File>, String> {
-        let name = path.file_name().unwrap_or_default().display();
-        let failed = |error: io::Error| format!("{name}: {error}");
-        let metadata = match path.symlink_metadata() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.unfinished = None;
-                return Ok(None);
-            }
-            Ok(link) if link.is_symlink() => (path.metadata())
-                .map_err(|error| format!("{name}: its link can't be followed: {error}"))?,
-            other => other.map_err(failed)?,
-        };
-        // To open a pipe is to wait for its writer.
-        if !metadata.is_file() {
-            return Err(format!("{name}: it is not a plain file"));
-        }
-        // Stamping before reading means that a write in between is seen by the next look.
-        let (stamp, now) = (stamp(&metadata), Instant::now());
-        (self.removed_at, self.is_accident) = (None, false);
-        if self.taken.as_ref().is_none_or(|it| it.0 != stamp) {
-            let bytes = match grid::read_file(path) {
-                Err(_) if !path.try_exists().map_err(failed)? && !path.is_symlink() => {
-                    return Ok(None);
-                }
-                read => read.map_err(|error| error.to_string())?,
-            };
-            let (since, first) = match self.unfinished.take() {
-                Some((seen, since, first)) => (if seen == stamp { since } else { now }, first),
-                None => (now, now),
-            };
-            if self.may_be_unfinished(stamp, &bytes, now - since) && now - first < FINISHING {
-                self.unfinished = Some((stamp, since, first));
-            } else {
-                let (bytes, delivered) = (bytes.into(), delivered(&metadata).map_err(failed)?);
-                self.taken = Some((stamp, File { bytes, delivered }));
-            }
-        }
-        Ok(self.taken.as_ref().map(|(_, file)| file.clone()))
-    }
-
-    /// A file that is renamed in is whole. One that changes in place is judged by how it ends.
-    fn may_be_unfinished(&self, stamp: Stamp, bytes: &[u8], stood: Duration) -> bool {
-        let ends_row = |bytes: &[u8]| bytes.ends_with(b"\n") || bytes.ends_with(b"\n\0");
-        self.taken.as_ref().is_some_and(|(before, file)| {
-            let is_cut = bytes.is_empty() || ends_row(&file.bytes) && !ends_row(bytes);
-            before.0 == stamp.0 && *file.bytes != *bytes && (is_cut || stood < STANDING)
-        })
     }
 }
 

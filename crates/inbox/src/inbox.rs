@@ -11,7 +11,8 @@ use tokio::sync::watch;
 
 use crate::bell::Bell;
 use crate::draft::Draft;
-use crate::folder::{Folder, Found, STANDING};
+use crate::entry::STANDING;
+use crate::folder::{Folder, Found};
 use crate::saved::Saved;
 use crate::{File, Files, Reader, Snapshot, judge};
 
@@ -78,11 +79,12 @@ impl<R: Reader> Inbox<R> {
                 .inspect_err(|cause| tracing::warn!(cause, "the saved inputs no longer fit")),
             None => Err(format!("{} has not been read", folder.display())),
         };
-        let first = Snapshot {
+        let first = Arc::new(Snapshot {
             files: files.unwrap_or_default(),
             value: value.map(Arc::new),
             refused: Default::default(),
-        };
+        });
+        reader.take(&first);
         let (save_soon, calls) = mpsc::sync_channel(1);
         let inbox = Self {
             path: folder.into(),
@@ -91,7 +93,7 @@ impl<R: Reader> Inbox<R> {
             delivering: Mutex::default(),
             scans: 0.into(),
             is_in_doubt: false.into(),
-            snapshots: watch::Sender::new(first.into()),
+            snapshots: watch::Sender::new(first),
             saved: saved.into(),
             unsaved: watch::Sender::new(None),
             save_soon,
@@ -139,6 +141,7 @@ impl<R: Reader> Inbox<R> {
                         value: snapshot.value.clone(),
                         refused,
                     });
+                    inbox.reader.take(snapshot);
                 });
             } else if polls == LOST_AFTER {
                 inbox.failure.send_replace(Some(stuck()));
@@ -237,7 +240,7 @@ impl<R: Reader> Inbox<R> {
             new.files.insert(name.into(), written);
         }
         scanned.1 = Some(found);
-        self.snapshots.send_replace(new.into());
+        self.publish(new);
         drop((scanned, delivering));
         let synced = std::fs::File::open(&self.path).and_then(|it| it.sync_all());
         synced.map_err(|error| format!("it is in force, but could not be synced: {error}"))?;
@@ -267,6 +270,13 @@ impl<R: Reader> Inbox<R> {
         }
     }
 
+    fn publish(&self, new: Snapshot<R::Value>) {
+        self.snapshots.send_modify(|snapshot| {
+            *snapshot = new.into();
+            self.reader.take(snapshot);
+        });
+    }
+
     fn take_in(&self, (folder, judged): &mut (Folder, Option<Found>)) {
         let (old, none) = (self.snapshot(), Files::new());
         let in_force = old.in_force().map_or(&none, |(files, _)| files);
@@ -291,7 +301,7 @@ impl<R: Reader> Inbox<R> {
                 }
             }
             *judged = Some(found);
-            self.snapshots.send_replace(new.into());
+            self.publish(new);
             self.save_soon.try_send(()).ok();
         }
         self.scans.fetch_add(1, SeqCst);

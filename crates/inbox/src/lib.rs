@@ -6,7 +6,9 @@
 
 pub mod api;
 mod bell;
+mod cut;
 mod draft;
+mod entry;
 mod folder;
 mod inbox;
 mod judge;
@@ -65,6 +67,12 @@ pub trait Reader: Send + Sync + 'static {
 
     fn absence(&self, name: &str) -> Absence;
 
+    /// For a list, the columns that say what a row is about. A file need not have them all. One that
+    /// is written in place must have a row for all that the last one had.
+    fn subject(&self, _name: &str) -> &'static [&'static str] {
+        &[]
+    }
+
     /// Whether a file called `other` was probably meant to be the missing `name`.
     fn is_misnamed(&self, name: &str, other: &str) -> bool {
         is_alike(name, other)
@@ -87,6 +95,39 @@ pub trait Reader: Send + Sync + 'static {
     ) -> Result<(), String> {
         Ok(())
     }
+
+    /// Is told when a file came, before it is judged.
+    fn arrived(&self, _name: &str, _arrival: Arrival) {}
+
+    /// What a new file would replace, if that may have come by another way than this inbox.
+    fn replaced(&self, _name: &str) -> Option<Arc<[u8]>> {
+        None
+    }
+
+    /// Is given every snapshot, in order, just before it is published. It must not block.
+    fn take(&self, _snapshot: &Arc<Snapshot<Self::Value>>) {}
+}
+
+/// How a file came into the folder.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// Whatever date its sender gave it.
+    pub at: SystemTime,
+    /// This process saw the same folder without it a moment before.
+    pub was_watched: bool,
+}
+
+/// What would be in force after `old` if a folder held these files. It needs no disk or thread.
+pub fn accept<R: Reader>(
+    reader: &R,
+    files: &Files,
+    old: &Snapshot<R::Value>,
+) -> Snapshot<R::Value> {
+    let found = folder::Found {
+        files: files.clone(),
+        unreadable: BTreeMap::new(),
+    };
+    judge::accept(reader, &found, |name| !old.refused.contains_key(name), old)
 }
 
 /// The inputs in force.

@@ -251,20 +251,6 @@ fn a_row_that_is_half_written_in_place_waits_for_its_end() {
     assert!(found == (11, vec![]) || began.elapsed() >= Duration::from_secs(2));
 }
 
-#[tokio::test]
-#[should_panic(expected = "half of it is in force")]
-async fn a_writer_that_pauses_between_rows_is_taken_to_have_finished() {
-    let rig = Rig::new();
-    let mut writer = fs::File::create(rig.folder.join("b.csv")).unwrap();
-    std::io::Write::write_all(&mut writer, b"2\n").unwrap();
-    let mut snapshots = rig.inbox.subscribe();
-    let taken = snapshots.wait_for(|it| it.value == Ok(3.into()));
-    assert!(
-        timeout(STUCK, taken).await.is_err(),
-        "half of it is in force"
-    );
-}
-
 #[test]
 fn a_sent_file_is_judged_as_a_dropped_one_and_again_when_asked() {
     let rig = Rig::new();

@@ -91,6 +91,14 @@ impl inbox::Reader for Reader {
         }
     }
 
+    fn subject(&self, name: &str) -> &'static [&'static str] {
+        match name {
+            AreaFiles::DEVICES | OUTAGES => &["id"],
+            SWITCHING => &["branch"],
+            _ => &[],
+        }
+    }
+
     fn is_misnamed(&self, name: &str, other: &str) -> bool {
         match name {
             AreaFiles::DEVICES => AreaFiles::may_hold_devices(other),

@@ -1,0 +1,63 @@
+//! A file that is written in place may have been cut short.
+//!
+//! Nothing tells a writer that has finished from one that has paused or died. So such a file may add
+//! and change rows, but what it leaves out is not believed.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use grid::table::{Cell, Row, Table, Writer};
+
+use crate::Reader;
+
+/// Why a file may be only part of what its writer meant.
+pub struct Cut {
+    pub cause: String,
+    /// For a list: its own rows, and those that it has lost. A new outage must not wait either.
+    pub mended: Option<Arc<[u8]>>,
+}
+
+/// Compares a file that was written in place with the one in force `before` it.
+pub fn find(reader: &impl Reader, name: &str, bytes: &[u8], before: &[u8]) -> Option<Cut> {
+    let cut = |sign: &str, mended| {
+        let cause = format!(
+            "{name}: it was written in place and {sign}, so it may have been cut short. If it is \
+             whole, write it under another name and rename it, or send it to the API"
+        );
+        Some(Cut { cause, mended })
+    };
+    if ends_row(before) && !ends_row(bytes) && !bytes.is_empty() {
+        return cut("its last line has no end", None);
+    }
+    let subject = reader.subject(name);
+    let table = |bytes| (subject.iter()).find_map(|it| Table::parse(name, bytes, &[it]).ok());
+    if let Some((new, old)) = table(bytes).zip(table(before)) {
+        let about = |row: Row| Vec::from_iter(subject.iter().map(|it| row.text(*it).to_owned()));
+        let kept = HashSet::<_>::from_iter(new.rows().map(about));
+        let lost = Vec::from_iter(old.rows().filter(|row| !kept.contains(&about(*row))));
+        let mut first = about(*lost.first()?);
+        first.retain(|cell| !cell.is_empty());
+        let sign = format!("has lost its row for {}", first.join(" ").escape_debug());
+        return cut(&sign, joined(&new, &old, &lost).map(Into::into));
+    }
+    let [bytes, before] = [bytes, before].map(<[u8]>::trim_ascii_end);
+    let is_beginning = bytes.len() < before.len() && before.starts_with(bytes);
+    match is_beginning && !bytes.is_empty() && !reader.absence(name).is_harmless() {
+        true => cut("is only the beginning of the last one", None),
+        false => None,
+    }
+}
+
+fn ends_row(bytes: &[u8]) -> bool {
+    bytes.ends_with(b"\n") || bytes.ends_with(b"\n\0")
+}
+
+/// `None` if their columns differ.
+fn joined(new: &Table, old: &Table, lost: &[Row]) -> Option<Vec<u8>> {
+    let names = Vec::from_iter(new.names().iter().map(String::as_str));
+    let mut csv = Writer::new(Vec::new(), (names == old.names()).then_some(&names)?).ok()?;
+    for row in new.rows().chain(lost.iter().copied()) {
+        (csv.row((0..names.len()).map(|at| Cell::Text(row.text(at))))).ok()?;
+    }
+    csv.finish().ok()
+}

@@ -1,0 +1,151 @@
+//! One name in a folder: what it holds, and whether that is whole.
+
+use std::fs::Metadata;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use crate::bell::has_writer;
+use crate::cut::{self, Cut};
+use crate::{File, Reader};
+
+/// How long a file that was written in place must stand, if it looks whole.
+pub const STANDING: Duration = Duration::from_millis(100);
+/// How long a writer gets to finish a file, or to replace one that it has removed.
+pub const FINISHING: Duration = Duration::from_secs(2);
+
+/// Tells a file from another that has since been given its inode.
+pub type Identity = (u64, Option<SystemTime>);
+
+pub fn identity(file: &Metadata) -> Identity {
+    (file.ino(), file.created().ok())
+}
+
+/// Tells whether a file has changed, without reading it.
+type Stamp = (Identity, u64, SystemTime);
+
+fn stamp(file: &Metadata) -> Stamp {
+    (identity(file), file.size(), changed(file))
+}
+
+/// A sender can set any time of modification, but not the time at which the file last changed here.
+fn changed(file: &Metadata) -> SystemTime {
+    UNIX_EPOCH + Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32)
+}
+
+#[derive(Default)]
+pub struct Entry {
+    /// The last version that was not waited for.
+    pub taken: Option<Version>,
+    /// A later one: its stamp, when that was first seen, and when the first such was.
+    unfinished: Option<(Stamp, Instant, Instant)>,
+    /// When it went missing, if this process saw that.
+    pub removed_at: Option<Instant>,
+    /// Whether something since has suggested an accident.
+    pub is_accident: bool,
+}
+
+pub struct Version {
+    stamp: Stamp,
+    pub file: File,
+    pub cut: Option<Cut>,
+    /// It is in doubt only while its writer has it open, as one may that has just renamed it in.
+    is_held: bool,
+}
+
+impl Version {
+    /// When it was last written, or renamed.
+    pub fn changed(&self) -> SystemTime {
+        self.stamp.2
+    }
+}
+
+impl Entry {
+    pub fn is_unsettled(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    /// The newest version that its writer has had time to finish, or `None` if there is no such file.
+    pub fn read(
+        &mut self,
+        reader: &impl Reader,
+        (folder, name): (&Path, &str),
+        in_force: Option<&File>,
+    ) -> Result<Option<&Version>, String> {
+        let path = &folder.join(name);
+        let failed = |error: io::Error| format!("{name}: {error}");
+        let metadata = match path.symlink_metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.unfinished = None;
+                return Ok(None);
+            }
+            Ok(link) if link.is_symlink() => (path.metadata())
+                .map_err(|error| format!("{name}: its link can't be followed: {error}"))?,
+            other => other.map_err(failed)?,
+        };
+        // To open a pipe is to wait for its writer.
+        if !metadata.is_file() {
+            return Err(format!("{name}: it is not a plain file"));
+        }
+        // Stamping before reading means that a write in between is seen by the next look.
+        let (stamp, now) = (stamp(&metadata), Instant::now());
+        (self.removed_at, self.is_accident) = (None, false);
+        let stands = |it: &Version| it.stamp == stamp && (!it.is_held || has_writer(path));
+        if self.taken.as_ref().is_some_and(stands) {
+            return Ok(self.taken.as_ref());
+        }
+        let bytes = match grid::read_file(path) {
+            Err(_) if !path.try_exists().map_err(failed)? && !path.is_symlink() => return Ok(None),
+            read => read.map_err(|error| error.to_string())?,
+        };
+        let modified = metadata.modified().map_err(failed)?;
+        let file = File {
+            bytes: bytes.into(),
+            delivered: modified.min(stamp.2).min(SystemTime::now()),
+        };
+        let unfinished = self.unfinished.take();
+        let same = self.taken.as_mut().filter(|it| it.stamp.0 == stamp.0);
+        // To rename a file, or to set its date or its mode, is to say that it is finished.
+        let is_sealed = modified != stamp.2;
+        if let Some(touched) = same.filter(|it| it.file.bytes == file.bytes && !it.is_held) {
+            (touched.stamp, touched.file) = (stamp, file);
+            touched.cut.take_if(|_| is_sealed);
+            return Ok(self.taken.as_ref());
+        }
+        let last = (unfinished.map(|it| it.0)).filter(|it| *it != stamp);
+        let is_rewritten = match last.or(self.taken.as_ref().map(|it| it.stamp)) {
+            Some(last) => last.0 == stamp.0 && last != stamp,
+            // After a restart: it was there already when the one in force was written.
+            None => (stamp.0.1.zip(in_force))
+                .is_some_and(|(made, it)| (made..=modified).contains(&it.delivered)),
+        };
+        let own = in_force.map(|it| it.bytes.clone());
+        let may_be_cut = !is_sealed && own.as_ref() != Some(&file.bytes);
+        let before = reader.replaced(name).or(own).filter(|_| may_be_cut);
+        let cut = before.and_then(|it| cut::find(reader, name, &file.bytes, &it));
+        // A writer may have finished since the file was read.
+        let has_grown = || path.metadata().is_ok_and(|it| it.size() != stamp.1);
+        let cut = cut.filter(|_| is_rewritten || has_writer(path) || has_grown());
+        let (since, first) = match unfinished {
+            Some((seen, since, first)) => (if seen == stamp { since } else { now }, first),
+            None => (now, now),
+        };
+        let is_moving = is_rewritten && (file.bytes.is_empty() || now - since < STANDING);
+        if (cut.is_some() || is_moving) && now - first < FINISHING && self.taken.is_some() {
+            self.unfinished = Some((stamp, since, first));
+            // It stays known as one that is written in place.
+            if let Some(taken) = self.taken.as_mut().filter(|_| is_rewritten) {
+                taken.stamp.0 = stamp.0;
+            }
+        } else {
+            self.taken = Some(Version {
+                stamp,
+                file,
+                is_held: cut.is_some() && !is_rewritten,
+                cut,
+            });
+        }
+        Ok(self.taken.as_ref())
+    }
+}
