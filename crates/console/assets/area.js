@@ -25,7 +25,7 @@ export async function area(query, memory) {
     ]),
     el("div", { class: "bad" }, data.troubles.length ? list(data.troubles.map((text) => `⚠ ${text}`)) : null),
     el("p", {}, caption(query, data)),
-    el("div", { id: "charts", class: "stack" }, drawn ?? nothing("It has saved no summary.")),
+    el("div", { id: "charts", class: "stack" }, drawn ?? nothing(data.versions.length ? `No summary of it was scheduled in cycle ${data.cycle}.` : "It has saved no summary.")),
     el("div", { class: "columns" }, versions(query, data.versions), results(data.reports)),
     timeline(query, data),
   ];
@@ -72,7 +72,8 @@ async function charts(query, { version, scheduled, cycle }, memory) {
       { class: "charts" },
       image("region", "The certified set, its outer bound, the plan and the setpoint"),
       image("day", "The range of MW in each period, with the plan and the schedule"),
-      scheduled ? image("energy", "The energy that the schedule uses") : null,
+      drawn.energy && image("energy", "The share of the stores' headroom that the schedule uses"),
+      drawn.stored && image("stored", "The MWh that the stores could still give and take"),
     ),
   ];
 }

@@ -19,7 +19,7 @@ const EVENTS_LISTED: u32 = 40;
 #[derive(Deserialize)]
 pub struct Selection {
     id: String,
-    /// Default: the one that the cycle's schedule named, or else the newest.
+    /// Default: the one that the cycle's schedule named, or with no `cycle` the newest.
     version: Option<u64>,
     /// Default: the version's, or else the last to end.
     cycle: Option<u64>,
@@ -48,6 +48,7 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
     let version = match (chosen, named) {
         (Some(chosen), _) => Some(chosen),
         (None, Some(number)) => Some(find(client, id, &versions, number, Some(cycle)).await?),
+        (None, None) if asked.cycle.is_some() => None,
         (None, None) => versions.last().cloned(),
     };
     let fallback = part.as_ref().and_then(|part| {

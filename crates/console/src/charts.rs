@@ -32,7 +32,7 @@ struct Drawn {
     summary: Summary,
     setpoints: Vec<Vec<f64>>,
     day: Chart,
-    energy: Chart,
+    energy: [Chart; 2],
 }
 
 /// The last few, so that moving between periods fetches nothing.
@@ -44,13 +44,16 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
     let (summary, setpoints) = (&drawn.summary, &drawn.setpoints);
     let index = asked.period.min(summary.periods.len() - 1);
     let region = tokio::task::block_in_place(|| plot::region(summary, index, setpoints));
+    let unless_empty = |it: &Chart| (!it.series.is_empty()).then(|| it.marking(index).to_string());
+    let [shares, mwh] = drawn.energy.each_ref().map(unless_empty);
     Ok(Json(json!({
         "start": summary.periods[index].start,
         "plan": summary.periods[index].plan,
         "setpoint": setpoints.get(index),
         "region": region.to_string(),
         "day": drawn.day.marking(index).to_string(),
-        "energy": drawn.energy.marking(index).to_string(),
+        "energy": shares,
+        "stored": mwh,
     })))
 }
 

@@ -68,14 +68,21 @@ pub fn day(summary: &Summary, setpoints: &[Vec<f64>]) -> Chart {
     chart
 }
 
-/// What a schedule gives each of the summary's further columns.
-pub fn energy(summary: &Summary, setpoints: &[Vec<f64>]) -> Chart {
-    let mut chart = over_time(summary, "energy used", "Share of the stores' headroom");
+/// What a schedule gives each of the summary's further columns: the shares, and those in MWh.
+pub fn energy(summary: &Summary, setpoints: &[Vec<f64>]) -> [Chart; 2] {
+    let mut charts = [
+        over_time(
+            summary,
+            "use of the stores",
+            "Share of the stores' headroom",
+        ),
+        over_time(summary, "energy and room left", "At least this much (MWh)"),
+    ];
     let names = summary.periods.iter().map(|period| &period.columns[2..]);
     let mut names: Vec<_> = names.flatten().collect();
     names.sort();
     names.dedup();
-    for (index, name) in names.into_iter().enumerate() {
+    for name in names {
         let values = summary
             .periods
             .iter()
@@ -83,9 +90,10 @@ pub fn energy(summary: &Summary, setpoints: &[Vec<f64>]) -> Chart {
             .map(|(period, point)| {
                 Some(point[period.columns.iter().position(|column| column == name)?])
             });
-        chart.add(name, line(index), steps(values));
+        let chart = &mut charts[usize::from(name.ends_with("_mwh"))];
+        chart.add(name, line(chart.series.len()), steps(values));
     }
-    chart
+    charts
 }
 
 /// [`region`] beside [`day`].
