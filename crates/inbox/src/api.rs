@@ -100,8 +100,10 @@ async fn deliver<R: Reader>(
     extract::Path(name): extract::Path<String>,
     body: Bytes,
 ) -> (StatusCode, String) {
-    match tokio::task::spawn_blocking(move || inbox.deliver(&name, &body)).await {
-        Ok(Ok(())) => (StatusCode::OK, "accepted\n".into()),
+    let deliver = move || (inbox.deliver(&name, &body)).map(|()| inbox.reader().confirm(&name));
+    match tokio::task::spawn_blocking(deliver).await {
+        Ok(Ok(Ok(()))) => (StatusCode::OK, "accepted\n".into()),
+        Ok(Ok(Err(cause))) => (StatusCode::ACCEPTED, format!("{cause}\n")),
         Ok(Err(cause)) => (StatusCode::UNPROCESSABLE_ENTITY, format!("{cause}\n")),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
     }

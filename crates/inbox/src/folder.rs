@@ -25,6 +25,7 @@ pub struct Folder {
     identity: Option<Identity>,
     /// When the last look began, if it could list the folder.
     looked: Option<SystemTime>,
+    replaced_at: Option<Instant>,
     entries: BTreeMap<String, Entry>,
 }
 
@@ -34,6 +35,7 @@ impl Folder {
             path,
             identity: None,
             looked: None,
+            replaced_at: None,
             entries: BTreeMap::new(),
         }
     }
@@ -53,9 +55,14 @@ impl Folder {
     ) -> Found {
         let (now, listing) = (SystemTime::now(), self.list());
         let looked = std::mem::replace(&mut self.looked, listing.is_ok().then_some(now));
+        let is_first = self.identity.is_none();
         let is_same = (listing.as_ref()).is_ok_and(|it| self.identity.replace(it.0) == Some(it.0));
         let gap = looked.and_then(|it| now.duration_since(it).ok());
-        let was_watched = is_same && gap.is_some_and(|it| it < LONGEST_GAP);
+        if !is_same && !is_first {
+            self.replaced_at = Some(Instant::now());
+        }
+        let is_filling = (self.replaced_at).is_some_and(|it| it.elapsed() < FINISHING);
+        let was_watched = is_same && !is_filling && gap.is_some_and(|it| it < LONGEST_GAP);
         let (mut found, mut missing) = (Found::default(), Vec::new());
         let mut names = BTreeSet::new();
         // One file may name another.
@@ -77,7 +84,7 @@ impl Folder {
                         if known.as_ref() != Some(&version.file) {
                             let at = version.changed().max(looked.unwrap_or(version.changed()));
                             let at = at.min(SystemTime::now());
-                            reader.arrived(&name, Arrival { at, was_watched });
+                            reader.arrived(&name, &version.file, Arrival { at, was_watched });
                         }
                         found.take(name, version, in_force);
                     }

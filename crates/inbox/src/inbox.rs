@@ -14,7 +14,7 @@ use crate::draft::Draft;
 use crate::entry::STANDING;
 use crate::folder::{Folder, Found};
 use crate::saved::Saved;
-use crate::{File, Files, Reader, Snapshot, judge};
+use crate::{Arrival, File, Files, Reader, Snapshot, judge};
 
 /// How often every file is looked at regardless, in case one was written in place or over a network.
 const POLL: Duration = Duration::from_millis(400);
@@ -219,6 +219,11 @@ impl<R: Reader> Inbox<R> {
             bytes: bytes.into(),
             delivered: SystemTime::now(),
         };
+        let sent = Arrival {
+            at: file.delivered,
+            was_watched: true,
+        };
+        self.reader.arrived(name, &file, sent);
         // It may name other files than the one that it replaces does.
         let in_force = old.in_force().map(|it| it.0.clone()).unwrap_or_default();
         let mut found = scanned.0.look(&self.reader, &in_force, Some((name, &file)));
@@ -236,6 +241,7 @@ impl<R: Reader> Inbox<R> {
             .files
             .remove(name);
         if let Some(written) = written.filter(|it| it.bytes == file.bytes) {
+            self.reader.arrived(name, &written, sent);
             found.files.insert(name.into(), written.clone());
             new.files.insert(name.into(), written);
         }
@@ -265,7 +271,7 @@ impl<R: Reader> Inbox<R> {
     /// Call when [`Reader::admit`] may have changed its mind. It blocks.
     pub fn judge_again(self: &Arc<Self>) {
         self.is_in_doubt.store(true, SeqCst);
-        if !self.snapshot().refused.is_empty() {
+        if self.snapshot().has_refusal() {
             self.scan();
         }
     }
@@ -281,7 +287,7 @@ impl<R: Reader> Inbox<R> {
         let (old, none) = (self.snapshot(), Files::new());
         let in_force = old.in_force().map_or(&none, |(files, _)| files);
         let found = folder.look(&self.reader, in_force, None);
-        let is_in_doubt = self.is_in_doubt.swap(false, SeqCst) && !old.refused.is_empty();
+        let is_in_doubt = self.is_in_doubt.swap(false, SeqCst) && old.has_refusal();
         if is_in_doubt || judged.as_ref() != Some(&found) || old.refused.contains_key(WHOLE_FOLDER)
         {
             let before = judged.take().unwrap_or_default().files;

@@ -97,11 +97,16 @@ pub trait Reader: Send + Sync + 'static {
     }
 
     /// Is told when a file came, before it is judged.
-    fn arrived(&self, _name: &str, _arrival: Arrival) {}
+    fn arrived(&self, _name: &str, _file: &File, _arrival: Arrival) {}
 
     /// What a new file would replace, if that may have come by another way than this inbox.
     fn replaced(&self, _name: &str) -> Option<Arc<[u8]>> {
         None
+    }
+
+    /// Waits a while for a sent file to have its full effect. An error says why it has not yet.
+    fn confirm(&self, _name: &str) -> Result<(), String> {
+        Ok(())
     }
 
     /// Is given every snapshot, in order, just before it is published. It must not block.
@@ -113,7 +118,7 @@ pub trait Reader: Send + Sync + 'static {
 pub struct Arrival {
     /// Whatever date its sender gave it.
     pub at: SystemTime,
-    /// This process saw the same folder without it a moment before.
+    /// It was sent, or this process saw the folder without it a moment before.
     pub was_watched: bool,
 }
 
@@ -141,6 +146,10 @@ pub struct Snapshot<T> {
 }
 
 impl<T> Snapshot<T> {
+    fn has_refusal(&self) -> bool {
+        self.value.is_err() || !self.refused.is_empty()
+    }
+
     fn in_force(&self) -> Option<(&Files, &T)> {
         Some((&self.files, self.value.as_deref().ok()?))
     }

@@ -15,5 +15,7 @@ pub fn verify(
     _cells: impl Fn(usize) -> Option<Cells> + Sync,
     _progress: impl Fn() + Sync,
 ) -> Result<(), Refused> {
-    Err(Refused::Malformed("the verifier confirms nothing yet".into()))
+    Err(Refused::Malformed(
+        "the verifier confirms nothing yet".into(),
+    ))
 }
