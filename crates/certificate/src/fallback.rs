@@ -3,13 +3,12 @@
 use grid::{Complex, Day, Period, narrow};
 use num_complex::Complex32;
 
+use crate::failure::ROUNDING;
 use crate::peaks::highest_peak;
 use crate::physics::{Model, Prover, Unproven};
 use crate::polygon::dot;
 use crate::{ALLOWED_MISS, Failure};
 
-/// How far rounding may take a device, a store, a voltage or a loading past its limit, per unit.
-const ROUNDING: f64 = 1e-7;
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
 

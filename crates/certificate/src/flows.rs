@@ -5,6 +5,8 @@ use std::array::from_fn;
 use grid::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*, transposed};
 use grid::{Complex, Day, Excess, Period};
 
+use crate::failure::{ALLOWED_MISS, ROUNDING};
+
 pub const LANES: usize = C64s::LANES;
 /// The complex numbers in one vector.
 const TILE: usize = LANES / 2;
@@ -14,6 +16,16 @@ const TOLERANCE: f64 = 1e-9;
 /// A period, and every flexible device's output in it.
 pub type Case<'a> = (&'a Period, &'a [Complex]);
 type Exchanges = [Option<Complex>; LANES];
+
+/// Why a power flow refuses some outputs.
+pub enum Breach {
+    /// A limit of the network, by name.
+    Network(String),
+    /// A limit on the exchange, and how far it is passed, in MVA.
+    Exchange(String, f64),
+    /// How far the exchange is from its setpoint, in MVA.
+    Miss(f64),
+}
 
 /// Each lane starts from its last solution.
 pub struct Flows<'a> {
@@ -72,6 +84,37 @@ impl<'a> Flows<'a> {
                 self.injections[bus].accumulate(output);
             }
         }
+    }
+
+    /// Whether each case keeps every limit of the network and the exchange, and makes its setpoint.
+    /// Each of those comes with its declared tolerance, in MVA.
+    ///
+    /// If plants give less than they are `asked`, within the stated error, the exchange may rise by that.
+    pub fn judge(
+        &mut self,
+        given: &[Case],
+        asked: Option<&[Case]>,
+        setpoints: &[(Complex, f64)],
+    ) -> Vec<Result<(), Breach>> {
+        let (day, aimed) = (self.day, asked.map(|it| self.solve(it)));
+        let (made, worst) = (self.solve(given), self.worst_limits());
+        let judge = |lane: usize| {
+            let Some((made, aimed)) = made[lane].zip(aimed.unwrap_or(made)[lane]) else {
+                return Err(Breach::Network("voltage collapse".into()));
+            };
+            let (setpoint, tolerance) = setpoints[lane];
+            let ((beyond, side), miss) = (day.exchange.worst(made), (aimed - setpoint).norm());
+            if worst[lane].amount > ROUNDING {
+                Err(Breach::Network(day.network.describe(worst[lane].limit)))
+            } else if beyond > ALLOWED_MISS {
+                Err(Breach::Exchange(day.exchange.describe(side), beyond))
+            } else if miss > ALLOWED_MISS + tolerance {
+                Err(Breach::Miss(miss))
+            } else {
+                Ok(())
+            }
+        };
+        (0..given.len()).map(judge).collect()
     }
 
     /// The limit that each solved lane keeps worst.

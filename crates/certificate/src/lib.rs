@@ -1,4 +1,4 @@
-//! Proves a region, and turns a setpoint into device outputs.
+//! Proves a region, and judges device outputs.
 //!
 //! The proof has three parts. [`physics`] proves that blends of witnesses keep the network's
 //! limits. The [`Triangulation`] proves that those blends reach every point within the facets. The energy
@@ -7,14 +7,14 @@
 
 mod checker;
 mod decoder;
-mod dispatch;
+mod devices;
 mod energy;
 mod evidence;
 mod exact;
+mod failure;
 mod fallback;
 mod figures;
 mod first;
-mod fit;
 mod flows;
 mod frame;
 pub mod outer;
@@ -31,18 +31,18 @@ use summary::{Encoded, Summary};
 pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenTriangulation, Stage, least_use,
 };
-use decoder::Decoder;
-pub use dispatch::{
-    ALLOWED_MISS, Carried, Failure, Refusal, complete, dispatch, dispatch_at, verify, verify_while,
-};
+pub use decoder::Decoder;
+pub use devices::{Devices, Spent, lawful};
 pub use energy::{
-    Accounts, Classes, Headroom, MOST_CLASSES, MOST_POLES, PerClass, PerPole, covers,
+    Accounts, Classes, Headroom, MOST_CLASSES, MOST_POLES, POLES, PerClass, PerPole, USE, covers,
 };
-pub use evidence::Evidence;
+pub use evidence::{Evidence, Page};
+pub use failure::{ALLOWED_MISS, Failure};
 pub use fallback::{Dispatch, Judge, holds};
 pub use figures::Rates;
-pub use fit::fit_stores;
+pub use flows::{Breach, Case, Flows, LANES};
 pub use frame::{Frame, Leeway, Patterns};
+pub use packed::{Packed, Unpacked};
 pub use recheck::check;
 pub use spool::Spool;
 pub use summary::polygon;

@@ -54,7 +54,7 @@ impl Recent {
 
 /// A reader may borrow the bundles, as `&Bytes`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Packed<B = ByteBuf> {
+pub struct Packed<B = ByteBuf> {
     /// Each witness's role, number of ends and nudge.
     heads: Vec<(Role, u8, [f32; 2])>,
     /// Of all witnesses' ends in turn: each column's tag, and then the new columns' bytes.
@@ -182,7 +182,7 @@ fn unpack(bytes: &[u8], count: usize) -> Option<Vec<Column>> {
 }
 
 /// Unpacks each bundle when one of its witnesses is first asked for.
-pub(crate) struct Unpacked<B> {
+pub struct Unpacked<B> {
     packed: Packed<B>,
     columns: Vec<OnceCell<Option<Vec<Column>>>>,
     devices: usize,

@@ -5,7 +5,8 @@
 
 use certificate::physics::Prover;
 use certificate::polygon::Polygon;
-use certificate::{Certified, Checker, complete, verify};
+use certificate::{Certified, Checker};
+use dispatcher::{complete, verify};
 use flexgate_summariser::{Settings, WarmStart, summarise};
 use grid::{Area, Conditions, Day, ForecastError};
 

@@ -5,7 +5,8 @@
 use std::error::Error;
 use std::time::Instant;
 
-use certificate::{Spool, check, complete, dispatch, verify};
+use certificate::{Spool, check};
+use dispatcher::{complete, dispatch, verify};
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Conditions};
 use summary::Summary;

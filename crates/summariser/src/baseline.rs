@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use certificate::{Checker, fit_stores};
+use certificate::Checker;
+use dispatcher::fit_stores;
 use grid::Limit;
 use tracer::{Goal, Pull, Status, Task};
 

@@ -3,7 +3,8 @@
 //! A set is convex, so a linear program finds whatever it holds. That costs a whole summary, so it
 //! is the last thing to try before a refusal.
 
-use certificate::{Carried, Certified, Checker, Dispatch, complete, verify, verify_while};
+use certificate::{Certified, Checker, Dispatch};
+use dispatcher::{Carried, complete, verify, verify_while};
 use grid::{Complex, Day, ExchangeLimits};
 use summary::Summary;
 use tracer::{End, Status, Witness};

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use certificate::physics::Prover;
-use certificate::{Checker, Frame, Headroom, Role, fit_stores};
+use certificate::{Checker, Frame, Headroom, Role};
+use dispatcher::fit_stores;
 use grid::{Day, Kind, Store};
 use tracer::{Goal, Pull, Task};
 

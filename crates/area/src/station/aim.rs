@@ -3,7 +3,8 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use certificate::{ALLOWED_MISS, Carried, Dispatch, Failure};
+use certificate::{ALLOWED_MISS, Dispatch, Failure};
+use dispatcher::Carried;
 use grid::{Complex, Day, Store};
 
 use super::first::{self, First, Grade};
@@ -142,7 +143,7 @@ pub fn carry(
 ) -> Found {
     let setpoints = &schedule.delivery.part.setpoints;
     let carried =
-        (schedule.evidence.as_ref()).map(|it| certificate::verify_while(day, it, setpoints));
+        (schedule.evidence.as_ref()).map(|it| dispatcher::verify_while(day, it, setpoints));
     if schedule.duty == Duty::Watch {
         let carried = carried.map(|it| it.failure);
         let without_proof = || search(day, schedule, Carried::default(), None, false).failure;

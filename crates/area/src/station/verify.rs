@@ -60,7 +60,7 @@ impl Station {
         let (first, later) = match &evidence {
             None => (First::hold(&day, exchange, None), Vec::new()),
             Some(evidence) => {
-                match aim::split(certificate::verify_while(&day, evidence, setpoints)) {
+                match aim::split(dispatcher::verify_while(&day, evidence, setpoints)) {
                     (
                         Some(blend),
                         Found {
@@ -154,7 +154,7 @@ impl Station {
         }
         let gains = gain::of_outputs(&case.day, &first.dispatch.middle);
         let day = self.rest_of(case, true, Some(&gains));
-        match certificate::verify(&day, evidence, setpoints) {
+        match dispatcher::verify(&day, evidence, setpoints) {
             Ok(_) => Ok(first),
             Err(failure) => Err(Unheld {
                 failure: failure.into(),

@@ -29,7 +29,6 @@ const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 pub struct Evidence {
     edition: Edition,
     pub(crate) summary: Digest,
-    /// The id of each flexible device, and its index among the stores.
     pub(crate) devices: Vec<(String, Option<usize>)>,
     /// `None` if its pages are of version 4, and each has its own.
     patterns: Option<Patterns>,
@@ -45,7 +44,7 @@ type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Page<B = ByteBuf> {
+pub struct Page<B = ByteBuf> {
     pub frame: Frame,
     pub witnesses: Packed<B>,
     pub triangulation: Triangulation,
@@ -77,11 +76,11 @@ impl<'a, B: Deserialize<'a>> Page<B> {
 
 impl Page {
     /// One that [`Self::store`] wrote, with no patterns in its frame. `None` if it is lost or damaged.
-    pub fn load(blob: &Blob) -> Option<Self> {
+    pub(crate) fn load(blob: &Blob) -> Option<Self> {
         Self::decode(&blob.read()?, Some(&Patterns::default()), true)
     }
 
-    pub fn store(&self, spool: &Spool) -> Blob {
+    pub(crate) fn store(&self, spool: &Spool) -> Blob {
         let room = Vec::with_capacity(self.witnesses.size() * 3 / 2);
         let bytes = postcard::to_extend(&(self, &self.hints), room);
         spool.put(bytes.expect("a vector accepts any bytes"))
@@ -110,8 +109,29 @@ impl Evidence {
         }
     }
 
+    /// That of the summary that it proves.
+    pub fn digest(&self) -> Digest {
+        self.summary
+    }
+
+    /// The id of each flexible device, and its index among the stores.
+    pub fn devices(&self) -> &[(String, Option<usize>)] {
+        &self.devices
+    }
+
+    pub fn periods(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// The same with only its first page, to follow that period's setpoint with.
+    pub fn first_period(&self) -> Self {
+        let mut first = self.clone();
+        first.pages.truncate(1);
+        first
+    }
+
     /// Whether a period's proof held plants below their forecast, and so left no room for them to lack any.
-    pub(crate) fn is_firm(&self, period: usize) -> bool {
+    pub fn is_firm(&self, period: usize) -> bool {
         self.firm.get(period) == Some(&true)
     }
 
@@ -121,12 +141,12 @@ impl Evidence {
     }
 
     /// Whether its proof held plants below their forecast, as that of version 4 did.
-    pub(crate) fn is_held_firm(&self) -> bool {
+    pub fn is_held_firm(&self) -> bool {
         self.edition == Edition::First
     }
 
     /// Whether the day has the proof's devices, and as many periods.
-    pub(crate) fn is_for(&self, day: &Day) -> bool {
+    pub fn is_for(&self, day: &Day) -> bool {
         let now = day.devices.iter().map(|device| (&device.id, &device.store));
         self.pages.len() == day.periods
             && now.eq(self.devices.iter().map(|(id, store)| (id, store)))
@@ -139,7 +159,7 @@ impl Evidence {
     }
 
     /// The same with no hints, and with its witnesses left in `buffer`.
-    pub(crate) fn page_in<'a>(
+    pub fn page_in<'a>(
         &'a self,
         period: usize,
         buffer: &'a mut Vec<u8>,

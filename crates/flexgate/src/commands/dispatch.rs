@@ -31,7 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if voltages.is_empty() {
         voltages.push(day.middle_voltage());
     }
-    let outputs = certificate::dispatch_at(&day, &summary, &evidence, &exchanges, &voltages)?;
+    let outputs = dispatcher::dispatch_at(&day, &summary, &evidence, &exchanges, &voltages)?;
     write_outputs(&args.out, &day, &outputs)
         .with_context(|| format!("can't write {}", args.out.display()))
 }

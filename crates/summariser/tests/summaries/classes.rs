@@ -1,6 +1,7 @@
 //! Classes of store: what they offer, and how they last from cycle to cycle.
 
-use certificate::{Spool, complete, verify};
+use certificate::Spool;
+use dispatcher::{complete, verify};
 use flexgate_summariser::{Run, Settings, WarmStart};
 use grid::{Area, Conditions, Day, PERIOD, PERIOD_HOURS};
 use rand::{Rng, SeedableRng};

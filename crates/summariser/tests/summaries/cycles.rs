@@ -1,6 +1,7 @@
 //! From one cycle to the next: reusing periods, and verifying against an area that has changed.
 
-use certificate::{Certified, Spool, check, complete, dispatch, verify};
+use certificate::{Certified, Spool, check};
+use dispatcher::{complete, dispatch, verify};
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Complex, Conditions, Day};
 use rand::SeedableRng;

@@ -1,6 +1,6 @@
 //! Batteries that must end the day with some charge.
 
-use certificate::{complete, verify};
+use dispatcher::{complete, verify};
 use grid::{Area, Conditions};
 use summary::columns::Layout;
 use synthetic::{Fleet, Options};

@@ -1,6 +1,7 @@
 //! Areas that have a safe day, and so must get a summary that is worth having.
 
-use certificate::{Certified, Evidence, check, complete, dispatch};
+use certificate::{Certified, Evidence, check};
+use dispatcher::{complete, dispatch};
 use flexgate_summariser::hold;
 use grid::testing::newton;
 use grid::{Area, Complex, Conditions, Day};

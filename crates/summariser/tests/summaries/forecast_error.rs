@@ -1,6 +1,7 @@
 //! What an area gains by stating how far its forecasts may be off.
 
-use certificate::{check, complete, dispatch, verify};
+use certificate::check;
+use dispatcher::{complete, dispatch, verify};
 use grid::AreaFiles;
 use grid::testing::newton;
 

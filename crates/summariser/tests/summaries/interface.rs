@@ -1,7 +1,8 @@
 //! Limits on the exchange itself, a regulated substation, and a plant with a minimum output.
 
 use certificate::polygon::Polygon;
-use certificate::{Certified, Spool, check, complete, dispatch, verify, verify_while};
+use certificate::{Certified, Spool, check};
+use dispatcher::{complete, dispatch, verify, verify_while};
 use flexgate_summariser::{Run, hold};
 use grid::testing::newton;
 use grid::{Complex, Day};
@@ -92,7 +93,7 @@ fn a_limit_that_is_newer_than_the_summary_stops_a_dispatch_and_a_fallback() {
     let (summary, evidence) = (certified.summary(), certified.evidence());
     let mut series: Vec<[f64; 2]> = summary.periods.iter().map(|it| it.plan).collect();
     assert!(series[8][0] < -1.0);
-    let setpoints = certificate::complete(summary, &series).unwrap();
+    let setpoints = dispatcher::complete(summary, &series).unwrap();
     verify(&free, evidence, &setpoints).unwrap();
     let failure = verify(&day, evidence, &setpoints).unwrap_err();
     assert!(

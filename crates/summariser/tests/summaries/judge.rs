@@ -1,7 +1,8 @@
 //! Draws series from the edge of a summary's set, and replays their dispatches against every limit.
 
+use certificate::Certified;
 use certificate::polygon::Polygon;
-use certificate::{Certified, complete, dispatch};
+use dispatcher::{complete, dispatch};
 use flexgate_summariser::{Error, Settings, WarmStart, summarise};
 use grid::testing::newton;
 use grid::{Complex, Day};
@@ -100,13 +101,13 @@ pub fn assert_safe(day: &Day, certified: &Certified, series: u64) {
         let outputs = dispatch(day, summary, evidence, &exchanges, voltage)
             .unwrap_or_else(|error| panic!("{place}: {error}"));
         replay(day, summary, &exchanges, &outputs, voltage);
-        let outputs = certificate::verify(day, evidence, &setpoints)
+        let outputs = dispatcher::verify(day, evidence, &setpoints)
             .unwrap_or_else(|error| panic!("{place}: {error}"));
         replay(day, summary, &exchanges, &outputs, day.middle_voltage());
         // What a running area asks of its first period must not refuse what the summary proves.
         let first = certificate::Dispatch {
             middle: outputs[0].clone(),
-            ends: certificate::verify_while(day, evidence, &setpoints).ends,
+            ends: dispatcher::verify_while(day, evidence, &setpoints).ends,
         };
         let kept = certificate::Judge::new(day).keeps(&first);
         kept.unwrap_or_else(|error| panic!("{place}: {error}"));

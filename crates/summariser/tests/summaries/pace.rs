@@ -1,6 +1,7 @@
 //! How fast the poles move the stores, and how soon those are level.
 
-use certificate::{Certified, complete, verify};
+use certificate::Certified;
+use dispatcher::{complete, verify};
 use grid::{Area, Conditions, PERIOD_HOURS};
 
 use crate::feeder::{self, PERIODS};

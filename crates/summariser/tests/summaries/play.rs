@@ -1,6 +1,7 @@
 //! Stores that must give at the band's low end and take at its high end.
 
-use certificate::{Accounts, Frame, Spool, covers, dispatch};
+use certificate::{Accounts, Frame, Spool, covers};
+use dispatcher::dispatch;
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::Day;
 

@@ -2,7 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use certificate::{Refusal, check, complete, dispatch};
+use certificate::check;
+use dispatcher::{Refusal, complete, dispatch};
 use flexgate_summariser::{Error, Settings, WarmStart, summarise};
 use grid::testing::random_day;
 use summary::Quality;
@@ -82,7 +83,7 @@ fn a_plan_that_the_network_carries_is_in_the_set_and_uses_almost_no_energy() {
             .zip(&plans)
             .all(|(setpoint, plan)| (setpoint[0] - plan[0]).hypot(setpoint[1] - plan[1]) < 1e-6)
     );
-    let outputs = certificate::verify(&day, certified.evidence(), &setpoints).unwrap();
+    let outputs = dispatcher::verify(&day, certified.evidence(), &setpoints).unwrap();
     for store in &day.stores {
         let off_plan = |(outputs, &plan): (&Vec<grid::Complex>, _)| {
             store.drain(outputs[store.device].re) - store.drain(plan)

@@ -1,6 +1,6 @@
 //! `dispatch` gives outputs for every certified exchange, though regulated busbars share it.
 
-use certificate::{complete, dispatch_at};
+use dispatcher::{complete, dispatch_at};
 use grid::{Area, AreaFiles, Complex, Conditions, Day};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

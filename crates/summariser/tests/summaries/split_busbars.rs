@@ -1,6 +1,6 @@
 //! Busbars that nothing joins each stand anywhere in the band, and the set holds all the same.
 
-use certificate::{Refusal, dispatch_at};
+use dispatcher::{Refusal, dispatch_at};
 use grid::testing::newton;
 use grid::{Complex, Day};
 use rand::SeedableRng;

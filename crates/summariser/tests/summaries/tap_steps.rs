@@ -1,6 +1,7 @@
 //! Some tap keeps each busbar in the band, though its power may follow its voltage.
 
-use certificate::{Certified, Dispatch, Judge, Refusal, dispatch_at};
+use certificate::{Certified, Dispatch, Judge};
+use dispatcher::{Refusal, dispatch_at};
 use flexgate_summariser::{hold, hold_singly};
 use grid::{Area, AreaFiles, Complex, Conditions, Day};
 use rand::SeedableRng;
@@ -189,7 +190,7 @@ fn a_running_area_has_outputs_that_pass_for_every_setpoint() {
         for seed in 0..100 {
             let setpoints = on_the_edge(certified.summary(), &mut ChaCha8Rng::seed_from_u64(seed));
             let exchange = [setpoints[0][0], setpoints[0][1]];
-            let mut carried = certificate::verify_while(&day, certified.evidence(), &setpoints);
+            let mut carried = dispatcher::verify_while(&day, certified.evidence(), &setpoints);
             let (middle, ends) = (carried.outputs.remove(0), carried.ends);
             let holds = |dispatch: Dispatch| judge.holds(&dispatch, exchange);
             let by_blend =

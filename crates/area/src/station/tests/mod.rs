@@ -195,7 +195,7 @@ impl Rig {
         let case = station.input(&now).await.study.unwrap().day;
         let proof = station.summarise(&case, None).await.unwrap();
         let summary = summary::Summary::decode(&proof.summary).unwrap();
-        let setpoints = certificate::complete(&summary, &[[p_mw, 0.0]; 2]).unwrap();
+        let setpoints = dispatcher::complete(&summary, &[[p_mw, 0.0]; 2]).unwrap();
         let basis = Basis::Summary {
             version: 1,
             digest: Digest::of(&proof.summary),

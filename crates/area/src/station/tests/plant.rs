@@ -336,7 +336,7 @@ impl Plant {
         let summary = summary::Summary::decode(&proof.summary).unwrap();
         let later = (series.len()..PERIODS).map(|it| summary.periods[it].plan);
         let wanted = Vec::from_iter(series.iter().map(|&it| [it, 0.0]).chain(later));
-        let Some(setpoints) = certificate::complete(&summary, &wanted) else {
+        let Some(setpoints) = dispatcher::complete(&summary, &wanted) else {
             return self.fallback(p_mw);
         };
         let (digest, quality) = (Digest::of(&proof.summary), Quality::Full);

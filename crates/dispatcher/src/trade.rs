@@ -1,8 +1,9 @@
 //! A busbar that shares the exchange may draw more at the bottom of the band than at its top. That
 //! widens each step of its taps, which must still not jump over the band.
 
-use super::Failure;
-use super::follow::Course;
+use certificate::Failure;
+
+use crate::follow::Course;
 
 impl Course<'_> {
     /// Follows the series with each busbar in turn at both ends of the band, and the others where

@@ -1,10 +1,13 @@
-//! From setpoints to device outputs. Every answer is checked by a full AC power flow.
+//! From setpoints to device outputs.
+//!
+//! None of this search is trusted. Every answer is held to the devices' limits by
+//! [`certificate::Devices`], and judged by a full AC power flow in [`certificate::Flows`].
 
 mod anchors;
 mod blender;
 mod columns;
-mod devices;
 mod ends;
+mod fit;
 mod follow;
 mod lane;
 mod mend;
@@ -14,17 +17,13 @@ mod trade;
 mod trim;
 
 pub use columns::complete;
+pub use fit::fit_stores;
 
+use certificate::{ALLOWED_MISS, Evidence, Failure};
 use grid::{Complex, Day};
 use summary::{Digest, Summary};
 
 use self::follow::Course;
-use crate::Evidence;
-
-/// How far the exchange may miss, beyond any declared tolerance. In MVA.
-pub const ALLOWED_MISS: f64 = 1e-3;
-/// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
-const ROUNDING: f64 = 1e-7;
 
 /// Each period's output of each of the day's flexible devices, per unit.
 type Outputs = Vec<Vec<Complex>>;
@@ -43,16 +42,6 @@ impl Carried {
     fn whole(self) -> Result<Outputs, Failure> {
         self.failure.map_or(Ok(self.outputs), Err)
     }
-}
-
-/// Why an area can't follow its setpoints.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("period {period} can't be carried because of {limit}")]
-pub struct Failure {
-    pub period: usize,
-    pub limit: String,
-    /// How far the exchange would have to move for the area to carry it.
-    pub shortfall_mw: f64,
 }
 
 /// Why a series of exchanges gets no dispatch.
@@ -98,7 +87,7 @@ pub fn dispatch_at(
     exchanges: &[[f64; 2]],
     voltages: &[f64],
 ) -> Result<Outputs, Refusal> {
-    if summary.validate().is_err() || Digest::of(&summary.encode()) != evidence.summary {
+    if summary.validate().is_err() || Digest::of(&summary.encode()) != evidence.digest() {
         return Err(Refusal::OtherSummary);
     }
     let (found, expected) = (exchanges.len(), summary.periods.len());
@@ -155,7 +144,7 @@ pub fn dispatch_at(
     };
     let mut outputs = follow(course);
     // Only blends have the proof's room for forecast error, so nothing else will do while it holds.
-    if outputs.is_err() && crate::check(day, summary.clone(), evidence.clone()).is_err() {
+    if outputs.is_err() && certificate::check(day, summary.clone(), evidence.clone()).is_err() {
         course.mends = true;
         outputs = follow(course);
     }
@@ -176,8 +165,8 @@ pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> C
         setpoint.len() >= 2 && setpoint.iter().all(|value| value.is_finite())
     };
     let whole = setpoints.iter().take_while(is_whole).count();
-    if [whole, setpoints.len(), evidence.pages.len()] != [day.periods; 3] {
-        let period = whole.min(evidence.pages.len()).min(day.periods);
+    if [whole, setpoints.len(), evidence.periods()] != [day.periods; 3] {
+        let period = whole.min(evidence.periods()).min(day.periods);
         let failure = Failure {
             period,
             limit: "a setpoint that doesn't fit the summary".into(),
@@ -202,4 +191,10 @@ pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> C
         mends: false,
     };
     course.follow(&exchanges)
+}
+
+/// The same for the first period alone, whatever becomes of the rest.
+pub fn verify_first(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
+    let first = setpoints.get(..1).unwrap_or_default();
+    verify_while(&day.first_period(), &evidence.first_period(), first)
 }

@@ -1,15 +1,14 @@
 //! Follows a series of setpoints through the day, and judges each period by a power flow.
 
+use certificate::{ALLOWED_MISS, Breach, Devices, Evidence, Failure, Flows, LANES, Spent};
 use grid::{Complex, Day};
 
-use super::blender::{self, Opened, Stand};
-use super::devices::{Devices, Spent};
-use super::lane::{self, Lane};
-use super::mend::Mender;
-use super::trim::Anchor;
-use super::{ALLOWED_MISS, Carried, Failure, Outputs, ROUNDING};
-use crate::flows::{Flows, LANES};
-use crate::{Evidence, fit_stores};
+use crate::blender::{self, Opened, Stand};
+use crate::fit_stores;
+use crate::lane::{self, Lane};
+use crate::mend::Mender;
+use crate::trim::Anchor;
+use crate::{Carried, Outputs};
 
 const REACH: &str = "the reach of its devices";
 
@@ -196,7 +195,10 @@ impl Course<'_> {
                     lane.outputs[store.device].re = power;
                 }
             }
-            let spent = devices.keep_limits(first, &mut lanes);
+            let spent = devices.keep_limits(
+                first,
+                &mut Vec::from_iter(lanes.iter_mut().map(Lane::case_mut)),
+            );
             self.settle(first, (&mut lanes, spent), flows, exchanges, done)
         })
     }
@@ -210,39 +212,30 @@ impl Course<'_> {
         exchanges: &[[f64; 2]],
         done: &mut Try,
     ) -> Result<(), Failure> {
-        let day = self.day;
-        let aimed = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
-        let mut made = aimed;
-        if self.overlooked > 0.0 {
+        let asked = (self.overlooked > 0.0).then(|| {
+            let asked = Vec::from_iter(lanes.iter().map(|it| it.outputs.clone()));
             for (period, lane) in (first..).zip(&mut *lanes) {
-                for (output, most) in lane.outputs.iter_mut().zip(day.period(period).p_max) {
+                for (output, most) in lane.outputs.iter_mut().zip(self.day.period(period).p_max) {
                     output.re = output.re.min(most);
                 }
             }
-            made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
-        }
-        let results = aimed
-            .into_iter()
-            .zip(made)
-            .zip(flows.worst_limits())
-            .zip(spent);
-        for ((period, lane), (((aimed, made), worst), spent)) in (first..).zip(lanes).zip(results) {
+            asked
+        });
+        let asked = (asked.as_ref())
+            .map(|all| Vec::from_iter(lanes.iter().zip(all).map(|it| (it.0.figures, &it.1[..]))));
+        let setpoints = (exchanges[first..].iter().zip(&*lanes))
+            .map(|(&[p, q], lane)| (Complex::new(p, q), lane.tolerance_mva()));
+        let given = Vec::from_iter(lanes.iter().map(Lane::case));
+        let verdicts = flows.judge(&given, asked.as_deref(), &Vec::from_iter(setpoints));
+        let results = verdicts.into_iter().zip(spent);
+        for ((period, lane), (verdict, spent)) in (first..).zip(lanes).zip(results) {
             done.was_held |= spent != Ok(None);
-            let (spent, [p, q]) = (spent?, exchanges[period]);
-            let miss = made
-                .and(aimed)
-                .map(|aimed| (aimed - Complex::new(p, q)).norm());
-            let (beyond, side) = day.exchange.worst(made.unwrap_or_default());
-            let (limit, shortfall_mw) = match miss {
-                None => ("voltage collapse".into(), lane.retreat()),
-                Some(_) if worst.amount > ROUNDING => {
-                    (day.network.describe(worst.limit), lane.retreat())
-                }
-                Some(_) if beyond > ALLOWED_MISS => (day.exchange.describe(side), beyond),
-                Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => {
-                    (spent.unwrap_or_else(|| REACH.into()), miss)
-                }
-                Some(_) => {
+            let spent = spent?;
+            let (limit, shortfall_mw) = match verdict {
+                Err(Breach::Network(limit)) => (limit, lane.retreat()),
+                Err(Breach::Exchange(limit, beyond)) => (limit, beyond),
+                Err(Breach::Miss(miss)) => (spent.unwrap_or_else(|| REACH.into()), miss),
+                Ok(()) => {
                     if period == 0 {
                         done.ends = self.ends(lane);
                     }
@@ -266,7 +259,7 @@ impl Course<'_> {
         self.aim(0, |first, mut lanes, flows| {
             for (period, lane) in (first..).zip(lanes.chunks_mut(1)) {
                 let (before, blend) = (devices.clone(), lane[0].outputs.clone());
-                let spent = devices.keep_limits(period, lane);
+                let spent = devices.keep_limits(period, &mut [lane[0].case_mut()]);
                 let Err(failure) = self.settle(period, (lane, spent), flows, exchanges, done)
                 else {
                     continue;
@@ -289,8 +282,8 @@ impl Course<'_> {
                 let mended = across.flatten().or_else(|| mender.mend(&blend));
                 lane[0].outputs = mended.ok_or(failure)?;
                 devices = before;
-                devices.spend(&lane[0].outputs);
-                self.settle(period, (lane, vec![Ok(None)]), flows, exchanges, done)?;
+                let spent = devices.keep_limits(period, &mut [(&figures, &mut lane[0].outputs)]);
+                self.settle(period, (lane, spent), flows, exchanges, done)?;
             }
             Ok(())
         })

@@ -3,14 +3,13 @@
 //! No limit of the network belongs to two busbars, so the proof holds where each has a blend of its
 //! own. Aiming one blend for all of them can move far more power between busbars than it misses by.
 
+use certificate::polygon::{cross, dot};
+use certificate::{Flows, LANES, Triangulation};
 use grid::{Complex, Day, Period};
 
-use super::blender::Blender;
-use super::lane::FINE_MISS;
-use super::search::Spot;
-use crate::Triangulation;
-use crate::flows::{Flows, LANES};
-use crate::polygon::{cross, dot};
+use crate::blender::Blender;
+use crate::lane::FINE_MISS;
+use crate::search::Spot;
 
 const MOST_STEPS: usize = 40;
 /// A step moves the devices by at most this many times what it takes out.

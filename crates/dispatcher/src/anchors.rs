@@ -1,16 +1,16 @@
-//! Chooses the periods in which `dispatch` keeps one blend across the band, and [trims](super::trim) it.
+//! Chooses the periods in which `dispatch` keeps one blend across the band, and [trims](crate::trim) it.
 //!
 //! The choice doesn't depend on the voltages that are asked for. So the outputs at one voltage and
 //! at another are those whose tap steps were judged together.
 
+use certificate::Flows;
 use grid::{Complex, Day, Period};
 
-use super::blender::{self, Opened, Stand};
-use super::follow::Course;
-use super::lane::{self, Lane, TRIMMED_MISS};
-use super::search::Spot;
-use super::trim::{Anchor, Freedom};
-use crate::flows::Flows;
+use crate::blender::{self, Opened, Stand};
+use crate::follow::Course;
+use crate::lane::{self, Lane, TRIMMED_MISS};
+use crate::search::Spot;
+use crate::trim::{Anchor, Freedom};
 
 /// Voltages at which some busbar is at an end of the band.
 struct Extreme {

@@ -1,8 +1,7 @@
 //! Fits a day of store outputs to the stores' limits, as a taut string.
 
+use certificate::power_range;
 use grid::{Day, Store};
-
-use crate::power_range;
 
 /// Changes each store's outputs as little as its power and energy limits need. `outputs` has every
 /// store's for each period, and `give` says how readily a period's may change.

@@ -1,9 +1,10 @@
 //! Finds values for a summary's further columns, given only a series of exchanges.
 
+use certificate::{POLES, USE};
+
 use summary::Summary;
 
-use super::rows::Rows;
-use crate::energy::{POLES, USE};
+use crate::rows::Rows;
 
 /// Among equally near series, prefer the one that moves the stores least.
 const THRIFT: f64 = 1e-6;

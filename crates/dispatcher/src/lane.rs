@@ -1,15 +1,14 @@
 //! Searches each period's triangulation for the blend that makes its setpoint, with a period in each lane.
 
+use certificate::{
+    ALLOWED_MISS, Case, FREE_NUDGE_MVA, Flows, LANES, POLES, PerPole, USE, power_range,
+};
 use grid::{Complex, Day, Period};
 
-use super::ALLOWED_MISS;
-use super::blender::{Blender, Opened, Stand};
-use super::mend::Mender;
-use super::search::{self, Spot, Surface};
-use super::trim::{Anchor, Freedom, Trim};
-use crate::energy::{POLES, PerPole, USE};
-use crate::flows::{Case, Flows, LANES};
-use crate::{FREE_NUDGE_MVA, power_range};
+use crate::blender::{Blender, Opened, Stand};
+use crate::mend::Mender;
+use crate::search::{self, Spot, Surface};
+use crate::trim::{Anchor, Freedom, Trim};
 
 /// The search stops at this miss, in MVA.
 pub const FINE_MISS: f64 = 8e-5;
@@ -107,6 +106,10 @@ impl<'a> Lane<'a> {
 
     pub fn case(&self) -> Case<'_> {
         (self.figures, &self.outputs)
+    }
+
+    pub fn case_mut(&mut self) -> (&Period, &mut [Complex]) {
+        (self.figures, &mut self.outputs)
     }
 
     /// What the real devices must make of its setpoint, in MVA.

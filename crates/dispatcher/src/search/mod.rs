@@ -2,11 +2,10 @@
 
 mod quarter;
 
+use certificate::polygon::{cross, nearest_along};
+use certificate::{Cell, PerPole, Triangulation};
 use grid::Complex;
 pub use quarter::quarter;
-
-use crate::polygon::{cross, nearest_along};
-use crate::{Cell, PerPole, Triangulation};
 
 /// Weights on one triangle's corners.
 pub type Weights = [f64; 3];

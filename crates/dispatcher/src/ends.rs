@@ -1,13 +1,11 @@
 //! What the first period's outputs become at the ends of the band.
 
+use certificate::{Dispatch, Flows, Judge, lawful};
 use grid::Complex;
 
-use super::blender::{self, Opened, Stand};
-use super::devices::lawful;
-use super::follow::Course;
-use super::lane::{self, Lane};
-use crate::flows::Flows;
-use crate::{Dispatch, Judge};
+use crate::blender::{self, Opened, Stand};
+use crate::follow::Course;
+use crate::lane::{self, Lane};
 
 type Ends = [Vec<Complex>; 2];
 

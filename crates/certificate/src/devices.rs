@@ -2,9 +2,8 @@
 
 use grid::{Complex, Day, Period, Store};
 
-use super::lane::Lane;
-use super::{Failure, ROUNDING};
-use crate::power_range;
+use crate::failure::ROUNDING;
+use crate::{Failure, power_range};
 
 /// The energy limit that changed one of a period's outputs most, if any did.
 pub type Spent = Result<Option<String>, Failure>;
@@ -20,29 +19,34 @@ impl<'a> Devices<'a> {
     pub fn new(day: &'a Day) -> Self {
         Self {
             day,
-
             energies: day.stores.iter().map(|it| it.energy).collect(),
         }
     }
 
     /// For the periods from `first` on, which must come in order. After one that fails, the rest mean nothing.
-    pub fn keep_limits(&mut self, first: usize, lanes: &mut [Lane]) -> Vec<Spent> {
+    pub fn keep_limits(
+        &mut self,
+        first: usize,
+        periods: &mut [(&Period, &mut [Complex])],
+    ) -> Vec<Spent> {
         let day = self.day;
-        for lane in &mut *lanes {
-            self.keep_powers(lane.figures, &mut lane.outputs);
+        for (figures, outputs) in &mut *periods {
+            self.keep_powers(figures, outputs);
         }
         let limit_of =
             |store: &Store| format!("the energy limit of {}", day.devices[store.device].id);
-        let mut failures = vec![None; lanes.len()];
-        let mut most_changed = vec![(None, ROUNDING); lanes.len()];
+        let mut failures = vec![None; periods.len()];
+        let mut most_changed = vec![(None, ROUNDING); periods.len()];
         // Store by store, since each one's limits for these periods lie together.
         for (store, energy) in day.stores.iter().zip(&mut self.energies) {
             let most_squared = day.devices[store.device].s_max.powi(2);
             let limits = store.energy_min[first..]
                 .iter()
                 .zip(&store.energy_max[first..]);
-            for (index, (lane, (&least, &most))) in lanes.iter_mut().zip(limits).enumerate() {
-                let output = &mut lane.outputs[store.device];
+            for (index, ((figures, outputs), (&least, &most))) in
+                periods.iter_mut().zip(limits).enumerate()
+            {
+                let output = &mut outputs[store.device];
                 let after = *energy - store.drain(output.re);
                 if (least <= after) & (after <= most) & (output.norm_sqr() <= most_squared) {
                     *energy = after;
@@ -54,7 +58,7 @@ impl<'a> Devices<'a> {
                 if change > most_changed[index].1 {
                     most_changed[index] = (Some(store), change);
                 }
-                let Period { p_min, p_max, .. } = lane.figures;
+                let Period { p_min, p_max, .. } = figures;
                 output.re = lawful.max(p_min[store.device]).min(p_max[store.device]);
                 let shortfall = (output.re - lawful).abs();
                 if shortfall > ROUNDING {
@@ -91,13 +95,6 @@ impl<'a> Devices<'a> {
             };
         }
         powers
-    }
-
-    /// Books the next period's outputs, which are within [`Self::powers`].
-    pub fn spend(&mut self, outputs: &[Complex]) {
-        for (store, energy) in self.day.stores.iter().zip(&mut self.energies) {
-            *energy -= store.drain(outputs[store.device].re);
-        }
     }
 
     fn keep_powers(&self, figures: &Period, outputs: &mut [Complex]) {

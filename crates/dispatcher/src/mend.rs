@@ -4,7 +4,7 @@
 
 use grid::{Complex, Day, Period};
 
-use super::rows::Rows;
+use crate::rows::Rows;
 
 /// The devices are moved in so many clusters of neighbours, each tried in turn. Stores have their own.
 const CLUSTERS: [usize; 2] = [1, 12];

@@ -2,14 +2,13 @@
 
 use std::collections::HashMap;
 
+use certificate::{Decoder, Evidence, Frame, PerPole, Triangulation, Unpacked, Witness};
 use grid::lanes::dispatch;
 use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use serde_bytes::Bytes;
 
-use super::search::{Spot, Weights};
-use crate::packed::Unpacked;
-use crate::{Decoder, Evidence, Frame, PerPole, Triangulation, Witness};
+use crate::search::{Spot, Weights};
 
 /// Where a device stood at the proof: among the devices, and among the stores.
 type Place = (usize, Option<usize>);
@@ -19,7 +18,7 @@ pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {
     if evidence.is_for(day) {
         return None;
     }
-    let before = evidence.devices.iter().enumerate();
+    let before = evidence.devices().iter().enumerate();
     let before: HashMap<_, _> = before
         .map(|(index, (id, store))| (id, (index, *store)))
         .collect();
@@ -54,7 +53,7 @@ impl<'a> Opened<'a> {
             narrowed: None,
             triangulation: page.triangulation,
             frame: page.frame,
-            witnesses: page.witnesses.unpack(evidence.devices.len()),
+            witnesses: page.witnesses.unpack(evidence.devices().len()),
             places,
         };
         if let Some(places) = places {
@@ -100,7 +99,7 @@ impl<'a> Opened<'a> {
     /// A store's blend keeps the range that was proved. Its energy limits may still use all that it has now.
     fn keep_proved_stores(&mut self, day: &Day, evidence: &Evidence, proved_powers: &[f32]) {
         let (most, least) =
-            (proved_powers.split_at_checked(evidence.devices.len())).unwrap_or_default();
+            (proved_powers.split_at_checked(evidence.devices().len())).unwrap_or_default();
         for (index, store) in day.stores.iter().enumerate() {
             let (at, figures) = (store.device, &self.figures);
             let place = self.places.map_or(Some((at, Some(index))), |it| it[at]);
