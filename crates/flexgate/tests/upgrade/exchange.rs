@@ -13,7 +13,7 @@ use rstest::rstest;
 use summary::{Basis, Digest, Quality};
 use tokio::net::TcpSocket;
 
-use crate::stored::{FIRST, Release, SECOND, Stored};
+use crate::stored::{FIRST, Release, SECOND, Stored, THIRD};
 
 const AREAS: [&str; 2] = ["east", "west"];
 /// It was open when the files were saved, with a full summary of each area.
@@ -153,11 +153,14 @@ impl Exchange {
             let said = self.stored.succeed(&format!("audit {id} --timeout 120"));
             assert!(said.contains("meet every facet and link"), "{said}");
         }
+        // Only a scheduler is given the grid's part too, and so the very bytes.
+        let scheduler = Connection::read(&self.stored.path("scheduler/config.toml")).unwrap();
+        let scheduler = Client::connect(&scheduler).unwrap().giving_up_after(STUCK);
         let span = Span::cycles(0, OPEN_CYCLE - 1);
         for ended in self.admin.cycles(span).await.unwrap() {
             let cycle = ended.cycle.number;
             if let Some(published) = ended.schedule {
-                let read = self.admin.call(ReadSchedule { cycle }).await.unwrap();
+                let read = scheduler.call(ReadSchedule { cycle }).await.unwrap();
                 assert_eq!(Digest::of(&read.payload), published.payload);
             }
         }
@@ -272,7 +275,7 @@ async fn carry_on(stored: Stored) -> Exchange {
 #[rstest]
 #[tokio::test]
 async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wipe(
-    #[values(FIRST, SECOND)] release: Release,
+    #[values(FIRST, SECOND, THIRD)] release: Release,
 ) {
     let mut exchange = carry_on(Stored::unpack(release)).await;
     exchange.stop();
@@ -317,15 +320,32 @@ async fn an_upgraded_area_that_is_enrolled_anew_stays_off_its_fallback() {
     exchange.assert_passed(OPEN_CYCLE).await;
 }
 
+fn restore_all(stored: &Stored) {
+    for n in 1..=3 {
+        fs::remove_dir_all(stored.path(&format!("registry-{n}/state"))).unwrap();
+        stored.succeed(&format!("admin restore backup registry-{n}/state"));
+    }
+}
+
+#[tokio::test]
+async fn a_backup_with_two_old_logs_restores_and_takes_a_later_one() {
+    let stored = Stored::unpack(THIRD);
+    restore_all(&stored);
+    let mut exchange = carry_on(stored).await;
+    (exchange.stored).succeed("admin back-up registry-1/state backup");
+    exchange.stop();
+    restore_all(&exchange.stored);
+    exchange.run_replicas();
+    exchange.assert_whole().await;
+    exchange.admin.schedule(OPEN_CYCLE).await.unwrap();
+}
+
 #[rstest]
 #[tokio::test]
 async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] release: Release) {
     let stored = Stored::unpack(release);
     let later_old_log = fs::read(stored.path("registry-1/state/raft.log")).unwrap();
-    for n in 1..=3 {
-        fs::remove_dir_all(stored.path(&format!("registry-{n}/state"))).unwrap();
-        stored.succeed(&format!("admin restore backup registry-{n}/state"));
-    }
+    restore_all(&stored);
     let old_log = fs::read(stored.path("backup/raft.log")).unwrap();
     let mut too_soon = stored.command("admin back-up backup copy");
     let refusal = String::from_utf8(too_soon.output().unwrap().stderr).unwrap();

@@ -28,6 +28,11 @@ macro_rules! release {
 
 pub const FIRST: Release = release!("fc1ba1d");
 pub const SECOND: Release = release!("0e0760a");
+pub const THIRD: Release = Release {
+    stored: include_bytes!("59979ae/stored.tar.xz"),
+    history: include_str!("59979ae/history.txt"),
+    ..SECOND
+};
 
 pub struct Stored {
     folder: TempDir,
