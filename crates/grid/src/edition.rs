@@ -36,6 +36,8 @@ pub(crate) struct Meaning {
     pub rare_branches: bool,
     /// Masks in MATPOWER programs, and the checks for slips in a file's text.
     pub strict_text: bool,
+    /// That a substation which states no supply is proved for a range, not for the saved voltage.
+    pub supply_range: bool,
 }
 
 impl Edition {
@@ -50,6 +52,7 @@ impl Edition {
             device_ranges: third,
             rare_branches: third,
             strict_text: third,
+            supply_range: self == Self::Current,
         }
     }
 }

@@ -166,3 +166,13 @@ pub(crate) fn quoted(text: &str) -> String {
     let more = if start.len() < text.len() { "..." } else { "" };
     format!("{start:?}{more}")
 }
+
+/// A list for a message: the first few, and how many more there are.
+pub(crate) fn some_of(items: &[impl AsRef<str>]) -> String {
+    let (first, more) = items.split_at(items.len().min(EXAMPLES + 1));
+    let first = Vec::from_iter(first.iter().map(AsRef::as_ref)).join(", ");
+    match more.len() {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
+}

@@ -14,6 +14,7 @@ mod circuit;
 mod day;
 mod device;
 mod edition;
+mod elements;
 mod error;
 mod exchange;
 mod flow;
@@ -30,11 +31,14 @@ pub mod table;
 pub mod testing;
 mod text;
 
-pub use area::{Area, AreaFiles, Conditions, DEVICE_COLUMNS, ForecastError, Settings, Survey};
+pub use area::{
+    Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Survey,
+};
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;
 pub use edition::{Edition, Standing};
+pub use elements::{Elements, Identity, Reference};
 pub use error::{Error, Problem, Result};
 pub use exchange::ExchangeLimits;
 pub use flow::{Entry, Factor, PowerFlow};

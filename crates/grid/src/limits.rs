@@ -34,3 +34,11 @@ pub const VOLTAGE: [f64; 2] = [0.5, 1.5];
 pub(crate) fn exceeded(file: &str, limit: usize, what: &str) -> Error {
     Error::new(file, "", format!("it is past the limit of {limit} {what}"))
 }
+
+/// From here up, a bus may be the transmission grid's, and a transformer's taps move under load.
+pub(crate) const HIGH_KILOVOLTS: f64 = 60.0;
+
+/// Whether each of a bus's voltage limits is tighter than [`VOLTAGE`].
+pub(crate) fn are_real([v_min, v_max]: [f64; 2]) -> [bool; 2] {
+    [v_min > VOLTAGE[0], v_max < VOLTAGE[1]]
+}

@@ -17,6 +17,9 @@ impl Area {
 
     pub(super) fn energise(&self, branches: &BTreeMap<usize, bool>) -> Result<Energised> {
         let (settings, states) = (&self.settings, self.circuit.states(branches)?);
+        if self.circuit.meaning.supply_range {
+            self.check_supply()?;
+        }
         let scene = || self.scene(&states);
         let substation = self.regulation().map(|it| scene().substation(&it));
         if substation.is_none()
@@ -31,7 +34,7 @@ impl Area {
             .energise(&states, self.band(), substation.transpose()?)
     }
 
-    fn scene<'a>(&'a self, states: &'a [[bool; 2]]) -> Scene<'a> {
+    pub(super) fn scene<'a>(&'a self, states: &'a [[bool; 2]]) -> Scene<'a> {
         Scene::new(&self.circuit, states, self.devices.iter().map(|it| it.node))
     }
 
@@ -51,15 +54,19 @@ impl Area {
         let covers_losses =
             (0..2).any(|it| settings.exchange[it].is_none() && ranges[it][1].is_finite());
         let [p, q] = ranges.map(|[least, most]| most.max(-least) / circuit.base_mva);
-        settings
-            .regulated_substation
-            .unwrap_or_else(is_shown)
-            .then(|| Regulation {
-                supply: settings.supply_voltage.unwrap_or([circuit.setpoint; 2]),
-                band: self.band(),
-                is_stated: settings.regulated_substation.is_some(),
-                most_exchange: covers_losses.then(|| p.hypot(q)),
-            })
+        if !settings.regulated_substation.unwrap_or_else(is_shown) {
+            return None;
+        }
+        let mut regulation = Regulation {
+            supply: settings.supply_voltage.unwrap_or([circuit.setpoint; 2]),
+            band: self.band(),
+            is_stated: settings.regulated_substation.is_some(),
+            most_exchange: covers_losses.then(|| p.hypot(q)),
+        };
+        if settings.supply_voltage.is_none() && circuit.meaning.supply_range {
+            regulation.supply = (self.scene(&circuit.saved_states())).usual_supply(&regulation);
+        }
+        Some(regulation)
     }
 
     /// The ranges that hold every exchange which keeps the stated limits, whatever the substation loses.

@@ -2,9 +2,12 @@
 
 mod cycle;
 mod devices;
+mod doubts;
+mod elements;
 mod interface;
 mod settings;
 mod shares;
+mod supply;
 mod survey;
 mod wiring;
 
@@ -23,6 +26,7 @@ use crate::{
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
 pub(crate) use devices::RARE_COLUMNS as RARE_DEVICE_COLUMNS;
+pub use doubts::Doubt;
 pub use settings::{ForecastError, Settings};
 use shares::Uses;
 pub use survey::Survey;
@@ -206,6 +210,16 @@ impl Area {
             forecast,
             ..self.clone()
         })
+    }
+
+    /// The same area with other figures for its [`Self::devices`].
+    pub fn with_devices(&self, devices: Vec<Device>) -> Self {
+        Self {
+            uses: Arc::new(Uses::new(&devices)),
+            devices: devices.into(),
+            wirings: Arc::default(),
+            ..self.clone()
+        }
     }
 
     /// The chargers whose limit keeps them from their plan in the period at `start`, each with how

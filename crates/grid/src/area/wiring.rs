@@ -23,6 +23,8 @@ pub(super) struct Wiring {
     pub network: Network,
     pub split_busbars: Vec<usize>,
     pub travels: Arc<[Travel]>,
+    /// The names of the tap changers in service that are taken to stay as they were saved.
+    pub fixed_taps: Vec<String>,
     pub flow: PowerFlow,
     pub exchange: ExchangeLimits,
     pub outer_limits: OuterLimits,
@@ -90,7 +92,14 @@ impl Area {
             }
             devices.push(flexible);
         }
+        let infeeds = &energised.substation.infeeds;
+        let fixed_taps = self.circuit.links.iter().enumerate().filter(|(at, link)| {
+            link.changes_taps(0)
+                && link.closed == [true; 2]
+                && infeeds.iter().all(|it| it.links[0] != *at)
+        });
         Ok(Wiring {
+            fixed_taps: fixed_taps.map(|it| it.1.branch.name.clone()).collect(),
             branches: conditions.branches.clone(),
             out_of_service: conditions.out_of_service.clone(),
             digest: digest_of(&(&network, &exchange, &loads, &devices)),

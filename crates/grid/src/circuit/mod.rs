@@ -5,10 +5,12 @@ mod order;
 mod substation;
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::OnceLock;
 
+use crate::elements::Label;
 use crate::error::Problems;
 use crate::{
-    Branch, Bus, Complex, Device, Error, ExchangeLimits, Meaning, Problem, Result, limits,
+    Branch, Bus, Complex, Device, Elements, Error, ExchangeLimits, Meaning, Problem, Result, limits,
 };
 pub(crate) use energise::Energised;
 pub(crate) use substation::{Infeed, Regulation, Scene, Substation, Travel};
@@ -27,6 +29,8 @@ pub(crate) struct Circuit {
     pub meaning: Meaning,
     pub base_mva: f64,
     pub interface: usize,
+    /// Its nominal voltage, or 0 if the file has none.
+    pub interface_kilovolts: f64,
     /// The interface's voltage in the file.
     pub setpoint: f64,
     pub exchange: ExchangeLimits,
@@ -35,7 +39,11 @@ pub(crate) struct Circuit {
     pub links: Vec<Link>,
     /// The file's own loads and plants.
     pub devices: Vec<Device>,
+    /// What the file calls them, by their ids.
+    pub device_names: HashMap<String, String>,
     pub warnings: Vec<Problem>,
+    /// The links by their names, once something has asked for one.
+    pub branches: OnceLock<Elements>,
 }
 
 #[derive(Debug)]
@@ -44,12 +52,15 @@ pub(crate) struct Node {
     pub number: Option<u64>,
     pub in_service: bool,
     pub bus: Bus,
+    /// Whether the file really limits its voltage from below, and from above.
+    pub has_limits: [bool; 2],
 }
 
 #[derive(Debug)]
 pub(crate) struct Link {
     /// Its ends are positions among the nodes.
     pub branch: Branch,
+    pub label: Label,
     /// Whether its from end and its to end are connected.
     pub closed: [bool; 2],
     pub equipment: Equipment,
@@ -118,6 +129,7 @@ impl Link {
     pub fn new(branch: Branch, closed: [bool; 2]) -> Self {
         Self {
             branch,
+            label: Label::default(),
             closed,
             equipment: Equipment::Other,
             charges_alone: false,
@@ -129,12 +141,12 @@ impl Link {
     }
 
     /// The limits that the file itself puts on its currents.
-    fn stated_limits(&self) -> [f64; 2] {
+    pub fn stated_limits(&self) -> [f64; 2] {
         let [from, to] = self.branch.limits;
         [from, self.own_limit.unwrap_or(to)]
     }
 
-    fn ends(&self) -> [usize; 2] {
+    pub fn ends(&self) -> [usize; 2] {
         [self.branch.from, self.branch.to]
     }
 
@@ -164,6 +176,7 @@ impl Node {
         Self {
             number,
             in_service: true,
+            has_limits: limits::are_real([v_min, v_max]),
             bus,
         }
     }

@@ -28,6 +28,7 @@ impl Case {
             meaning,
             base_mva: self.base_mva,
             interface,
+            interface_kilovolts: self.buses[interface].base_kv,
             setpoint: problems
                 .keep(self.setpoint(file, interface))
                 .unwrap_or_default(),
@@ -116,11 +117,6 @@ impl Case {
     }
 
     fn link(&self, branch: &super::Branch, row: usize) -> Link {
-        let limit = if branch.rate_mva == 0.0 {
-            f64::INFINITY
-        } else {
-            branch.rate_mva / self.base_mva
-        };
         let mut link = Link::new(
             Branch {
                 name: format!("branch {row}"),
@@ -129,7 +125,7 @@ impl Case {
                 impedance: branch.impedance,
                 tap: branch.tap(),
                 shunts: branch.shunts(),
-                limits: [limit; 2],
+                limits: [branch.limit_mva() / self.base_mva; 2],
             },
             [branch.in_service; 2],
         );

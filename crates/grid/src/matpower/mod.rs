@@ -2,6 +2,7 @@
 
 mod circuit;
 mod constants;
+mod elements;
 mod expression;
 mod extras;
 mod matrix;
@@ -11,6 +12,7 @@ mod tables;
 mod write;
 
 use crate::{Complex, Meaning, Result, TwoPort, limits, text};
+pub use elements::Part;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Case {
@@ -115,6 +117,14 @@ impl Branch {
     pub fn tap(&self) -> Complex {
         let ratio = if self.ratio == 0.0 { 1.0 } else { self.ratio };
         Complex::from_polar(ratio, self.shift_degrees.to_radians())
+    }
+
+    /// Infinity if it has none.
+    fn limit_mva(&self) -> f64 {
+        match self.rate_mva {
+            0.0 => f64::INFINITY,
+            rate => rate,
+        }
     }
 
     pub fn shunts(&self) -> [Complex; 2] {

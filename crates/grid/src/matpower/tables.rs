@@ -257,7 +257,11 @@ fn capability(row: &Row) -> Result<Option<[[f64; 3]; 2]>> {
 
 fn dc_line(row: &Row, positions: &HashMap<u64, usize>) -> Result<DcLine> {
     if row.finite(3)? <= 0.0 {
-        return Ok(DcLine::default());
+        // Nothing in it is a cause for refusal, but an outage may still name it.
+        return Ok(DcLine {
+            buses: [1, 2].map(|it| row.bus(it, positions).unwrap_or_default()),
+            ..DcLine::default()
+        });
     }
     if row.cells.len() < 17 {
         return Err(row.error("a DC line in service needs 17 columns".to_owned()));

@@ -16,6 +16,7 @@ mod transformers;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::circuit::{Circuit, Node};
+use crate::elements::Label;
 use crate::error::Problems;
 use crate::{Error, ExchangeLimits, Meaning, Problem, Result, limits, text};
 use branches::{IMPEDANCE, LINE, TRAFO, TRAFO3W};
@@ -65,7 +66,6 @@ struct Reader {
     /// Where a switch can be, by its `et`, its element and its node: a link, and which end of it.
     ends: BTreeMap<(&'static str, u64, usize), (usize, usize)>,
     external_grids: usize,
-    buses_without_limits: usize,
 }
 
 pub(crate) fn read(file: &str, bytes: &[u8], meaning: Meaning) -> Result<Circuit> {
@@ -117,7 +117,7 @@ fn circuit(net: &Net, meaning: Meaning) -> Result<Circuit> {
             let is_new = row.index().map(|index| indices.insert(index));
             problems.keep(is_new.and_then(|is_new| {
                 if is_new {
-                    step(&mut reader, row)
+                    reader.labelled(row, step)
                 } else {
                     row.refuse("its index is a duplicate")
                 }
@@ -161,6 +161,28 @@ fn check_unused<'a>(net: &Net<'a>, name: &'a str, reader: &Reader) -> Result<()>
 }
 
 impl Reader {
+    /// Reads a row, and gives its index and its name to whatever it adds.
+    fn labelled(&mut self, row: Row, step: Step) -> Result<()> {
+        let (links, devices) = (self.circuit.links.len(), self.circuit.devices.len());
+        step(self, row)?;
+        let (id, name) = (row.id(), row.own_name());
+        if self.circuit.devices.len() > devices && !name.is_empty() {
+            self.circuit.device_names.insert(id.clone(), name.clone());
+        }
+        match &mut self.circuit.links[links..] {
+            [link] => link.label = Label { id, name },
+            windings => {
+                for (link, side) in windings.iter_mut().zip(transformers::SIDES) {
+                    link.label.id = format!("{id}:{side}");
+                    if !name.is_empty() {
+                        link.label.name = format!("{name}:{side}");
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn node(&self, row: Row, column: &str) -> Result<usize> {
         let position = self.positions.get(&row.reference(column)?);
         position.map_or_else(
@@ -204,9 +226,10 @@ impl Reader {
         if self.circuit.meaning.stated_limits {
             stated = [0, 1].map(|end| stated[end].filter(|&it| it != FILLED_VOLTAGE_LIMITS[end]));
         }
-        self.buses_without_limits += usize::from(stated.contains(&None));
         let limits = [0, 1].map(|end| stated[end].unwrap_or(DEFAULT_VOLTAGE_LIMITS[end]));
-        self.circuit.nodes[position] = Node::new(row.name(), Some(row.index()?), limits);
+        let mut node = Node::new(row.name(), Some(row.index()?), limits);
+        node.has_limits = [0, 1].map(|end| node.has_limits[end] && stated[end].is_some());
+        self.circuit.nodes[position] = node;
         Ok(())
     }
 
@@ -215,6 +238,7 @@ impl Reader {
             return Ok(());
         };
         self.external_grids += 1;
+        self.circuit.interface_kilovolts = self.kilovolts[node];
         if self.circuit.meaning.stated_limits {
             let range = |name: &str| {
                 let least = row
@@ -240,13 +264,6 @@ impl Reader {
 
     fn finish(&mut self) -> Result<()> {
         let file = self.circuit.file.clone();
-        if self.buses_without_limits > 0 {
-            let cause = format!(
-                "{} buses lack a voltage limit, and get the default of 0.9 or 1.1 pu",
-                self.buses_without_limits
-            );
-            self.warn(Problem::new(&file, "", cause));
-        }
         if self.circuit.nodes.len() > limits::BUSES {
             return Err(limits::exceeded(&file, limits::BUSES, "buses"));
         }

@@ -27,6 +27,14 @@ impl<'a> Row<'a> {
         format!("{}:{}", self.table.name, self.index)
     }
 
+    /// What its `name` column calls it, which may be a number.
+    pub fn own_name(self) -> String {
+        match self.cell("name") {
+            Value::Number(number) => number.to_string(),
+            _ => self.text("name").to_owned(),
+        }
+    }
+
     pub fn problem(self, cause: impl Display) -> Problem {
         Problem::new(self.table.file, self.name(), cause)
     }

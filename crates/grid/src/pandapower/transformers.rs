@@ -10,8 +10,7 @@ use super::json::Row;
 use crate::circuit::{Equipment, Node, Taps};
 use crate::{Branch, Complex, Result, limits};
 
-const SIDES: [&str; 3] = ["hv", "mv", "lv"];
-const HIGH_KILOVOLTS: f64 = 60.0;
+pub(super) const SIDES: [&str; 3] = ["hv", "mv", "lv"];
 /// Taps count only up to this share of the rated voltage either way, so that every ratio is sane.
 const MOST_TAP_RANGE: f64 = 0.5;
 
@@ -57,7 +56,7 @@ impl Reader {
             .map(|it| row.is_set(it))
             .contains(&Ok(true));
         let is_denied = row.flag("autoTap") == Ok(false);
-        let is_high = figure("vn_hv_kv") >= Some(HIGH_KILOVOLTS) && !is_denied;
+        let is_high = figure("vn_hv_kv") >= Some(limits::HIGH_KILOVOLTS) && !is_denied;
         let sets_voltage = match self.circuit.meaning.tap_travel {
             true => SIDES.contains(&row.text("tap_side")) && !only_shifts_phase(row),
             false => row.text("tap_side") == "hv",

@@ -7,6 +7,7 @@ use crate::net::{Net, town};
 use crate::sample::{Sample, all_periods, assert_near, assert_same_exchange};
 
 const BAND: &str = "interface_voltage_pu = [1.02, 1.04]\n";
+const SAVED_SUPPLY: &str = "supply_voltage_pu = [1.02, 1.02]";
 
 fn regulated(net: &Net) -> Sample {
     net.area().setting(BAND)
@@ -60,7 +61,8 @@ fn a_loading_of_one_is_safe_on_both_sides_and_nearly_all_that_is() {
             coupled(town().set("load", "scaling", 0).with("load", load))
         };
         let worst = |loadings: [f64; 2]| loadings[0].max(loadings[1]);
-        let modelled = |scale, voltage| worst(state(&regulated(&net(scale)).day(), voltage).1);
+        let day = |scale| regulated(&net(scale)).setting(SAVED_SUPPLY).day();
+        let modelled = |scale, voltage| worst(state(&day(scale), voltage).1);
         for voltage in [1.02, 1.04] {
             let scale = (0..9).fold(1.0, |scale, _| scale / modelled(scale, voltage));
             let real = worst(true_loadings(&net(scale), voltage));
@@ -72,7 +74,7 @@ fn a_loading_of_one_is_safe_on_both_sides_and_nearly_all_that_is() {
 #[test]
 fn a_low_supply_voltage_leaves_the_high_side_less_power() {
     let loading = |more: &str| state(&regulated(&town()).setting(more).day(), 1.03).1[0];
-    assert!(loading("supply_voltage_pu = [0.9, 1.1]") > 1.1 * loading(""));
+    assert!(loading("supply_voltage_pu = [0.9, 1.1]") > 1.1 * loading(SAVED_SUPPLY));
 }
 
 #[test]

@@ -124,7 +124,9 @@ fn a_regulated_substations_rating_binds() {
     files.network = network
         .replace("1 2 0.01 0.06 0 8 0 0 0 0 1 -360 360;", &twice)
         .into();
-    files.settings.extend(b"regulated_substation = true");
+    files
+        .settings
+        .extend(b"regulated_substation = true\nsupply_voltage_pu = [1.02, 1.02]");
     let day = feeder::day_of(&files);
     let certified = full(&day).unwrap();
     assert_safe(&day, &certified, 6);

@@ -2,7 +2,7 @@
 
 use super::Survey;
 use crate::area::SETTINGS;
-use crate::circuit::{Infeed, Link, Substation};
+use crate::circuit::{Infeed, Substation};
 use crate::{Area, Complex, Day, ExchangeLimits, Problem};
 
 /// The share of the power that an area moves which is allowed for its losses and its cables' charging.
@@ -11,17 +11,6 @@ const LOSS_ALLOWANCE: f64 = 0.15;
 impl Survey {
     pub(super) fn describe_substation(&mut self, area: &Area, substation: &Substation) {
         let (circuit, infeeds) = (&area.circuit, &substation.infeeds);
-        let is_fixed = |&(at, link): &(usize, &Link)| {
-            link.changes_taps(0)
-                && link.closed == [true; 2]
-                && infeeds.iter().all(|it| it.links[0] != at)
-        };
-        let fixed = circuit.links.iter().enumerate().filter(is_fixed);
-        self.warn_of(
-            &circuit.file,
-            "tap changers that must stay as they were saved, or the set doesn't hold",
-            fixed.map(|(_, link)| &link.branch.name),
-        );
         let Some(regulation) = area.regulation() else {
             return;
         };
@@ -57,13 +46,6 @@ impl Survey {
                 self.warnings
                     .push(Problem::new(&circuit.file, &link.branch.name, cause));
             }
-        }
-        if area.settings.supply_voltage.is_none() {
-            let cause = format!(
-                "with no supply_voltage_pu, the substation's ratings and taps are proved only for a supply of {} pu",
-                regulation.supply[0]
-            );
-            self.warnings.push(Problem::new(SETTINGS, "", cause));
         }
     }
 

@@ -1,7 +1,6 @@
 //! What was understood of an area, in figures that its operator can recognise as right or wrong.
 
 mod interface;
-mod warnings;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -9,10 +8,8 @@ use std::fmt;
 use jiff::Timestamp;
 
 use super::{Area, Conditions, DEVICES, PROFILES};
+use crate::error::some_of;
 use crate::{Complex, Day, Kind, Problem, Result};
-
-/// A list in a message names this many of its items.
-const EXAMPLES: usize = 3;
 
 /// An area over some periods, summed up. It prints as a report.
 #[derive(Clone, Debug)]
@@ -52,8 +49,16 @@ impl Area {
         survey.describe_exchange(&day);
         survey.describe_devices(&day);
         survey.describe_plan(&day, &substation.tap_ranges);
-        survey.warn_of_network(self, &day);
-        survey.warn_of_devices(self, &on);
+        let doubts = self.doubts(conditions)?;
+        survey.warnings.extend(doubts.into_iter().map(|it| it.1));
+        let off = self.devices.iter().filter(|it| !on[it.node]);
+        survey.warn_of(
+            DEVICES,
+            "devices that are off with their bus",
+            off.map(|it| &it.id),
+        );
+        let unused = self.forecast.unused(self.uses.profiles().collect());
+        survey.warn_of(PROFILES, "profiles that nothing uses", unused);
         Ok(survey)
     }
 }
@@ -75,17 +80,8 @@ impl Survey {
     fn warn_of<'a>(&mut self, file: &str, what: &str, items: impl Iterator<Item = &'a String>) {
         let items: Vec<&str> = items.map(String::as_str).collect();
         if !items.is_empty() {
-            let (first, more) = items.split_at(items.len().min(EXAMPLES));
-            let more = if more.is_empty() {
-                String::new()
-            } else {
-                format!(" and {} more", more.len())
-            };
-            self.warnings.push(Problem::new(
-                file,
-                "",
-                format!("{what}: {}{more}", first.join(", ")),
-            ));
+            let cause = format!("{what}: {}", some_of(&items));
+            self.warnings.push(Problem::new(file, "", cause));
         }
     }
 
@@ -133,6 +129,8 @@ impl Survey {
                 network.buses[0].name, day.band[0], day.band[1]
             ),
         );
+        let [lowest, highest] = area.supply();
+        self.note("supply", format!("{lowest} to {highest} pu"));
         self.note("buses", format!("{} on, {} off", on.len(), off.len()));
         self.note("branches", format!("{} closed", network.branches.len()));
         self.note("loops", network.loops().to_string());

@@ -12,6 +12,7 @@ mod guards;
 mod idle;
 mod scene;
 mod spur;
+mod supply;
 mod travel;
 
 use std::collections::BTreeMap;

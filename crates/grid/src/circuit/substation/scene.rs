@@ -152,6 +152,15 @@ impl<'a> Scene<'a> {
             .filter(|&(at, _, high)| self.spur(zone, at, high).is_none())
     }
 
+    /// How many of the links that feed the area are transformers, and how many aren't.
+    pub fn count_feeds(&self) -> [usize; 2] {
+        let mut counts = [0; 2];
+        for (_, link, _) in self.feeding(&self.high_side()) {
+            counts[usize::from(link.equipment == Equipment::Other)] += 1;
+        }
+        counts
+    }
+
     /// The on-load tap changers that feed the area, unless something else does too.
     pub fn tap_changers(&self) -> Vec<&'a Link> {
         let zone = self.high_side();

@@ -15,7 +15,7 @@ use super::json::{Net, Row, without_python_words};
 use super::series::{self, DRIVEN, Series};
 use crate::circuit::{Circuit, Scene};
 use crate::error::Problems;
-use crate::{AreaFiles, Meaning, Problem, Result, limits, text};
+use crate::{Area, AreaFiles, Meaning, Problem, Result, limits, text};
 use devices::Devices;
 use forecast::Profiles;
 
@@ -73,12 +73,19 @@ impl Import {
         }
         problems.or(())?;
         let (table, profiles, notes) = devices.finish();
-        let files = AreaFiles {
+        let mut files = AreaFiles {
             settings: self.settings(&circuit).into_bytes(),
             network: network(&net, &moved)?,
             devices: Some(table),
             profiles,
         };
+        // Written down, it stays what the area enrolled with when its network changes.
+        if let Some(supply) = Area::parse(&files)
+            .ok()
+            .and_then(|it| it.regulated_supply())
+        {
+            (files.settings).extend(format!("supply_voltage_pu = {supply:?}\n").bytes());
+        }
         Ok((files, notes))
     }
 

@@ -1,0 +1,51 @@
+//! How a live input or a config file points at an element of a network file.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::table::{Column, Row, any_number};
+
+/// A row number, or a name that [`super::Elements`] knows.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a row number, or a name in quotes")]
+pub enum Reference {
+    /// From 1.
+    Row(usize),
+    Name(String),
+}
+
+impl Reference {
+    /// Any number is a row, however a spreadsheet wrote it.
+    pub fn in_cell(row: Row, column: impl Column) -> Result<Self> {
+        match row.text(column) {
+            "" => Err(row.bad_cell(column, "but needs a name or a row number")),
+            text if any_number(text).is_none() => Ok(Self::Name(text.to_owned())),
+            _ => Ok(Self::Row(row.whole_number(column)? as usize)),
+        }
+    }
+}
+
+impl From<usize> for Reference {
+    fn from(row: usize) -> Self {
+        Self::Row(row)
+    }
+}
+
+/// The converse of printing it, which is how a binary format must store it.
+impl From<&str> for Reference {
+    fn from(text: &str) -> Self {
+        text.parse()
+            .map_or_else(|_| Self::Name(text.to_owned()), Self::Row)
+    }
+}
+
+impl fmt::Display for Reference {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Row(row) => row.fmt(out),
+            Self::Name(name) => name.fmt(out),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! References that outlive their file, and limits that the next file loses.
+
+use flexgate_grid::matpower::{Case, Part};
+use flexgate_grid::{Elements, Reference};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use crate::net::{Net, town};
+use crate::sample::{NETWORK, sample};
+
+fn row(elements: &Elements, reference: &str) -> Result<usize, String> {
+    elements.row(&reference.into())
+}
+
+fn kept(then: &Net, now: &Net, reference: &str) -> Result<(), String> {
+    let [then, now] = [then, now].map(|it| it.area().area());
+    (now.branches()).check_kept(then.branches(), [&reference.into()])
+}
+
+fn with_switches(net: Net, switches: &[(u64, &str)]) -> Net {
+    switches.iter().fold(net, |net, (bus, name)| {
+        let cells = json!({"bus": 2, "element": bus, "et": "b", "closed": false, "name": name});
+        net.add("switch", cells)
+    })
+}
+
+fn case(code: &str) -> Case {
+    Case::parse("grid.m", format!("{NETWORK}{code}").as_bytes()).unwrap()
+}
+
+#[test]
+fn a_branch_is_found_by_its_row_its_index_its_name_or_its_buses() {
+    let net = with_switches(town(), &[(1, "Coupler A"), (3, "12"), (3, "")]);
+    let area = net.area().area();
+    let found = |reference| row(area.branches(), reference);
+    for reference in [
+        "4",
+        "switch:0",
+        "Switch:0",
+        " coupler a",
+        "bus:1-2",
+        "bus:2-1",
+    ] {
+        assert_eq!(found(reference), Ok(4), "{reference}");
+    }
+    assert_eq!([found("name:12"), found("bus:2-3#2")], [Ok(5), Ok(6)]);
+    for (reference, words) in [
+        ("0", "from 1 to 6"),
+        ("12", "from 1 to 6"),
+        ("switch:3", "line:0"),
+        ("bus:2-3#0", "no branch"),
+        ("", "no branch"),
+        ("bus:2-3", "switch:1 or switch:2"),
+    ] {
+        assert!(
+            found(reference).is_err_and(|it| it.contains(words)),
+            "{reference}"
+        );
+    }
+}
+
+#[test]
+fn one_more_line_moves_a_switchs_row_but_not_its_index_or_name() {
+    let then = with_switches(town(), &[(1, "a"), (3, "b")]);
+    let now = (then.clone()).with("line", json!({"from_bus": 1, "to_bus": 3}));
+    let refusal = kept(&then, &now, "5").unwrap_err();
+    assert!(
+        refusal.contains("is switch:0") && refusal.ends_with("call it switch:1"),
+        "{refusal}"
+    );
+    for reference in ["1", "switch:1", "b"] {
+        assert_eq!(kept(&then, &now, reference), Ok(()));
+    }
+}
+
+#[test]
+fn a_fresh_index_is_noticed_and_a_new_name_or_rating_is_no_move() {
+    for [first, second] in [[(1, ""), (3, "")], [(3, "a"), (3, "b")]] {
+        let then = with_switches(town(), &[first, second]);
+        let now = with_switches(town(), &[second, first]);
+        assert!(kept(&then, &now, "switch:0").is_err());
+    }
+    let then = with_switches(town(), &[(1, "a"), (3, "b")]);
+    let now = with_switches(town(), &[(1, "c"), (3, "b")]).set("switch", "in_ka", 0.4);
+    assert_eq!(kept(&then, &now.entry("sn_mva", json!(10)), "4"), Ok(()));
+}
+
+/// Rows are shuffled, dropped and added, among few buses so that most have twins.
+#[test]
+fn no_edit_of_a_case_moves_a_reference_unnoticed() {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let (mut moved, mut stayed) = (0, 0);
+    for _ in 0..300 {
+        let mut then = case("");
+        let model = then.branches[0].clone();
+        then.branches = vec![model; 9];
+        for (it, serial) in then.branches.iter_mut().zip(1..) {
+            (it.to, it.impedance.re) = (random.random_range(1..4), serial.into());
+        }
+        let mut now = then.clone();
+        then.branches.remove(random.random_range(0..9));
+        now.branches.remove(random.random_range(0..9));
+        now.branches[random.random_range(3..8)..].shuffle(&mut random);
+        let [before, after] = [&then, &now].map(|it| it.elements(Part::Branches));
+        let names = ["bus:1-2", "bus:1-2#1", "bus:1-3#2", "bus:4-1#3"].map(Reference::from);
+        for reference in (1..=8).map(Reference::Row).chain(names) {
+            let (Ok(old), Ok(new)) = (before.row(&reference), after.row(&reference)) else {
+                continue;
+            };
+            let (old, new) = (&then.branches[old - 1], &now.branches[new - 1]);
+            // One that is replaced where it stood can't be told from one that is rebuilt.
+            if !now.branches.contains(old) && !then.branches.contains(new) {
+                continue;
+            }
+            let verdict = after.check_kept(&before, [&reference]);
+            assert_eq!(verdict.is_ok(), old == new, "{reference}: {verdict:?}");
+            *(if old == new { &mut stayed } else { &mut moved }) += 1;
+        }
+    }
+    assert!(moved > 500 && stayed > 500, "{moved} {stayed}");
+}
+
+#[test]
+fn like_twins_keep_their_rows_until_their_number_changes() {
+    let twice = "mpc.gen = [mpc.gen; mpc.gen];";
+    let generators = |code: &str| case(code).elements(Part::Generators);
+    let check = |code: &str| generators(code).check_kept(&generators(twice), [&1.into()]);
+    assert_eq!(check(twice), Ok(()));
+    assert_eq!(check(&format!("{twice} mpc.gen(1, 9) = 7;")), Ok(()));
+    assert!(check("").is_err() && check(&twice.repeat(2)).is_err());
+}
+
+#[test]
+fn a_devices_index_must_stay_with_it_and_its_own_name_may_move() {
+    let plants = |buses: [u64; 2]| {
+        let net = (buses.iter()).fold(town(), |net, bus| net.with("sgen", json!({"bus": bus})));
+        net.area().area()
+    };
+    let check = |buses| plants(buses).check_devices_kept(&plants([1, 2]), ["sgen:0"]);
+    assert_eq!(check([1, 3]), Ok(()));
+    assert!(check([2, 1]).is_err_and(|it| it.ends_with("call it sgen:1")));
+    let moved = sample().with("roof,3", "roof,4").area();
+    assert_eq!(moved.check_devices_kept(&sample().area(), ["roof"]), Ok(()));
+}
+
+#[test]
+fn a_limit_that_is_lost_is_named_and_one_that_changes_is_not() {
+    let renumbered = "mpc.bus(:, 1) = mpc.bus(:, 1) + 10; mpc.gen(1, 1) = 11;
+        mpc.branch(:, 1:2) = mpc.branch(:, 1:2) + 10;";
+    let unrated = format!("{renumbered} mpc.branch(3, 6) = 0;");
+    for (code, lost) in [
+        (
+            "mpc.branch(:, 6) = 0;",
+            Some("ratings: bus:1-2, bus:2-3, bus:2-4"),
+        ),
+        ("mpc.branch(2, 6) = 9900;", Some("ratings: bus:2-3")),
+        ("mpc.bus(3, 12) = 2;", Some("voltage limit: bus 3")),
+        (&unrated, Some("ratings: bus:12-14")),
+        (renumbered, None),
+        ("mpc.branch(:, 6) = 12; mpc.bus(3, 12) = 1.1;", None),
+        ("mpc.branch(3, :) = [];", None),
+        ("mpc.branch(4, :) = [3 4 0 0 0 0 0 0 0 0 0 0 0];", None),
+    ] {
+        let mut changed = sample().then(code);
+        changed.devices = "id,bus,kind,p_mw".into();
+        let of_area = changed.area().lost_limits(&sample().area());
+        assert_eq!(of_area, case(code).lost_limits(&case("")));
+        assert_eq!(of_area.is_some(), lost.is_some(), "{code}");
+        assert!(
+            of_area.zip(lost).is_none_or(|it| it.0.ends_with(it.1)),
+            "{code}"
+        );
+        assert_eq!(case(code).lost_limits(&case(code)), None);
+    }
+    for (table, column) in [
+        ("line", "max_i_ka"),
+        ("bus", "max_vm_pu"),
+        ("ext_grid", "max_p_mw"),
+    ] {
+        let then = town().set(table, column, 1.05).area().area();
+        let now = town().column(table, column, None).area().area();
+        assert!(now.lost_limits(&then).is_some() && then.lost_limits(&now).is_none());
+    }
+}
