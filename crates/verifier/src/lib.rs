@@ -1,21 +1,159 @@
 //! Confirms that a summary is safe, plainly and whichever prover made it.
+//!
+//! `docs/internals/verifier.md` has the proof, in the same symbols. Read the modules in this order:
+//!
+//! | module | what it confirms |
+//! | --- | --- |
+//! | `numbers` | Nothing is lost to rounding |
+//! | `quadratic` | A quadratic in a cell's weights is positive for every blend |
+//! | `links`, `energy`, `devices` | No series of blends takes a device or a store past its limits |
+//! | `network`, `physics` | Every blend keeps the network's limits, and its exchange is near a quadratic |
+//! | `facets` | Some blend makes every point within the facets |
+//!
+//! It makes no choice that a prover could make otherwise, so evidence need hold only the claim. It may gain
+//! ways to confirm a claim, but must never lose one: archives depend on that.
 
 mod claim;
+mod devices;
+mod energy;
+mod facets;
+mod links;
+mod network;
+mod numbers;
+mod physics;
+mod quadratic;
 mod refused;
+mod skeleton;
+
+use rayon::prelude::*;
+use summary::columns::Layout;
 
 pub use claim::{Cells, Claim, Witness};
+use energy::{Energy, Role};
+use network::Network;
+use numbers::{Interval, abs, most, up};
+use physics::{Blends, Exchange};
 pub use refused::{Cause, Refused};
+use skeleton::Skeleton;
+
+/// A nudge up to this size fits within the 1 kVA by which any exchange may miss.
+const FREE_NUDGE_MVA: f64 = 8e-4;
+/// How far rounding may take a nudge past its tolerance, or a set past a limit on the exchange.
+const ROUNDING_MVA: f64 = 2e-6;
+/// Each one doubles the faces of a cell.
+const MOST_POLES: usize = 12;
 
 /// Confirms a whole day, on rayon's threads.
 ///
 /// `cells` gives a period's evidence, or `None` if that is lost. `progress` is called once for each
 /// period that is confirmed.
 pub fn verify(
-    _claim: &Claim,
-    _cells: impl Fn(usize) -> Option<Cells> + Sync,
-    _progress: impl Fn() + Sync,
+    claim: &Claim,
+    cells: impl Fn(usize) -> Option<Cells> + Sync,
+    progress: impl Fn() + Sync,
 ) -> Result<(), Refused> {
-    Err(Refused::Malformed(
-        "the verifier confirms nothing yet".into(),
-    ))
+    let verifier = Verifier::new(claim)?;
+    let confirm = |period: usize| {
+        let cause = Cause::Unreadable;
+        verifier.period(
+            period,
+            &cells(period).ok_or(Refused::Period { period, cause })?,
+        )?;
+        progress();
+        Ok(())
+    };
+    let verdicts = (0..claim.day.periods).into_par_iter().map(confirm);
+    verdicts.find_first(Result::is_err).unwrap_or(Ok(()))
+}
+
+/// What a claim's periods share. The claim holds once every one of them is confirmed.
+pub struct Verifier<'a> {
+    claim: &'a Claim<'a>,
+    layout: Layout,
+    network: Network,
+    energy: Energy<'a>,
+}
+
+impl<'a> Verifier<'a> {
+    pub fn new(claim: &'a Claim<'a>) -> Result<Self, Refused> {
+        let Claim { day, summary, .. } = *claim;
+        summary.validate().map_err(Refused::malformed)?;
+        let starts = summary.periods.iter().map(|it| it.start);
+        if (&summary.area, summary.interface_voltage_pu) != (&day.area, day.band)
+            || starts.ne((0..day.periods).map(|it| day.time(it)))
+        {
+            return Err(Refused::malformed("its area, band or times differ"));
+        }
+        let foreign = || Refused::malformed("its links or columns are not flexgate's");
+        let layout = Layout::of(&summary.periods[0].columns);
+        let layout = layout
+            .filter(|it| it.poles <= MOST_POLES)
+            .ok_or_else(foreign)?;
+        Ok(Self {
+            energy: Energy::new(claim, links::read(summary, layout).ok_or_else(foreign)?)?,
+            network: Network::new(day)?,
+            claim,
+            layout,
+        })
+    }
+
+    /// Confirms one period of the day.
+    pub fn period(&self, period: usize, cells: &Cells) -> Result<(), Refused> {
+        let confirmed =
+            (self.blends(period, cells)).and_then(|exchange| self.set(period, cells, &exchange));
+        confirmed.map_err(|cause| Refused::Period { period, cause })
+    }
+
+    /// Confirms that every blend is safe.
+    fn blends(&self, index: usize, cells: &Cells) -> Result<Exchange, Cause> {
+        let (day, skeleton) = (self.claim.day, Skeleton::new(cells)?);
+        if cells.poles.len() != self.layout.poles {
+            return Err(Cause::Malformed("it has other poles than its summary"));
+        }
+        let (period, mut witnesses) = ((index, &day.period(index)), cells.witnesses.clone());
+        for &k in skeleton.vertices.keys() {
+            let role = match (
+                cells.poles.iter().position(|&it| it == k),
+                witnesses[k].energy_use,
+            ) {
+                (Some(pole), _) => Role::Pole(pole),
+                (None, z @ 0.0..=1.0) => Role::Level(z),
+                _ => {
+                    return Err(Cause::Malformed(
+                        "a witness's energy use is not from 0 to 1",
+                    ));
+                }
+            };
+            devices::fit((day, &self.energy), period, role, &mut witnesses[k].outputs)?;
+        }
+        let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
+        Blends::new((day, &self.network), period, &skeleton, &witnesses)?.confirm(needs_drift)
+    }
+
+    /// Confirms that the blends make the whole set, and that it is within the limits on the exchange.
+    fn set(&self, index: usize, cells: &Cells, exchange: &Exchange) -> Result<(), Cause> {
+        let (claimed, limits) = (&self.claim.summary.periods[index], &self.claim.day.exchange);
+        let is_kept = |value: Interval, limit: f64| (value - limit).high <= ROUNDING_MVA;
+        let tolerance = claimed.tolerance_mva.unwrap_or(0.0);
+        let nudge = up(most(
+            exchange
+                .states
+                .keys()
+                .map(|&k| abs(cells.witnesses[k].nudge_mva)),
+        ));
+        if !is_kept(Interval::of(nudge) - tolerance, FREE_NUDGE_MVA) {
+            return Err(Cause::Facets(
+                "its witnesses miss by more than its tolerance",
+            ));
+        }
+        let facets = facets::read(claimed, self.layout);
+        facets::confirm(&facets, cells, exchange)?;
+        for (axis, limit) in limits.sides() {
+            let reach = Interval::of(facets::reach(&facets, axis));
+            if !is_kept(reach + tolerance + exchange.drift(axis), limit) {
+                return Err(Cause::Limit(limits.describe(axis)));
+            }
+        }
+        Ok(())
+    }
 }

@@ -32,3 +32,9 @@ pub enum Cause {
     #[error("{0}")]
     Facets(&'static str),
 }
+
+impl Refused {
+    pub(crate) fn malformed(cause: impl ToString) -> Self {
+        Self::Malformed(cause.to_string())
+    }
+}

@@ -1,0 +1,151 @@
+//! Confirms that some blend makes every point within a period's facets, with no more energy than the point declares.
+//!
+//! A facet is n · S - σz + α · y ≤ b, and its *wall* is the same with z = 1 - Σy. Some witnesses *clear* either if all their
+//! blends with the poles are beyond it. `docs/internals/triangulation.md` proves that it is enough if
+//!
+//! 1. every triangle clears a facet, or uses no energy;
+//! 2. every edge of the triangles' boundary clears a wall; and
+//! 3. those walls' normals turn through a nonzero angle on the way round the boundary.
+
+use std::collections::BTreeMap;
+use std::f64::consts::PI;
+
+use grid::Complex;
+use summary::columns::{Layout, USE};
+
+use crate::numbers::{Interval, max, min};
+use crate::physics::Exchange;
+use crate::quadratic::is_positive;
+use crate::{Cause, Cells};
+
+pub struct Facet<'a> {
+    normal: Complex,
+    sigma: f64,
+    alpha: &'a [f64],
+    bound: f64,
+}
+
+/// The rows that have that form, with σ ≥ 0. Any others only take points away.
+pub fn read(period: &summary::Period, layout: Layout) -> Vec<Facet<'_>> {
+    let rows = period.facets.iter().filter(|(row, _)| {
+        let has_no_balance = row[layout.balance(0, 0)..].iter().all(|&it| it == 0.0);
+        row[..USE] != [0.0; 2] && row[USE] <= 0.0 && has_no_balance
+    });
+    Vec::from_iter(rows.map(|(row, bound)| Facet {
+        normal: Complex::new(row[0], row[1]),
+        sigma: -row[USE],
+        alpha: &row[layout.pole_columns()],
+        bound,
+    }))
+}
+
+/// Checks the three conditions.
+pub fn confirm(facets: &[Facet], cells: &Cells, exchange: &Exchange) -> Result<(), Cause> {
+    let cleared = |corners: &[usize], is_wall: bool| {
+        let cell = [corners, &cells.poles].concat();
+        facets.iter().find(|facet| {
+            let height = |k: usize| facet.height(k, (cells, exchange), is_wall);
+            cell.iter().all(|&k| height(k) > 0.0)
+                && is_positive(&cell, height, |j, k| {
+                    exchange.edge([j, k], facet.normal).low
+                })
+        })
+    };
+    for triangle in &cells.triangles {
+        let uses_energy = triangle
+            .iter()
+            .any(|&k| cells.witnesses[k].energy_use > 0.0);
+        if uses_energy && cleared(triangle, false).is_none() {
+            return Err(Cause::Facets(
+                "its facets allow less energy use than a witness needs",
+            ));
+        }
+    }
+    // Any way of pairing the edges that meet at a corner gives the same turn.
+    let (mut arriving, mut leaving) = (Vec::new(), Vec::new());
+    for edge @ [tail, head] in boundary(&cells.triangles) {
+        let wall =
+            cleared(&edge, true).ok_or(Cause::Facets("its facets reach beyond the witnesses"))?;
+        leaving.push((tail, wall.normal));
+        arriving.push((head, wall.normal));
+    }
+    arriving.sort_by_key(|it| it.0);
+    leaving.sort_by_key(|it| it.0);
+    let turns = arriving
+        .iter()
+        .zip(&leaving)
+        .map(|(before, after)| turn(before.1, after.1));
+    (turns.sum::<f64>().abs() > PI)
+        .then_some(())
+        .ok_or(Cause::Facets("its witnesses don't surround its set"))
+}
+
+impl Facet<'_> {
+    /// At least how far a witness is beyond it, or beyond its wall.
+    fn height(&self, k: usize, (cells, exchange): (&Cells, &Exchange), is_wall: bool) -> f64 {
+        let witness = &cells.witnesses[k];
+        let columns = match cells.poles.iter().position(|&pole| pole == k) {
+            Some(pole) => Interval::of(self.alpha[pole]),
+            None => Interval::of(-self.sigma) * if is_wall { 1.0 } else { witness.energy_use },
+        };
+        (exchange.vertex(k, self.normal) + dot(self.normal, witness.nudge_mva) + columns
+            - self.bound)
+            .low
+    }
+
+    /// The most of n · S within it, since z and y aren't negative and sum to at most 1.
+    fn loosest(&self) -> Interval {
+        Interval::of(self.bound) + self.alpha.iter().map(|it| -it).fold(self.sigma, max)
+    }
+}
+
+/// At least the most of `axis` · S within the facets, for an axis that is ±1 or ±i. Any two facets whose normals
+/// have it between them give a bound.
+pub fn reach(facets: &[Facet], axis: Complex) -> f64 {
+    // This product is exact.
+    let left = |facet: &Facet| (facet.normal * axis.conj()).im;
+    let mut least = f64::INFINITY;
+    for one in facets.iter().filter(|it| left(it) <= 0.0) {
+        for other in facets.iter().filter(|it| left(it) >= 0.0) {
+            let between = cross(one.normal, other.normal);
+            if between.low > 0.0 {
+                let sum = one.loosest() * left(other) - other.loosest() * left(one);
+                least = min(least, (sum / between).high);
+            }
+        }
+    }
+    least
+}
+
+/// The directed edges that are left once opposite ones have cancelled.
+fn boundary(triangles: &[[usize; 3]]) -> Vec<[usize; 2]> {
+    let mut surplus = BTreeMap::new();
+    for [tail, head] in triangles
+        .iter()
+        .flat_map(|&[a, b, c]| [[a, b], [b, c], [c, a]])
+    {
+        *surplus.entry([tail, head]).or_insert(0) += 1;
+        *surplus.entry([head, tail]).or_insert(0) -= 1;
+    }
+    surplus
+        .into_iter()
+        .flat_map(|(edge, count)| (0..count).map(move |_| edge))
+        .collect()
+}
+
+/// The angle from one normal to the next. It isn't a number if that may be half a turn, either way.
+fn turn(before: Complex, after: Complex) -> f64 {
+    let (sine, cosine) = (cross(before, after), dot(before, after));
+    match cosine.low > 0.0 || sine.low > 0.0 || sine.high < 0.0 {
+        true => (after * before.conj()).arg(),
+        false => f64::NAN,
+    }
+}
+
+fn dot(one: Complex, other: Complex) -> Interval {
+    Interval::of(one.re) * other.re + Interval::of(one.im) * other.im
+}
+
+fn cross(one: Complex, other: Complex) -> Interval {
+    Interval::of(one.re) * other.im - Interval::of(one.im) * other.re
+}

@@ -1,0 +1,193 @@
+//! Step 7: how far a blend's solution is beyond a limit is at most a quadratic in the weights.
+
+use std::collections::BTreeMap;
+
+use grid::Limit;
+
+use super::sweep::Deviation;
+use super::tube::Tube;
+use super::{Blends, ByTerm};
+use crate::network::{Network, RatedFlow, Rating};
+use crate::numbers::{Disc, Interval, Region, max, most, up};
+use crate::quadratic::{is_positive, peak};
+use crate::skeleton::Star;
+
+/// The limits that some state of the tube may break.
+pub struct Watched<'a> {
+    /// Each bus, with 0 for its lower limit or 1 for its upper.
+    voltages: Vec<(usize, usize)>,
+    ratings: Vec<&'a Rating>,
+}
+
+/// What is kept of a deviation.
+pub struct Effect {
+    /// For each watched voltage, y_w.
+    voltages: Vec<Interval>,
+    /// For each watched rating, the deviations of flow + β w and of w.
+    ratings: Vec<(Region, Interval)>,
+    /// For each busbar, y_F.
+    pub busbars: Vec<Region>,
+}
+
+impl Watched<'_> {
+    pub fn effect(&self, network: &Network, y: &Deviation) -> Effect {
+        Effect {
+            voltages: self.voltages.iter().map(|&(bus, _)| y.w[bus]).collect(),
+            ratings: self
+                .ratings
+                .iter()
+                .map(|it| (y.rated(network, it), y.w[it.frame]))
+                .collect(),
+            busbars: network.busbars.iter().map(|&bus| y.f[bus]).collect(),
+        }
+    }
+}
+
+/// A change of a squared voltage, as one of the excess over its limit on that side.
+fn outwards(side: usize, change: Interval) -> Interval {
+    [-change, change][side]
+}
+
+impl<'a> Blends<'a> {
+    /// Each limit is convex. So it holds throughout the tube if it does round every witness.
+    pub fn watched(&self, Tube(widths): &Tube) -> Watched<'a> {
+        let (network, states) = (self.network, || self.states.values().flatten());
+        let keeps_voltage = |bus: usize, side: usize| {
+            let offset = widths[bus].w - network.squares[bus][side];
+            states().all(|state| outwards(side, offset + state.squares[bus]).high < 0.0)
+        };
+        let currents = Vec::from_iter(
+            network
+                .meshes
+                .iter()
+                .map(|it| it.gather(|bus| widths[bus].i)),
+        );
+        let keeps_current = |rating: &Rating| {
+            let own = widths[rating.frame];
+            let stray = match rating.flow {
+                RatedFlow::Branch(alpha) => alpha.size() * own.f,
+                RatedFlow::Meshed { mesh, reading } => {
+                    network.meshes[mesh].reach(reading, &currents[mesh])
+                }
+            } + rating.beta.size() * own.w.size();
+            states().all(|state| {
+                let flow = network.rated(rating, &state.f, &state.squares).size() + stray;
+                up(flow * flow) < (own.w + state.squares[rating.frame]).low
+            })
+        };
+        let voltages = (1..network.squares.len()).flat_map(|bus| [(bus, 0), (bus, 1)]);
+        Watched {
+            voltages: voltages
+                .filter(|&(bus, side)| !keeps_voltage(bus, side))
+                .collect(),
+            ratings: network
+                .ratings
+                .iter()
+                .filter(|it| !keeps_current(it))
+                .collect(),
+        }
+    }
+
+    /// A limit that some blend may break, if there is one.
+    pub fn broken(&self, watched: &Watched, effects: &ByTerm<Effect>) -> Option<Limit> {
+        for (place, &(bus, side)) in watched.voltages.iter().enumerate() {
+            if !self.keeps_voltage(
+                bus,
+                side,
+                &effects.map(|it| outwards(side, it.voltages[place])),
+            ) {
+                return Some([Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side]);
+            }
+        }
+        let mut ratings = watched.ratings.iter().enumerate();
+        let broken = ratings
+            .find(|&(place, it)| !self.keeps_current(it, &effects.map(|it| it.ratings[place])));
+        broken.map(|(_, rating)| Limit::Current(rating.branch))
+    }
+
+    /// The limit is linear, so each term adds its own deviation.
+    fn keeps_voltage(&self, bus: usize, side: usize, added: &ByTerm<Interval>) -> bool {
+        let g = |k: usize, _: &Star| {
+            let own =
+                |end: usize| -self.network.squares[bus][side] + self.states[&k][end].squares[bus];
+            let excess = |end: usize| outwards(side, own(end)) + added.errors[&k] + added.misfits;
+            peak([0, 1].map(excess), added.vertices[&k])
+        };
+        self.is_negative(g, |edge, _, end| added.edges[&edge][end].high)
+    }
+
+    /// With A for the blend's flow + β w and y for its deviation, the excess is
+    /// (|A|² - w) + 2Re(A* y) + |y|² - y_w.
+    ///
+    /// At each end of the band |A|² is Σλ_k |A_k|² - Σλ_jλ_k |ΔA|², and it is convex in t. Of y, call the part of
+    /// forecast error and the misfits a witness's *doubt*. The edges' weights sum to less than ½, so the square of their
+    /// part is at most half the weighted sum of their squares.
+    fn keeps_current(&self, rating: &Rating, y: &ByTerm<(Region, Interval)>) -> bool {
+        let mut flows = vec![[Disc::ZERO; 2]; self.witnesses.len()];
+        for (&k, ends) in &self.states {
+            flows[k] = ends
+                .each_ref()
+                .map(|it| self.network.rated(rating, &it.f, &it.squares));
+        }
+        let along = |flow: Disc, y: Region| 2.0 * y.along(flow.conj()).high;
+        // What a term adds, where `beside` is its share of the rest of |y|².
+        let added = |star: &Star, (y, y_w): (Region, Interval), beside: f64| {
+            let each = star
+                .iter()
+                .flat_map(|&m| flows[m])
+                .map(|flow| along(flow, y));
+            -y_w + each.fold(f64::MIN, max) + up(y.size() * beside)
+        };
+        let doubt = |k: usize| y.errors[&k].0 + y.misfits.0;
+        let of_vertices = most(
+            y.vertices
+                .iter()
+                .map(|(&k, own)| doubt(k).size() + own.0.size()),
+        );
+        let g = |k: usize, star: &Star| {
+            let (size, own) = (doubt(k).size(), y.vertices[&k]);
+            let excess = |end: usize| {
+                let w = y.errors[&k].1 + y.misfits.1 + self.states[&k][end].squares[rating.frame];
+                flows[k][end].norm_sqr() - w + along(flows[k][end], doubt(k)) + up(size * size)
+            };
+            peak(
+                [0, 1].map(excess),
+                added(star, own, 2.0 * size + own.0.size()),
+            )
+        };
+        let c = |[j, k]: [usize; 2], star: &Star, end: usize| {
+            // 2Re(A* doubt) is itself a quadratic, in which each end's flow meets the other's doubt.
+            let across = |j: usize, k: usize| {
+                Interval::of(along(flows[j][end], doubt(k))) - along(flows[k][end], doubt(k))
+            };
+            let own = y.edges[&[j, k]][end];
+            let added = added(star, own, 2.0 * of_vertices + 0.5 * own.0.size());
+            (added + across(j, k) + across(k, j) - (flows[j][end] - flows[k][end]).norm_sqr()).high
+        };
+        self.is_negative(g, c)
+    }
+
+    /// Whether Σλ_k g_k + Σλ_jλ_k c_jk is negative in every cell, with each c at its worse end of the band.
+    fn is_negative(
+        &self,
+        g: impl Fn(usize, &Star) -> f64,
+        c: impl Fn([usize; 2], &Star, usize) -> f64,
+    ) -> bool {
+        let skeleton = self.skeleton;
+        let g = BTreeMap::from_iter(skeleton.vertices.iter().map(|(&k, star)| (k, g(k, star))));
+        let worse = |(&edge, star)| (edge, max(c(edge, star, 0), c(edge, star, 1)));
+        let c = BTreeMap::from_iter(skeleton.edges.iter().map(worse));
+        // Most limits have no entry of the wrong sign, in any cell.
+        let is_plain =
+            |([j, k], &c): (&[usize; 2], &f64)| (Interval::of(g[j]) + g[k] + c).high < 0.0;
+        let doubtful = Vec::from_iter(c.iter().filter(|&it| !is_plain(it)).map(|it| it.0));
+        let is_doubtful = |cell: &&Vec<usize>| {
+            doubtful
+                .iter()
+                .any(|it| it.iter().all(|k| cell.contains(k)))
+        };
+        g.values().all(|&g| g < 0.0)
+            && (skeleton.cells.iter().filter(is_doubtful))
+                .all(|cell| is_positive(cell, |k| -g[&k], |j, k| -c[&[j, k]]))
+    }
+}

@@ -1,0 +1,147 @@
+//! Step 4: what a blend of states misses the equations by, and what forecast error adds.
+//!
+//! That is a sum of *terms*, each with a weight. At the share t of the way up the band, τ is 4t(1 - t).
+//!
+//! | term | weight |
+//! | --- | --- |
+//! | an edge's, at each end of the band | λ_j λ_k (1 - t), and λ_j λ_k t |
+//! | a vertex's | τ λ_k |
+//! | a witness's forecast error | λ_k |
+//! | the misfits | 1 |
+
+use grid::Complex;
+
+use super::Blends;
+use super::gains::Ranges;
+use super::state::State;
+use crate::network::Bound;
+use crate::numbers::{Disc, Interval, Region, max, min, up};
+
+/// What joins the equations, for each bus.
+#[derive(Clone)]
+pub struct Term {
+    /// V, by which it lowers the row's l.
+    pub variances: Vec<Interval>,
+    /// What it adds to the flow that the bus injects.
+    pub flows: Vec<Region>,
+    /// What it adds to the step of the squared voltage.
+    pub steps: Vec<Interval>,
+    /// What its radii go through in a mesh.
+    pub bound: Bound,
+}
+
+impl Term {
+    pub fn none(buses: usize, bound: Bound) -> Self {
+        Self {
+            bound,
+            variances: vec![Interval::ZERO; buses],
+            flows: vec![Region::default(); buses],
+            steps: vec![Interval::ZERO; buses],
+        }
+    }
+}
+
+/// The e, w, i and G of a mesh's bus, or a change in them.
+#[derive(Clone, Copy)]
+struct Meshed([Disc; 4]);
+
+impl Meshed {
+    fn of(state: &State, (mesh, place, bus): (usize, usize, usize)) -> Self {
+        let [i, g] = state.currents[mesh][place];
+        Self([state.f[bus].into(), state.w[bus].into(), i, g])
+    }
+
+    fn less(self, other: Self) -> Self {
+        Self(std::array::from_fn(|part| self.0[part] - other.0[part]))
+    }
+
+    /// The quadratic form that is 0 in every state.
+    fn q(self) -> Disc {
+        let [e, w, i, g] = self.0;
+        e.conj() * i - w * (g - i)
+    }
+}
+
+impl Blends<'_> {
+    pub fn edge_terms(&self, [j, k]: [usize; 2], ranges: &[Ranges]) -> [Term; 2] {
+        let (one, other) = (&self.states[&j], &self.states[&k]);
+        let mut terms = [(); 2].map(|()| Term::none(ranges.len(), Bound::Sparse));
+        for (bus, ranges) in ranges.iter().enumerate() {
+            let variances = [0, 1].map(|end| {
+                let w = Interval::of(one[end].w[bus]).hull(other[end].w[bus].into());
+                w * (one[end].u(bus) - other[end].u(bus)).norm_sqr()
+            });
+            let rho = ranges.rho();
+            let inside =
+                up(0.25 * rho * (1.0 + rho) * max(ranges.swings.high, 1.0) * variances[0].high);
+            for (term, variance) in terms.iter_mut().zip(variances) {
+                term.variances[bus] = variance + Interval::new(0.0, inside);
+            }
+        }
+        for at @ (.., bus) in self.meshed() {
+            let changes =
+                [0, 1].map(|end| Meshed::of(&one[end], at).less(Meshed::of(&other[end], at)));
+            let inside = changes[1].less(changes[0]).q() * Interval::new(0.0, 0.25);
+            for (term, change) in terms.iter_mut().zip(changes) {
+                term.flows[bus] =
+                    ((change.q() - inside) * (Interval::of(1.0) / ranges[bus].w)).into();
+            }
+        }
+        terms
+    }
+
+    pub fn vertex_term(&self, k: usize, ranges: &[Ranges]) -> Term {
+        let ([low, high], mut term) = (&self.states[&k], Term::none(ranges.len(), Bound::Sparse));
+        for (bus, ranges) in ranges.iter().enumerate() {
+            let spread = high.w[bus] * (high.u(bus) - low.u(bus)).norm_sqr().high;
+            let most = up(0.25 * (1.0 + ranges.rho()) * spread / min(ranges.swings.low, 1.0));
+            term.variances[bus] = Interval::new(0.0, most);
+        }
+        for at @ (.., bus) in self.meshed() {
+            let q = Meshed::of(high, at).less(Meshed::of(low, at)).q();
+            term.flows[bus] = (q * (Interval::of(0.25) / ranges[bus].w)).into();
+        }
+        // A busbar's voltage is interpolated, and not its square.
+        let [bottom, top] = self.day.band;
+        for &busbar in &self.network.busbars {
+            term.steps[busbar] = (Interval::of(top) - bottom).squared() * -0.25;
+        }
+        term
+    }
+
+    /// What a plant may lack is convex in what it is asked, so a blend lacks at most the blend of these.
+    pub fn error_term(&self, k: usize) -> Term {
+        let [low, high] = &self.witnesses[k].outputs;
+        let shortfall = (self.day).shortfall_within(self.index, |it| max(low[it].re, high[it].re));
+        let is_certain = self.day.forecast_error == Default::default();
+        let mut term = Term::none(
+            self.network.len(),
+            if is_certain {
+                Bound::Sparse
+            } else {
+                Bound::Exact
+            },
+        );
+        for (bus, lack) in shortfall.into_iter().enumerate() {
+            let radius = self.period.uncertainty.get(bus).copied().unwrap_or(0.0);
+            let error = Region::segment(-Disc::ONE, Interval::new(0.0, lack)).widened(radius);
+            term.flows[bus] = error.times(self.network.twists[bus]);
+        }
+        term
+    }
+
+    pub fn misfit_term(&self) -> Term {
+        let mut term = Term::none(self.network.len(), Bound::Sparse);
+        for (bus, &[balance, step]) in self.misfits.iter().enumerate() {
+            term.flows[bus] = Disc::new(Complex::ZERO, balance).into();
+            term.steps[bus] = Interval::within(step);
+        }
+        term
+    }
+
+    /// The mesh, the place and the number of each bus in a mesh, but its root.
+    fn meshed(&self) -> impl Iterator<Item = (usize, usize, usize)> {
+        let meshes = self.network.meshes.iter().enumerate();
+        meshes.flat_map(|(index, mesh)| mesh.others().map(move |(place, bus)| (index, place, bus)))
+    }
+}
