@@ -31,7 +31,7 @@ def compare(program: Path, case: Path, expected: float) -> tuple[bool, str]:
         return False, run.stderr.strip()
     found = json.loads(run.stdout)
     error = found["cost_per_hour"] / expected - 1
-    is_lawful = found["overload_mw"] == 0 and found["voltage_excess_pu"] == 0
+    is_lawful = not any(map(found.get, ("overload_mw", "unserved_mvar", "voltage_excess_pu")))
     return is_lawful and found["ending"] != "Failed" and abs(error) <= TOLERANCE, (
         f"{error:+9.4%}  {found['overload_mw']:8.3f} MW  {found['voltage_excess_pu']:.4f} pu  "
         f"{found['seconds']:6.2f} s  {found['ending']} after {found['steps']} steps"

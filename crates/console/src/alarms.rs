@@ -5,7 +5,7 @@ use std::sync::Arc;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{AreaStatus, Cycle, Ended, Event, Overview, Standing, Verdict};
 use serde::Serialize;
-use summary::{Basis, FallbackReason, Header};
+use summary::{Basis, FallbackReason};
 
 use crate::Console;
 use crate::errors::{Errors, LARGE_ERROR};
@@ -16,8 +16,6 @@ const EVENTS_SHOWN: usize = 10;
 const LATE: SignedDuration = SignedDuration::from_secs(10);
 /// Many times what a verification takes.
 const RESULT_DUE: SignedDuration = SignedDuration::from_secs(30);
-/// The scheduler takes a branch that is this little over its rating to be at it.
-const ROUNDING_MVA: f64 = 1e-3;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Alarm {
@@ -49,7 +47,7 @@ pub fn of_schedule(overview: &Overview, in_force: Option<&InForce>) -> Vec<Alarm
     let Some(ended) = &overview.last_ended else {
         return Vec::new();
     };
-    let mut faults = in_force.map_or(Vec::new(), |it| violations(&it.header));
+    let mut faults = in_force.map_or(Vec::new(), |it| it.alarms.clone());
     match &ended.schedule {
         None => faults.push("was skipped, so every area holds its exchange".into()),
         Some(schedule) if schedule.on_fallback > 0 => {
@@ -60,33 +58,6 @@ pub fn of_schedule(overview: &Overview, in_force: Option<&InForce>) -> Vec<Alarm
     }
     let alarm = |fault| Alarm::general(format!("Cycle {} {fault}", ended.cycle.number));
     faults.into_iter().map(alarm).collect()
-}
-
-/// The transmission limits that a schedule breaks, however slightly.
-pub fn violations(header: &Header) -> Vec<String> {
-    let costs = &header.costs;
-    let mut found = Vec::new();
-    let mut note = |amount: f64, least: f64, what: &str, unit: &str| {
-        if amount > 0.0 {
-            let rounded = (amount / least).ceil() * least;
-            let decimals = -least.log10().round() as usize;
-            found.push(format!("{what} up to {rounded:.decimals$} {unit}"));
-        }
-    };
-    note(costs.unserved_mw, 0.01, "fails to balance by", "MW");
-    // `overload_mw` is the larger of the two, and the worst branches are listed.
-    let overload = match costs.overload_mw > costs.unserved_mw {
-        true => costs.overload_mw,
-        false if costs.unserved_mw > 0.0 => (header.congested.iter())
-            .map(|line| line.peak_mva - line.rating_mva)
-            .filter(|excess| *excess > ROUNDING_MVA)
-            .fold(0.0, f64::max),
-        false => 0.0,
-    };
-    note(overload, 0.01, "overloads the grid by", "MW");
-    let excess = costs.voltage_excess_pu;
-    note(excess, 1e-4, "takes a voltage out of its range by", "pu");
-    found
 }
 
 pub fn of_areas(console: &Arc<Console>, overview: &Overview, now: Timestamp) -> Vec<Alarm> {
@@ -154,67 +125,4 @@ pub fn of_events<'a>(events: impl Iterator<Item = &'a Event>) -> impl Iterator<I
         area: event.area.clone(),
         text: event.detail.clone(),
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use summary::{Congestion, Costs};
-
-    use super::*;
-
-    /// For a schedule whose worst branch is rated at 8 MVA.
-    fn found(
-        overload_mw: f64,
-        unserved_mw: f64,
-        voltage_excess_pu: f64,
-        peak_mva: f64,
-    ) -> Vec<String> {
-        let costs = Costs {
-            overload_mw,
-            unserved_mw,
-            voltage_excess_pu,
-            ..Costs::default()
-        };
-        let line = Congestion {
-            branch: 1,
-            from_bus: 1,
-            to_bus: 2,
-            rating_mva: 8.0,
-            peak_mva,
-            periods: 1,
-        };
-        violations(&Header {
-            cycle: 1,
-            start: Timestamp::UNIX_EPOCH,
-            costs,
-            congested: vec![line],
-        })
-    }
-
-    #[test]
-    fn no_violation_is_too_small_to_name() {
-        assert!(found(0.0, 0.0, 0.0, 8.0).is_empty());
-        assert_eq!(
-            found(1e-4, 0.0, 1e-6, 8.0),
-            [
-                "overloads the grid by up to 0.01 MW",
-                "takes a voltage out of its range by up to 0.0001 pu"
-            ]
-        );
-        assert_eq!(
-            found(2.5, 2.5, 0.0, 8.0001),
-            ["fails to balance by up to 2.50 MW"]
-        );
-    }
-
-    #[test]
-    fn a_larger_imbalance_hides_no_overload() {
-        assert_eq!(
-            found(50.0, 50.0, 0.0, 38.0),
-            [
-                "fails to balance by up to 50.00 MW",
-                "overloads the grid by up to 30.00 MW"
-            ]
-        );
-    }
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use ledger::Ended;
 use protocol::Error;
-use summary::{FallbackReason, Header, Part, ScheduleId};
+use summary::{FallbackReason, Part, ScheduleId};
 use tokio::sync::Mutex;
 
 use crate::Console;
 
 pub struct InForce {
     id: ScheduleId,
-    pub header: Header,
+    pub alarms: Vec<String>,
     /// Why each area on fallback is, and the MW that it holds.
     pub fallbacks: HashMap<String, (FallbackReason, f64)>,
 }
@@ -35,7 +35,7 @@ impl Console {
                 |it: &Part| Some((it.area.clone(), (it.basis.reason()?, it.setpoints[0][0])));
             *known = Some(Arc::new(InForce {
                 id,
-                header: schedule.header().clone(),
+                alarms: schedule.alarms(),
                 fallbacks: schedule.parts().iter().filter_map(held).collect(),
             }));
         }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::json;
 use summary::{PERIOD, Part, Schedule};
 
-use crate::{Answer, Console, alarms};
+use crate::{Answer, Console};
 
 const PAGE: u32 = 48;
 
@@ -53,7 +53,8 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
     Ok(Json(json!({
         "id": schedule.id(),
         "header": schedule.header(),
-        "violations": alarms::violations(schedule.header()),
+        "violations": schedule.alarms(),
+        "findings": schedule.findings(),
         "periods": schedule.parts().first().map(|part| part.setpoints.len()),
         "parts": schedule.parts().iter().map(part).collect::<Vec<_>>(),
     })))

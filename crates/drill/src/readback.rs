@@ -52,6 +52,7 @@ pub async fn read_back(
                 .count(),
             bytes_in: cycle.bytes_in,
             costs: schedule.header().costs,
+            alarms: schedule.alarms(),
         });
         end.schedules.push(with_results);
         progress.set(totals.len());

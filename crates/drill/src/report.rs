@@ -78,12 +78,14 @@ pub struct Cycle {
 }
 
 /// What the registry knows of a cycle, and the history doesn't.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
     pub coarse: usize,
     pub bytes_in: u64,
     #[serde(flatten)]
     pub costs: summary::Costs,
+    #[serde(default)]
+    pub alarms: Vec<String>,
 }
 
 /// What the processes of one role used.
@@ -172,14 +174,8 @@ impl Cycle {
     }
 
     fn grid_violation(&self) -> Option<String> {
-        let costs = &self.totals.costs;
-        (costs.overload_mw > 0.0 || costs.voltage_excess_pu > 0.0).then(|| {
-            format!(
-                "cycle {}: its schedule violates the grid's limits, with an overload of {:.3} MW, \
-                 {:.3} MW unserved and a voltage {:.4} pu out of range",
-                self.cycle, costs.overload_mw, costs.unserved_mw, costs.voltage_excess_pu
-            )
-        })
+        let alarms = self.totals.alarms.join("; it ");
+        (!alarms.is_empty()).then(|| format!("cycle {}: its schedule {alarms}", self.cycle))
     }
 }
 
@@ -265,7 +261,7 @@ impl fmt::Display for Cycle {
         )?;
         writeln!(
             f,
-            "  cost       {:.0}, against {:.0} on plan and a bound of {:.0}; overload {:.1} MW",
+            "  cost       {:.0}, against {:.0} on plan and a bound of {:.0}; overload {:.1} MVA",
             costs.cost, costs.cost_on_plan, costs.cost_lower_bound, costs.overload_mw
         )
     }

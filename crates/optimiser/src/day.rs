@@ -75,11 +75,7 @@ impl Candidate {
     }
 
     pub fn is_all_but_lawful(&self) -> bool {
-        self.is_balanced
-            && self
-                .periods
-                .iter()
-                .all(|it| it.state.violations.is_slight())
+        self.is_balanced && self.periods.iter().all(|it| it.state.is_all_but_lawful())
     }
 
     pub fn into_states(self) -> Vec<GridState> {

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::day::Day;
-use crate::network::{Solved, keep_better};
+use crate::network::{Solved, keep_better, weighed};
 use crate::strictness::Excess;
 use crate::{Area, Ending, Haste, Hurry, Outcome};
 
@@ -51,8 +51,8 @@ impl Incumbent<'_> {
                 let left = Excess::in_period(&found.0, &day.model);
                 let is_better = found.0.is_balanced
                     && left < BETTER_SHARE * self.excess.0[period]
-                    && found.0.state.violations.size()
-                        <= self.outcome.periods[period].violations.size();
+                    && weighed(&found.0.state.violations)
+                        <= weighed(&self.outcome.periods[period].violations);
                 is_better.then_some((period, found))
             },
         );
@@ -71,13 +71,13 @@ impl Incumbent<'_> {
         let size = |it: &Outcome| {
             it.periods
                 .iter()
-                .map(|it| it.violations.size())
+                .map(|it| weighed(&it.violations))
                 .sum::<f64>()
         };
         found.ending != Ending::Failed
             && left.is_less_than(self.excess)
             && size(found) <= size(self.outcome)
-            && found.violations.size() <= AS_LARGE * self.outcome.violations.size()
+            && weighed(&found.violations) <= AS_LARGE * weighed(&self.outcome.violations)
     }
 
     /// Each start's period. Each set of equipment has an equal share, spread over its violations.

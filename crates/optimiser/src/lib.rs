@@ -27,7 +27,8 @@ mod strictness;
 mod transmission;
 
 pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
-pub use network::{GridState, Violations};
+pub use network::{Breach, GridState};
 pub use problem::{Area, Ending, Haste, Hurry, Offer, Outcome, Prices};
 pub use search::optimise;
+pub use summary::Violations;
 pub use transmission::{Bus, Outlook, Transmission};

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use grid::Complex;
-use summary::Costs;
+use summary::{Costs, Violation};
 
 use crate::{AreaSet, Bus, GridState, Violations};
 
@@ -78,6 +78,8 @@ pub struct Outcome {
     pub setpoints: Vec<Vec<Vec<f64>>>,
     pub periods: Vec<GridState>,
     pub costs: Costs,
+    /// The part of the cost that is for violations.
+    pub penalty: f64,
     /// The part of the cost that is the worth of stored energy: what the plans would have left after
     /// the last period, less what the schedule leaves.
     pub stored_energy_spent: f64,
@@ -91,6 +93,20 @@ pub struct Outcome {
     /// Newton steps of the whole day, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,
+}
+
+impl Outcome {
+    /// In order of period.
+    pub fn each_violation(&self) -> impl Iterator<Item = Violation> {
+        (0..).zip(&self.periods).flat_map(|(period, state)| {
+            state.breaches.iter().map(move |it| Violation {
+                kind: it.kind,
+                element: it.element.clone(),
+                period,
+                excess: it.excess,
+            })
+        })
+    }
 }
 
 impl fmt::Display for Outcome {

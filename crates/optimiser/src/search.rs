@@ -5,7 +5,7 @@ use summary::Costs;
 
 use crate::area::grouped;
 use crate::crew::Crew;
-use crate::day::{Candidate, Day, area_prices};
+use crate::day::{Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::distant::Leads;
 use crate::joint::Joint;
@@ -196,7 +196,7 @@ impl Search {
         let cost_on_plan = self.standing.cost_on_plan;
         let (ending, best, bound) = self.standing.finish();
         let excess = Excess::of(&best, &day.model);
-        let Candidate { cost, spent, .. } = best;
+        let (cost, spent, penalty) = (best.cost, best.spent, best.penalty());
         // If no area can leave its plan, a cheaper schedule is only a better solve of the plan.
         let cost_on_plan = if self.areas == 0 { cost } else { cost_on_plan };
         let setpoints = day.setpoints(areas, &best.moved);
@@ -223,10 +223,10 @@ impl Search {
                 cost: cost * to_money,
                 cost_on_plan: cost_on_plan * to_money,
                 cost_lower_bound: bound.cost.min(cost) * to_money,
-                overload_mw: violations.overload_mva.max(violations.unserved_mva),
-                unserved_mw: violations.unserved_mva,
-                voltage_excess_pu: violations.voltage_pu,
-            },
+                ..Costs::default()
+            }
+            .with(violations),
+            penalty: penalty * to_money,
             stored_energy_spent: spent * to_money,
             bound_voltages: bound.voltages,
             periods,

@@ -28,6 +28,7 @@ fn main() -> anyhow::Result<()> {
         "ending": format!("{:?}", outcome.ending),
         "cost_per_hour": outcome.costs.cost / PERIOD_HOURS,
         "overload_mw": outcome.costs.overload_mw,
+        "unserved_mvar": outcome.violations.unserved_mvar,
         "voltage_excess_pu": outcome.costs.voltage_excess_pu,
         "steps": outcome.steps,
         "seconds": started.elapsed().as_secs_f64(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use grid::matpower::Case;
 use optimiser::GridState;
-use summary::Congestion;
+use summary::{Congestion, Element, Kind};
 
 /// Every area gets the header, so it names only the worst branches.
 const CONGESTED_LISTED: usize = 10;
@@ -30,8 +30,13 @@ pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
         congestion(row, rating, loads.collect())
     });
     let mut excesses = BTreeMap::<_, Vec<_>>::new();
-    for &(row, mw) in periods.iter().flat_map(|state| &state.angle_excesses) {
-        excesses.entry(row).or_default().push(mw);
+    for breach in periods.iter().flat_map(|state| &state.breaches) {
+        if let (Kind::Angle, Element::Branch(row)) = (breach.kind, &breach.element) {
+            excesses
+                .entry(*row as usize - 1)
+                .or_default()
+                .push(breach.excess);
+        }
     }
     let turned = (excesses.into_iter()).map(|(row, all)| congestion(row, 0.0, all));
     let mut congested: Vec<_> = loaded.chain(turned).filter(|it| it.periods > 0).collect();

@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::Context;
 use jiff::Timestamp;
 use ledger::{Cycle, Overview, Rule};
-use optimiser::Ending;
 use protocol::Client;
 use summary::{Schedule, ScheduleId};
 use tokio::sync::watch;
@@ -195,9 +194,10 @@ impl Gate {
         self.metrics.record(&schedule, &outcome, published_s);
         self.metrics.solved_ahead.inc_by(began_ahead.into());
         let (cycle, id) = (frozen.cycle.number, schedule.id());
-        tracing::info!(cycle, %id, made_s, published_s, began_ahead, outcome.steps, outcome.stored_energy_spent, ?outcome.costs, "published");
-        if !outcome.violations.is_none() || outcome.ending != Ending::Optimal {
-            tracing::warn!(cycle, ?outcome.ending, ?outcome.violations, "the schedule falls short");
+        tracing::info!(cycle, %id, made_s, published_s, began_ahead, ?outcome.ending, outcome.steps, outcome.stored_energy_spent, ?outcome.costs, "published");
+        // How much of the savings is proved is in the line above, and is no fault.
+        for alarm in schedule.alarms() {
+            tracing::warn!(cycle, "the schedule falls short: it {alarm}");
         }
         self.note_end(cycle, Some(id), Some(schedule.into()));
         Ok(())

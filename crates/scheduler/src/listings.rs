@@ -1,4 +1,4 @@
-//! The generator schedules, flows, voltages and prices behind a schedule, as it holds them.
+//! The generator schedules, flows, voltages, prices and violations behind a schedule, as it holds them.
 //!
 //! They are published with it, since a second solve may find other outputs and prices, and its
 //! inputs may have changed.
@@ -6,6 +6,7 @@
 use grid::matpower::Case;
 use optimiser::GridState;
 use serde::{Deserialize, Serialize};
+use summary::Violation;
 
 /// Values are kept in millionths.
 const PER_UNIT: f64 = 1e6;
@@ -101,7 +102,7 @@ impl Element {
     }
 }
 
-pub fn encode(case: &Case, periods: &[GridState]) -> Vec<u8> {
+pub fn encode(case: &Case, periods: &[GridState], violations: &[Violation]) -> Vec<u8> {
     let lists: Lists = LISTINGS.map(|listing| {
         let element = |(row, labels)| {
             let mut series = vec![(0_i64, Vec::new()); listing.series.len()];
@@ -121,9 +122,13 @@ pub fn encode(case: &Case, periods: &[GridState]) -> Vec<u8> {
             .map(element)
             .collect()
     });
-    postcard::to_stdvec(&lists).expect("numbers always encode")
+    postcard::to_stdvec(&(lists, violations)).expect("numbers always encode")
 }
 
-pub fn decode(bytes: &[u8]) -> postcard::Result<Lists> {
-    postcard::from_bytes(bytes)
+/// Schedules of release 0.3.0 list no violations, though they may have had some.
+pub fn decode(bytes: &[u8]) -> postcard::Result<(Lists, Option<Vec<Violation>>)> {
+    match postcard::take_from_bytes(bytes)? {
+        (lists, []) => Ok((lists, None)),
+        (lists, rest) => Ok((lists, Some(postcard::from_bytes(rest)?))),
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use optimiser::Outcome;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
-use summary::Schedule;
+use summary::{Ending, Schedule};
 
 type Real = Gauge<f64, AtomicU64>;
 
@@ -27,6 +27,9 @@ pub struct Metrics {
     stored_energy_spent: Real,
     overload_mw: Real,
     voltage_excess_pu: Real,
+    unserved_mw: Real,
+    unserved_mvar: Real,
+    unproven: Gauge,
 }
 
 impl Metrics {
@@ -85,6 +88,21 @@ impl Metrics {
             "The worst voltage excess left",
             all.voltage_excess_pu,
         );
+        registry.register(
+            "unserved_mw",
+            "The most active power out of balance",
+            all.unserved_mw,
+        );
+        registry.register(
+            "unserved_mvar",
+            "The most reactive power out of balance",
+            all.unserved_mvar,
+        );
+        registry.register(
+            "unproven",
+            "1 if that schedule's violation may be avoidable",
+            all.unproven,
+        );
         registry
     }
 
@@ -101,5 +119,11 @@ impl Metrics {
         self.stored_energy_spent.set(outcome.stored_energy_spent);
         self.overload_mw.set(header.costs.overload_mw);
         self.voltage_excess_pu.set(header.costs.voltage_excess_pu);
+        if let Some(findings) = schedule.findings() {
+            self.unserved_mw.set(findings.totals.unserved_mw);
+            self.unserved_mvar.set(findings.totals.unserved_mvar);
+            self.unproven
+                .set((findings.ending == Ending::Unproven).into());
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps the files of the latest schedule's generation, flows and voltages, as CSV and JSON.
+//! Keeps the files of the latest schedule's generation, flows, voltages and violations, as CSV and JSON.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use grid::PERIOD;
 use grid::table::{Cell, Writer};
 use protocol::Client;
 use serde_json::{Map, Value, json};
-use summary::{Schedule, ScheduleId};
+use summary::{Header, Schedule, ScheduleId, Violation};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use crate::listings::{self, LISTINGS};
 
 const JSON: &str = "schedule.json";
+const VIOLATIONS: &str = "violations.csv";
 const JSON_FORMAT: u32 = 1;
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(2);
 
@@ -65,7 +66,7 @@ async fn bring_up_to_date(folder: &Path, client: &Client, latest: &Latest) -> an
 
 fn names() -> impl Iterator<Item = String> {
     let tables = LISTINGS.iter().map(|it| format!("{}.csv", it.name));
-    std::iter::once(JSON.into()).chain(tables)
+    [JSON.into(), VIOLATIONS.into()].into_iter().chain(tables)
 }
 
 fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()> {
@@ -81,7 +82,7 @@ fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()> {
 /// Replaces each file atomically. The JSON file goes last, so once it names a cycle, all do.
 fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
     let lists = listings::decode(schedule.grid().unwrap_or_default());
-    let lists = lists.context("the schedule's generation and flows can't be read")?;
+    let (lists, violations) = lists.context("the schedule's generation and flows can't be read")?;
     let (disk, header) = (RealDisk::open(folder)?, schedule.header());
     let mut whole = json!({
         "format": JSON_FORMAT,
@@ -91,6 +92,16 @@ fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
         "costs": header.costs,
         "congested": header.congested,
     });
+    if let Some(findings) = schedule.findings() {
+        whole["ending"] = json!(findings.ending);
+        whole["costs"]["penalty"] = findings.penalty.into();
+        whole["costs"]["unserved_mvar"] = findings.totals.unserved_mvar.into();
+    }
+    whole["alarms"] = schedule.alarms().into();
+    match violations {
+        Some(all) => disk::replace(&disk, VIOLATIONS, &violations_csv(header, all)?)?,
+        None => disk.remove(VIOLATIONS)?,
+    }
     for (listing, elements) in LISTINGS.iter().zip(lists) {
         let columns = [&["cycle", "time"], listing.labels, listing.series].concat();
         let mut csv = Writer::new(Vec::new(), &columns)?;
@@ -98,13 +109,9 @@ fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
         for element in elements {
             let series = element.series();
             for period in 0..series.iter().map(Vec::len).min().unwrap_or(0) {
-                let when = [
-                    Cell::Number(header.cycle as f64),
-                    Cell::Time(header.start + PERIOD * period as i32),
-                ];
                 let labels = element.labels.iter().map(|&label| label as f64);
                 let numbers = labels.chain(series.iter().map(|values| values[period]));
-                csv.row(when.into_iter().chain(numbers.map(Cell::Number)))?;
+                csv.row(when(header, period).chain(numbers.map(Cell::Number)))?;
             }
             let labels = element.labels.into_iter().map(Value::from);
             let values = labels.chain(series.into_iter().map(Value::from));
@@ -115,6 +122,30 @@ fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
         whole[listing.name] = list.into();
     }
     Ok(disk::replace(&disk, JSON, &serde_json::to_vec(&whole)?)?)
+}
+
+/// The cells that every row starts with.
+fn when<'a>(header: &Header, period: usize) -> impl Iterator<Item = Cell<'a>> {
+    let time = header.start + PERIOD * period as i32;
+    [Cell::Number(header.cycle as f64), Cell::Time(time)].into_iter()
+}
+
+fn violations_csv(header: &Header, mut all: Vec<Violation>) -> anyhow::Result<Vec<u8>> {
+    let columns = ["cycle", "time", "kind", "element", "id", "excess", "unit"];
+    let mut csv = Writer::new(Vec::new(), &columns)?;
+    all.sort_by(|a, b| (a.period, a.kind, &a.element).cmp(&(b.period, b.kind, &b.element)));
+    for violation in all {
+        let (kind, (element, id)) = (json!(violation.kind), violation.element.label());
+        let cells = [
+            Cell::Text(kind.as_str().unwrap_or_default()),
+            Cell::Text(element),
+            Cell::Text(&id),
+            Cell::Number(violation.excess),
+            Cell::Text(violation.kind.unit()),
+        ];
+        csv.row(when(header, violation.period as usize).chain(cells))?;
+    }
+    Ok(csv.finish()?)
 }
 
 /// `GET /outputs/NAME`.

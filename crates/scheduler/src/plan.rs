@@ -5,7 +5,7 @@ use optimiser::{
     Area, AreaSet, Ending, Haste, Hurry, Offer, Outcome, Prices, Violations, optimise,
 };
 use protocol::calls::MAX_MESSAGE_BYTES;
-use summary::{Basis, FallbackReason, Header, Part, Schedule};
+use summary::{Basis, FallbackReason, Findings, Header, Part, Schedule};
 
 use crate::congestion::congested;
 use crate::sets::Sets;
@@ -109,14 +109,21 @@ pub fn lightened(schedule: &Schedule) -> Option<Schedule> {
 }
 
 pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Outcome) -> Schedule {
+    let violations: Vec<_> = outcome.each_violation().collect();
+    let ending = match outcome.ending {
+        Ending::Optimal => summary::Ending::Optimal,
+        Ending::Stopped => summary::Ending::Stopped,
+        Ending::Failed => summary::Ending::Unproven,
+    };
+    let findings = Findings::new(ending, outcome.penalty, &violations);
     let header = Header {
         cycle: frozen.cycle.number,
         start: frozen.cycle.start,
-        costs: outcome.costs,
+        costs: outcome.costs.with(findings.totals),
         congested: congested(inputs.grid.case(), &outcome.periods),
     };
-    let grid = listings::encode(inputs.grid.case(), &outcome.periods);
-    Schedule::with_grid(header, parts, grid)
+    let grid = listings::encode(inputs.grid.case(), &outcome.periods, &violations);
+    Schedule::with_grid(header, parts, grid, findings)
 }
 
 fn drop_summary(part: &mut Part, cause: &str) {

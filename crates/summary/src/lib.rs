@@ -9,6 +9,7 @@ mod digest;
 mod encoding;
 mod envelope;
 mod facets;
+mod findings;
 mod merkle;
 mod packing;
 pub mod polygon;
@@ -16,15 +17,18 @@ mod schedule;
 mod stored_part;
 mod summary;
 mod table;
+mod violation;
 
 pub use containment::{CONTAINMENT_TOLERANCE, Outside};
 pub use digest::Digest;
 pub use encoding::{Encoded, MAX_SUMMARY_BYTES};
 pub use envelope::DecodeError;
 pub use facets::Facets;
+pub use findings::{Ending, Findings};
 pub use grid::PERIOD;
 pub use grid::limits::PERIODS as MAX_PERIODS;
 pub use schedule::{
     Basis, Congestion, Costs, Delivery, FallbackReason, Header, Part, Schedule, ScheduleId,
 };
 pub use summary::{Invalid, JsonFormat, Link, MAX_COLUMNS, Period, Quality, Summary, Term};
+pub use violation::{Element, Kind, Violation, Violations};

@@ -5,6 +5,9 @@
 //!
 //! The root also covers the transmission grid's own schedule. Only schedulers may read that, so
 //! everyone else gets its hash in its place, which gives the same ID.
+//!
+//! Areas of every release read a delivery by position, so nothing in one may change. Whatever else a
+//! schedule says is a further leaf, which they see only as a hash in their proof.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Envelope, to_bytes};
 use crate::stored_part::StoredPart;
-use crate::{DecodeError, Digest, Quality, merkle};
+use crate::{DecodeError, Digest, Findings, Quality, Violations, findings, merkle};
 
 pub type ScheduleId = Digest;
 
@@ -25,6 +28,11 @@ const SCHEDULE: Envelope = Envelope {
 /// The same, followed by the grid's part.
 const WITH_GRID: Envelope = Envelope {
     version: 3,
+    ..SCHEDULE
+};
+/// The same, followed by its findings.
+const WITH_FINDINGS: Envelope = Envelope {
+    version: 4,
     ..SCHEDULE
 };
 /// The first, with its parts as they are. A schedule has the same ID in either form.
@@ -56,12 +64,24 @@ pub struct Costs {
     pub cost_on_plan: f64,
     /// No schedule over the same model and summaries costs less.
     pub cost_lower_bound: f64,
-    /// The worst transmission overload that could not be avoided.
+    /// The worst transmission overload, in MVA.
     pub overload_mw: f64,
-    /// The most power that fails to balance in any period. `overload_mw` is at least this.
+    /// The most active power that fails to balance in any period. `overload_mw` is at least this.
     pub unserved_mw: f64,
     /// How far the worst transmission voltage is outside its range.
     pub voltage_excess_pu: f64,
+}
+
+impl Costs {
+    /// With the figures of these violations. Only the findings have room for the Mvar.
+    pub fn with(self, totals: Violations) -> Self {
+        Self {
+            overload_mw: totals.overload_mva.max(totals.unserved_mw),
+            unserved_mw: totals.unserved_mw,
+            voltage_excess_pu: totals.voltage_pu,
+            ..self
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,7 +178,7 @@ enum GridPart {
 impl GridPart {
     fn leaf(&self) -> Digest {
         match self {
-            Self::Whole(bytes) => merkle::leaf(&[b"grid", &Digest::of(bytes).0[..]].concat()),
+            Self::Whole(bytes) => named_leaf("grid", bytes),
             Self::Withheld(leaf) => *leaf,
         }
     }
@@ -170,6 +190,8 @@ pub struct Schedule {
     header: Header,
     parts: Vec<Part>,
     grid: Option<GridPart>,
+    /// With the JSON that they were read from.
+    findings: Option<(Findings, String)>,
     /// Its first leaf is the header, so it has a root even when there are no areas.
     tree: merkle::Tree,
 }
@@ -177,24 +199,37 @@ pub struct Schedule {
 impl Schedule {
     /// Sorts the parts by area, so that equal contents give equal bytes.
     pub fn new(header: Header, parts: Vec<Part>) -> Self {
-        Self::of(header, parts, None)
+        Self::of(header, parts, None, None)
     }
 
-    /// The same, with the grid's own schedule.
-    pub fn with_grid(header: Header, parts: Vec<Part>, grid: Vec<u8>) -> Self {
-        Self::of(header, parts, Some(GridPart::Whole(grid)))
+    /// The same, with the grid's own schedule and what the scheduler found.
+    pub fn with_grid(header: Header, parts: Vec<Part>, grid: Vec<u8>, findings: Findings) -> Self {
+        let json = serde_json::to_string(&findings).expect("findings always encode");
+        Self::of(
+            header,
+            parts,
+            Some(GridPart::Whole(grid)),
+            Some((findings, json)),
+        )
     }
 
-    fn of(header: Header, mut parts: Vec<Part>, grid: Option<GridPart>) -> Self {
+    fn of(
+        header: Header,
+        mut parts: Vec<Part>,
+        grid: Option<GridPart>,
+        findings: Option<(Findings, String)>,
+    ) -> Self {
         parts.sort_by(|a, b| a.area.cmp(&b.area));
         let mut leaves = vec![leaf(&header)];
         leaves.extend(parts.iter().map(leaf));
+        leaves.extend((findings.as_ref()).map(|it| named_leaf("findings", it.1.as_bytes())));
         leaves.extend(grid.as_ref().map(GridPart::leaf));
         let tree = merkle::Tree::new(leaves);
         Self {
             header,
             parts,
             grid,
+            findings,
             tree,
         }
     }
@@ -205,6 +240,17 @@ impl Schedule {
 
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    /// `None` in a schedule of release 0.3.0 or before.
+    pub fn findings(&self) -> Option<&Findings> {
+        self.findings.as_ref().map(|it| &it.0)
+    }
+
+    /// Each kind of limit that it breaks, however slightly, and whether that may be avoidable.
+    /// Each goes on from "The schedule".
+    pub fn alarms(&self) -> Vec<String> {
+        findings::alarms(&self.header, self.findings())
     }
 
     /// In order of area ID.
@@ -244,15 +290,17 @@ impl Schedule {
             header: self.header.clone(),
             parts: self.parts.clone(),
             grid: self.grid.as_ref().map(|it| GridPart::Withheld(it.leaf())),
+            findings: self.findings.clone(),
             tree: self.tree.clone(),
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let parts: Vec<_> = self.parts.iter().map(StoredPart::new).collect();
-        match &self.grid {
-            Some(grid) => WITH_GRID.seal(&(&self.header, parts, grid)),
-            None => SCHEDULE.seal(&(&self.header, parts)),
+        match (&self.grid, &self.findings) {
+            (Some(grid), Some((_, json))) => WITH_FINDINGS.seal(&(&self.header, parts, grid, json)),
+            (Some(grid), None) => WITH_GRID.seal(&(&self.header, parts, grid)),
+            (None, _) => SCHEDULE.seal(&(&self.header, parts)),
         }
     }
 
@@ -263,7 +311,19 @@ impl Schedule {
         }
         if WITH_GRID.contents(bytes).is_ok() {
             let (header, parts, grid) = WITH_GRID.open(bytes)?;
-            return Ok(Self::of(header, StoredPart::unpack_all(parts)?, Some(grid)));
+            return Ok(Self::of(
+                header,
+                StoredPart::unpack_all(parts)?,
+                Some(grid),
+                None,
+            ));
+        }
+        if WITH_FINDINGS.contents(bytes).is_ok() {
+            let (header, parts, grid, json): (_, _, _, String) = WITH_FINDINGS.open(bytes)?;
+            let findings = serde_json::from_str(&json)
+                .map_err(|_| DecodeError::Malformed("their findings can't be read"))?;
+            let parts = StoredPart::unpack_all(parts)?;
+            return Ok(Self::of(header, parts, Some(grid), Some((findings, json))));
         }
         let (header, parts) = SCHEDULE.open(bytes)?;
         Ok(Self::new(header, StoredPart::unpack_all(parts)?))
@@ -300,6 +360,10 @@ impl Delivery {
 
 fn identify(header: &Header, root: Digest) -> ScheduleId {
     merkle::node(leaf(header), root)
+}
+
+fn named_leaf(name: &str, bytes: &[u8]) -> Digest {
+    merkle::leaf(&[name.as_bytes(), &Digest::of(bytes).0[..]].concat())
 }
 
 fn leaf(value: &impl Serialize) -> Digest {

@@ -100,6 +100,7 @@ fn the_id_covers_the_grid_whether_or_not_that_is_withheld() {
             plain.header().clone(),
             plain.parts().to_vec(),
             grid.to_vec(),
+            Findings::new(Ending::Optimal, 0.0, &[]),
         )
     };
     let schedule = with(b"generators");
@@ -108,4 +109,105 @@ fn the_id_covers_the_grid_whether_or_not_that_is_withheld() {
     let withheld = Schedule::decode(&schedule.withholding_grid().encode()).unwrap();
     assert_eq!((withheld.id(), withheld.grid()), (schedule.id(), None));
     assert_eq!(schedule.delivery("a004").unwrap().id(), schedule.id());
+}
+
+fn violation(kind: Kind, element: Element, period: u32, excess: f64) -> Violation {
+    Violation {
+        kind,
+        element,
+        period,
+        excess,
+    }
+}
+
+fn with_findings(ending: Ending, violations: &[Violation], reason: FallbackReason) -> Schedule {
+    let plain = schedule(5);
+    let mut parts = plain.parts().to_vec();
+    parts[4].basis = Basis::Fallback(reason);
+    let findings = Findings::new(ending, 1.0, violations);
+    Schedule::with_grid(plain.header().clone(), parts, b"grid".into(), findings)
+}
+
+#[test]
+fn everyone_gets_the_findings_and_the_id_covers_them() {
+    let [unproven, stopped] = [Ending::Unproven, Ending::Stopped]
+        .map(|ending| with_findings(ending, &[], FallbackReason::Missing));
+    assert_ne!(unproven.id(), stopped.id());
+    let read = Schedule::decode(&unproven.withholding_grid().encode()).unwrap();
+    assert_eq!(read.id(), unproven.id());
+    assert_eq!(read.findings().unwrap().ending, Ending::Unproven);
+}
+
+#[test]
+fn alarms_give_each_kind_in_its_own_unit_with_its_worst_place() {
+    let violations = [
+        violation(Kind::UnservedQ, Element::Bus(7), 0, 45.0),
+        violation(Kind::UnservedQ, Element::Bus(7), 1, 20.0),
+        violation(Kind::UnservedQ, Element::Bus(8), 1, -50.0),
+        violation(Kind::Overload, Element::Branch(3), 2, 1e-4),
+    ];
+    assert_eq!(
+        with_findings(Ending::Unproven, &violations, FallbackReason::Missing).alarms(),
+        [
+            "fails to balance by up to 70.00 Mvar, most at bus 8 at 2027-06-01T10:15:00Z",
+            "overloads the grid by up to 0.01 MVA, most at branch 3 at 2027-06-01T10:30:00Z",
+            "is unproven: another schedule may break the limits less, or not at all",
+        ]
+    );
+}
+
+/// For a schedule with no findings, whose worst branch is rated at 8 MVA.
+fn alarms(
+    overload_mw: f64,
+    unserved_mw: f64,
+    voltage_excess_pu: f64,
+    peak_mva: f64,
+) -> Vec<String> {
+    let costs = Costs {
+        overload_mw,
+        unserved_mw,
+        voltage_excess_pu,
+        ..Costs::default()
+    };
+    let line = Congestion {
+        branch: 1,
+        from_bus: 1,
+        to_bus: 2,
+        rating_mva: 8.0,
+        peak_mva,
+        periods: 1,
+    };
+    let header = Header {
+        costs,
+        congested: vec![line],
+        ..schedule(0).header().clone()
+    };
+    Schedule::new(header, Vec::new()).alarms()
+}
+
+#[test]
+fn no_violation_is_too_small_to_name() {
+    assert!(alarms(0.0, 0.0, 0.0, 8.0).is_empty());
+    assert_eq!(
+        alarms(1e-4, 0.0, 1e-6, 8.0),
+        [
+            "overloads the grid by up to 0.01 MVA",
+            "takes a voltage out of its range by up to 0.0001 pu"
+        ]
+    );
+    assert_eq!(
+        alarms(2.5, 2.5, 0.0, 8.0001),
+        ["fails to balance by up to 2.50 MW"]
+    );
+}
+
+#[test]
+fn a_larger_imbalance_hides_no_overload() {
+    assert_eq!(
+        alarms(50.0, 50.0, 0.0, 38.0),
+        [
+            "fails to balance by up to 50.00 MW",
+            "overloads the grid by up to 30.00 MVA"
+        ]
+    );
 }

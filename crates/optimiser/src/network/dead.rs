@@ -3,9 +3,11 @@
 //! No dispatch changes what such a bus lacks, so the solve leaves its load and voltage out, and only
 //! draws its areas towards exchanging nothing. This adds them to the answer.
 
-use grid::Complex;
+use std::collections::BTreeMap;
 
-use super::state::{TOLERANCE, beyond};
+use grid::Complex;
+use summary::{Element, Kind};
+
 use super::{GridState, Model};
 use crate::Bus;
 use crate::transmission::Conditions;
@@ -19,18 +21,28 @@ impl Model<'_> {
         state: &mut GridState,
     ) {
         let (islands, ranges) = (self.grid.islands(outlook), self.voltage_ranges());
-        for (row, bus) in self.grid.numbers.iter().enumerate() {
-            let Some(bus) = bus.filter(|bus| islands[*bus].is_none()) else {
-                continue;
-            };
+        let rows = self.grid.numbers.iter().enumerate();
+        let dead = rows.filter_map(|(row, bus)| {
+            let bus = bus.filter(|bus| islands[*bus].is_none())?;
+            Some((self.grid.buses[bus].id, (row, bus)))
+        });
+        let dead: BTreeMap<_, _> = dead.collect();
+        // The solve counted only the sum of such a bus's exchanges.
+        state.violations = Default::default();
+        for breach in std::mem::take(&mut state.breaches) {
+            if !matches!(breach.element, Element::Bus(id) if dead.contains_key(&id)) {
+                state.note(breach.kind, breach.excess, || breach.element);
+            }
+        }
+        for (id, (row, bus)) in dead {
             let here = exchanges.clone().filter(|it| it.0 == Bus(bus));
-            let lacking = |power: Complex| beyond(power.norm(), 2.0 * TOLERANCE);
             let own = self.grid.buses[bus].load * outlook.load;
-            let apart: f64 = here.clone().map(|it| lacking(it.1)).sum();
-            let counted = lacking(here.map(|it| it.1).sum());
-            let violations = &mut state.violations;
-            violations.unserved_mva += lacking(own) + (apart - counted).max(0.0);
-            violations.voltage_pu = violations.voltage_pu.max(ranges[bus][0]);
+            let powers = here.map(|it| it.1).chain([own]);
+            for side in [f64::max, f64::min] {
+                let part = |it: Complex| Complex::new(side(it.re, 0.0), side(it.im, 0.0));
+                state.note_imbalance(powers.clone().map(part).sum(), id);
+            }
+            state.note(Kind::LowVoltage, ranges[bus][0], || Element::Bus(id));
             state.voltages[row] = Complex::ZERO;
             state.prices[row] = self.penalties.unserved_per_mw / self.strictness * self.money;
         }

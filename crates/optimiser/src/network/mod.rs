@@ -14,7 +14,8 @@ mod turn;
 
 pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
-pub use state::{GridState, Violations};
+pub(crate) use state::weighed;
+pub use state::{Breach, GridState};
 
 use crate::Transmission;
 use crate::lanes::LANES;

@@ -1,6 +1,8 @@
 //! What a period's iterate means: its cost, a bound on that cost, and the state of the grid.
 
 use grid::Complex;
+use grid::matpower::BusKind;
+use summary::{Element, Kind, Violations};
 
 use super::block::{ANGLE, VOLTAGE, Vector};
 use super::flow::Flows;
@@ -16,7 +18,7 @@ const VOLTAGE_RADIUS: f64 = 0.1;
 /// No ordinary price is as far below zero as this.
 const SURPLUS_PRICE: f64 = 3.0 * REFERENCE_PRICE;
 /// Smaller violations than these are rounding, in MW and in thousandths of a per unit.
-pub(super) const TOLERANCE: f64 = 1e-3;
+const TOLERANCE: f64 = 1e-3;
 
 /// One period's AC power flow. Each list has the case's own rows, with zero for what is off.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,8 +31,8 @@ pub struct GridState {
     pub flows: Vec<[Complex; 2]>,
     /// The same for each DC line.
     pub dc_flows: Vec<[Complex; 2]>,
-    /// The rows of the branches that pass an angle limit, and the MW that each excess drives.
-    pub angle_excesses: Vec<(usize, f64)>,
+    pub breaches: Vec<Breach>,
+    /// Their extent.
     pub violations: Violations,
 }
 
@@ -39,9 +41,46 @@ impl GridState {
     pub fn loading_mva(&self, row: usize) -> f64 {
         loading_mva(self.flows[row])
     }
+
+    /// Notes an excess, unless it is rounding.
+    pub(super) fn note(&mut self, kind: Kind, excess: f64, element: impl FnOnce() -> Element) {
+        let is_real = match kind {
+            Kind::UnservedP | Kind::UnservedQ => excess.abs() > 2.0 * TOLERANCE,
+            Kind::Overload | Kind::Angle => excess > TOLERANCE,
+            Kind::LowVoltage | Kind::HighVoltage => excess > TOLERANCE / PER_PU,
+        };
+        if is_real {
+            self.violations.add(kind, excess);
+            let element = element();
+            self.breaches.push(Breach {
+                kind,
+                element,
+                excess,
+            });
+        }
+    }
+
+    pub(super) fn note_imbalance(&mut self, lacking: Complex, bus: u64) {
+        self.note(Kind::UnservedP, lacking.re, || Element::Bus(bus));
+        self.note(Kind::UnservedQ, lacking.im, || Element::Bus(bus));
+    }
+
+    /// Whether no violation is over twice what counts as rounding.
+    pub(crate) fn is_all_but_lawful(&self) -> bool {
+        let it = self.violations;
+        let unserved = it.unserved_mw.max(it.unserved_mvar);
+        let mva = [it.overload_mva, it.voltage_pu * PER_PU, 0.5 * unserved];
+        mva.iter().all(|it| *it <= 2.0 * TOLERANCE)
+    }
 }
 
-pub(super) fn beyond(value: f64, tolerance: f64) -> f64 {
+/// The published figures together, weighted as their penalties are at first.
+pub(crate) fn weighed(it: &Violations) -> f64 {
+    let unserved = it.unserved_mw + it.unserved_mvar;
+    it.overload_mva + UNSERVED_WEIGHT * unserved + VOLTAGE_WEIGHT * it.voltage_pu
+}
+
+fn beyond(value: f64, tolerance: f64) -> f64 {
     if value > tolerance { value } else { 0.0 }
 }
 
@@ -49,43 +88,12 @@ fn loading_mva([from, to]: [Complex; 2]) -> f64 {
     from.norm_sqr().max(to.norm_sqr()).sqrt()
 }
 
-/// The worst of each kind.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Violations {
-    /// An angle past its limit counts as the MW that the excess drives.
-    pub overload_mva: f64,
-    pub voltage_pu: f64,
-    /// The sum over buses of what fails to balance, in MVA.
-    pub unserved_mva: f64,
-}
-
-impl Violations {
-    pub fn is_none(&self) -> bool {
-        *self == Self::default()
-    }
-
-    /// Whether none is over twice what counts as rounding.
-    pub(crate) fn is_slight(&self) -> bool {
-        let mva = [
-            self.overload_mva,
-            self.voltage_pu * PER_PU,
-            0.5 * self.unserved_mva,
-        ];
-        mva.iter().all(|it| *it <= 2.0 * TOLERANCE)
-    }
-
-    /// All three, weighted as their penalties are at first.
-    pub(crate) fn size(&self) -> f64 {
-        self.overload_mva + UNSERVED_WEIGHT * self.unserved_mva + VOLTAGE_WEIGHT * self.voltage_pu
-    }
-
-    pub fn worst(self, other: Self) -> Self {
-        Self {
-            overload_mva: self.overload_mva.max(other.overload_mva),
-            voltage_pu: self.voltage_pu.max(other.voltage_pu),
-            unserved_mva: self.unserved_mva.max(other.unserved_mva),
-        }
-    }
+/// A violation in a period that is known.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Breach {
+    pub kind: Kind,
+    pub element: Element,
+    pub excess: f64,
 }
 
 impl GridIterate<'_> {
@@ -261,7 +269,6 @@ impl GridIterate<'_> {
     /// Violations come from the exact AC equations, so they are true even of an unfinished iterate.
     pub fn state(&self) -> GridState {
         let (grid, case) = (self.model.grid, self.model.grid.case());
-        let mut violations = Violations::default();
         let mut generation = vec![Complex::ZERO; case.generators.len()];
         let mut dc_flows = vec![[Complex::ZERO; 2]; case.dc_lines.len()];
         for outputs in &self.outputs {
@@ -278,53 +285,59 @@ impl GridIterate<'_> {
                 }
             }
         }
-        let mut angle_excesses = Vec::new();
-        let mut flows = vec![[Complex::ZERO; 2]; case.branches.len()];
-        for (index, branch) in grid.branches.iter().enumerate() {
-            let mut ends = (self.flows[index / LANES].power).map(|end| end.lane(index % LANES));
+        let mut state = GridState {
+            voltages: self.voltages(),
+            prices: self.prices(),
+            generation,
+            flows: vec![[Complex::ZERO; 2]; case.branches.len()],
+            dc_flows,
+            breaches: Vec::new(),
+            violations: Violations::default(),
+        };
+        self.add_branches(&mut state);
+        self.add_buses(&mut state);
+        state
+    }
+
+    fn add_branches(&self, state: &mut GridState) {
+        for (index, branch) in self.model.grid.branches.iter().enumerate() {
+            let (flows, lane) = (&self.flows[index / LANES], index % LANES);
+            let mut ends = flows.power.map(|end| end.lane(lane));
+            let element = || Element::Branch(branch.row as u32 + 1);
             if let Some(rating) = branch.rating {
-                let overload = beyond(loading_mva(ends) - rating, TOLERANCE);
-                violations.overload_mva = violations.overload_mva.max(overload);
+                state.note(Kind::Overload, loading_mva(ends) - rating, element);
             }
-            for turns in &self.flows[index / LANES].turns {
-                let excess = turns.limit.value.0[index % LANES];
-                if excess > TOLERANCE {
-                    violations.overload_mva = violations.overload_mva.max(excess);
-                    angle_excesses.push((branch.row, excess));
-                }
+            for turns in &flows.turns {
+                state.note(Kind::Angle, turns.limit.value.0[lane], element);
             }
             if branch.is_reversed {
                 ends.reverse();
             }
-            flows[branch.row] = ends;
+            state.flows[branch.row] = ends;
         }
-        for nodes in &self.nodes {
-            let outside = dispatch!(simd => {
+    }
+
+    fn add_buses(&self, state: &mut GridState) {
+        let grid = self.model.grid;
+        for (group, (nodes, buses)) in self.nodes.iter().zip(grid.buses.chunks(LANES)).enumerate() {
+            let [below, above] = dispatch!(simd => {
                 let [below, above] = nodes.excesses(simd);
-                below.max(above).reduce_max()
+                [below.to_array(), above.to_array()]
             });
-            violations.voltage_pu = violations
-                .voltage_pu
-                .max(beyond(outside, TOLERANCE / PER_PU));
-            let [p, q] = &nodes.balance;
-            let mismatches = p
-                .value
-                .0
-                .iter()
-                .zip(q.value.0)
-                .map(|(p, q)| (p * p + q * q).sqrt());
-            violations.unserved_mva += mismatches
-                .map(|mva| beyond(mva, 2.0 * TOLERANCE))
-                .sum::<f64>();
-        }
-        GridState {
-            voltages: self.voltages(),
-            prices: self.prices(),
-            generation,
-            flows,
-            dc_flows,
-            angle_excesses,
-            violations,
+            for (lane, bus) in buses.iter().enumerate() {
+                let [p, q] = nodes.balance.each_ref().map(|it| it.value.0[lane]);
+                if bus.kind == BusKind::Isolated {
+                    // A capability curve, whose sides are weighted at least twice.
+                    let row = || grid.curve_at(group * LANES + lane) as u32 + 1;
+                    state.note(Kind::Overload, 0.5 * p.hypot(q), || {
+                        Element::Generator(row())
+                    });
+                } else {
+                    state.note(Kind::LowVoltage, below[lane], || Element::Bus(bus.id));
+                    state.note(Kind::HighVoltage, above[lane], || Element::Bus(bus.id));
+                    state.note_imbalance(Complex::new(p, q), bus.id);
+                }
+            }
         }
     }
 }

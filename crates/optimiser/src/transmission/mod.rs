@@ -190,6 +190,15 @@ impl Transmission {
         self.by_id.get(&id).copied().map(Bus)
     }
 
+    /// The row of the generator whose capability curve this bus stands for.
+    pub(crate) fn curve_at(&self, bus: usize) -> usize {
+        let row = self.supplies.iter().find_map(|supply| match supply.owner {
+            Owner::Curve(row) if supply.feeds[0].bus == bus => Some(row),
+            _ => None,
+        });
+        row.expect("a curve's bus has its two sides")
+    }
+
     /// The dearest marginal cost of any generator at the output that the whole load would need.
     pub(crate) fn dearest_mwh(&self) -> f64 {
         self.offers().map(|it| it.1).fold(0.0, f64::max)

@@ -99,9 +99,15 @@ pub fn check_stated_violations(fleet: &Fleet, outcome: &Outcome) -> Result<(), S
                 2e-6,
             ),
             (
-                "unserved",
-                stated.unserved_mva,
-                lacking.iter().map(|it| it.norm()).sum(),
+                "unserved MW",
+                stated.unserved_mw,
+                lacking.iter().map(|it| it.re.abs()).sum(),
+                2e-3 * lacking.len() as f64,
+            ),
+            (
+                "unserved Mvar",
+                stated.unserved_mvar,
+                lacking.iter().map(|it| it.im.abs()).sum(),
                 2e-3 * lacking.len() as f64,
             ),
         ] {

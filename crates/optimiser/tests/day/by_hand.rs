@@ -3,7 +3,7 @@
 use flexgate_optimiser::{Area, Ending, Haste, Offer, Outlook, Transmission, optimise};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, Case, Cost, Generator};
-use summary::Link;
+use summary::{Kind, Link};
 
 use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
 
@@ -107,7 +107,7 @@ fn an_overload_that_cannot_be_avoided_is_as_small_as_it_can_be() {
     assert_eq!(outcome.ending, Ending::Optimal);
     assert_near(outcome.setpoints[0][0][0], 10.0, 0.05);
     assert_near(outcome.costs.overload_mw, 20.0, 0.05);
-    assert_eq!(outcome.violations.unserved_mva, 0.0);
+    assert_eq!(outcome.violations.unserved_mw, 0.0);
 }
 
 #[test]
@@ -115,8 +115,26 @@ fn a_shortage_of_generation_is_reported() {
     let mut fleet = pair(0.0, &[1.0]);
     fleet.case.generators[0].p_max = 55.0;
     let outcome = fleet.solve();
-    assert_near(outcome.violations.unserved_mva, 15.0, 0.05);
+    assert_near(outcome.violations.unserved_mw, 15.0, 0.05);
     assert_near(outcome.costs.overload_mw, 15.0, 0.05);
+}
+
+#[test]
+fn a_shortage_of_reactive_power_is_reported_in_mvar_alone() {
+    let mut fleet = pair(0.0, &[1.0]);
+    fleet.case.buses[1].load.im = 80.0;
+    fleet.case.generators[0].q_max = 10.0;
+    let outcome = fleet.solve();
+    assert_near(outcome.violations.unserved_mvar, 50.0, 0.2);
+    assert!(
+        outcome
+            .each_violation()
+            .all(|it| it.kind == Kind::UnservedQ)
+    );
+    assert_eq!(
+        [outcome.costs.unserved_mw, outcome.costs.overload_mw],
+        [0.0; 2]
+    );
 }
 
 #[test]
@@ -126,7 +144,7 @@ fn a_load_that_no_power_flow_can_carry_still_gets_a_schedule() {
     let outcome = fleet.solve();
     assert_eq!(outcome.periods[0].violations, Default::default());
     assert!(
-        outcome.periods[1].violations.unserved_mva > 50.0,
+        outcome.periods[1].violations.unserved_mw > 50.0,
         "{outcome}"
     );
     assert_near(outcome.setpoints[0][1][0], 10.0, 0.1);
@@ -173,7 +191,7 @@ fn outages_apply_to_their_own_periods() {
             .zip([(0.0, 0.0), (60.0, 0.0), (60.0, 0.0), (0.0, 60.0)])
     {
         assert_near(state.generation[1].re, local, 0.05);
-        assert_near(state.violations.unserved_mva, unserved, 0.05);
+        assert_near(state.violations.unserved_mw, unserved, 0.05);
     }
 }
 

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::ac::check_stated_violations;
 use crate::by_hand::{pair, plant};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, unserved_mva};
 
 /// A ring with chords, a plant at every other bus, and one area on fallback.
 fn mesh(seed: u64) -> Fleet {
@@ -167,7 +167,7 @@ fn a_few_distant_dispatches_are_still_missed() {
 #[test]
 fn the_search_afar_raises_no_worst_violation() {
     let left = solved(1033).violations;
-    let size = left.overload_mva + 10.0 * left.unserved_mva + 500.0 * left.voltage_pu;
+    let size = left.overload_mva + 10.0 * unserved_mva(left) + 500.0 * left.voltage_pu;
     assert!(size < 240.0, "{left:?}");
 }
 

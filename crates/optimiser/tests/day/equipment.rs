@@ -4,7 +4,7 @@ use flexgate_optimiser::{Ending, GridState, Haste, Outlook, Transmission, optimi
 use grid::matpower::Case;
 
 use crate::by_hand::{pair, plant};
-use crate::fleet::{assert_near, rectangle, summary};
+use crate::fleet::{assert_near, rectangle, summary, unserved_mva};
 
 /// 100 MW and 20 Mvar of load at bus 2. Power costs 20 at bus 1 and 50 at bus 2, and one lossless
 /// line joins them.
@@ -161,7 +161,7 @@ fn a_shortage_takes_no_generator_past_its_capability_curve() {
         let most = first[2] + output.re / last[0] * (last[2] - first[2]);
         assert!(output.im <= most + 2e-3, "{output} on {curve}");
         let lacking = grid.case().buses[1].load - output;
-        assert_near(outcome.violations.unserved_mva, lacking.norm(), 0.01);
+        assert_near(unserved_mva(outcome.violations), lacking.norm(), 0.01);
     }
 }
 
@@ -264,6 +264,6 @@ fn a_bus_that_no_generator_reaches_has_no_voltage() {
     for (period, load) in [0.0, 60.0].into_iter().enumerate() {
         assert_eq!(outcome.periods[period].voltages[1].norm(), 0.0);
         assert_near(outcome.setpoints[0][period][0], 0.0, 0.01);
-        assert_near(outcome.periods[period].violations.unserved_mva, load, 0.01);
+        assert_near(unserved_mva(outcome.periods[period].violations), load, 0.01);
     }
 }

@@ -163,6 +163,10 @@ pub fn rectangle(p: [f64; 2], q: [f64; 2]) -> [[f64; 3]; 4] {
     ]
 }
 
+pub fn unserved_mva(violations: summary::Violations) -> f64 {
+    violations.unserved_mw.hypot(violations.unserved_mvar)
+}
+
 #[track_caller]
 pub fn assert_near(found: f64, expected: f64, tolerance: f64) {
     assert!(

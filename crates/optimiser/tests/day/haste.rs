@@ -32,14 +32,14 @@ fn hurried(fleet: &Fleet, haste: Haste, after: usize) -> (Outcome, usize) {
 fn whenever_time_runs_short_a_surplus_gets_its_schedule_with_less_work() {
     let fleet = surplus();
     let (calm, all) = hurried(&fleet, Haste::None, 0);
-    assert!(calm.violations.unserved_mva > 10.0, "{calm}");
+    assert!(calm.violations.unserved_mw > 10.0, "{calm}");
     for haste in [Haste::Some, Haste::Utmost] {
         for after in (0..all).step_by(7) {
             let (outcome, _) = hurried(&fleet, haste, after);
             assert_ne!(outcome.ending, Ending::Failed, "{after}: {outcome}");
             check_stated_violations(&fleet, &outcome).unwrap();
-            let most = 1.1 * calm.violations.unserved_mva;
-            assert!(outcome.violations.unserved_mva < most, "{after}: {outcome}");
+            let most = 1.1 * calm.violations.unserved_mw;
+            assert!(outcome.violations.unserved_mw < most, "{after}: {outcome}");
         }
     }
     assert!(hurried(&fleet, Haste::Utmost, 0).1 < all / 2);

@@ -12,7 +12,7 @@ use summary::Costs;
 
 use crate::ac::check_stated_violations;
 use crate::by_hand::plant;
-use crate::fleet::{Fleet, rectangle, summary};
+use crate::fleet::{Fleet, rectangle, summary, unserved_mva};
 
 type Trouble = fn(&mut Fleet, &mut ChaCha8Rng);
 
@@ -246,7 +246,7 @@ fn in_other_money(fleet: &mut Fleet, factor: f64) {
 fn excess(outcome: &Outcome) -> f64 {
     let periods = outcome.periods.iter().map(|state| state.violations);
     periods
-        .map(|it| it.overload_mva + 10.0 * it.unserved_mva + 500.0 * it.voltage_pu)
+        .map(|it| it.overload_mva + 10.0 * unserved_mva(it) + 500.0 * it.voltage_pu)
         .sum()
 }
 

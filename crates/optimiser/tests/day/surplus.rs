@@ -4,7 +4,7 @@ use flexgate_optimiser::{Ending, Outcome, Outlook};
 use rayon::prelude::*;
 
 use crate::ac::check_stated_violations;
-use crate::fleet::{Fleet, Member};
+use crate::fleet::{Fleet, Member, unserved_mva};
 
 const PERIODS: usize = 6;
 const LOAD: f64 = 0.5;
@@ -57,7 +57,7 @@ fn a_surplus_just_past_what_the_areas_can_take_gets_a_schedule() {
         let outcome = true_schedule(areas, share);
         // The setpoints of the lawful day would leave no more than the difference.
         let most = (share - lawful) * PEAK_MVA * (areas * PERIODS) as f64;
-        let left = outcome.periods.iter().map(|it| it.violations.unserved_mva);
+        let left = outcome.periods.iter().map(|it| unserved_mva(it.violations));
         assert!(left.sum::<f64>() <= 1.05 * most, "{share}: {outcome}");
     });
 }

@@ -327,6 +327,35 @@ async fn outages_sent_to_the_api_reach_the_next_schedule() {
 }
 
 #[tokio::test]
+async fn violations_are_listed_with_their_element_period_and_unit() {
+    let rig = Rig::new().await;
+    // A bus that nothing reaches lacks its whole load, and has no voltage.
+    let path = rig.path("transmission.m");
+    let case = std::fs::read_to_string(&path).unwrap();
+    let dead = "mpc.bus = [\n900 1 0 40 0 0 1 1 0 220 1 1.1 0.9;";
+    std::fs::write(path, case.replace("mpc.bus = [", dead)).unwrap();
+    rig.scheduler("one", |_| {});
+    rig.client("admin:admin").close(1).await.unwrap();
+
+    let whole: Value = serde_json::from_str(&rig.text("one/schedule.json").await).unwrap();
+    let mvar = whole["costs"]["unserved_mvar"].as_f64().unwrap();
+    assert!(
+        mvar > 10.0 && whole["costs"]["unserved_mw"] == 0.0,
+        "{}",
+        whole["costs"]
+    );
+    let text = rig.text("one/violations.csv").await;
+    let rows: Vec<_> = text.lines().collect();
+    assert_eq!(rows[0], "cycle,time,kind,element,id,excess,unit");
+    assert_eq!(rows[2], format!("1,{START},low_voltage,bus,900,0.9,pu"));
+    assert!(
+        text.contains(&format!(",unserved_q,bus,900,{mvar},Mvar")),
+        "{text}"
+    );
+    assert_eq!(rows.len(), 1 + 2 * PERIODS, "{text}");
+}
+
+#[tokio::test]
 async fn bad_inputs_are_refused_with_their_file_row_and_cause() {
     let rig = Rig::new().await;
     let cases = [

@@ -1,0 +1,107 @@
+//! What a scheduler says of its own schedule, and the alarms that follow.
+//!
+//! Areas read a header by position, so it can't grow. This can: it is stored as JSON, whose bytes the
+//! schedule's ID covers, and a reader passes over fields that it doesn't know.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Header, Kind, PERIOD, Violation, Violations};
+
+/// A branch that is only full may pass its rating by this much.
+const ROUNDING_MVA: f64 = 1e-3;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    pub ending: Ending,
+    /// The part of the cost that is for violations.
+    pub penalty: f64,
+    pub totals: Violations,
+    /// The largest of each kind. The grid's own schedule has them all.
+    pub worst: Vec<Violation>,
+}
+
+/// What is proved of a schedule. In every case its setpoints lie in their sets, its AC equations
+/// hold, and its violations are true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// Any violation is the least nearby, and so is the cost.
+    Optimal,
+    /// Any violation is the least nearby. The costs show how much cheaper it might be.
+    Stopped,
+    /// It has a violation that may be avoidable.
+    Unproven,
+}
+
+impl Findings {
+    pub fn new(ending: Ending, penalty: f64, violations: &[Violation]) -> Self {
+        let mut worst = BTreeMap::new();
+        for violation in violations {
+            let kept = worst.entry(violation.kind).or_insert(violation);
+            if violation.excess.abs() > kept.excess.abs() {
+                *kept = violation;
+            }
+        }
+        Self {
+            ending,
+            penalty,
+            totals: Violations::of(violations),
+            worst: worst.into_values().cloned().collect(),
+        }
+    }
+}
+
+/// Each goes on from "The schedule".
+pub fn alarms(header: &Header, findings: Option<&Findings>) -> Vec<String> {
+    let totals = findings.map_or_else(|| totals_in(header), |it| it.totals);
+    let mut found = Vec::new();
+    let mut note = |amount: f64, decimals: usize, what: &str, kinds: &[Kind]| {
+        let worst = findings.iter().flat_map(|it| &it.worst);
+        let worst = (worst.filter(|it| kinds.contains(&it.kind)))
+            .max_by(|a, b| a.excess.abs().total_cmp(&b.excess.abs()));
+        let place = worst.and_then(|it| {
+            let after = PERIOD.checked_mul(it.period.try_into().ok()?)?;
+            let time = header.start.checked_add(after).ok()?;
+            Some(format!(", most at {} at {time}", it.element))
+        });
+        if amount > 0.0 {
+            let scale = 10_f64.powi(decimals as i32);
+            let (amount, place) = ((amount * scale).ceil() / scale, place.unwrap_or_default());
+            let unit = worst.map_or(kinds[0], |it| it.kind).unit();
+            found.push(format!("{what} by up to {amount:.decimals$} {unit}{place}"));
+        }
+    };
+    let (unbalanced, outside) = ("fails to balance", "takes a voltage out of its range");
+    let overloads = [Kind::Overload, Kind::Angle];
+    let voltages = [Kind::LowVoltage, Kind::HighVoltage];
+    note(totals.unserved_mw, 2, unbalanced, &[Kind::UnservedP]);
+    note(totals.unserved_mvar, 2, unbalanced, &[Kind::UnservedQ]);
+    note(totals.overload_mva, 2, "overloads the grid", &overloads);
+    note(totals.voltage_pu, 4, outside, &voltages);
+    if findings.is_some_and(|it| it.ending == Ending::Unproven) {
+        found.push("is unproven: another schedule may break the limits less, or not at all".into());
+    }
+    found
+}
+
+/// All that a schedule with no findings says. Its MW take in any Mvar.
+fn totals_in(header: &Header) -> Violations {
+    let costs = header.costs;
+    // `overload_mw` is the larger of the two, and the worst branches are listed.
+    let overload_mva = match costs.overload_mw > costs.unserved_mw {
+        true => costs.overload_mw,
+        false if costs.unserved_mw > 0.0 => (header.congested.iter())
+            .map(|line| line.peak_mva - line.rating_mva)
+            .filter(|excess| *excess > ROUNDING_MVA)
+            .fold(0.0, f64::max),
+        false => 0.0,
+    };
+    Violations {
+        overload_mva,
+        voltage_pu: costs.voltage_excess_pu,
+        unserved_mw: costs.unserved_mw,
+        unserved_mvar: 0.0,
+    }
+}
