@@ -66,7 +66,8 @@ class Grid:
         net.trafo.loc[self.regulators, "max_loading_percent"] *= derating
         pandapower.to_json(net, str(file))
         self.series = simbench.get_absolute_values(net, profiles_instead_of_study_cases=True)
-        net.trafo.loc[self.regulators, "tap_changer_type"] = "Ratio"
+        # SimBench gives its taps no type, without which pandapower 3 leaves them at neutral.
+        net.trafo["tap_changer_type"] = "Ratio"
 
     def load(self, time: str) -> None:
         row = (pd.Timestamp(time) - FIRST_ROW) // PERIOD

@@ -38,11 +38,16 @@ pub(crate) struct Meaning {
     pub strict_text: bool,
     /// That a substation which states no supply is proved for a range, not for the saved voltage.
     pub supply_range: bool,
+    /// That whatever acts by itself is modelled, locked or refused, and that every saved tap counts.
+    pub controls: bool,
+    /// Ratings that only a fuse, a relay, a standard type or an emergency rating gives, and self-discharge.
+    pub indirect_limits: bool,
 }
 
 impl Edition {
     fn meaning(self) -> Meaning {
-        let [second, third] = [Self::Second, Self::Third].map(|since| self >= since);
+        let [second, third, now] =
+            [Self::Second, Self::Third, Self::Current].map(|since| self >= since);
         Meaning {
             edition: self,
             stated_limits: second,
@@ -52,7 +57,9 @@ impl Edition {
             device_ranges: third,
             rare_branches: third,
             strict_text: third,
-            supply_range: self == Self::Current,
+            supply_range: now,
+            controls: now,
+            indirect_limits: now,
         }
     }
 }

@@ -2,7 +2,10 @@
 
 use super::{Area, Conditions, DEVICES, SETTINGS};
 use crate::error::some_of;
-use crate::{Device, Kind, Problem, Profile, Result, limits};
+use crate::{Branch, Device, Kind, Problem, Profile, Result, limits};
+
+/// Converters write 9900 MVA, or 99999 kA, for no rating.
+const PLACEHOLDER_MVA: f64 = 9000.0;
 
 /// A reason why a set may be generous. The files leave something open, and are taken at their word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,6 +14,7 @@ pub enum Doubt {
     UnlimitedBuses,
     DefaultVoltageLimits,
     FixedTaps,
+    PresumedRegulation,
     NoBand,
     NoForecastError,
     AlwaysPluggedIn,
@@ -42,6 +46,10 @@ impl Doubt {
             Self::FixedTaps => (
                 "fixed_taps",
                 "tap changers that must stay as they were saved, or the set doesn't hold",
+            ),
+            Self::PresumedRegulation => (
+                "presumed_regulation",
+                "tap changers with no controller, which are taken to keep the band until regulated_substation says",
             ),
             Self::NoBand => (
                 "no_band",
@@ -86,8 +94,16 @@ impl Area {
     pub fn doubts(&self, conditions: &Conditions) -> Result<Vec<(Doubt, Problem)>> {
         let (circuit, wiring) = (&*self.circuit, self.wiring(conditions)?);
         let branches = wiring.network.branches.iter().enumerate();
-        let unrated =
-            branches.filter(|(at, it)| !it.is_rated() && !wiring.split_busbars.contains(at));
+        let is_unrated = |it: &Branch| {
+            it.limits
+                .iter()
+                .all(|it| it * circuit.base_mva >= PLACEHOLDER_MVA)
+        };
+        let unrated = branches.filter(|(at, it)| {
+            is_unrated(it)
+                && !wiring.split_busbars.contains(at)
+                && !wiring.tap_ranges.contains(&it.name)
+        });
         let nodes = circuit.nodes.iter().enumerate();
         let open = nodes.filter(|(at, it)| {
             *at != circuit.interface && it.number.is_some() && it.has_limits != [true; 2]
@@ -101,7 +117,8 @@ impl Area {
         };
         let file = &circuit.file;
         let doubts = [
-            Doubt::FixedTaps.of(file, wiring.fixed_taps.iter()),
+            Doubt::FixedTaps.of(file, wiring.presumed_taps[0].iter()),
+            Doubt::PresumedRegulation.of(file, wiring.presumed_taps[1].iter()),
             Doubt::UnratedBranches.of(file, unrated.map(|it| &it.1.name)),
             Doubt::UnlimitedBuses.of(file, unlimited.iter().map(|it| &it.name)),
             Doubt::DefaultVoltageLimits.of(file, defaults.iter().map(|it| &it.name)),

@@ -30,8 +30,15 @@ impl Area {
         {
             scene().check_unregulated()?;
         }
-        self.circuit
-            .energise(&states, self.band(), substation.transpose()?)
+        let energised = (self.circuit).energise(&states, self.band(), substation.transpose()?)?;
+        if self.circuit.meaning.controls {
+            let stated = match settings.regulated_substation {
+                Some(false) => scene().first_transformers(),
+                _ => Vec::new(),
+            };
+            (self.circuit).check_fixed_taps(&energised.fixed, settings.band.is_some(), &stated)?;
+        }
+        Ok(energised)
     }
 
     pub(super) fn scene<'a>(&'a self, states: &'a [[bool; 2]]) -> Scene<'a> {

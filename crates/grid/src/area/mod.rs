@@ -166,6 +166,9 @@ impl Area {
         let mut problems = Problems::default();
         let settings = problems.keep(Settings::parse(&files.settings));
         let mut circuit = problems.keep(read_circuit(&network_file, &files.network, meaning));
+        if let (Some(settings), Some(circuit), true) = (&settings, &mut circuit, meaning.controls) {
+            problems.keep(circuit.apply_controllers(&settings.locked));
+        }
         let forecast = problems.keep(Forecast::parse_as(meaning, PROFILES, &files.profiles));
         let mut devices = circuit
             .as_mut()

@@ -1,5 +1,6 @@
 //! Reads `area.toml`.
 
+use std::collections::BTreeSet;
 use std::path::{Component, Path};
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ pub struct Settings {
     pub supply_voltage: Option<[f64; 2]>,
     /// Whether tap changers hold the band on the far side of the transformers that feed the area.
     pub regulated_substation: Option<bool>,
+    /// The controllers and transformers that stay as they were saved, whatever the network file says.
+    pub locked: BTreeSet<String>,
     /// The least and most P, and the least and most Q, in place of the network file's.
     pub exchange: [Option<[f64; 2]>; 2],
     pub price_per_mwh: f64,
@@ -126,6 +129,7 @@ impl Settings {
             band: keys.optional("interface_voltage_pu", voltages),
             supply_voltage: keys.optional("supply_voltage_pu", voltages),
             regulated_substation: keys.optional("regulated_substation", flag),
+            locked: keys.optional("locked", names).unwrap_or_default(),
             exchange: ExchangeLimits::KEYS.map(|key| keys.optional(key, powers)),
             price_per_mwh: keys
                 .optional("price_per_mwh", price)
@@ -149,6 +153,13 @@ fn name(value: &Value) -> Reading<String> {
     let text = value.as_str().map(str::trim).filter(fits);
     text.map(str::to_owned)
         .ok_or("a name in quotes, of 1 to 128 bytes")
+}
+
+fn names(value: &Value) -> Reading<BTreeSet<String>> {
+    let names = value
+        .as_array()
+        .and_then(|list| list.iter().map(|it| name(it).ok()).collect());
+    names.ok_or("a list such as [\"DiscreteShuntController:0\", \"trafo:3\"]")
 }
 
 /// An id also names folders and files.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use super::shares::Role;
 use super::{Area, Conditions, DEVICES};
-use crate::circuit::Travel;
+use crate::circuit::{Drive, Travel};
 use crate::day::{Load, digest_of};
 use crate::error::quoted;
 use crate::{
@@ -23,8 +23,10 @@ pub(super) struct Wiring {
     pub network: Network,
     pub split_busbars: Vec<usize>,
     pub travels: Arc<[Travel]>,
-    /// The names of the tap changers in service that are taken to stay as they were saved.
-    pub fixed_taps: Vec<String>,
+    /// The tap changers that are taken to stand still, and to keep the band, though nothing says so.
+    pub presumed_taps: [Vec<String>; 2],
+    /// The names of the branches that keep the ends and the steps of the taps.
+    pub tap_ranges: Vec<String>,
     pub flow: PowerFlow,
     pub exchange: ExchangeLimits,
     pub outer_limits: OuterLimits,
@@ -92,14 +94,17 @@ impl Area {
             }
             devices.push(flexible);
         }
-        let infeeds = &energised.substation.infeeds;
-        let fixed_taps = self.circuit.links.iter().enumerate().filter(|(at, link)| {
-            link.changes_taps(0)
-                && link.closed == [true; 2]
-                && infeeds.iter().all(|it| it.links[0] != *at)
-        });
+        let presumed = |links: &[usize]| {
+            let links = links.iter().map(|&at| &self.circuit.links[at]);
+            let links = links.filter(|it| it.changes_taps(0) && it.drive == Drive::Presumed);
+            Vec::from_iter(links.map(|it| it.branch.name.clone()))
+        };
+        let infeeds = Vec::from_iter(energised.substation.infeeds.iter().map(|it| it.links[0]));
         Ok(Wiring {
-            fixed_taps: fixed_taps.map(|it| it.1.branch.name.clone()).collect(),
+            presumed_taps: match self.settings.regulated_substation {
+                None => [presumed(&energised.fixed), presumed(&infeeds)],
+                Some(_) => Default::default(),
+            },
             branches: conditions.branches.clone(),
             out_of_service: conditions.out_of_service.clone(),
             digest: digest_of(&(&network, &exchange, &loads, &devices)),
@@ -110,6 +115,7 @@ impl Area {
             network,
             split_busbars: energised.split_busbars,
             travels: energised.substation.travels.into(),
+            tap_ranges: energised.substation.tap_ranges,
             flow,
             exchange,
             loads,

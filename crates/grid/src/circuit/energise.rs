@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::substation::{StandIn, Substation};
-use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Node, is_coupler, order};
+use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Equipment, Node, is_coupler, order};
 use crate::{Branch, Bus, Complex, Error, Network, Result, limits};
 
 pub(crate) struct Energised {
@@ -14,6 +14,8 @@ pub(crate) struct Energised {
     pub split_busbars: Vec<usize>,
     /// Each node's bus in it. Nodes joined by couplers share a bus.
     pub positions: Vec<Option<usize>>,
+    /// The transformers that it has with their taps as saved, by their links.
+    pub fixed: Vec<usize>,
     /// Empty unless it is regulated.
     pub substation: Substation,
 }
@@ -131,7 +133,15 @@ impl Circuit {
             branches: branches.into_iter().map(|it| it.0).collect(),
             core: order.core,
         };
+        let is_fixed = |at: &usize| {
+            let link = &self.links[*at];
+            link.equipment != Equipment::Other
+                && self.joins(link, states[*at])
+                && positions[link.branch.from].is_some()
+                && !replaced.contains_key(at)
+        };
         Ok(Energised {
+            fixed: (0..self.links.len()).filter(is_fixed).collect(),
             network,
             split_busbars,
             outer_limits,

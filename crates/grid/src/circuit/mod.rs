@@ -1,5 +1,6 @@
 //! A network as its file has it, whatever the format, and the part of it that is energised.
 
+mod control;
 mod energise;
 mod order;
 mod substation;
@@ -12,6 +13,7 @@ use crate::error::Problems;
 use crate::{
     Branch, Bus, Complex, Device, Elements, Error, ExchangeLimits, Meaning, Problem, Result, limits,
 };
+pub(crate) use control::{Controller, Drive, Hold};
 pub(crate) use energise::Energised;
 pub(crate) use substation::{Infeed, Regulation, Scene, Substation, Travel};
 
@@ -41,6 +43,7 @@ pub(crate) struct Circuit {
     pub devices: Vec<Device>,
     /// What the file calls them, by their ids.
     pub device_names: HashMap<String, String>,
+    pub controllers: Vec<Controller>,
     pub warnings: Vec<Problem>,
     /// The links by their names, once something has asked for one.
     pub branches: OnceLock<Elements>,
@@ -68,8 +71,10 @@ pub(crate) struct Link {
     pub charges_alone: bool,
     /// Where its taps can go, if the file says.
     pub taps: Option<Taps>,
-    /// The least and the most voltage at which its tap controller is set to hold the low side.
-    pub held: Option<[f64; 2]>,
+    /// What moves them, if its equipment changes taps, and to what end.
+    pub drive: Drive,
+    pub hold: Hold,
+    pub ignored_tap: Option<IgnoredTap>,
     /// Its limit at the to end, where the branch has a tighter one that is sure to keep its angle limits.
     pub own_limit: Option<f64>,
     /// Why it can't be modelled, which matters only once it is connected.
@@ -87,6 +92,14 @@ pub(crate) enum Equipment {
         has_tap_changer: bool,
     },
     Other,
+}
+
+/// A saved position that pandapower leaves out of its power flow, though the transformer may have it.
+#[derive(Debug)]
+pub(crate) struct IgnoredTap {
+    /// From neutral.
+    pub steps: f64,
+    pub cause: String,
 }
 
 /// Positions count in steps from neutral.
@@ -134,7 +147,9 @@ impl Link {
             equipment: Equipment::Other,
             charges_alone: false,
             taps: None,
-            held: None,
+            drive: Drive::default(),
+            hold: Hold::default(),
+            ignored_tap: None,
             own_limit: None,
             fault: None,
         }

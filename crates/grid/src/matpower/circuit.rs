@@ -38,6 +38,13 @@ impl Case {
         self.add_generators(&mut circuit, &mut problems);
         for (branch, row) in self.branches.iter().zip(1..) {
             let mut link = self.link(branch, row);
+            // What it may not carry in an emergency, it may not carry for good.
+            if let Some(mva) = branch.emergency_mva
+                && meaning.indirect_limits
+                && !link.branch.is_rated()
+            {
+                link.branch.limits = [mva / self.base_mva; 2];
+            }
             if meaning.stated_limits {
                 keep_angle(branch, &mut link, &mut circuit);
             }

@@ -105,6 +105,8 @@ pub struct Branch {
     pub charging: f64,
     /// `rateA`. Zero means no limit.
     pub rate_mva: f64,
+    /// The lesser of `rateB` and `rateC`, of those that are stated.
+    pub emergency_mva: Option<f64>,
     /// Zero means 1.
     pub ratio: f64,
     pub shift_degrees: f64,

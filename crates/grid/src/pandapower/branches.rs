@@ -2,6 +2,7 @@
 
 use std::f64::consts::TAU;
 
+use super::controllers::inside;
 use super::json::Row;
 use super::{Reader, Step};
 use crate::circuit::Link;
@@ -99,7 +100,9 @@ impl Reader {
             TAU * self.hertz * row.number("c_nf_per_km")? * 1e-9,
         );
         let base_ohms = self.base_ohms(ends[0]);
-        let kiloamperes = row.positive_or("max_i_ka", f64::INFINITY)? * rating_factor(row)?;
+        let of_type = inside(&self.line_types[row.text("std_type")]["max_i_ka"]).as_f64();
+        let of_type = of_type.filter(|&it| it > 0.0).unwrap_or(f64::INFINITY);
+        let kiloamperes = row.positive_or("max_i_ka", of_type)? * rating_factor(row)?;
         let branch = Branch {
             shunts: [siemens * length * parallel * base_ohms / 2.0; 2],
             limits: ends.map(|node| self.per_unit_current(kiloamperes, node)),
@@ -142,7 +145,8 @@ impl Reader {
 
     pub(super) fn switch(&mut self, row: Row) -> Result<()> {
         let (node, closed) = (self.node(row, "bus")?, row.flag("closed")?);
-        let kiloamperes = row.positive_or("in_ka", f64::INFINITY)?;
+        let trips_at = *self.protected.get(&row.index()?).unwrap_or(&f64::INFINITY);
+        let kiloamperes = row.positive_or("in_ka", f64::INFINITY)?.min(trips_at);
         if row.text("et") == "b" {
             let ends = [node, self.node(row, "element")?];
             let ohms = row.optional("z_ohm")?.unwrap_or(0.0).max(0.0);

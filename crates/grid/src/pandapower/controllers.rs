@@ -4,9 +4,11 @@ use serde_json::Value;
 
 use super::Reader;
 use super::json::{Row, without_python_words};
-use crate::circuit::Equipment;
+use crate::circuit::{Controller, Equipment, Hold};
 use crate::table::whole;
 use crate::{Result, limits};
+
+const TAP_CONTROLLERS: [&str; 2] = ["DiscreteTapControl", "ContinuousTapControl"];
 
 /// What a saved Python object wraps.
 pub(super) fn inside(value: &Value) -> &Value {
@@ -44,33 +46,74 @@ fn python_range(text: &str) -> Option<Vec<Value>> {
     (range.len() <= limits::DEVICES).then(|| range.map(Value::from).collect())
 }
 
+/// The Python class of the object in a row.
+pub(super) fn class<'a>(row: Row<'a>) -> &'a str {
+    row.cell("object")["_class"]
+        .as_str()
+        .unwrap_or("Controller")
+}
+
+/// Whether all that it does is to set figures from a time series, or to leave them as they are.
+pub(super) fn is_constant(row: Row) -> bool {
+    class(row) == "ConstControl"
+}
+
 impl Reader {
     pub(super) fn controller(&mut self, row: Row) -> Result<()> {
-        if !row.is_set("in_service")? {
+        let (meaning, in_service) = (self.circuit.meaning, row.is_set("in_service")?);
+        if is_constant(row) || !meaning.tap_travel {
             return Ok(());
         }
+        let holds = match self.holds(row) {
+            Err(_) if !in_service => None,
+            holds => holds?,
+        };
+        for &(link, _) in holds.iter().flatten().filter(|_| in_service) {
+            let equipment = &mut self.circuit.links[link].equipment;
+            *equipment = match *equipment {
+                Equipment::Transformer => Equipment::TapChanger,
+                Equipment::Winding { .. } => Equipment::Winding {
+                    has_tap_changer: true,
+                },
+                other => other,
+            };
+        }
+        // Another class may have the same attributes, and do anything with them.
+        let is_known = TAP_CONTROLLERS.contains(&class(row))
+            && holds
+                .iter()
+                .flatten()
+                .all(|it| !self.voltage_blind.contains(&it.0));
+        self.circuit.controllers.push(Controller {
+            id: format!("{}:{}", class(row).escape_debug(), row.index()?),
+            place: row.name(),
+            in_service,
+            is_modelled: is_known && holds.is_some(),
+            holds: holds.unwrap_or_default(),
+        });
+        Ok(())
+    }
+
+    /// Each transformer's first link and what it holds, if this is a tap controller.
+    fn holds(&self, row: Row) -> Result<Option<Vec<(usize, Hold)>>> {
         let saved = attributes(row.cell("object"));
         let has = |name: &str| saved.get(name).is_some();
         let names = match has("vm_lower_pu") {
             true => ["vm_lower_pu", "vm_upper_pu"],
             false => ["vm_set_pu"; 2],
         };
-        let holds_low_side = has(names[0]) && saved["side"] != "hv";
         // Version 2 has other names for them.
         let first = |names: [&str; 2]| names.into_iter().find_map(|it| saved.get(it));
         let et = match first(["element", "trafotable"]).and_then(Value::as_str) {
+            _ if !has(names[0]) => return Ok(None),
+            _ if saved["side"] == "hv" && !self.circuit.meaning.controls => return Ok(None),
             Some("trafo") => "t",
             Some("trafo3w") => "t3",
-            _ => "",
+            _ => return Ok(None),
         };
-        if !self.circuit.meaning.tap_travel || !holds_low_side || et.is_empty() {
-            self.warn(
-                row.problem("controllers aren't run, so taps and outputs stay as they were saved"),
-            );
-            return Ok(());
-        }
         let voltages = names.map(|it| items(&saved[it]));
         let indices = items(first(["element_index", "tid"]).unwrap_or(&Value::Null));
+        let mut holds = Vec::new();
         for (at, index) in indices.iter().enumerate() {
             let voltage =
                 |list: &Vec<Value>| list.get(if list.len() == 1 { 0 } else { at })?.as_f64();
@@ -82,19 +125,24 @@ impl Reader {
                     .refuse("each of its transformers needs an index, and a voltage to hold");
             };
             let own = self.ends.range((et, index, 0)..=(et, index, usize::MAX));
-            let Some(link) = own.map(|(_, &(link, _))| link).min() else {
-                continue;
-            };
-            let link = &mut self.circuit.links[link];
-            link.held = Some([low, high]);
-            link.equipment = match link.equipment {
-                Equipment::Transformer => Equipment::TapChanger,
-                Equipment::Winding { .. } => Equipment::Winding {
-                    has_tap_changer: true,
-                },
-                other => other,
-            };
+            if let Some(link) = own.map(|(_, &(link, _))| link).min() {
+                let node = self.terminal(link, saved["side"].as_str().unwrap_or_default());
+                let voltages = Some([low, high]);
+                holds.push((link, Hold { voltages, node }));
+            }
         }
-        Ok(())
+        Ok(Some(holds))
+    }
+
+    /// The node on one `side` of the transformer whose first link is `first`.
+    pub(super) fn terminal(&self, first: usize, side: &str) -> Option<usize> {
+        let links = &self.circuit.links[first..];
+        match (side, links[0].equipment) {
+            ("hv", _) => Some(links[0].branch.from),
+            ("mv", Equipment::Winding { .. }) => Some(links[1].branch.to),
+            ("lv", Equipment::Winding { .. }) => Some(links[2].branch.to),
+            ("lv", _) => Some(links[0].branch.to),
+            _ => None,
+        }
     }
 }

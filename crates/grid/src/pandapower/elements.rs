@@ -6,6 +6,9 @@ use crate::{Complex, Device, Kind, Meaning, Problem, Result};
 
 /// How far rounding may take a plan past a limit, as a share of the plan.
 const ROUNDING: f64 = 1e-6;
+/// SimBench's column. A battery's own leak is far less than a reading of its charge may be off by.
+const LEAK: &str = "self-discharge_percent_per_day";
+const MOST_LEAK_PERCENT: f64 = 1.0;
 /// How a generator's `type`, or the name of its profile, starts. SimBench's `lv_RES` is the
 /// rooftops of a low-voltage grid.
 const WIND: &str = "wind wp";
@@ -194,6 +197,9 @@ impl Terms {
             return row.bad_cell("soc_percent", "within 0 and 100");
         }
         device.energy = percent / 100.0 * device.energy_max;
+        if self.meaning.indirect_limits && row.optional(LEAK)? > Some(MOST_LEAK_PERCENT) {
+            return row.bad_cell(LEAK, "at most 1: a store that leaks isn't modelled");
+        }
         if has_ranges && let Some(figure) = row.optional("efficiency_percent")? {
             // SimBench's column holds a share, whatever its name says.
             device.efficiency = if figure > 1.0 { figure / 100.0 } else { figure };

@@ -9,13 +9,14 @@ mod elements;
 mod import;
 mod json;
 mod options;
+mod protection;
 mod row;
 mod series;
 mod transformers;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use crate::circuit::{Circuit, Node};
+use crate::circuit::{Circuit, IgnoredTap, Node};
 use crate::elements::Label;
 use crate::error::Problems;
 use crate::{Error, ExchangeLimits, Meaning, Problem, Result, limits, text};
@@ -66,6 +67,14 @@ struct Reader {
     /// Where a switch can be, by its `et`, its element and its node: a link, and which end of it.
     ends: BTreeMap<(&'static str, u64, usize), (usize, usize)>,
     external_grids: usize,
+    /// The first links of the transformers whose taps can't change a voltage.
+    voltage_blind: HashSet<usize>,
+    /// That of the transformer which is being read.
+    ignored_tap: Option<IgnoredTap>,
+    /// The most kA of each protected switch, by its index.
+    protected: HashMap<u64, f64>,
+    /// The standard types of lines, by name.
+    line_types: serde_json::Value,
 }
 
 pub(crate) fn read(file: &str, bytes: &[u8], meaning: Meaning) -> Result<Circuit> {
@@ -100,6 +109,10 @@ fn circuit(net: &Net, meaning: Meaning) -> Result<Circuit> {
         ..Reader::default()
     };
     let mut problems = Problems::default();
+    if meaning.indirect_limits {
+        reader.protected = problems.keep(protection::limits(net)).unwrap_or_default();
+        reader.line_types = net.setting("std_types").unwrap_or_default()["line"].clone();
+    }
     for (name, step) in TABLES {
         let mut indices = HashSet::new();
         let table = net.table(name)?;
@@ -164,6 +177,7 @@ impl Reader {
     /// Reads a row, and gives its index and its name to whatever it adds.
     fn labelled(&mut self, row: Row, step: Step) -> Result<()> {
         let (links, devices) = (self.circuit.links.len(), self.circuit.devices.len());
+        self.ignored_tap = None;
         step(self, row)?;
         let (id, name) = (row.id(), row.own_name());
         if self.circuit.devices.len() > devices && !name.is_empty() {

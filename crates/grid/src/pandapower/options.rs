@@ -105,7 +105,11 @@ fn matters(option: &str, net: &Net, reader: &Reader) -> Result<bool> {
         "tdpf" => any(&["line"], &|row| row.is_set("tdpf") != Ok(false)),
         "neglect_open_switch_branches" => Ok(links.iter().any(|it| it.closed[0] != it.closed[1])),
         "enforce_p_lims" => any(&devices, &|row| is_clipped(row, "p_mw")),
-        "enforce_q_lims" => any(&devices, &|row| is_clipped(row, "q_mvar")),
+        "enforce_q_lims" => any(&devices, &|row| {
+            is_clipped(row, "q_mvar")
+                || (reader.circuit.meaning.controls
+                    && row.is_set("reactive_capability_curve") == Ok(true))
+        }),
         "calculate_voltage_angles" => Ok(reader.circuit.meaning.stated_limits
             && !shifts_cancel(links, reader.circuit.nodes.len())),
         _ => Ok(true),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::controllers::{attributes, items};
+use super::controllers::{attributes, is_constant, items};
 use super::json::{Net, Row, Table};
 use crate::error::{Problems, quoted};
 use crate::table::whole;
@@ -79,7 +79,8 @@ fn is_on(row: &Row) -> bool {
 
 /// A controller's attributes, if it has a time series.
 pub(super) fn feeder(row: Row) -> Option<Value> {
-    Some(attributes(row.cell("object"))).filter(|it| !it["data_source"].is_null())
+    Some(attributes(row.cell("object")))
+        .filter(|it| is_constant(row) && !it["data_source"].is_null())
 }
 
 fn simbench_frames<'a>(net: &Net<'a>) -> BTreeMap<String, &'a RawValue> {

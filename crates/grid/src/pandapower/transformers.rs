@@ -7,7 +7,7 @@
 use super::Reader;
 use super::branches::rating_factor;
 use super::json::Row;
-use crate::circuit::{Equipment, Node, Taps};
+use crate::circuit::{Drive, Equipment, Hold, IgnoredTap, Node, Taps};
 use crate::{Branch, Complex, Result, limits};
 
 pub(super) const SIDES: [&str; 3] = ["hv", "mv", "lv"];
@@ -102,9 +102,27 @@ impl Reader {
         Some(taps)
     }
 
-    /// The voltage that SimBench sets its taps to hold.
-    fn held(row: Row) -> Option<[f64; 2]> {
-        Some([row.optional("autoTapSetp").ok()??; 2])
+    /// Notes what its own row says of the taps of the transformer whose first link is `first`.
+    /// The columns that start with `autoTap` are SimBench's.
+    fn note_drive(&mut self, row: Row, first: usize) {
+        let figure = |column| row.optional(column).ok().flatten();
+        let [low, high] =
+            ["autoTapMin", "autoTapMax"].map(|it| figure(it).or(figure("autoTapSetp")));
+        let hold = Hold {
+            voltages: low.zip(high).map(Into::into),
+            node: self.terminal(first, &row.text("autoTapSide").to_lowercase()),
+        };
+        let is_stuck = figure("tap_min").is_some() && figure("tap_min") == figure("tap_max");
+        if only_shifts_phase(row) || is_stuck || figure("tap_step_percent") == Some(0.0) {
+            self.voltage_blind.insert(first);
+        }
+        let link = &mut self.circuit.links[first];
+        (link.hold, link.ignored_tap) = (hold, self.ignored_tap.take());
+        if self.voltage_blind.contains(&first) {
+            link.drive = Drive::Still("its taps can't change the voltage".to_owned());
+        } else if row.is_set("autoTap") == Ok(true) {
+            link.drive = Drive::Marked;
+        }
     }
 
     fn magnetising(&self, row: Row, mva: f64) -> Result<Complex> {
@@ -149,7 +167,11 @@ impl Reader {
             row.table.has(&column("changer_type")) || needs_type,
             row.is_set(&column("phase_shifter"))?,
         ) {
-            (true, _) => row.text(&column("changer_type")),
+            (true, _) => match row.text(&column("changer_type")) {
+                // SimBench's converter gives no type, though its transformers have their taps.
+                "" if self.circuit.meaning.controls && row.table.has("autoTap") => "Ratio",
+                kind => kind,
+            },
             (false, true) => "Ideal",
             (false, false) => "Ratio",
         };
@@ -169,13 +191,20 @@ impl Reader {
                     || (is_exact && self.is_version_2),
             ),
         ];
+        let steps = position - neutral.unwrap_or(0.0);
         if let Some((missing, _)) = needs.iter().find(|(_, is_given)| !is_given) {
             self.warn(row.problem(format!(
                 "{tap}_pos is ignored, as pandapower ignores it, for want of a {tap}_{missing}"
             )));
+            if percent != 0.0 || degrees != 0.0 {
+                let cause = format!(
+                    "{tap}_pos is off neutral, but pandapower ignores it for want of a {tap}_{missing}: \
+                     give it one, or set {tap}_pos to neutral"
+                );
+                self.ignored_tap = Some(IgnoredTap { steps, cause });
+            }
             return Ok(None);
         }
-        let steps = position - neutral.unwrap_or(0.0);
         let factor = match kind {
             "Ideal" if at_star_point || (degrees != 0.0 && percent != 0.0) => {
                 return row.refuse(format!(
@@ -259,7 +288,8 @@ impl Reader {
             .position(|&it| it == row.text("tap_side"));
         let taps = end.and_then(|end| self.tap_range(row, end, is_applied));
         let link = self.add_link("t", row, branch, [row.flag("in_service")?; 2])?;
-        (link.equipment, link.taps, link.held) = (equipment, taps, Self::held(row));
+        (link.equipment, link.taps) = (equipment, taps);
+        self.note_drive(row, self.circuit.links.len() - 1);
         Ok(())
     }
 
@@ -334,10 +364,10 @@ impl Reader {
             let link = self.add_link("t3", row, self.branch(pair), [row.flag("in_service")?; 2])?;
             link.taps = taps.filter(|_| side == row.text("tap_side"));
             if at == 0 {
-                (link.equipment, link.held) =
-                    (Equipment::Winding { has_tap_changer }, Self::held(row));
+                link.equipment = Equipment::Winding { has_tap_changer };
             }
         }
+        self.note_drive(row, self.circuit.links.len() - 3);
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! The readers, each against the ways in which real files are misread.
 
+mod controls;
 mod cycle;
 mod elements;
 mod fuzz;

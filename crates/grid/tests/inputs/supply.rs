@@ -43,3 +43,13 @@ fn a_substation_is_proved_for_the_supply_that_it_gives() {
         assert!(unstated.day().network.worst_limit(&voltages).amount <= 0.0);
     }
 }
+
+#[test]
+fn an_idle_cables_limits_narrow_the_usual_supply() {
+    let net = (town().with("bus", json!({"vn_kv": 110, "min_vm_pu": 0.98})))
+        .with("line", json!({"from_bus": 0, "to_bus": 4}));
+    let sample = net.area().setting(BAND);
+    let [low, high] = sample.area().supply();
+    assert!((0.98..1.0).contains(&low) && high > 1.02, "{low} {high}");
+    sample.day();
+}

@@ -320,7 +320,7 @@ fn import_takes_the_band_from_the_tap_controller() {
             [0.98, 1.02],
         ),
     ] {
-        let object = json!({"_class": "TapControl", "_object": saved.to_string()});
+        let object = json!({"_class": "DiscreteTapControl", "_object": saved.to_string()});
         // Only the controller shows that these taps move under load.
         let net = bank(&[json!({"autoTap": 0})]).with("controller", json!({"object": object}));
         let day = imported(&import, &loaded(&net, Complex::new(4.0, 3.0))).unwrap();

@@ -3,7 +3,7 @@
 use super::Survey;
 use crate::area::SETTINGS;
 use crate::circuit::{Infeed, Substation};
-use crate::{Area, Complex, Day, ExchangeLimits, Problem};
+use crate::{Area, Complex, Day, ExchangeLimits};
 
 /// The share of the power that an area moves which is allowed for its losses and its cables' charging.
 const LOSS_ALLOWANCE: f64 = 0.15;
@@ -11,9 +11,9 @@ const LOSS_ALLOWANCE: f64 = 0.15;
 impl Survey {
     pub(super) fn describe_substation(&mut self, area: &Area, substation: &Substation) {
         let (circuit, infeeds) = (&area.circuit, &substation.infeeds);
-        let Some(regulation) = area.regulation() else {
+        if area.regulation().is_none() {
             return;
-        };
+        }
         let holds = |Infeed { stand_in, .. }: &Infeed| {
             let busbar = &area.circuit.nodes[stand_in.branch.to].bus.name;
             format!("{} holds {busbar}", stand_in.branch.name)
@@ -36,16 +36,6 @@ impl Survey {
                 "split busbars",
                 format!("each of {} may have its own voltage", split.join(", ")),
             );
-        }
-        for link in infeeds.iter().map(|it| &circuit.links[it.links[0]]) {
-            let [bottom, top] = regulation.band;
-            if let Some([low, high]) = link.held.filter(|it| it[0] < bottom || top < it[1]) {
-                let cause = format!(
-                    "its taps are set to hold {low} to {high} pu, which isn't within the band"
-                );
-                self.warnings
-                    .push(Problem::new(&circuit.file, &link.branch.name, cause));
-            }
         }
     }
 

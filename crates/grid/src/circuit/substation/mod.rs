@@ -7,6 +7,7 @@
 
 mod chain;
 mod coupler;
+mod drives;
 mod feeds;
 mod guards;
 mod idle;
@@ -90,6 +91,9 @@ impl Scene<'_> {
         let (circuit, zone) = (self.circuit, self.high_side());
         let has_travel = circuit.meaning.tap_travel;
         let mut feeds = self.feeds(&zone, regulation)?;
+        if circuit.meaning.controls {
+            self.check_drives(&feeds, regulation)?;
+        }
         let mut substation = Substation::default();
         let mut parts = self.parts(&zone);
         let sections = self.sections(&zone, &feeds, &mut parts)?;
@@ -131,6 +135,9 @@ impl Scene<'_> {
             let bank: Vec<&Feed> = members.iter().map(|&it| &feeds[it]).collect();
             let coupler = self.coupler(&bank, &zone, &leaders).filter(|_| has_travel);
             self.check_parallel(&bank, coupler.is_none().then_some(&leaders))?;
+            if circuit.meaning.controls {
+                self.check_in_step(&bank)?;
+            }
             if !has_travel {
                 continue;
             }

@@ -170,11 +170,21 @@ impl<'a> Scene<'a> {
         leaving.collect::<Option<_>>().unwrap_or_default()
     }
 
+    /// For each node, whether no transformer lies between it and the interface.
+    fn first_level(&self) -> Vec<bool> {
+        self.joined(|at| self.circuit.links[at].equipment == Equipment::Other)
+    }
+
+    /// The transformers that are nearest to the interface, in order.
+    pub fn first_transformers(&self) -> Vec<usize> {
+        self.leaving(&self.first_level()).map(|it| it.0).collect()
+    }
+
     /// With its taps held as saved, a set relies on a drop across the substation that they undo.
     /// So where tap changers feed the area, yet don't count as regulating, the settings must say so.
     pub fn check_unregulated(&self) -> Result<()> {
         let (links, near) = (&self.circuit.links, self.high_side());
-        let zone = self.joined(|at| links[at].equipment == Equipment::Other);
+        let zone = self.first_level();
         let (changers, others): (Vec<_>, Vec<_>) = self
             .feeding(&zone)
             .partition(|(_, link, high)| link.changes_taps(*high));

@@ -14,10 +14,19 @@ impl Scene<'_> {
         let feeds = self.feeds(&self.high_side(), saved).unwrap_or_default();
         let reaches = feeds.iter().filter_map(|it| reach(it, saved.band));
         let [low, high] = reaches.fold(USUAL, |a, b| [a[0].max(b[0]), a[1].min(b[1])]);
-        [
-            ((low * 200.0).ceil() / 200.0).min(saved.supply[0]),
-            ((high * 200.0).floor() / 200.0).max(saved.supply[1]),
-        ]
+        let narrowed = |share: f64| {
+            let own = saved.supply[0];
+            let steps = |end: f64| 200.0 * (end + share * (own - end));
+            [
+                (steps(low).ceil() / 200.0).min(own),
+                (steps(high).floor() / 200.0).max(own),
+            ]
+        };
+        // An idle winding or cable may keep its limits only nearer to the saved supply.
+        let is_kept =
+            |&supply: &[f64; 2]| self.substation(&Regulation { supply, ..*saved }).is_ok();
+        let mut ranges = [0.0, 0.25, 0.5, 0.75, 1.0].map(narrowed).into_iter();
+        ranges.find(is_kept).unwrap_or(narrowed(0.0))
     }
 }
 

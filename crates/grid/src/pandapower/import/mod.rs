@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::elements::Terms;
 use super::json::{Net, Row, without_python_words};
 use super::series::{self, DRIVEN, Series};
-use crate::circuit::{Circuit, Scene};
+use crate::circuit::{Circuit, Drive, Link, Scene};
 use crate::error::Problems;
 use crate::{Area, AreaFiles, Meaning, Problem, Result, limits, text};
 use devices::Devices;
@@ -47,10 +47,12 @@ impl Import {
     pub fn area(&self, file: &str, bytes: &[u8]) -> Result<(AreaFiles, Vec<Problem>)> {
         let text = without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
         let net = Net::parse(file, &text)?;
-        let (circuit, series) = (
+        let (mut circuit, series) = (
             super::circuit(&net, Meaning::default())?,
             Series::read(&net)?,
         );
+        // What this refuses is refused again in the folder, where the cure may be a line of `area.toml`.
+        circuit.apply_controllers(&Default::default()).ok();
         let terms = Terms {
             meaning: Meaning::default(),
             power_factor: self.flexible_power_factor,
@@ -91,18 +93,27 @@ impl Import {
 
     fn settings(&self, circuit: &Circuit) -> String {
         let [id, operator] = [&self.id, &self.operator].map(|it| toml::Value::from(&**it));
+        let states = circuit.saved_states();
+        let devices = circuit.devices.iter().map(|it| it.node);
+        let mut changers = Scene::new(circuit, &states, devices).tap_changers();
+        let mut fixed = "";
+        if !changers.is_empty()
+            && changers
+                .iter()
+                .all(|it| matches!(it.drive, Drive::Still(_)))
+        {
+            changers.clear();
+            fixed = "# The substation's taps don't move, so the band is its high side's.\nregulated_substation = false\n";
+        }
         format!(
-            "id = {id}\noperator = {operator}\nnetwork = \"network.json\"\ninterface_voltage_pu = {:?}\n",
-            self.band.unwrap_or_else(|| usual_band(circuit))
+            "id = {id}\noperator = {operator}\nnetwork = \"network.json\"\ninterface_voltage_pu = {:?}\n{fixed}",
+            (self.band).unwrap_or_else(|| usual_band(&changers, circuit.setpoint))
         )
     }
 }
 
 /// About the voltages that the tap changers which feed the area are set to hold, or else about the grid's.
-fn usual_band(circuit: &Circuit) -> [f64; 2] {
-    let states = circuit.saved_states();
-    let devices = circuit.devices.iter().map(|it| it.node);
-    let changers = Scene::new(circuit, &states, devices).tap_changers();
+fn usual_band(changers: &[&Link], setpoint: f64) -> [f64; 2] {
     let steps = changers
         .iter()
         .filter_map(|it| it.taps)
@@ -114,9 +125,9 @@ fn usual_band(circuit: &Circuit) -> [f64; 2] {
         let half = HALF_BAND.max((500.0 * LOADED_STEP * step * middle).ceil() / 1000.0);
         [low.min(middle - half), high.max(middle + half)]
     };
-    let bands = changers.iter().filter_map(|it| it.held).map(about);
+    let bands = changers.iter().filter_map(|it| it.hold.voltages).map(about);
     let band = bands.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
-    band.unwrap_or(about([circuit.setpoint; 2]))
+    band.unwrap_or(about([setpoint; 2]))
         .map(|it| (it * 1e6).round() / 1e6)
 }
 

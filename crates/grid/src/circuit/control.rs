@@ -1,0 +1,165 @@
+//! Equipment that acts by itself.
+//!
+//! A set holds for the network as it was saved, behind a substation that keeps the band. Whatever
+//! else moves would undo that, so it is refused unless `area.toml` says that it is locked.
+
+use std::collections::{BTreeSet, HashSet};
+
+use super::{Circuit, Link};
+use crate::error::{Problems, quoted};
+use crate::{AreaFiles, Error, Result};
+
+/// A saved controller.
+#[derive(Debug)]
+pub(crate) struct Controller {
+    /// Its class and its index, as in `DiscreteTapControl:0`, so that a lock can't pass to another kind.
+    pub id: String,
+    pub place: String,
+    pub in_service: bool,
+    /// Whether all that it does is to hold voltages by taps.
+    pub is_modelled: bool,
+    /// The links whose taps it moves.
+    pub holds: Vec<(usize, Hold)>,
+}
+
+/// A voltage that taps are set to hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Hold {
+    /// The least and the most, if the file says.
+    pub voltages: Option<[f64; 2]>,
+    /// Where, if the file says.
+    pub node: Option<usize>,
+}
+
+/// What the file shows of whether a tap changer moves.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) enum Drive {
+    /// Only that it can.
+    #[default]
+    Presumed,
+    /// Its own row says that it is automatic.
+    Marked,
+    /// The id of its controller, which is in service.
+    Controlled(String),
+    /// Why it stands still.
+    Still(String),
+}
+
+impl Link {
+    /// What `locked` must list to stop its taps.
+    fn lock(&self) -> &str {
+        match &self.drive {
+            Drive::Controlled(controller) => controller,
+            _ => self.transformer(),
+        }
+    }
+
+    fn transformer(&self) -> &str {
+        self.label.id.trim_end_matches(":hv")
+    }
+}
+
+impl Circuit {
+    /// Gives each tap changer its drive. Refuses the controllers that have no model at all.
+    pub fn apply_controllers(&mut self, locked: &BTreeSet<String>) -> Result<()> {
+        let (mut problems, mut loose) = (Problems::default(), Vec::new());
+        for controller in &self.controllers {
+            let (id, is_locked) = (&controller.id, locked.contains(&controller.id));
+            let acts = controller.in_service && !is_locked;
+            if acts && !controller.is_modelled {
+                let cause = format!("its id is {}, and it isn't modelled", quoted(id));
+                problems.add(Error::new(&self.file, &controller.place, cause));
+                loose.push(id.as_str());
+            }
+            for &(at, hold) in &controller.holds {
+                let link = &mut self.links[at];
+                match (&link.drive, acts) {
+                    (Drive::Controlled(other), true) if link.hold != hold => {
+                        let cause = format!("its controllers {other} and {id} disagree");
+                        problems.add(Error::new(&self.file, &link.branch.name, cause));
+                    }
+                    (Drive::Controlled(_), _) => {}
+                    (_, true) => (link.drive, link.hold) = (Drive::Controlled(id.clone()), hold),
+                    (_, false) => {
+                        let state = if is_locked {
+                            "locked"
+                        } else {
+                            "out of service"
+                        };
+                        link.drive = Drive::Still(format!("its controller {id} is {state}"));
+                    }
+                }
+            }
+        }
+        for link in &mut self.links {
+            if locked.contains(link.transformer()) {
+                link.drive = Drive::Still("its taps are locked".to_owned());
+            }
+        }
+        problems.keep(self.check_known(locked));
+        problems.keep(demand_locks(loose));
+        problems.or(())
+    }
+
+    fn check_known(&self, locked: &BTreeSet<String>) -> Result<()> {
+        let transformers = self.links.iter().map(Link::transformer);
+        let known: HashSet<&str> = (transformers.filter(|it| it.starts_with("trafo")))
+            .chain(self.controllers.iter().map(|it| &*it.id))
+            .collect();
+        match locked.iter().find(|it| !known.contains(it.as_str())) {
+            Some(id) => Err(Error::new(
+                AreaFiles::SETTINGS,
+                "locked",
+                format!(
+                    "{} has no controller or transformer {}",
+                    self.file,
+                    quoted(id)
+                ),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses those of the `fixed` links whose taps may not be where the network has them. With
+    /// no band an area is only the file's own power flow, so what is merely presumed passes.
+    pub fn check_fixed_taps(
+        &self,
+        fixed: &[usize],
+        has_band: bool,
+        stated: &[usize],
+    ) -> Result<()> {
+        let (mut problems, mut loose) = (Problems::default(), Vec::new());
+        for at in fixed {
+            let link = &self.links[*at];
+            if let Some(tap) = link.ignored_tap.as_ref().filter(|_| has_band) {
+                problems.add(Error::new(&self.file, &link.branch.name, &tap.cause));
+            }
+            let mover = match link.drive {
+                _ if !link.changes_taps(0) || stated.binary_search(at).is_ok() => continue,
+                Drive::Controlled(_) => "a controller moves its taps",
+                Drive::Marked => "autoTap says that a controller moves its taps",
+                Drive::Presumed if has_band => "its taps can move under load",
+                Drive::Presumed | Drive::Still(_) => continue,
+            };
+            let cause = format!(
+                "{mover}, which is modelled only where tap changers alone feed an area that states its band"
+            );
+            problems.add(Error::new(&self.file, &link.branch.name, cause));
+            loose.push(link.lock());
+        }
+        problems.keep(demand_locks(loose));
+        problems.or(())
+    }
+}
+
+/// A refusal that has the line to paste.
+fn demand_locks(mut ids: Vec<&str>) -> Result<()> {
+    const MOST: usize = 100;
+    let mut seen = HashSet::new();
+    ids.retain(|it| seen.len() < MOST && seen.insert(*it));
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let cause = format!("if that equipment really stays as it was saved, say so: locked = {ids:?}");
+    Err(Error::new(AreaFiles::SETTINGS, "", cause))
+}
