@@ -80,3 +80,58 @@ pub fn peak([low, high]: [Interval; 2], middle: Interval) -> f64 {
     let tangent = |own: Interval, end: f64| (own + (Interval::of(t) - end).squared() * bulge).high;
     max(tangent(low, 0.0), tangent(high, 1.0))
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// To within 1e-7, the most that every g can be lowered by.
+    fn least(g: &[f64], c: impl Fn(usize, usize) -> f64) -> f64 {
+        let (cell, mut range) = (Vec::from_iter(0..g.len()), [-8.0, 8.0]);
+        while range[1] - range[0] > 1e-7 {
+            let middle = 0.5 * (range[0] + range[1]);
+            range[usize::from(!is_positive(&cell, |k| g[k] - middle, &c))] = middle;
+        }
+        range[0]
+    }
+
+    proptest! {
+        #[test]
+        fn it_finds_the_least_of_a_fine_grid(g in vec(0.0..1.0, 4), c in vec(-4.0..1.0, 16)) {
+            let (c, mut sampled) = (|j: usize, k: usize| c[4 * j + k], f64::MAX);
+            for code in 0..41_i32.pow(3) {
+                let [a, b, d] = [code % 41, code / 41 % 41, code / 41 / 41];
+                let weights = [a, b, d, 40 - a - b - d].map(|steps| f64::from(steps) / 40.0);
+                let own = |k: usize| weights[k] * (g[k] + (0..k).map(|j| weights[j] * c(j, k)).sum::<f64>());
+                if weights[3] >= 0.0 {
+                    sampled = sampled.min((0..4).map(own).sum());
+                }
+            }
+            prop_assert!((0.0..5e-3).contains(&(sampled - least(&g, c))));
+        }
+
+        /// Sags are squared distances between a few points, so Q is singular and witnesses coincide.
+        #[test]
+        fn tighter_bounds_never_cause_a_refusal(
+            points in vec((0..3_u8, 0..3_u8), 3..=8),
+            gains in vec(prop_oneof![Just(0.0), 0.0..1e-9, 0.0..0.5], 64),
+        ) {
+            let point = |k: usize| grid::Complex::new(points[k].0.into(), points[k].1.into());
+            let c = |j: usize, k: usize| -(point(j) - point(k)).norm_sqr();
+            let g = Vec::from_iter((0..points.len()).map(|k| 0.3 * point(k).re));
+            let (cell, bound) = (Vec::from_iter(0..g.len()), least(&g, c) - 1e-8);
+            prop_assert!(bound > -2.001, "the variance of those points is at most 2");
+            prop_assert!(is_positive(&cell, |k| g[k] - bound + gains[9 * k], |j, k| c(j, k) + gains[8 * j + k]));
+        }
+
+        #[test]
+        fn the_peak_is_that_of_a_fine_grid(ends in [-1.0..1.0, -1.0..1.0], middle in -0.2..1.0_f64) {
+            let at = |t: f64| (1.0 - t) * ends[0] + t * ends[1] + 4.0 * t * (1.0 - t) * middle;
+            let sampled = (0..=1000).map(|step| at(f64::from(step) / 1000.0)).fold(f64::MIN, max);
+            prop_assert!((0.0..1e-5).contains(&(peak(ends.map(Interval::of), middle.into()) - sampled)));
+        }
+    }
+}

@@ -5,6 +5,8 @@
 mod disc;
 mod interval;
 mod region;
+#[cfg(test)]
+mod tests;
 
 use grid::Complex;
 

@@ -119,15 +119,17 @@ impl<'a> Blends<'a> {
     /// With A for the blend's flow + β w and y for its deviation, the excess is
     /// (|A|² - w) + 2Re(A* y) + |y|² - y_w.
     ///
-    /// At each end of the band |A|² is Σλ_k |A_k|² - Σλ_jλ_k |ΔA|², and it is convex in t. Of y, call the part of
-    /// forecast error and the misfits a witness's *doubt*. The edges' weights sum to less than ½, so the square of their
-    /// part is at most half the weighted sum of their squares.
+    /// Forecast error and the misfits have the witnesses' own weights. So their centre joins each A_k, and the rest
+    /// is its *doubt*. At each end of the band |A|² is Σλ_k |A_k|² - Σλ_jλ_k |ΔA|², and it is convex in t. The edges'
+    /// weights sum to less than ½, so the square of their part of y is at most half the weighted sum of their squares.
     fn keeps_current(&self, rating: &Rating, y: &ByTerm<(Region, Interval)>) -> bool {
         let mut flows = vec![[Disc::ZERO; 2]; self.witnesses.len()];
+        let mut doubts = vec![Region::default(); self.witnesses.len()];
         for (&k, ends) in &self.states {
-            flows[k] = ends
-                .each_ref()
-                .map(|it| self.network.rated(rating, &it.f, &it.squares));
+            doubts[k] = y.errors[&k].0 + y.misfits.0;
+            let centre = std::mem::take(&mut doubts[k].centre);
+            let own = |end: usize| self.network.rated(rating, &ends[end].f, &ends[end].squares);
+            flows[k] = [0, 1].map(|end| own(end) + centre);
         }
         let along = |flow: Disc, y: Region| 2.0 * y.along(flow.conj()).high;
         // What a term adds, where `beside` is its share of the rest of |y|².
@@ -138,17 +140,16 @@ impl<'a> Blends<'a> {
                 .map(|flow| along(flow, y));
             -y_w + each.fold(f64::MIN, max) + up(y.size() * beside)
         };
-        let doubt = |k: usize| y.errors[&k].0 + y.misfits.0;
         let of_vertices = most(
             y.vertices
                 .iter()
-                .map(|(&k, own)| doubt(k).size() + own.0.size()),
+                .map(|(&k, own)| doubts[k].size() + own.0.size()),
         );
         let g = |k: usize, star: &Star| {
-            let (size, own) = (doubt(k).size(), y.vertices[&k]);
+            let (size, own) = (doubts[k].size(), y.vertices[&k]);
             let excess = |end: usize| {
                 let w = y.errors[&k].1 + y.misfits.1 + self.states[&k][end].squares[rating.frame];
-                flows[k][end].norm_sqr() - w + along(flows[k][end], doubt(k)) + up(size * size)
+                flows[k][end].norm_sqr() - w + along(flows[k][end], doubts[k]) + up(size * size)
             };
             peak(
                 [0, 1].map(excess),
@@ -158,7 +159,7 @@ impl<'a> Blends<'a> {
         let c = |[j, k]: [usize; 2], star: &Star, end: usize| {
             // 2Re(A* doubt) is itself a quadratic, in which each end's flow meets the other's doubt.
             let across = |j: usize, k: usize| {
-                Interval::of(along(flows[j][end], doubt(k))) - along(flows[k][end], doubt(k))
+                Interval::of(along(flows[j][end], doubts[k])) - along(flows[k][end], doubts[k])
             };
             let own = y.edges[&[j, k]][end];
             let added = added(star, own, 2.0 * of_vertices + 0.5 * own.0.size());

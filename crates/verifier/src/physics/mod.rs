@@ -8,9 +8,11 @@ mod limits;
 mod state;
 mod sweep;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod tube;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use grid::{Day, Period};
 
@@ -18,6 +20,7 @@ use crate::network::Network;
 use crate::numbers::{Disc, Region};
 use crate::skeleton::{Skeleton, Star};
 use crate::{Cause, Witness};
+use estimate::estimate;
 pub use exchange::Exchange;
 use gains::Gains;
 use limits::{Effect, Watched};
@@ -72,19 +75,8 @@ impl<'a> Blends<'a> {
         skeleton: &'a Skeleton,
         witnesses: &'a [Witness],
     ) -> Result<Self, Cause> {
-        let (mut states, mut misfits) = (BTreeMap::new(), vec![[0.0; 2]; network.len()]);
-        for &k in skeleton.vertices.keys() {
-            let [low, high] = [0, 1].map(|end| {
-                let mut powers = Vec::from_iter(period.fixed.iter().copied().map(Disc::of));
-                powers.resize(network.len(), Disc::ZERO);
-                for (device, &output) in day.devices.iter().zip(&witnesses[k].outputs[end]) {
-                    powers[device.bus] += output;
-                }
-                State::new(network, &powers, day.band[end], &mut misfits).ok_or(Cause::NoPowerFlow)
-            });
-            states.insert(k, [low?, high?]);
-        }
-        Ok(Self {
+        let (states, misfits) = (BTreeMap::new(), vec![[0.0; 2]; network.len()]);
+        let mut blends = Self {
             day,
             network,
             index,
@@ -93,91 +85,120 @@ impl<'a> Blends<'a> {
             witnesses,
             states,
             misfits,
+        };
+        for &k in skeleton.vertices.keys() {
+            let [low, high] = [0, 1].map(|end| {
+                let (injected, voltage) = (blends.injected(k, end), day.band[end]);
+                let state = State::new(network, estimate(network, &injected, voltage));
+                let state = state.ok_or(Cause::NoPowerFlow)?;
+                state.measure(network, (injected, voltage), &mut blends.misfits);
+                Ok(state)
+            });
+            blends.states.insert(k, [low?, high?]);
+        }
+        Ok(blends)
+    }
+
+    /// The flow that each bus injects in a witness at one end of the band, times its twist.
+    fn injected(&self, k: usize, end: usize) -> Vec<Disc> {
+        let mut powers = Vec::from_iter(self.period.fixed.iter().copied().map(Disc::of));
+        powers.resize(self.network.len(), Disc::ZERO);
+        for (device, &output) in self.day.devices.iter().zip(&self.witnesses[k].outputs[end]) {
+            powers[device.bus] += output;
+        }
+        let twists = powers.iter().zip(&self.network.twists);
+        twists.map(|(power, &twist)| power.conj() * twist).collect()
+    }
+
+    /// Confirms every limit of the network.
+    pub fn confirm(&self, needs_drift: bool) -> Result<Exchange, Cause> {
+        let (tube, unit, watched, effects) = self.enclose()?;
+        if let Some(limit) = self.broken(&watched, &effects) {
+            return Err(Cause::Limit(self.day.network.describe(limit)));
+        }
+        let drawn = |ends: &[State; 2]| {
+            let own = |&busbar: &usize| ends.each_ref().map(|it| Disc::of(it.f[busbar]).into());
+            self.network.busbars.iter().map(own).collect()
+        };
+        let states = self.states.iter().map(|(&k, ends)| (k, drawn(ends)));
+        let drifting = self.skeleton.vertices.iter().filter(|_| needs_drift);
+        let drifts = drifting.map(|(&k, star)| self.drift(k, star, (&tube, &unit)));
+        Ok(Exchange {
+            base_mva: self.day.network.base_mva,
+            states: states.collect(),
+            terms: effects.map(|it| it.busbars.clone()),
+            drifts: drifts.collect(),
         })
     }
 
-    /// Widens the tube from nothing until it holds all the deviations that its own gains give, and judges those.
-    pub fn confirm(&self, needs_drift: bool) -> Result<Exchange, Cause> {
+    /// Widens the tube from nothing, until it holds the deviations that its own gains give.
+    fn enclose(&self) -> Result<(Tube, Unit, Watched<'a>, ByTerm<Effect>), Cause> {
         let mut tube = Tube::none(self.network.len());
         for _ in 0..MOST_TUBES {
             let between = self.gains(self.states.keys(), [&tube; 2]);
             let unit = Unit::new(self.network, &between).ok_or(Cause::NearCollapse)?;
             let watched = self.watched(&tube);
-            let (effects, reached) = self.follow((&tube, &unit), &watched);
-            if !tube.holds(&reached) {
-                tube = reached.grown();
-                continue;
+            let (effects, reached) =
+                self.follow((&tube, &unit), |y| watched.effect(self.network, &y));
+            if tube.holds(&reached) {
+                return Ok((tube, unit, watched, effects));
             }
-
-            if let Some(limit) = self.broken(&watched, &effects) {
-                return Err(Cause::Limit(self.day.network.describe(limit)));
-            }
-            let drawn = |ends: &[State; 2]| {
-                let own = |&busbar: &usize| ends.each_ref().map(|it| Disc::of(it.f[busbar]).into());
-                self.network.busbars.iter().map(own).collect()
-            };
-            let drifting = self.skeleton.vertices.iter().filter(|_| needs_drift);
-            return Ok(Exchange {
-                base_mva: self.day.network.base_mva,
-                states: self
-                    .states
-                    .iter()
-                    .map(|(&k, ends)| (k, drawn(ends)))
-                    .collect(),
-                terms: effects.map(|it| it.busbars.clone()),
-                drifts: drifting
-                    .map(|(&k, star)| self.drift(k, star, (&tube, &unit)))
-                    .collect(),
-            });
+            tube = reached.grown();
         }
         Err(Cause::NearCollapse)
     }
 
-    /// Each term's effect, and how far all of them together can take a state from its blend.
-    fn follow(&self, (tube, unit): (&Tube, &Unit), watched: &Watched) -> (ByTerm<Effect>, Tube) {
+    /// What is `kept` of each term's deviation, and how far all of them together can take a state from its blend.
+    fn follow<T>(
+        &self,
+        (tube, unit): (&Tube, &Unit),
+        kept: impl Fn(Deviation) -> T,
+    ) -> (ByTerm<T>, Tube) {
         let (network, blend) = (self.network, &Tube::none(self.network.len()));
-        let follow = |gains: &Gains, term: &Term, reached: &mut Tube| {
-            let y = Deviation::of(network, (gains, unit), term);
+        let follow = |gains: &Gains, term: Term| {
+            Deviation::of(network, (gains, unit), &term, Deviation::none(network))
+        };
+        let keep = |y: Deviation, reached: &mut Tube| {
             reached.include(&y);
-            watched.effect(network, &y)
+            kept(y)
         };
         let [mut by_misfits, mut by_vertices, mut by_errors, mut by_edges] =
             [blend; 4].map(Tube::clone);
         let gains = self.gains(self.states.keys(), [blend, tube]);
-        let mut effects = ByTerm {
-            misfits: follow(&gains, &self.misfit_term(), &mut by_misfits),
+        let mut found = ByTerm {
+            misfits: keep(follow(&gains, self.misfit_term()), &mut by_misfits),
             vertices: BTreeMap::new(),
             errors: BTreeMap::new(),
             edges: BTreeMap::new(),
         };
-        for (&k, star) in &self.skeleton.vertices {
+        let Skeleton {
+            vertices, edges, ..
+        } = self.skeleton;
+        for star in BTreeSet::from_iter(vertices.values().chain(edges.values())) {
             let gains = self.gains(star, [blend, tube]);
-            let term = self.vertex_term(k, &gains.ranges);
-            effects
-                .vertices
-                .insert(k, follow(&gains, &term, &mut by_vertices));
-            effects
-                .errors
-                .insert(k, follow(&gains, &self.error_term(k), &mut by_errors));
+            for (&k, _) in vertices.iter().filter(|it| it.1 == star) {
+                let y = follow(&gains, self.vertex_term(k, &gains.ranges));
+                found.vertices.insert(k, keep(y, &mut by_vertices));
+                let y = follow(&gains, self.error_term(k));
+                found.errors.insert(k, keep(y, &mut by_errors));
+            }
+            for (&edge, _) in edges.iter().filter(|it| it.1 == star) {
+                let [low, high] = self.edge_terms(edge, &gains.ranges);
+                let low = follow(&gains, low);
+                let high = Deviation::of(network, (&gains, unit), &high, low.clone());
+                let ends = [low, high].map(|y| keep(y, &mut by_edges));
+                found.edges.insert(edge, ends);
+            }
         }
-        for (&edge, star) in &self.skeleton.edges {
-            let gains = self.gains(star, [blend, tube]);
-            let terms = self.edge_terms(edge, &gains.ranges);
-            effects
-                .edges
-                .insert(edge, terms.map(|term| follow(&gains, &term, &mut by_edges)));
-        }
+        // The edges' weights sum to less than ½, and those of each other kind to at most 1.
         let reached = by_misfits.plus(1.0, &by_vertices).plus(1.0, &by_errors);
-        (effects, reached.plus(0.5, &by_edges))
+        (found, reached.plus(0.5, &by_edges))
     }
 
     /// A blend's solutions with and without forecast error are two states of the tube.
     fn drift(&self, k: usize, star: &Star, (tube, unit): (&Tube, &Unit)) -> Vec<Region> {
-        let y = Deviation::of(
-            self.network,
-            (&self.gains(star, [tube; 2]), unit),
-            &self.error_term(k),
-        );
+        let (gains, start) = (self.gains(star, [tube; 2]), Deviation::none(self.network));
+        let y = Deviation::of(self.network, (&gains, unit), &self.error_term(k), start);
         self.network
             .busbars
             .iter()

@@ -5,7 +5,6 @@
 
 use grid::Complex;
 
-use super::estimate::estimate;
 use crate::network::{Network, Part};
 use crate::numbers::{Disc, Interval, max};
 
@@ -27,19 +26,8 @@ pub struct State {
 pub type Misfits = Vec<[f64; 2]>;
 
 impl State {
-    /// Takes the power that each bus injects. `None` if no state is found.
-    pub fn new(
-        network: &Network,
-        powers: &[Disc],
-        voltage: f64,
-        misfits: &mut Misfits,
-    ) -> Option<Self> {
-        let twisted = powers
-            .iter()
-            .zip(&network.twists)
-            .map(|(power, &twist)| power.conj() * twist);
-        let injected = Vec::from_iter(twisted);
-        let (f, squares) = estimate(network, &injected, voltage);
+    /// `None` if these are nowhere near a power flow's figures.
+    pub fn new(network: &Network, (f, squares): (Vec<Complex>, Vec<f64>)) -> Option<Self> {
         let w = Vec::from_iter(network.frames.iter().map(|&frame| squares[frame]));
         let u = Vec::from_iter(f.iter().zip(&w).map(|(f, w)| f / w));
         let is_sane = |bus: usize| (0.01..100.0).contains(&squares[bus]) && f[bus].l1_norm() < 1e12;
@@ -60,16 +48,14 @@ impl State {
                 let over_w = Interval::of(1.0) / squares[mesh.root()];
                 currents.iter().map(|&[i, _]| i * over_w).collect()
             });
-        let state = Self {
+        Some(Self {
             a: a.collect(),
             squares,
             f,
             w,
             u,
             currents,
-        };
-        state.measure(network, (injected, voltage), misfits);
-        Some(state)
+        })
     }
 
     /// A disc that holds a row's exact u.
@@ -79,7 +65,7 @@ impl State {
     }
 
     /// The equations themselves. It raises the misfits to this state's.
-    fn measure(
+    pub fn measure(
         &self,
         network: &Network,
         (injected, voltage): (Vec<Disc>, f64),

@@ -75,14 +75,20 @@ impl Deviation {
         }
     }
 
-    /// It holds the fixed point however few sweeps are made.
-    pub fn of(network: &Network, (gains, Unit(unit)): (&Gains, &Unit), term: &Term) -> Self {
-        let (mut y, mut delta, mut size) = (Self::none(network), 0.0, 0.0);
+    /// A term's deviation. It holds the fixed point whatever the sweeps start from, and however few there are.
+    pub fn of(
+        network: &Network,
+        (gains, Unit(unit)): (&Gains, &Unit),
+        term: &Term,
+        start: Self,
+    ) -> Self {
+        let (mut y, mut delta) = (start, 0.0);
         for _ in 0..MOST_SWEEPS {
             let next = sweep(network, gains, term, &y);
-            delta = next.beyond(network, &y);
-            (y, size) = (next, max(size, delta));
-            if delta <= SETTLED * size || delta.is_nan() {
+            let last = std::mem::replace(&mut y, next);
+            delta = y.beyond(network, &last);
+            let enough = SETTLED * most(y.w.iter().map(|it| it.size()));
+            if delta.is_nan() || (delta <= enough && last.beyond(network, &y) <= enough) {
                 break;
             }
         }

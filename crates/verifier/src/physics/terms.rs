@@ -140,7 +140,7 @@ impl Blends<'_> {
     }
 
     /// The mesh, the place and the number of each bus in a mesh, but its root.
-    fn meshed(&self) -> impl Iterator<Item = (usize, usize, usize)> {
+    pub fn meshed(&self) -> impl Iterator<Item = (usize, usize, usize)> {
         let meshes = self.network.meshes.iter().enumerate();
         meshes.flat_map(|(index, mesh)| mesh.others().map(move |(place, bus)| (index, place, bus)))
     }

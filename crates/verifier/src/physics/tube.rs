@@ -69,7 +69,7 @@ impl Tube {
     pub fn grown(mut self) -> Self {
         for Width { w, f, i } in &mut self.0 {
             // A squared voltage that only rose may fall a little under greater gains.
-            *w = *w * GROWTH + Interval::within(0.05 * w.size() + LEAST);
+            *w = *w * GROWTH + Interval::within(0.125 * w.size() + LEAST);
             (*f, *i) = (*f * GROWTH + LEAST, *i * GROWTH + LEAST);
         }
         self

@@ -1,0 +1,217 @@
+//! Holds the terms, the gains and a mesh's response against their definitions. In a whole power flow, one bound's
+//! slack would hide a fault in another.
+
+use grid::Complex;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::cases::Case;
+use crate::network::{Bound, Network};
+use crate::numbers::{Disc, Interval, Region};
+use crate::physics::state::State;
+use crate::physics::sweep::{Deviation, Unit};
+use crate::physics::terms::Term;
+use crate::physics::tube::{Tube, Width};
+use crate::physics::{Blends, ByTerm};
+
+fn holds(region: Region, value: Complex) -> bool {
+    (value - region.centre).norm() <= region.radius + 1e-12
+}
+
+fn spans(interval: Interval, value: f64) -> bool {
+    (interval.low - 1e-12..interval.high + 1e-12).contains(&value)
+}
+
+fn on_circle(radius: f64, random: &mut ChaCha8Rng) -> Complex {
+    Complex::from_polar(radius, random.random_range(0.0..7.0))
+}
+
+fn with_each_case(test: impl Fn(&Case, &Blends, &mut ChaCha8Rng)) {
+    let solved = (0..200).map(Case::new).filter_map(|(case, mut random)| {
+        let run = |blends: &Blends| {
+            test(&case, blends, &mut random);
+            Ok(())
+        };
+        case.with_blends(run).ok()
+    });
+    assert!(solved.count() > 180);
+}
+
+#[test]
+fn what_a_blend_misses_is_within_the_sum_of_its_terms() {
+    with_each_case(|case, blends, random| {
+        let (buses, skeleton) = (blends.network.len(), blends.skeleton);
+        let ranges = |star| blends.gains(star, [&Tube::none(buses); 2]).ranges;
+        let terms = ByTerm {
+            edges: skeleton
+                .edges
+                .iter()
+                .map(|(&edge, star)| (edge, blends.edge_terms(edge, &ranges(star))))
+                .collect(),
+            vertices: skeleton
+                .vertices
+                .iter()
+                .map(|(&k, star)| (k, blends.vertex_term(k, &ranges(star))))
+                .collect(),
+            errors: Default::default(),
+            misfits: Term::none(buses, Bound::Sparse),
+        };
+        for blend in (0..60).map(|_| case.blend(random)) {
+            let parts = blend.weigh(&terms);
+            let row = |bus: usize| {
+                (
+                    blend.mean(blends, |it| it.f[bus]),
+                    blend.mean(blends, |it| it.w[bus].into()).re,
+                )
+            };
+            for bus in 0..buses {
+                let l = blend
+                    .mean(blends, |it| (it.f[bus].norm_sqr() / it.w[bus]).into())
+                    .re;
+                let bound = parts
+                    .iter()
+                    .map(|&(weight, term)| term.variances[bus] * weight)
+                    .sum();
+                assert!(
+                    spans(bound, l - row(bus).0.norm_sqr() / row(bus).1),
+                    "{blend:?}"
+                );
+            }
+            for (mesh, place, bus) in blends.meshed() {
+                let [i, g] = [0, 1]
+                    .map(|part| blend.mean(blends, |it| it.currents[mesh][place][part].centre));
+                let bound = parts
+                    .iter()
+                    .map(|&(weight, term)| term.flows[bus].times(Disc::from(weight)))
+                    .sum();
+                assert!(
+                    holds(bound, g - i * (1.0 + row(bus).0 / row(bus).1).conj()),
+                    "{blend:?}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn the_gains_hold_the_change_between_any_two_states_of_their_tubes() {
+    with_each_case(|_, blends, random| {
+        for round in 0..40 {
+            // Some widths are 0, so that each of the others counts by itself.
+            let mut size = || random.random_range(-0.1..0.15_f64).max(0.0);
+            let widths = [(); 2].map(|()| Width {
+                w: Interval::new(-size(), size()),
+                f: size(),
+                i: size(),
+            });
+            let tubes = widths.map(|width| Tube(vec![width; blends.network.len()]));
+            let gains = blends.gains(&[0, 1, 2][..=round % 3], tubes.each_ref());
+            let state = &blends.states[&0][round % 2];
+            let rows = |bus: usize, random: &mut ChaCha8Rng| {
+                widths.map(|Width { w, f, .. }| {
+                    (
+                        state.f[bus] + on_circle(f, random),
+                        state.w[bus] + if random.random() { w.low } else { w.high },
+                    )
+                })
+            };
+            for bus in 0..blends.network.len() {
+                let [(f, w), (to_f, to_w)] = rows(bus, random);
+                let bound = gains.loss(bus, Disc::of(to_f - f).into(), (to_w - w).into());
+                assert!(
+                    spans(bound, to_f.norm_sqr() / to_w - f.norm_sqr() / w),
+                    "{widths:?}"
+                );
+            }
+            for (mesh, place, bus) in blends.meshed() {
+                let [(e, w), (to_e, to_w)] = rows(bus, random);
+                let [i, to_i] = widths
+                    .map(|it| state.currents[mesh][place][0].centre + on_circle(it.i, random));
+                let y_g = to_i * (1.0 + to_e / to_w).conj() - i * (1.0 + e / w).conj();
+                // As a centre, and as a radius.
+                for set in [Disc::of, |it: Complex| Disc::new(Complex::ZERO, it.norm())] {
+                    let bound = gains.current(
+                        (mesh, place),
+                        set(y_g).into(),
+                        set(to_e - e),
+                        (to_w - w).into(),
+                    );
+                    assert!(holds(bound, to_i - i), "{widths:?}");
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_meshs_response_holds_that_of_any_currents_within_their_discs() {
+    for (case, mut random) in (0..120).map(Case::new) {
+        for mesh in Network::new(&case.day).unwrap().meshes {
+            for (moved, _) in mesh.others() {
+                let e = mesh.gather(|_| on_circle(0.1, &mut random));
+                let mut i = Vec::from_iter((0..e.len()).map(|place| mesh.current(place, &e)));
+                i[moved] = (i[moved] + on_circle(1.0, &mut random)).widened(1.0);
+                for bound in [Bound::Sparse, Bound::Exact] {
+                    let (discs, _) = mesh.respond(&i, bound);
+                    assert!(
+                        discs
+                            .iter()
+                            .zip(&e)
+                            .all(|(&disc, &e)| holds(disc.into(), e))
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_misfits_reach_from_a_poor_state_to_the_true_one() {
+    let mut reached = 0;
+    for (case, mut random) in (0..120).map(Case::new) {
+        let (network, skeleton) = (
+            &Network::new(&case.day).unwrap(),
+            &crate::Skeleton::new(&case.cells).unwrap(),
+        );
+        let Ok(mut blends) = Blends::new(
+            (&case.day, network),
+            (0, &case.period),
+            skeleton,
+            &case.cells.witnesses,
+        ) else {
+            continue;
+        };
+        let (injected, voltage) = (blends.injected(0, 0), case.day.band[0]);
+        let [exact, _] = blends.states.remove(&0).unwrap();
+        let (mut f, mut squares) = (exact.f.clone(), exact.squares.clone());
+        match (random.random_range(0..f.len()), random.random()) {
+            (bus, true) => f[bus] += on_circle(1e-4, &mut random),
+            (bus, false) => squares[bus] += 1e-3,
+        }
+        let poor = [(); 2].map(|()| State::new(network, (f.clone(), squares.clone())).unwrap());
+        poor[0].measure(network, (injected, voltage), &mut blends.misfits);
+        blends.states.insert(0, poor);
+        let width = Width {
+            w: Interval::within(2e-3),
+            f: 0.02,
+            i: 0.02,
+        };
+        let gains = blends.gains(&[0], [&Tube::none(f.len()), &Tube(vec![width; f.len()])]);
+        if let Some(unit) = Unit::new(network, &gains) {
+            let y = Deviation::of(
+                network,
+                (&gains, &unit),
+                &blends.misfit_term(),
+                Deviation::none(network),
+            );
+            for bus in 0..f.len() {
+                assert!(
+                    spans(y.w[bus], exact.squares[bus] - squares[bus])
+                        && holds(y.f[bus], exact.f[bus] - f[bus])
+                );
+            }
+            reached += 1;
+        }
+    }
+    assert!(reached > 100);
+}
