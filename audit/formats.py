@@ -15,6 +15,8 @@ REQUESTS: dict[str, dict[str, type]] = {
     "switch": {"tie": str, "feeder": str},
     "close": {"cycle": int},
     "publish": {"cycle": int, "schedule_id": str},
+    "deliver": {"version": int},
+    "heartbeat": {"area": str},
     "receive": {"area": str},
     "report": {"area": str, "schedule_id": str},
 }

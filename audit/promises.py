@@ -97,7 +97,12 @@ def staleness_means_fallback(record: Record) -> Iterator[str]:
             sent = min(c.sent for c in submits if c["version"] == submits[-1]["version"])
             causes = [c for c in withdrawals if c.sent > sent or sent < c.done < math.inf]
             causes += [call for call in switches if call.done > sent]
-            if not any(call.sent < ended[schedule["id"]] for call in causes):
+            end = ended[schedule["id"]]
+            beats = sorted(c.sent for c in record.calls("heartbeat", area) if c.ok and sent < c.sent and c.done < end)
+            unheard = max(later - earlier for earlier, later in pairwise([sent, *beats, end]))
+            if str(part["reason"]).startswith("no replica ") and end - sent >= 60e9 and unheard >= 30e9:
+                continue
+            if not any(call.sent < end for call in causes):
                 yield f"{area} is on fallback in cycle {cycle} though its summary was current"
 
 

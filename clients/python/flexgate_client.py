@@ -123,6 +123,17 @@ class Client:
         request = calls.ReadSetpointsRequest(area=area, cycle=cycle)
         return self.call("ReadSetpoints", request, calls.Setpoints)
 
+    def inputs(self, version: int | None = None) -> dict[str, bytes]:
+        """The schedulers' input files: the newest, or those that a schedule names."""
+        request = calls.ReadInputsRequest(version=version)
+        files = self.call("ReadInputs", request, records.Inputs).files
+        fetches = {name: calls.FetchRequest(digests=[it.digest]) for name, it in files.items()}
+        return {
+            name: self.call("Fetch", fetch, calls.Payloads).payloads[0]
+            for name, fetch in fetches.items()
+            if files[name].HasField("digest")
+        }
+
     def timeline(self, area: str, cycle: int) -> list[records.Event]:
         """What happened to an area and to the gate during a cycle, in order."""
         span = calls.Span(first_cycle=cycle, last_cycle=cycle, limit=MAX_LISTED)

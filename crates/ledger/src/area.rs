@@ -87,7 +87,7 @@ impl Area {
         }
     }
 
-    /// What a gate would freeze now.
+    /// What a gate would freeze now, unless the area is silent.
     pub fn basis(&self) -> Basis {
         match (self.standing, self.stale, &self.last_version) {
             (Standing::Held, ..) => Basis::Fallback(FallbackReason::Manual),
@@ -224,6 +224,7 @@ impl Ledger {
         }
         let detail = format!("started as incarnation {next}");
         area.tell(&start.area, step, EventKind::Started, detail);
+        self.presences.remove(&start.area);
         Ok(Reply::Done)
     }
 

@@ -1,17 +1,19 @@
 //! What can be judged of a write without the ledger.
 
 use crate::outcome::require;
-use crate::{Command, Fallback, Limits, Refusal};
+use crate::{Command, Fallback, Limits, MAX_INPUT_FILES, Refusal};
 
 const MAX_NAME_BYTES: usize = 255;
 pub const MAX_TEXT_BYTES: usize = 1000;
 pub const MAX_ALARMS: usize = 16;
+/// The most tokens in [`crate::Claim::succeeds`].
+pub const MAX_SUCCEEDED: usize = 16;
 pub(crate) const MAX_TIES_PER_AREA: usize = 256;
 /// Far past any real exchange or price, and small enough that no sum overflows.
 pub(crate) const MAX_MAGNITUDE: f64 = 1e9;
 
 impl Command {
-    /// Refuses an area's write that is too large, which must happen before it reaches the log.
+    /// Refuses a write that is too large, which must happen before it reaches the log.
     pub fn check_size(&self) -> Result<(), Refusal> {
         match self {
             Self::Declare(declare, _) | Self::DeclareV4(declare) => declare.fallback.check(),
@@ -22,7 +24,7 @@ impl Command {
             Self::Switch(_, switch) | Self::SwitchV4(_, switch) => {
                 check_name(&switch.tie).and(check_name(&switch.feeder))
             }
-            Self::Submit(submit, _) | Self::SubmitV4(submit) => {
+            Self::Submit(submit, _) | Self::SubmitV5(submit, _) | Self::SubmitV4(submit) => {
                 let ties = &submit.version.ties;
                 require!(
                     ties.len() <= MAX_TIES_PER_AREA,
@@ -40,6 +42,25 @@ impl Command {
                 (set.alarms.iter())
                     .try_for_each(|(topic, text)| check_name(topic).and(check_text(text)))
             }
+            Self::Claim(claim, _) => {
+                require!(
+                    claim.succeeds.len() <= MAX_SUCCEEDED,
+                    Malformed,
+                    "a claim may name {MAX_SUCCEEDED} tokens at most"
+                );
+                Ok(())
+            }
+            Self::Deliver(deliver) => {
+                require!(
+                    deliver.changes.len() <= MAX_INPUT_FILES,
+                    Malformed,
+                    "a delivery may have {MAX_INPUT_FILES} files at most"
+                );
+                deliver
+                    .changes
+                    .keys()
+                    .try_for_each(|name| check_file_name(name))
+            }
             _ => Ok(()),
         }
     }
@@ -52,6 +73,17 @@ pub fn check_name(name: &str) -> Result<(), Refusal> {
         Malformed,
         "a name needs 1 to {MAX_NAME_BYTES} bytes and no control characters, unlike {:?}",
         &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+    );
+    Ok(())
+}
+
+/// Those who fetch a file may save it under its name.
+fn check_file_name(name: &str) -> Result<(), Refusal> {
+    check_name(name)?;
+    require!(
+        !name.starts_with('.') && !name.contains(['/', '\\']),
+        Malformed,
+        "{name:?} is not the plain name of a file"
     );
     Ok(())
 }

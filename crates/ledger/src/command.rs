@@ -26,22 +26,12 @@ impl Entry {
             command,
         }
     }
-
-    /// The payload that a majority must hold before this entry is proposed.
-    pub fn payload(&self) -> Option<Digest> {
-        match &self.command {
-            Command::Submit(submit, _) | Command::SubmitV4(submit) => Some(submit.version.digest),
-            Command::OldSubmit(_, version) => Some(version.digest),
-            Command::Publish(publish, _) | Command::PublishV4(publish) => Some(publish.payload),
-            _ => None,
-        }
-    }
 }
 
 /// A copy of a command may come at any later time, and does no harm. Add new ones at the end: the log stores the position.
 ///
 /// An entry must always come to what it first did. So a rule that changes gets a new command, and
-/// the `Old` one (of log version 3) or the `V4` one is only ever read from a log.
+/// the `Old` one (of log version 3) or the `V4` or `V5` one is only ever read from a log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Begin(Begin),
@@ -71,7 +61,7 @@ pub enum Command {
     /// With the ledger's revision before it was first sent.
     Enrol(Enrol, u64),
     /// The same.
-    SetStanding(SetStanding, u64),
+    SetStandingV5(SetStanding, u64),
     /// The same.
     AddTie(AddTie, u64),
     /// With whether its base is the meter's own figure, sections and all.
@@ -80,15 +70,24 @@ pub enum Command {
     Switch(Option<String>, Switch),
     Report(Report),
     /// With its deadline.
-    Publish(Publish, Option<Timestamp>),
+    PublishV5(Publish, Option<Timestamp>),
     RevokeAll(crate::RevokeAll),
     /// With the ledger's revision before it was first sent.
     RemoveTie(RemoveTie, u64),
     /// With the gate's delay, as its sender saw it.
     Close(Close, u32),
     Skip(Skip),
+    SubmitV5(Submit, Option<Limits>),
     /// With the limits that its summary was checked against.
     Submit(Submit, Option<Limits>),
+    /// With the ledger's revision before it was first sent.
+    SetStanding(SetStanding, u64),
+    Publish(Publish, Particulars),
+    Deliver(crate::Deliver),
+    /// With whether the leader has found the active copy unheard.
+    Claim(crate::Claim, bool),
+    /// The leader's own.
+    CallRoll(Vec<crate::Attendance>),
 }
 
 /// Opens cycle 1.
@@ -344,6 +343,25 @@ pub struct Publish {
     pub scheduler: String,
     /// Each area's version, or `None` for its fallback.
     pub versions: BTreeMap<String, Option<u64>>,
+}
+
+/// What a schedule comes with.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Particulars {
+    pub deadline: Option<Timestamp>,
+    /// The [`crate::Inputs::version`] that it was made from, if its scheduler says.
+    pub inputs: Option<u64>,
+    /// What it admits to be wrong with it.
+    pub alarms: Vec<String>,
+}
+
+impl Particulars {
+    pub fn by(deadline: Option<Timestamp>) -> Self {
+        Self {
+            deadline,
+            ..Self::default()
+        }
+    }
 }
 
 /// Ends a cycle with no schedule. Every area holds.

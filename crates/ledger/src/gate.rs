@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use summary::{Basis, Digest, FallbackReason, MAX_PERIODS, PERIOD, ScheduleId};
+use summary::{Basis, FallbackReason, MAX_PERIODS, PERIOD};
 
 use crate::checks::check_text;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
-    Begin, Close, Delay, EventKind, Frozen, FrozenArea, Ledger, Outcome, Publish, Record, Refusal,
-    Reply, Rule, Skip, Standing,
+    Begin, Close, Delay, EventKind, Frozen, FrozenArea, Ledger, Outcome, Particulars, Publish,
+    Published, Record, Refusal, Reply, Rule, Skip, Standing,
 };
 
 /// Without a bound, a stream of withdrawals would starve publishing. Whatever changes after the
@@ -71,17 +71,8 @@ pub struct Ended {
     pub cycle: Cycle,
     pub at: Timestamp,
     /// `None` if it was skipped.
+    #[serde(with = "crate::published")]
     pub schedule: Option<Published>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Published {
-    pub id: ScheduleId,
-    /// The digest of the encoded schedule.
-    pub payload: Digest,
-    pub scheduler: String,
-    pub areas: u32,
-    pub on_fallback: u32,
 }
 
 impl Ledger {
@@ -184,6 +175,7 @@ impl Ledger {
         cycle.closed_at = Some(step.at);
         let cycle = cycle.clone();
         self.cycle_revision = step.announce(EventKind::Closed, "the gate closed".into());
+        self.freeze_inputs();
         let members = self.areas.iter();
         let members = members.filter(|(_, area)| area.standing != Standing::Retired);
         let areas = self.freeze(members.map(|(id, _)| id), step);
@@ -202,7 +194,7 @@ impl Ledger {
     ) -> BTreeMap<String, FrozenArea> {
         ids.map(|id| {
             let frozen = FrozenArea {
-                basis: self.areas[id].basis(),
+                basis: self.basis(id),
                 fallback: self.fallback_exchange(id),
                 ties: self.feeders(id),
                 terms: self.areas[id].terms.clone(),
@@ -247,7 +239,7 @@ impl Ledger {
     /// A reading from after the gate waits for the next, but an administrator's figures don't.
     fn is_stale(&self, id: &str, then: &FrozenArea) -> bool {
         let now = &self.areas[id];
-        let is_lost = then.basis.version().is_some() && then.basis != now.basis();
+        let is_lost = then.basis.version().is_some() && then.basis != self.basis(id);
         let is_amended = self.overruled.get(id) == Some(&true)
             && (then.fallback != self.fallback_exchange(id) || then.terms != now.terms);
         is_lost || is_amended || then.ties != self.feeders(id)
@@ -265,22 +257,23 @@ impl Ledger {
     pub(crate) fn publish(
         &mut self,
         publish: Publish,
-        deadline: Option<Timestamp>,
+        particulars: Particulars,
         step: &mut Step,
     ) -> Outcome {
-        if let (Some(deadline), Ok(_)) = (deadline, self.frozen(publish.cycle)) {
+        if let (Some(deadline), Ok(_)) = (particulars.deadline, self.frozen(publish.cycle)) {
             require!(
                 step.at <= deadline,
                 Schedule,
                 "the schedule came after its deadline, {deadline:.0}"
             );
         }
-        self.take_schedule(publish, self.is_overruled(), step)
+        self.take_schedule(publish, particulars, self.is_overruled(), step)
     }
 
     pub(crate) fn take_schedule(
         &mut self,
         publish: Publish,
+        particulars: Particulars,
         is_ordered: bool,
         step: &mut Step,
     ) -> Outcome {
@@ -297,6 +290,9 @@ impl Ledger {
             Refrozen,
             "summaries went stale after the gate, so the cycle has been frozen again"
         );
+        if let Some(used) = particulars.inputs {
+            self.check_inputs(used, step)?;
+        }
 
         let frozen = self.frozen.take().expect("the gate has closed");
         for (id, version) in &publish.versions {
@@ -312,10 +308,15 @@ impl Ledger {
             scheduler: publish.scheduler,
             areas: publish.versions.len() as u32,
             on_fallback: publish.versions.values().filter(|v| v.is_none()).count() as u32,
+            inputs: particulars.inputs,
+            alarms: particulars.alarms,
         };
         let (id, cycle) = (schedule.id, frozen.cycle.clone());
         let detail = format!("{} published schedule {id}", schedule.scheduler);
         step.announce(EventKind::Published, detail);
+        for alarm in &schedule.alarms {
+            step.announce(EventKind::Alarm, alarm.clone());
+        }
         step.records.push(Record::Frozen(frozen));
         self.end(cycle, Some(schedule), next, step)
     }

@@ -12,10 +12,13 @@ mod enrolment;
 mod fallback;
 mod frozen;
 mod gate;
+mod inputs;
 mod old_rules;
 mod orders;
 mod outcome;
 mod owed;
+mod presence;
+mod published;
 mod record;
 mod revocation;
 mod snapshot;
@@ -30,11 +33,14 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use bounds::check_summary;
-pub use checks::{MAX_ALARMS, MAX_TEXT_BYTES, check_name};
+pub use checks::{MAX_ALARMS, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
 pub use command::*;
 pub use frozen::{Frozen, FrozenArea, check_setpoints};
-pub use gate::{Cycle, Ended, MAX_REFREEZES, Published};
+pub use gate::{Cycle, Ended, MAX_REFREEZES};
+pub use inputs::{Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
+pub use presence::{Attendance, Claim, Presence, Pulse};
+pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
 pub use revocation::{RevokeAll, describe_certificate};
 pub use submit::MAX_BYTES_PER_CYCLE;
@@ -74,6 +80,10 @@ pub struct Ledger {
     revoked_identities: BTreeMap<String, Vec<RevokeAll>>,
     /// Those that had switched, until one of the same name is added.
     removed_ties: BTreeMap<String, Tie>,
+    inputs: Inputs,
+    inputs_needed: inputs::Needed,
+    /// By area, for its present incarnation.
+    presences: BTreeMap<String, Presence>,
 }
 
 impl Ledger {
@@ -89,7 +99,10 @@ impl Ledger {
             records,
         };
         let overrules = self.frozen.is_some() && entry.command.is_order();
-        let amends = !matches!(entry.command, Command::SetStanding(..));
+        let amends = !matches!(
+            entry.command,
+            Command::SetStanding(..) | Command::SetStandingV5(..)
+        );
         let outcome = self.dispatch(entry.command, &mut step);
         if overrules {
             let touched = (self.areas.iter()).filter(|(_, area)| area.revision > self.revision);
@@ -108,7 +121,7 @@ impl Ledger {
             Command::Enrol(enrol, seen) => self.order(enrol, seen, step),
             Command::AddTie(add, seen) => self.order(add, seen, step),
             Command::RemoveTie(remove, seen) => self.order(remove, seen, step),
-            Command::SetStanding(change, seen) => self.order(change, seen, step),
+            Command::SetStanding(change, seen) => self.change_standing(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
             Command::RevokeAll(order) => self.revoke_all(order, step),
             Command::Note(note) => {
@@ -116,16 +129,21 @@ impl Ledger {
                 Ok(Reply::Done)
             }
             Command::Start(start) => self.start(start, step),
+            Command::Claim(claim, is_unheard) => self.claim(claim, is_unheard, step),
+            Command::CallRoll(found) => self.call_roll(found, step),
             Command::Declare(declare, is_whole) => self.declare(declare, is_whole, step),
             Command::Withdraw(withdraw) => self.withdraw(withdraw, step),
-            Command::Submit(submit, checked) => self.submit(submit, checked, step),
+            Command::Submit(submit, checked) => {
+                self.submit(submit, checked, Terms::check_supply, step)
+            }
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
             Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),
             Command::Close(close, delay_s) => self.close(close, delay_s, step),
-            Command::Publish(publish, deadline) => self.publish(publish, deadline, step),
+            Command::Deliver(deliver) => self.deliver(deliver, step),
+            Command::Publish(publish, particulars) => self.publish(publish, particulars, step),
             Command::Skip(skip) => self.skip(skip, step),
             Command::OldEnrol(enrol) => self.old_enrol(enrol, step),
             Command::OldDeclare(declare) => self.old_declare(declare, step),
@@ -137,10 +155,19 @@ impl Ledger {
             Command::DeclareV4(declare) => self.declare_v4(declare, step),
             Command::SwitchV4(by, switch) => self.switch_v4(by, switch, step),
             Command::ReportV4(report) => self.take_report(report, true, step),
-            Command::SubmitV4(submit) => self.submit(submit, None, step),
+            Command::SubmitV4(submit) => self.submit(submit, None, Terms::check_supply_v5, step),
+            Command::SubmitV5(submit, checked) => {
+                self.submit(submit, checked, Terms::check_supply_v5, step)
+            }
             Command::SkipV4(skip) => self.take_skip(skip, step),
             Command::CloseV4(close) => self.close(close, u32::MAX, step),
-            Command::PublishV4(publish) => self.take_schedule(publish, false, step),
+            Command::PublishV4(publish) => {
+                self.take_schedule(publish, Particulars::default(), false, step)
+            }
+            Command::PublishV5(publish, deadline) => {
+                self.publish(publish, Particulars::by(deadline), step)
+            }
+            Command::SetStandingV5(change, seen) => self.order(change, seen, step),
         }
     }
 }

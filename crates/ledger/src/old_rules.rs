@@ -1,4 +1,4 @@
-//! The rules of the commands that log versions 3 and 4 held, and that have since changed.
+//! The rules of the commands that log versions 3 to 5 held, and that have since changed.
 //!
 //! Replicas replay such entries from different snapshots, and clients were told their outcomes. So
 //! nothing here may change, not even the text of an event.
@@ -10,7 +10,8 @@ use crate::area::{Area, advance};
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
-    Cycle, Declare, Enrol, EventKind, Ledger, Outcome, Refusal, Reply, Stamp, Switch, Tie, Version,
+    Cycle, Declare, Enrol, EventKind, Ledger, Outcome, Refusal, Reply, Stamp, Switch, Terms, Tie,
+    Version,
 };
 
 impl Area {
@@ -23,6 +24,12 @@ impl Area {
         self.fallback = declare.fallback;
         self.tell(&declare.stamp.area, step, EventKind::Declared, detail);
         Ok(Reply::Done)
+    }
+}
+
+impl Terms {
+    pub(crate) fn check_supply_v5(&self, enrolled: &Self) -> Result<Option<[f64; 2]>, Refusal> {
+        self.check_accepts(enrolled.supply_voltage_pu.unwrap_or([0.9, 1.1]))
     }
 }
 

@@ -26,7 +26,12 @@ impl Command {
         use Command::*;
         matches!(
             self,
-            Enrol(..) | SetStanding(..) | AddTie(..) | RemoveTie(..) | Switch(None, _)
+            Enrol(..)
+                | SetStanding(..)
+                | SetStandingV5(..)
+                | AddTie(..)
+                | RemoveTie(..)
+                | Switch(None, _)
         )
     }
 }
@@ -49,6 +54,20 @@ impl Ledger {
             step.announce(EventKind::Upkeep, "an order changed nothing".into());
         }
         self.ordered.insert(subject, step.revision);
+        Ok(reply)
+    }
+
+    pub(crate) fn change_standing(
+        &mut self,
+        change: SetStanding,
+        seen: u64,
+        step: &mut Step,
+    ) -> Outcome {
+        let (id, retires) = (change.area.clone(), change.standing == Standing::Retired);
+        let reply = self.order(change, seen, step)?;
+        if retires && reply == Reply::Done {
+            self.area_mut(&id)?.stale = Some(FallbackReason::Retired);
+        }
         Ok(reply)
     }
 

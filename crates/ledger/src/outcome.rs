@@ -48,6 +48,10 @@ pub enum Rule {
     Schedule,
     /// It is beyond what the area's enrolment allows, or dated in the future.
     Limits,
+    /// The schedule was made from inputs that have been replaced. Read them, and make another.
+    Inputs,
+    /// Another copy of the area is running. Wait, and claim it again.
+    Active,
 }
 
 impl Rule {

@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::{Ended, Frozen, Report, Version};
+use crate::{Ended, Frozen, Inputs, Report, Version};
 
 /// One row of the archive. Add new kinds at the end: the archive stores the position.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,11 @@ pub enum Record {
     Frozen(Frozen),
     Report(Report),
     Event(Event),
+    /// A version of the schedulers' inputs, and the cycle in which it was delivered.
+    Inputs {
+        cycle: u64,
+        inputs: Inputs,
+    },
 }
 
 /// Each kind of record is archived apart, so that a query reads only its own kind.
@@ -28,6 +33,7 @@ pub enum Shelf {
     Frozen,
     Reports,
     Events,
+    Inputs,
 }
 
 impl Record {
@@ -38,6 +44,7 @@ impl Record {
             Self::Frozen(_) => Shelf::Frozen,
             Self::Report(_) => Shelf::Reports,
             Self::Event(_) => Shelf::Events,
+            Self::Inputs { .. } => Shelf::Inputs,
         }
     }
 
@@ -49,15 +56,23 @@ impl Record {
             Self::Frozen(frozen) => frozen.cycle.number,
             Self::Report(report) => report.cycle,
             Self::Event(event) => event.cycle,
+            Self::Inputs { cycle, .. } => *cycle,
         }
     }
 
-    /// The payload that must be kept for as long as this record is.
-    pub fn payload(&self) -> Option<Digest> {
+    /// The payloads that must be kept for as long as this record is.
+    pub fn payloads(&self) -> Vec<Digest> {
         match self {
-            Self::Version { version, .. } => Some(version.digest),
-            Self::Ended(ended) => ended.schedule.as_ref().map(|schedule| schedule.payload),
-            _ => None,
+            Self::Version { version, .. } => vec![version.digest],
+            Self::Ended(ended) => ended.schedule.iter().map(|it| it.payload).collect(),
+            Self::Inputs { inputs, .. } => {
+                let new = inputs
+                    .files
+                    .values()
+                    .filter(|it| it.version == inputs.version);
+                new.filter_map(|file| file.digest).collect()
+            }
+            _ => Vec::new(),
         }
     }
 }
@@ -99,7 +114,7 @@ pub enum EventKind {
     Skipped,
     Revoked,
     Upkeep,
-    /// The area raised an alarm, or cleared one.
+    /// An alarm about the area or the schedule was raised, or cleared.
     Alarm,
 }
 

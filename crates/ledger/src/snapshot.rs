@@ -1,4 +1,4 @@
-//! The ledger's stored form, and reading those that log versions 3 and 4 held.
+//! The ledger's stored form, and reading those that log versions 3 to 5 held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Version 3 starts with its number of periods, which is never 0. Then comes the log's version.
-const HEADER: [u8; 2] = [0, 5];
+const HEADER: [u8; 2] = [0, 6];
 
 impl Ledger {
     pub fn encode(&self) -> Vec<u8> {
@@ -26,10 +26,26 @@ impl Ledger {
     pub fn decode(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
         match bytes {
             [0, 4, rest @ ..] => Old::<Area, TieV4>::decode(rest),
-            [0, 5, rest @ ..] => postcard::take_from_bytes(rest),
+            [0, 5, rest @ ..] => Self::decode_v5(rest),
+            [0, 6, rest @ ..] => postcard::take_from_bytes(rest),
             [0, ..] => Err(postcard::Error::DeserializeBadEncoding),
             _ => Old::<OldArea, OldTie>::decode(bytes),
         }
+    }
+
+    fn decode_v5(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (first, rest) = Old::<Area, Tie>::decode(bytes)?;
+        let (later, rest) = postcard::take_from_bytes(rest)?;
+        let (ordered, overruled, readings, revoked_identities, removed_ties) = later;
+        let ledger = Self {
+            ordered,
+            overruled,
+            readings,
+            revoked_identities,
+            removed_ties,
+            ..first
+        };
+        Ok((ledger, rest))
     }
 }
 

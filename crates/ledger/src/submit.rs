@@ -6,8 +6,9 @@ use summary::FallbackReason;
 use crate::area::advance;
 use crate::outcome::require;
 use crate::record::Step;
+use crate::terms::SupplyRule;
 use crate::{
-    EventKind, Ledger, Limits, Outcome, Record, Refusal, Reply, Rule, Stamp, Submit, Version,
+    EventKind, Ledger, Limits, Outcome, Record, Refusal, Reply, Rule, Stamp, Submit, Terms, Version,
 };
 
 /// How much one area may save in one cycle: an ordinary update every two seconds.
@@ -22,6 +23,10 @@ impl Ledger {
     /// Refuses a submit that is beyond its area's enrolment, before anyone stores it. Otherwise it
     /// gives the limits for [`crate::check_summary`].
     pub fn vet(&self, submit: &Submit) -> Result<Limits, Refusal> {
+        self.vet_by(submit, Terms::check_supply)
+    }
+
+    fn vet_by(&self, submit: &Submit, supply_rule: SupplyRule) -> Result<Limits, Refusal> {
         let area = self.area(&submit.stamp.area)?;
         let version = &submit.version;
         if area.last_version.as_ref() == Some(version) {
@@ -32,7 +37,8 @@ impl Ledger {
             Limits,
             "the summary names no proof, so it is uncertified"
         );
-        version.terms.check_within(area.enrolled())?;
+        version.terms.check_prices(area.enrolled())?;
+        supply_rule(&version.terms, area.enrolled())?;
         require!(
             area.bytes_in + version.bytes <= MAX_BYTES_PER_CYCLE,
             Limits,
@@ -46,6 +52,7 @@ impl Ledger {
         &mut self,
         submit: Submit,
         checked: Option<Limits>,
+        supply_rule: SupplyRule,
         step: &mut Step,
     ) -> Outcome {
         let (id, version) = (submit.stamp.area.clone(), &submit.version);
@@ -59,14 +66,19 @@ impl Ledger {
                 "version {} is too high: the most is now {most}",
                 version.number
             );
-            self.vet(&submit).map(drop)
+            self.vet_by(&submit, supply_rule).map(drop)
         });
         let terms = version.terms.clone();
         let bytes = version.bytes;
         let reply = self.save(submit.stamp, submit.version, vetted, step)?;
         if reply == Reply::Done {
+            self.set_silent(&id, false, step)?;
             let area = self.area_mut(&id)?;
-            area.take_terms(terms);
+            let supply_voltage_pu = supply_rule(&terms, area.enrolled())?;
+            area.take_terms(Terms {
+                supply_voltage_pu,
+                ..terms
+            });
             area.needs_proof |= submit.names_proof;
             area.bytes_in += bytes;
             area.refused_summary = None;

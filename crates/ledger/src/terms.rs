@@ -10,7 +10,10 @@ use crate::outcome::require;
 /// An area may ask any price up to this, or up to the one that it enrolled with.
 pub const MAX_PRICE: f64 = 10_000.0;
 /// The supply voltages that an area must accept, if it enrolled without a range.
-const USUAL_SUPPLY_PU: [f64; 2] = [0.9, 1.1];
+const LEAST_SUPPLY_PU: [f64; 2] = [0.98, 1.02];
+
+/// From a summary's terms and the enrolled ones, the supply range that schedules are to keep.
+pub(crate) type SupplyRule = fn(&Terms, &Terms) -> Result<Option<[f64; 2]>, Refusal>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -18,6 +21,7 @@ pub struct Terms {
     pub price_per_mwh: f64,
     /// `None` leaves it to the scheduler.
     pub price_per_mvarh: Option<f64>,
+    /// The voltages of its transmission bus for which its summary is proved. Schedules keep to them.
     pub supply_voltage_pu: Option<[f64; 2]>,
     /// `None` if the area's files don't state a band.
     pub interface_voltage_pu: Option<[f64; 2]>,
@@ -149,8 +153,8 @@ impl Terms {
         Ok(())
     }
 
-    /// Refuses terms that ask more of the transmission grid than the enrolment did.
-    pub(crate) fn check_within(&self, enrolled: &Self) -> Result<(), Refusal> {
+    /// Refuses prices above those of the enrolment.
+    pub(crate) fn check_prices(&self, enrolled: &Self) -> Result<(), Refusal> {
         let prices = |it: &Self| [it.price_per_mwh, it.price_per_mvarh.unwrap_or(0.0)];
         for (asked, agreed) in prices(self).into_iter().zip(prices(enrolled)) {
             let most = agreed.max(MAX_PRICE);
@@ -160,14 +164,28 @@ impl Terms {
                 "it asks a price of {asked}, and its enrolment allows {most}"
             );
         }
-        let agreed = enrolled.supply_voltage_pu.unwrap_or(USUAL_SUPPLY_PU);
+        Ok(())
+    }
+
+    /// An area that enrolled without a range has one all the same, and must be able to say so. With fixed
+    /// taps that is its band.
+    pub(crate) fn check_supply(&self, enrolled: &Self) -> Result<Option<[f64; 2]>, Refusal> {
+        if let Some(agreed) = enrolled.supply_voltage_pu {
+            return Ok(self.check_accepts(agreed)?.or(Some(agreed)));
+        }
+        let band = enrolled.interface_voltage_pu.unwrap_or(LEAST_SUPPLY_PU);
+        self.check_accepts(band)
+            .or(self.check_accepts(LEAST_SUPPLY_PU))
+    }
+
+    pub(crate) fn check_accepts(&self, agreed: [f64; 2]) -> Result<Option<[f64; 2]>, Refusal> {
         let asked = self.supply_voltage_pu.unwrap_or(agreed);
         require!(
             asked[0] <= agreed[0] && agreed[1] <= asked[1],
             Limits,
             "it needs a supply voltage of {asked:?} pu, and enrolled to accept {agreed:?}"
         );
-        Ok(())
+        Ok(self.supply_voltage_pu)
     }
 }
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use summary::Basis;
+use summary::{Basis, FallbackReason};
 
+use crate::presence::SILENT;
 use crate::{
     Cycle, Ended, Ledger, Limits, Report, Revoke, Settings, Standing, Terms, Tie, Version,
 };
@@ -52,9 +53,20 @@ pub struct AreaStatus {
     pub alarms: BTreeMap<String, String>,
     /// What the registry finds wrong with it.
     pub findings: Vec<String>,
+    /// When the registry found that no replica had heard it for a minute.
+    pub silent_since: Option<Timestamp>,
+    /// A second copy is waiting to take over.
+    pub has_standby: bool,
 }
 
 impl AreaStatus {
+    /// Whether it has no current summary, and a gate that waited might get one.
+    pub fn is_awaited(&self) -> bool {
+        use FallbackReason::*;
+        (self.basis.reason())
+            .is_some_and(|it| !matches!(it, Manual | Revoked | Uncertified | Silent))
+    }
+
     /// Its own alarms, and then the registry's findings.
     pub fn troubles(&self) -> impl Iterator<Item = &String> {
         let all = self.alarms.values().chain(&self.findings);
@@ -166,14 +178,17 @@ impl Ledger {
         let (exchange, limits) = (self.true_exchange(id), area.terms.limits);
         let what = "its fallback is cut down: with its tie sections it is";
         let clamped = limits.and_then(|it| it.require(what, exchange).err());
-        let findings = refusals.cloned().chain(disputes).chain(unstated);
+        let presence = self.presence(id);
+        let silence = (presence.silent_since).map(|since| format!("{SILENT}, as of {since:.0}"));
+        let findings = silence.into_iter().chain(refusals.cloned());
+        let findings = findings.chain(disputes).chain(unstated);
         AreaStatus {
             area: id.to_owned(),
             operator: area.operator.clone(),
             standing: area.standing,
             incarnation: area.incarnation,
             terms: area.terms.clone(),
-            basis: area.basis(),
+            basis: self.basis(id),
             last_version: area.last_version.clone(),
             fallback: self.fallback_exchange(id),
             metered_at: area.fallback.metered_at,
@@ -183,6 +198,8 @@ impl Ledger {
             waiting_since: area.waiting_since,
             alarms: area.alarms.clone(),
             findings: findings.chain(clamped.map(|it| it.detail)).collect(),
+            silent_since: presence.silent_since,
+            has_standby: presence.has_standby,
         }
     }
 }

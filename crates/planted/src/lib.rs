@@ -24,6 +24,8 @@ pub enum Bug {
     VoteAfterWipe,
     /// 7: a starting replica joins once it has the log.
     VoteBeforePayloads,
+    /// 8: a schedule may rest on any version of the inputs.
+    OldInputsUsed,
 }
 
 #[cfg(feature = "enabled")]

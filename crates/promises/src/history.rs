@@ -52,6 +52,16 @@ pub enum Op {
     Publish {
         cycle: u64,
         schedule_id: String,
+        /// The version of the inputs that it was made from.
+        inputs: Option<u64>,
+    },
+    /// Makes this version of the schedulers' inputs.
+    Deliver {
+        version: u64,
+    },
+    /// One of them in every 10 s.
+    Heartbeat {
+        area: String,
     },
     Receive {
         area: String,

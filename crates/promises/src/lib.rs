@@ -1,4 +1,4 @@
-//! Checks a recorded history against the seven promises.
+//! Checks a recorded history against the promises.
 //!
 //! The checker sees what clients sent and got back, and what the registry held at the end. It
 //! depends on no other flexgate crate, so a mistake in the registry's rules or in the containment
@@ -41,6 +41,8 @@ pub enum Promise {
     Ties,
     /// A replica catches up before it votes or answers.
     Recovery,
+    /// A schedule rests on every delivery of the schedulers' inputs from before its gate.
+    Inputs,
 }
 
 /// One piece of evidence that a promise was broken.
@@ -67,6 +69,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
         (Promise::Reported, rules::reported::check(&timeline)),
         (Promise::Ties, rules::ties::check(&timeline)),
         (Promise::Recovery, rules::recovery::check(&record.probes)),
+        (Promise::Inputs, rules::inputs::check(&timeline)),
     ]
     .into_iter()
     .flat_map(|(promise, found)| {

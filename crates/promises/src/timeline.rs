@@ -20,7 +20,7 @@ impl Window {
     };
 
     /// None for a refused call, which had no effect.
-    fn of(call: &Call) -> Option<Self> {
+    pub fn of(call: &Call) -> Option<Self> {
         let latest_ns = match call.outcome {
             Outcome::Ok => call.answered_ns,
             Outcome::Unknown => u64::MAX,
@@ -44,6 +44,11 @@ impl Window {
 
     pub fn begins_after(self, at_ns: u64) -> bool {
         self.earliest_ns >= at_ns
+    }
+
+    /// The longest time that can have passed from this write to the other.
+    pub fn longest_until_ns(self, other: Self) -> u64 {
+        other.latest_ns.saturating_sub(self.earliest_ns)
     }
 
     /// Whether this write surely took effect, and before the other could.
@@ -79,6 +84,7 @@ pub struct Timeline<'a> {
     /// By cycle and schedule ID.
     pub publications: BTreeMap<(u64, &'a str), Window>,
     withdrawals: BTreeMap<&'a str, Vec<Window>>,
+    heartbeats: BTreeMap<&'a str, Vec<Window>>,
     switches: BTreeMap<&'a str, Vec<Switch<'a>>>,
     gates: BTreeMap<u64, Window>,
 }
@@ -90,6 +96,7 @@ impl<'a> Timeline<'a> {
             submissions: BTreeMap::new(),
             publications: BTreeMap::new(),
             withdrawals: BTreeMap::new(),
+            heartbeats: BTreeMap::new(),
             switches: BTreeMap::new(),
             gates: BTreeMap::new(),
         };
@@ -125,11 +132,14 @@ impl<'a> Timeline<'a> {
                 switches.push(Switch { feeder, window });
             }
             Op::Close { cycle } => self.gates.entry(*cycle).or_insert(window).repeat(window),
-            Op::Publish { cycle, schedule_id } => {
+            Op::Publish {
+                cycle, schedule_id, ..
+            } => {
                 let slot = self.publications.entry((*cycle, schedule_id));
                 slot.or_insert(window).repeat(window);
             }
-            Op::Receive { .. } | Op::Report { .. } | Op::Event { .. } => {}
+            Op::Heartbeat { area } => self.heartbeats.entry(area).or_default().push(window),
+            Op::Deliver { .. } | Op::Receive { .. } | Op::Report { .. } | Op::Event { .. } => {}
         }
     }
 
@@ -149,6 +159,16 @@ impl<'a> Timeline<'a> {
 
     pub fn withdrawals(&self, area: &str) -> &[Window] {
         self.withdrawals.get(area).map_or(&[], Vec::as_slice)
+    }
+
+    /// The longest time between two writes in which no heartbeat of the area surely arrived.
+    pub fn longest_unheard_ns(&self, area: &str, first: Window, last: Window) -> u64 {
+        let beats = self.heartbeats.get(area).into_iter().flatten().copied();
+        let mut beats = Vec::from_iter(beats.filter(|it| first.precedes(*it) && it.precedes(last)));
+        beats.sort_by_key(|it| it.earliest_ns);
+        let all = [&[first], &beats[..], &[last]].concat();
+        let gaps = all.windows(2).map(|pair| pair[0].longest_until_ns(pair[1]));
+        gaps.max().unwrap_or(0)
     }
 
     pub fn switches(&self, tie: &str) -> &[Switch<'a>] {

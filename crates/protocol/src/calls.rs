@@ -1,13 +1,14 @@
 //! Every call of `proto/registry.proto`, which describes them. Most requests are ledger commands.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
-    AddTie, AreaView, Begin, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Overview,
-    RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp, Start, Switch,
-    Terms, Verification, Version, Withdraw,
+    AddTie, AreaView, Begin, Claim, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Inputs,
+    Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp, Start,
+    Switch, Terms, Verification, Version, Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -20,6 +21,9 @@ pub const MAX_FETCH: usize = 12;
 pub const MAX_LISTED: u32 = 10_000;
 /// The most bytes in any request or reply.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// How often an area that has made a [`Claim`] says that it is still there.
+pub const HEARTBEAT: Duration = Duration::from_secs(2);
 
 /// A request or a reply.
 pub trait Message: Sized + Send + 'static {
@@ -69,12 +73,15 @@ macro_rules! calls {
 
 calls! {
     Start(Start) -> Done;
+    Claim(Claim) -> Done;
+    Heartbeat(Heartbeat) -> Done;
     Declare(Declare) -> Done;
     Withdraw(Withdraw) -> Done;
     Submit(Upload) -> Done;
     Switch(Switch) -> Done;
     SetAlarms(SetAlarms) -> Done;
     Report(Report) -> Verification;
+    DeliverInputs(DeliverInputs) -> Done;
     Delay(Delay) -> Done;
     Close(Close) -> Frozen;
     Publish(Offer) -> Done;
@@ -84,6 +91,7 @@ calls! {
     Watch(Watch) -> AreaView;
     WatchFleet(WatchFleet) -> Overview;
     ReadFrozen(ReadFrozen) -> Frozen;
+    ReadInputs(ReadInputs) -> Inputs;
     Fetch(Fetch) -> Payloads;
     Receive(Receive) -> Encoded;
     ReadSchedule(ReadSchedule) -> Encoded;
@@ -129,7 +137,12 @@ plain! {
         version: u64, cycle: u64, ties: BTreeMap<String, String>, terms: Terms, payload: Bytes
     }
     /// A schedule to publish.
-    Offer { refreezes: u32, payload: Bytes }
+    Offer { refreezes: u32, payload: Bytes, inputs: Option<u64> }
+    Heartbeat { area: String, incarnation: u64 }
+    DeliverInputs { previous: u64, changes: BTreeMap<String, FileChange> }
+    /// No content removes the file. `dated` is when the change reached its sender.
+    FileChange { content: Option<Bytes>, dated: Timestamp }
+    ReadInputs { version: Option<u64>, after: u64, wait_ms: u32 }
     Ping {}
     ListRevocations {}
     Revocations { notices: Vec<String> }
@@ -188,6 +201,10 @@ pub struct Health {
     pub stamps_ahead_s: f64,
     /// There are other voters, and no other replica's clock bears that time out.
     pub time_is_doubtful: bool,
+    /// That of its last applied entry. A restore or an override raises it.
+    pub era: u64,
+    /// The index of the entry that set the members. With `era`, it orders memberships.
+    pub members_since: u64,
 }
 
 impl Span {

@@ -118,7 +118,7 @@ enums! {
     Standing { Active, Held, Revoked, Retired }
     FallbackReason {
         Missing, OtherCycle, Withdrawn, Uncertified, Restarted, TieSwitched, Manual, Revoked,
-        Unusable
+        Unusable, Silent, Retired, Unlisted
     }
     EventKind {
         Enrolled, Standing, Started, Declared, Withdrew, Submitted, Refused, Switched, FellBack,
@@ -126,7 +126,7 @@ enums! {
     }
     Rule {
         Malformed, NotEnrolled, Revoked, Incarnation, Overtaken, Version, Cycle, GateClosed,
-        GateOpen, Ties, Refrozen, Schedule, Limits
+        GateOpen, Ties, Refrozen, Schedule, Limits, Inputs, Active
     }
 }
 
@@ -185,13 +185,16 @@ structs! {
     Verification = Verification { verdict, detail, nearest_safe }
     Cycle = Cycle { number, start, periods, opened_at, closed_at, delay_s, bytes_in }
     Ended = Ended { cycle, at, schedule }
-    Published = Published { id, payload, scheduler, areas, on_fallback }
+    Published = Published { id, payload, scheduler, areas, on_fallback, inputs, alarms }
+    Inputs = Inputs { version, files }
+    InputFile = InputFile { digest, bytes, version, by, dated, former }
     Frozen = Frozen { cycle, refreezes, areas }
     FrozenArea = FrozenArea { basis, fallback, ties, terms }
     AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed }
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
-        results_owed, last_report, changed_at, waiting_since, alarms, findings
+        results_owed, last_report, changed_at, waiting_since, alarms, findings, silent_since,
+        has_standby
     }
     Overview = Overview { revision, settings, cycle, last_ended, areas }
     Event = Event { revision, at, cycle, area, kind, detail }
@@ -199,11 +202,15 @@ structs! {
 
     Stamp = Stamp { area, incarnation, counter }
     Start = StartRequest { area, previous, token }
+    Claim = ClaimRequest { start, succeeds }
+    Heartbeat = HeartbeatRequest { area, incarnation }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
     SetAlarms = SetAlarmsRequest { stamp, alarms }
     Upload = SubmitRequest { stamp, submission }
     Submission = Submission { version, cycle, ties, terms, payload }
     Switch = SwitchRequest { tie, feeder, at, revision, token }
+    DeliverInputs = DeliverInputsRequest { previous, changes }
+    FileChange = FileChange { content, dated }
     Delay = DelayRequest { cycle, seconds, cause }
     Skip = SkipRequest { cycle, advance, cause }
     Begin = BeginRequest { start, settings }
@@ -214,13 +221,14 @@ structs! {
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
         schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
-        time_is_doubtful
+        time_is_doubtful, era, members_since
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices }
     Watch = WatchRequest { area, after, wait_ms }
     WatchFleet = WatchFleetRequest { after, wait_ms, gate_only, changed_only }
     ReadFrozen = ReadFrozenRequest { cycle }
+    ReadInputs = ReadInputsRequest { version, after, wait_ms }
     Fetch = FetchRequest { digests }
     Payloads = Payloads { payloads }
     Receive = ReceiveRequest { area, cycle, wait_ms }
@@ -268,7 +276,7 @@ macro_rules! extended {
 }
 extended! {
     Declare = DeclareRequest { stamp, ties_revision, fallback } + whole: bool;
-    Offer = PublishRequest { refreezes, payload } + deadline: Option<Timestamp>;
+    Offer = PublishRequest { refreezes, payload, inputs } + deadline: Option<Timestamp>;
     Ping = PingRequest {} + is_heartbeat: bool;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;
@@ -281,7 +289,7 @@ extended! {
 
 impl Wire<pb::Basis> for Basis {
     fn pack(self) -> pb::Basis {
-        let kind = match self {
+        let kind = match self.as_delivered() {
             Self::Summary {
                 version,
                 digest,
@@ -293,7 +301,10 @@ impl Wire<pb::Basis> for Basis {
             }),
             Self::Fallback(reason) => pb::basis::Kind::Fallback(reason.pack()),
         };
-        pb::Basis { kind: Some(kind) }
+        pb::Basis {
+            kind: Some(kind),
+            reason: self.reason().map_or(0, Wire::pack),
+        }
     }
 
     fn unpack(wire: pb::Basis) -> Result<Self, String> {
@@ -303,7 +314,9 @@ impl Wire<pb::Basis> for Basis {
                 digest: Wire::unpack(named.digest)?,
                 quality: Wire::unpack(named.quality)?,
             },
-            pb::basis::Kind::Fallback(reason) => Self::Fallback(Wire::unpack(reason)?),
+            pb::basis::Kind::Fallback(reason) => {
+                Self::Fallback(Wire::unpack(wire.reason).or_else(|_| Wire::unpack(reason))?)
+            }
         })
     }
 }

@@ -35,8 +35,8 @@ type Answer = oneshot::Sender<Result<Written, Unavailable>>;
 pub struct Appender {
     peers: Arc<Peers>,
     clock: Arc<Clock>,
-    /// Each with the holders of its payload, if it has one.
-    waiting: Mutex<Vec<(Entry, Option<Holders>, Answer)>>,
+    /// Each with the holders of each of its payloads.
+    waiting: Mutex<Vec<(Entry, Vec<Holders>, Answer)>>,
     any: Notify,
     urgent: Notify,
 }
@@ -52,11 +52,7 @@ impl Appender {
         }
     }
 
-    pub async fn write(
-        &self,
-        entry: Entry,
-        holders: Option<Holders>,
-    ) -> Result<Written, Unavailable> {
+    pub async fn write(&self, entry: Entry, holders: Vec<Holders>) -> Result<Written, Unavailable> {
         let (answer, written) = oneshot::channel();
         let is_urgent = !comes_in_storms(&entry.command);
         (self.waiting.lock().unwrap_or_else(PoisonError::into_inner))
@@ -108,14 +104,18 @@ impl Appender {
         for (mut entry, holders, answer) in waiting.drain(..) {
             // It may have been held up since it was stamped. The ledger refuses it by the later
             // stamp, unless an earlier copy was in time, which only the log's order can tell.
-            if let Command::Publish(_, Some(deadline)) = entry.command
+            if let Command::Publish(_, particulars) = &entry.command
+                && let Some(deadline) = particulars.deadline
                 && let now = self.clock.agreed()
                 && now > deadline
             {
                 entry.at = now;
             }
             // A starting replica fetches what the log names, which must then include this entry.
-            match holders.is_none_or(|it| it.are_majority(voters, &self.peers)) {
+            match holders
+                .iter()
+                .all(|it| it.are_majority(voters, &self.peers))
+            {
                 true => group.extend([(Proposal(entry), answer)]),
                 false => _ = answer.send(Ok(Written::StoreAgain)),
             }

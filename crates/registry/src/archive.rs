@@ -56,7 +56,7 @@ impl Page {
 
     /// The pages and the payloads that it names.
     pub fn contents(&self) -> (Vec<Digest>, Vec<Digest>) {
-        let payloads = self.records.iter().filter_map(Record::payload);
+        let payloads = self.records.iter().flat_map(Record::payloads);
         (
             self.links.iter().map(|link| link.digest).collect(),
             payloads.collect(),
@@ -134,7 +134,7 @@ impl Archive {
     /// The payloads of the records that are not on a page yet.
     pub fn recent_payloads(&self) -> impl Iterator<Item = Digest> {
         let records = self.shelves.values().flat_map(|shelf| &shelf.recent);
-        records.filter_map(Record::payload)
+        records.flat_map(Record::payloads)
     }
 }
 

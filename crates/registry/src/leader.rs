@@ -16,6 +16,7 @@ use crate::clock::Clock;
 use crate::consensus::{Change, LogId, Node, Raft, change_members, finish_changes, replaced};
 use crate::payloads::Holders;
 use crate::peers::{Call, Peers, call};
+use crate::roll::Roll;
 use crate::rule::ReplicaId;
 
 const RETRY: Duration = Duration::from_millis(20);
@@ -24,12 +25,14 @@ const READ_GAP: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
-    /// With the holders of its payload, if it has one.
-    Write(Box<ledger::Entry>, Option<Holders>),
+    /// With the holders of each of its payloads.
+    Write(Box<ledger::Entry>, Vec<Holders>),
     /// Confirm the leadership, and name the last entry that a read must see.
     Read,
     /// Only if the membership is still the one of this entry, which the change was judged by.
     ChangeMembers(Change, Option<LogId>),
+    /// Say whether the incarnation before this start has gone unheard.
+    JudgeClaim(ledger::Start),
 }
 call!(Task -> Result<Done, Unavailable>, Control, 60);
 
@@ -38,6 +41,7 @@ pub enum Done {
     Written(Written),
     MustSee(LogId),
     Changed,
+    Judged(bool),
 }
 
 /// Stands for whichever replica leads.
@@ -46,13 +50,17 @@ pub struct Leader {
     peers: Arc<Peers>,
     barriers: Barriers,
     appender: Appender,
+    clock: Arc<Clock>,
+    pub roll: Roll,
 }
 
 impl Leader {
     pub fn new(node: Arc<Node>, peers: Arc<Peers>, clock: Arc<Clock>) -> Self {
         Self {
             barriers: Barriers::new(node.id, node.machine.progress()),
-            appender: Appender::new(peers.clone(), clock),
+            appender: Appender::new(peers.clone(), clock.clone()),
+            roll: Roll::new(node.clone(), peers.clone()),
+            clock,
             node,
             peers,
         }
@@ -62,7 +70,7 @@ impl Leader {
     pub async fn write(
         &self,
         entry: ledger::Entry,
-        holders: Option<Holders>,
+        holders: Vec<Holders>,
     ) -> Result<ledger::Outcome, Unavailable> {
         match self.ask(Task::Write(Box::new(entry), holders)).await? {
             Done::Written(Written::Applied(outcome, _)) => Ok(*outcome),
@@ -81,6 +89,11 @@ impl Leader {
         self.ask(Task::ChangeMembers(change, seen)).await.map(drop)
     }
 
+    pub async fn may_take_over(&self, start: &ledger::Start) -> Result<bool, Unavailable> {
+        let judged = self.ask(Task::JudgeClaim(start.clone())).await?;
+        Ok(matches!(judged, Done::Judged(true)))
+    }
+
     /// For a read that has something else to wait for first.
     pub fn barrier(&self) -> Result<Barrier<'_>, Unavailable> {
         self.node.raft().map(|_| self.barriers.begin())
@@ -91,8 +104,8 @@ impl Leader {
         self.barrier()?.pass().await
     }
 
-    /// Runs for ever: appends while this replica leads, and asks the leader to vouch for the reads
-    /// that no write has.
+    /// Runs for ever: appends and calls the roll while this replica leads, and asks the leader to vouch
+    /// for the reads that no write has.
     pub async fn run(&self, raft: &Raft) {
         let vouching = async {
             loop {
@@ -102,7 +115,20 @@ impl Leader {
                 sleep_until(next).await;
             }
         };
-        tokio::join!(self.appender.run(raft), finish_changes(raft), vouching);
+        // Never handed to another leader, which may know better. If it is lost, it is found again.
+        let calling = async {
+            loop {
+                let found = ledger::Command::CallRoll(self.roll.next_findings(raft).await);
+                let entry = ledger::Entry::new(self.clock.agreed(), found);
+                _ = timeout(Task::TIMEOUT, self.appender.write(entry, Vec::new())).await;
+            }
+        };
+        tokio::join!(
+            self.appender.run(raft),
+            finish_changes(raft),
+            vouching,
+            calling
+        );
     }
 
     /// Has the leader do a task, and if that one is lost meanwhile, the next.
@@ -140,7 +166,7 @@ impl Leader {
                 Ok(done) => return Ok(done),
                 Err(failure) => failure,
             };
-            in_doubt |= failure.in_doubt && !matches!(task, Task::Read);
+            in_doubt |= failure.in_doubt && task.is_write();
             let is_final = in_doubt && matches!(task, Task::ChangeMembers(..));
             if is_final || Instant::now() + RETRY >= deadline {
                 return Err(Unavailable {
@@ -156,8 +182,7 @@ impl Leader {
     /// have it repeated, and add to them.
     async fn until_hopeless(&self, task: &Task, deadline: Instant) {
         sleep_until(deadline).await;
-        let needs_sync = !matches!(task, Task::Read);
-        while needs_sync && self.node.is_in_touch() && deadline.elapsed() < Task::TIMEOUT {
+        while task.is_write() && self.node.is_in_touch() && deadline.elapsed() < Task::TIMEOUT {
             sleep(RETRY).await;
         }
     }
@@ -191,7 +216,14 @@ impl Leader {
                 let changed = change_members(raft, change, seen).await;
                 changed.map(|()| Done::Changed)
             }
+            Task::JudgeClaim(start) => Ok(Done::Judged(self.roll.may_take_over(&start))),
         }
+    }
+}
+
+impl Task {
+    fn is_write(&self) -> bool {
+        matches!(self, Self::Write(..) | Self::ChangeMembers(..))
     }
 }
 

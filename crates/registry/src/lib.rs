@@ -21,6 +21,7 @@ mod payloads;
 mod peers;
 mod recovery;
 mod replica;
+mod roll;
 mod router;
 mod rule;
 mod server;

@@ -129,7 +129,7 @@ impl Recovery {
             last: image.last(),
             cluster: image.name(),
             is_unnamed: image.name() != image.given_name(),
-            is_of_earlier_release: image.is_of_earlier_release,
+            is_of_earlier_release: image.old_version.is_some_and(|it| it < 5),
             is_restored: image.restored_at.is_some() && image.restored_at == image.last(),
             voters: image.voters(),
             members: self.log.addresses().into_keys().collect(),

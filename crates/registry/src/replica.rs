@@ -253,19 +253,20 @@ impl Replica {
 
     /// Commits a command, and returns what the ledger made of it.
     ///
-    /// If it may be accepted and has a payload, that must have been `stored`.
+    /// If it may be accepted and has payloads, those must have been `stored`.
     pub(crate) async fn propose(
         &self,
         command: Command,
         certificate: String,
-        stored: Option<Stored>,
+        stored: Vec<Stored>,
     ) -> Result<ledger::Outcome, Unavailable> {
         let entry = ledger::Entry {
             at: self.clock.agreed(),
             certificate: Some(certificate),
             command,
         };
-        self.leader.write(entry, stored.map(|it| it.holders)).await
+        let holders = stored.into_iter().map(|it| it.holders).collect();
+        self.leader.write(entry, holders).await
     }
 
     /// Waits until [`Replica::peek`] shows everything that was acknowledged before this call.
@@ -278,12 +279,13 @@ impl Replica {
         look(&self.node.machine.applied().state.ledger)
     }
 
-    /// Returns once a majority of the replicas has synced the bytes, which only `cycle` can accept.
+    /// Returns once a majority of the replicas has synced the bytes. Give the `cycle` if only that one
+    /// can accept them, so that they can be removed if it doesn't.
     pub(crate) async fn store_payload(
         &self,
         bytes: Bytes,
         purpose: Purpose,
-        cycle: &Cycle,
+        cycle: Option<&Cycle>,
     ) -> Result<Stored, Unavailable> {
         let membership = self.node.membership()?;
         let stored = (self.spreader).spread(membership.get_joint_config(), bytes, purpose, cycle);

@@ -15,6 +15,7 @@ use crate::membership::StoredMembers;
 use crate::payloads::{Fetch, IsWhole, Upload};
 use crate::peers::{Call, PREFIX};
 use crate::recovery::{CopyLog, Override, Recover};
+use crate::roll::Collect;
 
 /// Answers other replicas itself, and passes every other call to the client API.
 pub struct Front<Clients> {
@@ -101,6 +102,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: Fetch => own.fetcher.answer(call).await?,
         call: Check => own.containment.check_share(call.0).await?,
         call: IsWhole => own.repair.is_whole(call).await,
+        call: Collect => own.leader.roll.take_notes(call),
         _call: Time => (own.clock.own)(),
     }
 }

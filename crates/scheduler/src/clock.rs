@@ -232,6 +232,8 @@ mod tests {
 
     fn on_fallback(areas: &[(f64, FallbackReason)]) -> Overview {
         let status = |&(mw, reason): &(f64, FallbackReason)| AreaStatus {
+            silent_since: None,
+            has_standby: false,
             area: "a".into(),
             operator: "o".into(),
             standing: Standing::Active,

@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use flexgate_simulation::{Verdict, simulate, simulate_bad_input, simulate_orders};
+use flexgate_simulation::{
+    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_orders,
+};
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
@@ -20,6 +22,9 @@ struct Args {
     /// Hold and release an area as well
     #[arg(long, conflicts_with = "bad_input")]
     orders: bool,
+    /// Deliver the schedulers' inputs as well
+    #[arg(long, conflicts_with_all = ["bad_input", "orders"])]
+    deliveries: bool,
 }
 
 fn main() -> ExitCode {
@@ -28,10 +33,12 @@ fn main() -> ExitCode {
         seeds,
         bad_input,
         orders,
+        deliveries,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
+        _ if deliveries => simulate_deliveries,
         _ => simulate,
     };
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());

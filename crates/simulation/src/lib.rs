@@ -6,6 +6,7 @@
 
 mod bad_input;
 mod conductor;
+mod deliveries;
 mod faults;
 mod network;
 mod orders;
@@ -24,6 +25,7 @@ pub use verdict::Verdict;
 pub use world::{Loss, World};
 
 use bad_input::BadInput;
+use deliveries::Deliveries;
 use faults::Faults;
 use orders::Orders;
 
@@ -31,20 +33,34 @@ const FAULTS_LAST: Duration = Duration::from_secs(20);
 
 /// One whole run.
 pub fn simulate(seed: u64) -> Verdict {
-    run(seed, None, false)
+    run(seed, Extra::Nothing)
 }
 
 /// The same with bad input, which may harm only the areas that get it, and only while it lasts.
 pub fn simulate_bad_input(seed: u64) -> Verdict {
-    run(seed, Some(BadInput::default()), false)
+    run(seed, Extra::BadInput)
 }
 
 /// The same with an area held and released over and over. The last acknowledged order must stand.
 pub fn simulate_orders(seed: u64) -> Verdict {
-    run(seed, None, true)
+    run(seed, Extra::Orders)
 }
 
-fn run(seed: u64, mut bad_input: Option<BadInput>, gives_orders: bool) -> Verdict {
+/// The same with deliveries of the schedulers' inputs.
+pub fn simulate_deliveries(seed: u64) -> Verdict {
+    run(seed, Extra::Deliveries)
+}
+
+#[derive(PartialEq)]
+enum Extra {
+    Nothing,
+    BadInput,
+    Orders,
+    Deliveries,
+}
+
+fn run(seed: u64, extra: Extra) -> Verdict {
+    let mut bad_input = (extra == Extra::BadInput).then(BadInput::default);
     let mut world = World::new(seed, if seed.is_multiple_of(2) { 5 } else { 3 });
     if seed >= 64 && seed % 8 >= 6 {
         world.keep_keys_apart();
@@ -54,7 +70,9 @@ fn run(seed: u64, mut bad_input: Option<BadInput>, gives_orders: bool) -> Verdic
     }
     let mut faults = Faults::new(&mut world);
     let end = world.now() + FAULTS_LAST;
-    let orders = gives_orders.then(|| Orders::give(&mut world, FAULTS_LAST));
+    let orders = (extra == Extra::Orders).then(|| Orders::give(&mut world, FAULTS_LAST));
+    let deliveries =
+        (extra == Extra::Deliveries).then(|| Deliveries::send(&mut world, FAULTS_LAST));
     while world.now() < end {
         faults.play(&mut world);
         if let Some(bad_input) = &mut bad_input {
@@ -66,6 +84,9 @@ fn run(seed: u64, mut bad_input: Option<BadInput>, gives_orders: bool) -> Verdic
     faults.heal(&mut world);
     if let Some(bad_input) = bad_input {
         bad_input.heal(&mut world);
+    }
+    if let Some(deliveries) = deliveries {
+        deliveries.check(&mut world);
     }
     match orders {
         Some(orders) => orders.finish(world),

@@ -62,6 +62,8 @@ impl World {
         let versions = state.areas.into_iter().filter_map(|it| it.last_version);
         let schedule = state.last_ended.and_then(|ended| ended.schedule);
         let digests = (versions.map(|it| it.digest)).chain(schedule.map(|it| it.payload));
+        let inputs = leader.peek(|it| Vec::from_iter(it.inputs().digests().map(|it| it.1)));
+        let digests = digests.chain(inputs);
         let new: Vec<_> = digests.filter(|it| !self.saved.contains_key(it)).collect();
         if new.is_empty() {
             return;

@@ -27,10 +27,15 @@ async fn attempt(client: &Client, random: &mut ChaCha8Rng) -> Result<(), Error> 
     if overview.cycle.closed_at.is_none() {
         return client.watch_gate(&overview).await.map(drop);
     }
-    let frozen = client.frozen(overview.cycle.number).await?;
+    let (frozen, inputs) =
+        futures::try_join!(client.frozen(overview.cycle.number), client.inputs())?;
     let schedule = solve(client, &frozen, random).await?;
     sleep(Duration::from_millis(random.random_range(0..200))).await;
-    client.publish(&frozen, &schedule).await
+    // As one does whose watch has been held up.
+    let used = inputs
+        .version
+        .saturating_sub(u64::from(inputs.version > 0 && random.random_bool(0.3)));
+    client.publish_from(&frozen, &schedule, None, used).await
 }
 
 async fn solve(

@@ -57,7 +57,7 @@ impl fmt::Display for Verdict {
     }
 }
 
-/// Each version's bytes, by area and number.
+/// Each version's bytes, by area or input file, and number.
 type Payloads = BTreeMap<(String, u64), Bytes>;
 
 impl World {
@@ -167,6 +167,12 @@ async fn read_back(admin: Client) -> Result<(Final, Payloads), Error> {
             held.push((version.number, Digest::of(&bytes).to_string()));
             payloads.insert((area.into(), version.number), bytes);
         }
+    }
+    for version in 1..=admin.inputs().await?.version {
+        let files = fetcher
+            .fetch_inputs(&admin.inputs_at(version).await?)
+            .await?;
+        payloads.extend(files.into_iter().map(|(name, it)| ((name, version), it)));
     }
     let reports = admin.reports(None, Span::ALL).await?;
     for ended in admin.cycles(Span::ALL).await? {

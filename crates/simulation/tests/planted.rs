@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flexgate_simulation::{Loss, World, simulate};
+use flexgate_simulation::{Loss, World, simulate, simulate_deliveries};
 use planted::Bug;
 use promises::Promise;
 use protocol::{Error, Role, Submission};
@@ -60,6 +60,13 @@ fn a_vote_after_a_rollback_is_caught() {
 #[test]
 fn a_vote_before_the_payloads_are_back_is_caught() {
     assert_caught(Bug::VoteBeforePayloads, Promise::Recovery);
+}
+
+#[test]
+fn a_schedule_from_old_inputs_is_caught() {
+    planted::plant(Some(Bug::OldInputsUsed));
+    let mut violations = (0..100).flat_map(|seed| simulate_deliveries(seed).violations);
+    assert!(violations.any(|it| it.promise == Promise::Inputs));
 }
 
 /// For a bug whose moment is too brief for random faults to find soon.

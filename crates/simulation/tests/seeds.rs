@@ -1,6 +1,6 @@
 //! Random runs: the shipping code keeps every promise.
 
-use flexgate_simulation::{simulate, simulate_bad_input, simulate_orders};
+use flexgate_simulation::{simulate, simulate_bad_input, simulate_deliveries, simulate_orders};
 use rayon::prelude::*;
 
 #[test]
@@ -25,6 +25,14 @@ fn bad_input_beside_faults_harms_only_those_that_get_it() {
 fn the_last_acknowledged_order_stands() {
     (0..36).into_par_iter().for_each(|seed| {
         let verdict = simulate_orders(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+    });
+}
+
+#[test]
+fn every_acknowledged_delivery_is_kept_and_used() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let verdict = simulate_deliveries(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
     });
 }

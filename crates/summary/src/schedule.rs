@@ -9,6 +9,7 @@
 //! Areas of every release read a delivery by position, so nothing in one may change. Whatever else a
 //! schedule says is a further leaf, which they see only as a hash in their proof.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -108,6 +109,18 @@ pub struct Part {
     pub setpoints: Vec<Vec<f64>>,
 }
 
+impl Part {
+    fn as_delivered(&self) -> Cow<'_, Self> {
+        match self.basis.as_delivered() {
+            basis if basis == self.basis => Cow::Borrowed(self),
+            basis => Cow::Owned(Self {
+                basis,
+                ..self.clone()
+            }),
+        }
+    }
+}
+
 /// What an area's setpoints rest on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -149,6 +162,21 @@ pub enum FallbackReason {
     Manual,
     Revoked,
     Unusable,
+    Silent,
+    Retired,
+    Unlisted,
+}
+
+impl Basis {
+    /// With only the reasons that an area of any release can read.
+    pub fn as_delivered(self) -> Self {
+        use FallbackReason::*;
+        match self {
+            Self::Fallback(Silent | Unlisted) => Self::Fallback(Unusable),
+            Self::Fallback(Retired) => Self::Fallback(Withdrawn),
+            known => known,
+        }
+    }
 }
 
 impl fmt::Display for FallbackReason {
@@ -163,6 +191,9 @@ impl fmt::Display for FallbackReason {
             Self::Manual => "an administrator put it on fallback",
             Self::Revoked => "its identity was revoked",
             Self::Unusable => "the scheduler could not use its summary",
+            Self::Silent => "no replica had heard from it for a minute",
+            Self::Retired => "it had been retired and had not saved a new summary",
+            Self::Unlisted => "the scheduler has no bus for it",
         })
     }
 }
@@ -221,7 +252,11 @@ impl Schedule {
     ) -> Self {
         parts.sort_by(|a, b| a.area.cmp(&b.area));
         let mut leaves = vec![leaf(&header)];
-        leaves.extend(parts.iter().map(leaf));
+        leaves.extend(parts.iter().map(|part| leaf(&part.as_delivered())));
+        let bases: Vec<_> = parts.iter().map(|part| part.basis).collect();
+        if bases.iter().any(|it| *it != it.as_delivered()) {
+            leaves.push(named_leaf("bases", &to_bytes(&bases)));
+        }
         leaves.extend((findings.as_ref()).map(|it| named_leaf("findings", it.1.as_bytes())));
         leaves.extend(grid.as_ref().map(GridPart::leaf));
         let tree = merkle::Tree::new(leaves);
@@ -274,7 +309,7 @@ impl Schedule {
         let index = self.position(area)?;
         Some(Delivery {
             header: self.header.clone(),
-            part: self.parts[index].clone(),
+            part: self.parts[index].as_delivered().into_owned(),
             proof: self.tree.proof(index + 1),
         })
     }

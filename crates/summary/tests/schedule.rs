@@ -139,6 +139,19 @@ fn everyone_gets_the_findings_and_the_id_covers_them() {
 }
 
 #[test]
+fn a_delivery_holds_no_reason_that_older_areas_lack_and_the_id_covers_the_true_one() {
+    use FallbackReason::{Silent, Unlisted, Unusable};
+    let schedules = [Silent, Unlisted, Unusable].map(|it| with_findings(Ending::Optimal, &[], it));
+    for (index, schedule) in schedules.iter().enumerate() {
+        let delivery = schedule.delivery("a004").unwrap();
+        assert_eq!(delivery.part.basis, Basis::Fallback(Unusable));
+        assert_eq!(delivery.id(), schedule.id());
+        assert_ne!(schedule.id(), schedules[(index + 1) % 3].id());
+        assert_eq!(&Schedule::decode(&schedule.encode()).unwrap(), schedule);
+    }
+}
+
+#[test]
 fn alarms_give_each_kind_in_its_own_unit_with_its_worst_place() {
     let violations = [
         violation(Kind::UnservedQ, Element::Bus(7), 0, 45.0),

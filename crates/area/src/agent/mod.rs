@@ -2,6 +2,7 @@
 //! and [`Site`], so that a simulation can run it unchanged.
 
 mod archiver;
+mod claims;
 mod publisher;
 mod reporter;
 mod site;
@@ -66,16 +67,7 @@ async fn run_session<S: Site>(
     site: &S,
     coarse: bool,
 ) -> Result<(), Error> {
-    let prepare = |view: AreaView, token| async move {
-        let setting = Setting::of(&view);
-        let was_own = match site.unanswered_start(&setting) {
-            Some(earlier) => client.began_with(&view, earlier).await?,
-            None => false,
-        };
-        site.note_start(&setting, was_own, token).await;
-        Ok(())
-    };
-    let session = persist(|| client.start_after(area, prepare)).await?;
+    let session = claims::claim(area, client, &disk, site).await?;
     let view = persist(|| client.view(area)).await?;
     let agent = Agent {
         area,
@@ -92,6 +84,7 @@ async fn run_session<S: Site>(
     tokio::select! {
         biased;
         stop = agent.watch_registry() => stop,
+        never = agent.session.keep_claim() => match never {},
         never = agent.await_schedules() => match never {},
         Err(stop) = agent.report_results() => Err(stop),
         Err(stop) = agent.publish_summaries() => Err(stop),

@@ -131,7 +131,9 @@ impl<S: Site> Work<'_, S> {
             // an area that was cut off hears only after the release.
             let is_own = (view.status.last_version.as_ref()).is_some_and(|it| it.number > earlier);
             let is_undone = match view.status.basis.reason() {
-                Some(FallbackReason::Revoked) => view.status.standing == ledger::Standing::Active,
+                Some(FallbackReason::Revoked | FallbackReason::Retired) => {
+                    view.status.standing == ledger::Standing::Active
+                }
                 reason => reason == Some(FallbackReason::Withdrawn),
             };
             view.cycle.number != self.task.cycle

@@ -165,6 +165,9 @@ pub trait Site: Send + Sync {
         None
     }
 
+    /// Another copy runs the area, and this one waits. `None` ends the wait.
+    fn stand_by(&self, _cause: Option<String>) {}
+
     /// A start with `token` is about to be sent. The present incarnation `was_own` if the unanswered
     /// one began it.
     fn note_start(

@@ -175,14 +175,18 @@ fn write_cycle(f: &mut Formatter, exchange: &Overview) -> fmt::Result {
     else {
         return Ok(());
     };
-    match schedule {
-        None => writeln!(f, "Cycle {} was skipped at {at:.0}", cycle.number),
-        Some(schedule) => writeln!(
-            f,
-            "Cycle {} was published at {at:.0}, with {} of {} areas on fallback\n  schedule {}",
-            cycle.number, schedule.on_fallback, schedule.areas, schedule.id
-        ),
+    let Some(schedule) = schedule else {
+        return writeln!(f, "Cycle {} was skipped at {at:.0}", cycle.number);
+    };
+    writeln!(
+        f,
+        "Cycle {} was published at {at:.0}, with {} of {} areas on fallback\n  schedule {}",
+        cycle.number, schedule.on_fallback, schedule.areas, schedule.id
+    )?;
+    if let Some(version) = schedule.inputs {
+        writeln!(f, "  from version {version} of the inputs")?;
     }
+    (schedule.alarms.iter()).try_for_each(|it| writeln!(f, "  ALARM: {}", super::one_line(it)))
 }
 
 fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
@@ -199,10 +203,14 @@ fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
         0 => String::new(),
         count => format!("; {count} retired"),
     };
+    let twins = match areas.iter().filter(|area| area.has_standby).count() {
+        0 => String::new(),
+        count => format!("; {count} with a second copy waiting"),
+    };
     writeln!(
         f,
         "Areas: {} full, {} coarse, {held} on fallback if the gate closed now ({mw:.1} MW); \
-         {owed} results owed{retired}",
+         {owed} results owed{twins}{retired}",
         count(Quality::Full),
         count(Quality::Coarse)
     )?;

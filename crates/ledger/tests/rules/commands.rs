@@ -84,7 +84,7 @@ pub fn publish<'a>(
             scheduler: name.into(),
             versions: versions.map(|(area, it)| (area.into(), it)).collect(),
         },
-        None,
+        Particulars::default(),
     )
 }
 

@@ -27,6 +27,9 @@ transcripts! {
     promise_4_one_schedule_a_cycle,
     promise_5_results,
     promise_6_ties,
+    promise_8_inputs,
+    silence,
+    claims,
     news_of_a_switch,
     shared_dates,
     late_writes_and_twins,
@@ -57,6 +60,10 @@ fn play(transcript: &str) {
             let (command, expected) = line.split_once(" -> ").expect("a line has an arrow");
             let found = player.run(&Words::parse(command));
             assert_eq!(found, expected, "line {number}: {command}");
+            assert_eq!(
+                Ledger::decode(&player.ledger.encode()).unwrap().0,
+                player.ledger
+            );
         }
     }
     let events = (player.records.iter()).filter(|it| matches!(it, Record::Event(_)));
@@ -143,6 +150,24 @@ impl Player {
             },
             ["switched", tie] => self.ledger.tie(tie).unwrap().switched_at.to_string(),
             ["owed", area] => format!("{:?}", view(area).owed),
+            ["awaited", area] => view(area).status.is_awaited().to_string(),
+            ["standby", area] => view(area).status.has_standby.to_string(),
+            ["inputs"] => {
+                let files = self
+                    .ledger
+                    .inputs()
+                    .files
+                    .iter()
+                    .filter(|it| it.1.digest.is_some());
+                join(files.map(|(name, file)| format!("{name} {}", file.version)))
+            }
+            ["had", name, text] => {
+                (self.ledger.inputs().had(name, Digest::of(text.as_bytes()))).to_string()
+            }
+            ["published"] => {
+                let it = self.ledger.last_ended().unwrap().schedule.as_ref().unwrap();
+                format!("inputs {:?}, alarms {:?}", it.inputs, it.alarms)
+            }
             ["frozen"] => {
                 let areas = self.ledger.frozen(cycle.number).unwrap().areas.iter();
                 join(areas.map(|(id, it)| format!("{id}: {}", describe(it.basis, it.fallback))))
@@ -173,6 +198,11 @@ impl Player {
             area: String::from(area),
             incarnation: words.get("incarnation", incarnation(area)),
             counter: words.get("write", self.writes),
+        };
+        let start = |area| Start {
+            area: String::from(area),
+            previous: words.get("previous", incarnation(area)),
+            token: words.get("token", self.writes),
         };
         let ties = |area| {
             words.get(
@@ -207,11 +237,39 @@ impl Player {
                 },
                 seen,
             ),
-            ["start", area] => Command::Start(Start {
+            ["start", area] => Command::Start(start(area)),
+            ["claim", area] => Command::Claim(
+                Claim {
+                    start: start(area),
+                    succeeds: vec![words.get("succeeds", 0)],
+                },
+                words.get("unheard", false),
+            ),
+            [verb @ ("silent" | "heard"), area] => Command::CallRoll(vec![Attendance {
                 area: area.into(),
-                previous: words.get("previous", incarnation(area)),
-                token: words.get("token", self.writes),
-            }),
+                pulse: Pulse {
+                    incarnation: stamp(area).incarnation,
+                    counter: words.get("write", self.ledger.pulse(area).map_or(0, |it| it.counter)),
+                },
+                is_silent: verb == "silent",
+                has_standby: words.get("standby", false),
+            }]),
+            ["deliver", ref files @ ..] => {
+                let change = |file: &&str| {
+                    let (name, text) = file.split_once(':').unwrap();
+                    let change = Delivered {
+                        digest: (text != "gone").then(|| Digest::of(text.as_bytes())),
+                        bytes: text.len() as u64,
+                        dated: words.time().unwrap_or(START),
+                    };
+                    (name.to_owned(), change)
+                };
+                Command::Deliver(Deliver {
+                    previous: words.get("previous", self.ledger.inputs().version),
+                    by: "scheduler".into(),
+                    changes: files.iter().map(change).collect(),
+                })
+            }
             [verb @ ("declare" | "read"), area] => Command::Declare(
                 Declare {
                     stamp: stamp(area),
@@ -272,7 +330,16 @@ impl Player {
                 let areas = words.options.iter().filter(|(key, _)| key.len() == 1);
                 let versions = areas.map(|(&area, version)| (area, version.parse().ok()));
                 match publish(name, cycle, words.get("refreezes", refreezes), versions) {
-                    Command::Publish(publish, _) => Command::Publish(publish, words.time()),
+                    Command::Publish(publish, _) => Command::Publish(
+                        publish,
+                        Particulars {
+                            deadline: words.time(),
+                            inputs: words.options.get("inputs").map(|_| words.get("inputs", 0)),
+                            alarms: Vec::from_iter(
+                                words.options.get("alarm").map(|it| it.to_string()),
+                            ),
+                        },
+                    ),
                     other => other,
                 }
             }

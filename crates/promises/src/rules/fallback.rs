@@ -8,6 +8,9 @@ use crate::{Entry, Op, Schedule};
 
 /// How the reason begins when a scheduler has dropped a summary.
 const DROPPED: &str = "the scheduler ";
+/// The same for an area that has gone unheard.
+const SILENT: &str = "no replica ";
+const MINUTE_NS: u64 = 60_000_000_000;
 
 pub fn check(timeline: &Timeline) -> Vec<String> {
     let faults = timeline.entries().filter_map(|(schedule, area, entry)| {
@@ -93,6 +96,13 @@ fn needless<'a>(
         return None;
     }
     let published = timeline.publication(schedule);
+    // Half of the minute may be heartbeats whose replicas failed before they could pass them on.
+    if (entry.reason.as_ref()).is_some_and(|it| it.starts_with(SILENT))
+        && last.window.longest_until_ns(published) >= MINUTE_NS
+        && timeline.longest_unheard_ns(area, last.window, published) >= MINUTE_NS / 2
+    {
+        return None;
+    }
     let switches = last.ties.keys().flat_map(|tie| timeline.switches(tie));
     let excused = (switches.map(|switch| switch.window))
         .chain(timeline.withdrawals(area).iter().copied())

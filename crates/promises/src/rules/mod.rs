@@ -2,6 +2,7 @@
 
 pub mod fallback;
 pub mod immutable;
+pub mod inputs;
 pub mod named;
 pub mod recovery;
 pub mod reported;

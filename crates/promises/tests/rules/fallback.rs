@@ -76,3 +76,22 @@ fn a_fallback_holds_one_exchange_and_has_a_reason() {
     story.fall_back("a").entry("a").setpoints[1][0] = 1.5;
     story.breaks(Fallback, "doesn't hold one exchange");
 }
+
+#[test]
+fn an_area_is_silent_only_after_a_minute_and_a_gap_in_its_heartbeats() {
+    const SECOND: u64 = 1_000_000_000;
+    let called_silent_after = |seconds: u64| {
+        let mut story = Story::reported();
+        story.fall_back("a").entry("a").reason = Some("no replica had heard from it".into());
+        for line in &mut story.lines {
+            let at = line["at_ns"].as_u64().unwrap();
+            line["at_ns"] = (at + u64::from(at >= 50) * seconds * SECOND).into();
+        }
+        story
+    };
+    called_silent_after(59).breaks(Fallback, "was current");
+    let mut story = called_silent_after(65);
+    let beat = serde_json::json!({"op": "heartbeat", "area": "a"});
+    story.ok(20 * SECOND, beat.clone()).keeps_every_promise();
+    story.ok(45 * SECOND, beat).breaks(Fallback, "was current");
+}

@@ -3,6 +3,7 @@
 mod fallback;
 mod folder;
 mod immutable;
+mod inputs;
 mod named;
 mod recovery;
 mod reported;

@@ -4,6 +4,7 @@
 //! safe, and leaves the call's fate unknown.
 
 mod history;
+mod inputs;
 mod lists;
 mod members;
 mod reads;
@@ -169,11 +170,34 @@ impl Client {
         schedule: &Schedule,
         deadline: Option<Timestamp>,
     ) -> Result<(), Error> {
-        let cycle = schedule.header().cycle;
-        let line = json!({"op": "publish", "cycle": cycle, "schedule_id": schedule.id()});
+        self.offer(frozen, schedule, deadline, None).await
+    }
+
+    /// The same, for a schedule made from this version of the inputs. After [`Rule::Inputs`], read
+    /// [`Self::inputs`] and make another.
+    pub async fn publish_from(
+        &self,
+        frozen: &Frozen,
+        schedule: &Schedule,
+        deadline: Option<Timestamp>,
+        inputs: u64,
+    ) -> Result<(), Error> {
+        self.offer(frozen, schedule, deadline, Some(inputs)).await
+    }
+
+    async fn offer(
+        &self,
+        frozen: &Frozen,
+        schedule: &Schedule,
+        deadline: Option<Timestamp>,
+        inputs: Option<u64>,
+    ) -> Result<(), Error> {
+        let (cycle, id) = (schedule.header().cycle, schedule.id());
+        let line = json!({"op": "publish", "cycle": cycle, "schedule_id": id, "inputs": inputs});
         let offer = Offer {
             refreezes: frozen.refreezes,
             payload: schedule.encode().into(),
+            inputs,
         };
         self.write(line, With(offer, deadline)).await.map(drop)
     }

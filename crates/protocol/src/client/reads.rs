@@ -12,7 +12,7 @@ use crate::calls::{
 use crate::{Client, Error};
 
 /// How long one poll waits at the replica before it is renewed.
-const WAIT_MS: u32 = 20_000;
+pub(super) const WAIT_MS: u32 = 20_000;
 const FETCHES_AT_ONCE: usize = 4;
 
 impl Client {

@@ -1,18 +1,27 @@
 //! One incarnation of an area, and its writes.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use ledger::{
-    AreaView, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp, Start,
-    Verification, Withdraw,
+    AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp,
+    Start, Verification, Withdraw,
 };
 use serde_json::json;
 use summary::{Digest, ScheduleId};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::calls::{Upload, With};
+use crate::calls::{Call, Done, HEARTBEAT, Heartbeat, Upload, With};
 use crate::{Client, Error, Submission};
+
+const BEAT_LIMIT: Duration = HEARTBEAT.saturating_mul(3);
+/// A history gets one heartbeat in this many, which is enough to show that an area was not silent.
+const RECORD_EVERY: u64 = 5;
 
 /// Stamps an area's writes. Cheap to clone, and clones share one counter.
 ///
@@ -30,36 +39,39 @@ impl Client {
     /// Fences every earlier process of the area, and withdraws its summary. A [`Self::view`] taken
     /// afterwards gives its last version, its ties and the results that it owes.
     pub async fn start(&self, area: &str) -> Result<Session, Error> {
-        self.start_after(area, |_, _| async { Ok(()) }).await
+        loop {
+            let start = self.next_start(&self.view(area).await?);
+            match self.begin(&start, start.clone()).await {
+                Err(error) if error.rule() == Some(Rule::Incarnation) => continue,
+                outcome => return outcome,
+            }
+        }
     }
 
-    /// The same, once `prepare` has had the view that it goes by and the token that it will send.
-    pub async fn start_after<F: Future<Output = Result<(), Error>>>(
-        &self,
-        area: &str,
-        prepare: impl Fn(AreaView, u64) -> F,
-    ) -> Result<Session, Error> {
-        loop {
-            let view = self.view(area).await?;
-            let previous = view.status.incarnation;
-            let start = Start {
-                area: area.to_owned(),
-                previous,
-                token: self.replicas.random(),
-            };
-            prepare(view, start.token).await?;
-            let line = json!({"op": "withdraw", "area": area});
-            match self.write(line, start).await {
-                Err(error) if error.rule() == Some(Rule::Incarnation) => continue,
-                outcome => outcome?,
-            };
-            return Ok(Session {
-                client: self.clone(),
-                area: area.to_owned(),
-                incarnation: previous + 1,
-                counter: Arc::new(AtomicU64::new(1)),
-            });
+    /// A start, with a new token, of the incarnation after the one in `view`.
+    pub fn next_start(&self, view: &AreaView) -> Start {
+        Start {
+            area: view.status.area.clone(),
+            previous: view.status.incarnation,
+            token: self.replicas.random(),
         }
+    }
+
+    /// As [`Self::start`], but it fails with [`Rule::Active`] while another copy runs the area, and with
+    /// [`Rule::Incarnation`] if one has started since the view. Then run [`Session::keep_claim`].
+    pub async fn claim(&self, claim: &Claim) -> Result<Session, Error> {
+        self.begin(&claim.start, claim.clone()).await
+    }
+
+    async fn begin(&self, start: &Start, call: impl Call) -> Result<Session, Error> {
+        let line = json!({"op": "withdraw", "area": start.area});
+        self.write(line, call).await?;
+        Ok(Session {
+            client: self.clone(),
+            area: start.area.clone(),
+            incarnation: start.previous + 1,
+            counter: Arc::new(AtomicU64::new(1)),
+        })
     }
 
     /// Whether the area's present incarnation, as `view` has it, began with `token`. It asks by
@@ -83,6 +95,35 @@ impl Client {
 impl Session {
     pub fn incarnation(&self) -> u64 {
         self.incarnation
+    }
+
+    /// Sends heartbeats for ever. They overlap, so that one that is lost or slow delays no other.
+    pub async fn keep_claim(&self) -> Infallible {
+        let mut under_way = FuturesUnordered::new();
+        let mut due = interval(HEARTBEAT);
+        due.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut count = 0_u64;
+        loop {
+            tokio::select! {
+                biased;
+                _ = due.tick() => {
+                    count += 1;
+                    let beat = self.beat(count.is_multiple_of(RECORD_EVERY));
+                    under_way.push(timeout(BEAT_LIMIT, beat));
+                }
+                Some(_) = under_way.next() => {}
+            }
+        }
+    }
+
+    async fn beat(&self, is_recorded: bool) -> Result<Done, Error> {
+        let (area, incarnation) = (self.area.clone(), self.incarnation);
+        let beat = Heartbeat { area, incarnation };
+        let line = || json!({"op": "heartbeat", "area": self.area});
+        match is_recorded {
+            true => self.client.write(line(), beat).await,
+            false => self.client.call(beat).await,
+        }
     }
 
     /// Fails with [`Rule::Ties`] if a tie has switched since the view that gave `ties_revision`.

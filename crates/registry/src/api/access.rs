@@ -12,12 +12,12 @@ fn roles(method: Method) -> &'static [Role] {
     use Role::*;
     match method {
         Ping | ListRevocations => &Role::ALL,
-        Start | Declare | Withdraw | Submit | SetAlarms | Report => &[Area],
+        Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | Report => &[Area],
         Switch => &[Area, Admin],
         Publish => &[Scheduler],
-        Delay | Close | Skip => &[Scheduler, Admin],
-        // It holds every area's price.
-        ReadFrozen => &[Scheduler, Admin, Viewer],
+        DeliverInputs | Delay | Close | Skip => &[Scheduler, Admin],
+        // These hold every area's price, and the transmission grid.
+        ReadFrozen | ReadInputs => &[Scheduler, Admin, Viewer],
         // These show an area or an operator only its own areas, except for schedules.
         Watch | WatchFleet | Fetch | Receive | ReadSchedule | ReadSetpoints | ListCycles
         | ListVersions | ListReports | ListEvents => &[Area, Operator, Scheduler, Admin, Viewer],

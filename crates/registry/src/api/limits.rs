@@ -50,7 +50,7 @@ impl Limits {
     pub fn admit(&self, identity: &Identity, method: Method) -> Result<Admission, Error> {
         let max_bytes = match method {
             Method::Submit => MAX_SUMMARY_BYTES + SMALL_REQUEST_BYTES,
-            Method::Publish => MAX_MESSAGE_BYTES,
+            Method::Publish | Method::DeliverInputs => MAX_MESSAGE_BYTES,
             _ => SMALL_REQUEST_BYTES,
         };
         let permit = self.with_allowance(identity, |allowance| {
@@ -127,7 +127,7 @@ impl Limits {
 fn cost(method: Method) -> f64 {
     use Method::*;
     match method {
-        Ping | ListRevocations | Watch | WatchFleet | Receive | ReadSetpoints => 1.0,
+        Ping | Heartbeat | ListRevocations | Watch | WatchFleet | Receive | ReadSetpoints => 1.0,
         _ => 10.0,
     }
 }

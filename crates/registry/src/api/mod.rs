@@ -2,6 +2,8 @@
 //! into a ledger command or a read. It needs no sockets, so a simulation runs it as it is.
 
 mod access;
+mod claims;
+mod inputs;
 mod limits;
 mod reads;
 mod revocation;
@@ -72,6 +74,7 @@ impl Handler for Service {
         };
         Box::pin(async move {
             visit.charge(Use::RequestBytes(body.len()));
+            visit.note_call();
             let reply = visit.route(permitted(caller, path)?, body).await?;
             visit.charge(Use::ReplyBytes(reply.len()));
             Ok(reply)
@@ -93,12 +96,15 @@ impl<'a> Visit<'a> {
     fn route(self, method: Method, body: Bytes) -> BoxFuture<'a, Result<Bytes, Error>> {
         match method {
             Method::Start => run(body, move |call| self.start(call)),
+            Method::Claim => run(body, move |call| self.claim(call)),
+            Method::Heartbeat => run(body, move |call| self.heartbeat(call)),
             Method::Declare => run(body, move |call| self.declare(call)),
             Method::Withdraw => run(body, move |call| self.withdraw(call)),
             Method::Submit => run(body, move |call| self.submit(call)),
             Method::Switch => run(body, move |call| self.switch(call)),
             Method::SetAlarms => run(body, move |call| self.set_alarms(call)),
             Method::Report => run(body, move |call| self.report(call)),
+            Method::DeliverInputs => run(body, move |call| self.deliver_inputs(call)),
             Method::Delay => run(body, move |call| self.commit(call, Command::Delay)),
             Method::Close => run(body, move |call| self.close(call)),
             Method::Publish => run(body, move |call| self.publish(call)),
@@ -108,6 +114,7 @@ impl<'a> Visit<'a> {
             Method::Watch => run(body, move |call| self.watch(call)),
             Method::WatchFleet => run(body, move |call| self.watch_fleet(call)),
             Method::ReadFrozen => run(body, move |call| self.read_frozen(call)),
+            Method::ReadInputs => run(body, move |call| self.read_inputs(call)),
             Method::Fetch => run(body, move |call| self.fetch(call)),
             Method::Receive => run(body, move |call| self.receive(call)),
             Method::ReadSchedule => run(body, move |call| self.read_schedule(call)),

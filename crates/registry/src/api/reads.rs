@@ -11,11 +11,12 @@ use protocol::calls::{
     WatchFleet, With,
 };
 use protocol::{Error, Health, Role, Span};
-use summary::Summary;
+use summary::{Schedule, Summary};
 use tokio::time::{Instant, timeout};
 
 use super::Visit;
 use super::limits::Use;
+use crate::Missing;
 use crate::consensus::Topic;
 
 const CHARGE_EVERY: usize = 1000;
@@ -112,7 +113,7 @@ impl Visit<'_> {
     /// Waits for a change, unless the caller fails `check`. Later peeks are then linearizable.
     ///
     /// The barrier passes during the wait, so that a change is usually answered with no round trip.
-    async fn wait(
+    pub async fn wait(
         self,
         check: impl Fn(&Ledger) -> Result<(), Error>,
         topic: Topic<'_>,
@@ -156,8 +157,12 @@ impl Visit<'_> {
         let payloads = try_join_all(digests.iter().map(|&it| self.replica.payload(it))).await?;
         if !self.reads_all() {
             // A summary names its area, and only that area could have submitted it.
-            for payload in &payloads {
+            for (payload, digest) in payloads.iter().zip(digests) {
                 let area = Summary::decode(payload).map(|summary| summary.area);
+                // An input file may be short enough to guess, and a denial would confirm the guess.
+                if area.is_err() && Schedule::decode(payload).is_err() {
+                    return Err(Missing::ForGood(digest).into());
+                }
                 self.peek(|ledger| self.check_reads(ledger, &area.unwrap_or_default()))?;
             }
         }
@@ -245,7 +250,7 @@ impl Visit<'_> {
     }
 
     /// What `pick` finds in the newest records of a shelf.
-    async fn list<T: Clone>(
+    pub async fn list<T: Clone>(
         self,
         shelf: Shelf,
         span: Span,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use jiff::Timestamp;
-use ledger::{Command, Ledger, Publish, Published};
+use ledger::{Command, Ledger, Particulars, Publish, Published};
 use planted::Bug;
 use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
@@ -37,7 +37,14 @@ impl Schedules {
 
 impl Visit<'_> {
     pub async fn publish(self, offer: With<Offer, Option<Timestamp>>) -> Result<Done, Error> {
-        let With(Offer { refreezes, payload }, deadline) = offer;
+        let With(
+            Offer {
+                refreezes,
+                payload,
+                inputs,
+            },
+            deadline,
+        ) = offer;
         let schedule = Arc::new(Schedule::decode(&payload).map_err(Error::invalid)?);
         let (schedule_id, cycle) = (schedule.id(), schedule.header().cycle);
         // The cycle and its refreezes name one frozen state, so this replica's own copy will do if
@@ -63,7 +70,7 @@ impl Visit<'_> {
         let stored = async {
             Ok(self
                 .replica
-                .store_payload(payload, Purpose::Schedule, &frozen.cycle)
+                .store_payload(payload, Purpose::Schedule, Some(&frozen.cycle))
                 .await?)
         };
         let checked = self.replica.containment.check_every_set(schedule.parts());
@@ -78,8 +85,13 @@ impl Visit<'_> {
             scheduler: self.caller.identity.name.clone(),
             versions: parts.map(|p| (p.area.clone(), p.basis.version())).collect(),
         };
+        let particulars = Particulars {
+            deadline,
+            inputs,
+            alarms: schedule.alarms(),
+        };
         _ = self.service.schedules.slot(schedule_id).set(schedule);
-        let published = self.propose(Command::Publish(publish, deadline), Some(stored));
+        let published = self.propose(Command::Publish(publish, particulars), Some(stored));
         published.await.map(|_| Done {})
     }
 

@@ -68,7 +68,7 @@ impl Visit<'_> {
         let order = tokio::spawn(async move {
             replica.members.force_join().await;
             while (replica
-                .propose(note.clone(), certificate.clone(), None)
+                .propose(note.clone(), certificate.clone(), Vec::new())
                 .await)
                 .is_err()
             {

@@ -16,7 +16,12 @@ use crate::barrier::PROMPT;
 use crate::payloads::{Purpose, Stored};
 
 impl Visit<'_> {
-    pub async fn propose(self, command: Command, stored: Option<Stored>) -> Result<Reply, Error> {
+    pub async fn propose(
+        self,
+        command: Command,
+        stored: impl IntoIterator<Item = Stored>,
+    ) -> Result<Reply, Error> {
+        let stored = Vec::from_iter(stored);
         self.screen().await?;
         command.check_size()?;
         let bytes = postcard::experimental::serialized_size(&command).map_err(Error::invalid)?;
@@ -142,7 +147,7 @@ impl Visit<'_> {
         };
         self.spend(Write::Upload(payload.len()))?;
         // A majority holds the bytes before the log hears of them.
-        let stored = (self.replica).store_payload(payload, Purpose::Summary, &cycle);
+        let stored = (self.replica).store_payload(payload, Purpose::Summary, Some(&cycle));
         let stored = Some(stored.await?);
         self.propose(command, stored).await.map(|_| Done {})
     }

@@ -4,58 +4,75 @@
 //! there still takes that release back. If that release then backs up here again, its history has
 //! replaced the one in the copies, however far that reached.
 
+use std::cmp::max_by_key;
+
 use anyhow::Result;
 use disk::{Disk, Format};
 
 use crate::consensus::{Image, LOG_FILE};
 use crate::rule::Position;
 
-const COPIES: [&str; 2] = ["backup-1.log", "backup-2.log"];
-/// Where the earlier release's log ended when the copies were written.
-const OUTDONE_FILE: &str = "outdone";
+/// The files that one version of the log has in a backup.
+struct Names {
+    copies: [&'static str; 2],
+    /// Where the earlier releases' log ended when the copies were written.
+    outdone: &'static str,
+    /// Where the copies end, and how far they were known to be committed.
+    sure: &'static str,
+}
+
+const OWN: Names = Names {
+    copies: ["backup-v6-1.log", "backup-v6-2.log"],
+    outdone: "outdone-v6",
+    sure: "sure-v6",
+};
+/// Earlier versions have only [`LOG_FILE`].
+const V5: Names = Names {
+    copies: ["backup-1.log", "backup-2.log"],
+    outdone: "outdone",
+    sure: "sure",
+};
 const OUTDONE: Format = Format {
     name: "outdone log",
     version: 1,
 };
-/// Where the copies end, and how far they were known to be committed.
-const SURE_FILE: &str = "sure";
 const SURE: Format = Format {
     name: "committed part of a backup",
     version: 1,
 };
 
 pub fn every_log() -> impl Iterator<Item = &'static str> {
-    [LOG_FILE].into_iter().chain(COPIES)
+    [LOG_FILE].into_iter().chain(V5.copies).chain(OWN.copies)
 }
 
-/// Whether this release has backed up to the folder. Any `raft.log` there is then out of date.
+/// Whether the folder has copies of a log. Any `raft.log` there is then out of date.
 pub fn is_backup(disk: &dyn Disk) -> Result<bool> {
-    Ok(disk.exists(COPIES[0])? || disk.exists(COPIES[1])?)
+    let mut copies = V5.copies.into_iter().chain(OWN.copies);
+    copies.try_fold(false, |any, copy| Ok(any || disk.exists(copy)?))
 }
 
 /// The folder's latest log. `None` if none can be read.
 pub fn best_log(disk: &dyn Disk) -> Result<Option<Image>> {
-    let earlier = Image::load_from(disk, LOG_FILE)?;
-    let is_resumed = is_resumed(disk, earlier.last());
-    let mut logs = vec![earlier];
-    for log in COPIES.into_iter().filter(|_| !is_resumed) {
-        logs.push(Image::load_from(disk, log)?);
-    }
-    let best = logs.into_iter().max_by_key(Image::last);
-    Ok(best.filter(|image| image.last().is_some()))
+    let best = OWN.best(disk, earlier_log(disk)?)?;
+    Ok(best.last().map(|_| best))
+}
+
+/// What the release before this one would restore.
+fn earlier_log(disk: &dyn Disk) -> Result<Image> {
+    V5.best(disk, Image::load_from(disk, LOG_FILE)?)
 }
 
 /// Makes this the backup's log.
 pub fn save_log(disk: &dyn Disk, image: &Image) -> Result<()> {
-    if let Some(earlier) = Image::load_from(disk, LOG_FILE)?.last() {
-        if is_resumed(disk, Some(earlier)) {
-            COPIES.into_iter().try_for_each(|log| disk.remove(log))?;
+    if let Some(earlier) = earlier_log(disk)?.last() {
+        if OWN.is_resumed(disk, Some(earlier)) {
+            (OWN.copies.into_iter()).try_for_each(|log| disk.remove(log))?;
         }
         // Damage shortens a log, and a repair must not pass for a new backup.
-        let furthest = outdone(disk).unwrap_or(earlier).max(earlier);
-        OUTDONE.save(disk, OUTDONE_FILE, &furthest)?;
+        let furthest = OWN.outdone(disk).unwrap_or(earlier).max(earlier);
+        OUTDONE.save(disk, OWN.outdone, &furthest)?;
     }
-    for log in COPIES {
+    for log in OWN.copies {
         image.clone().save_as(disk, log)?;
     }
     Ok(())
@@ -73,21 +90,33 @@ pub fn set_aside(disk: &dyn Disk, image: Image) -> Result<()> {
 }
 
 pub fn save_sure(disk: &dyn Disk, image: &Image, committed: Option<Position>) -> Result<()> {
-    Ok(SURE.save(disk, SURE_FILE, &(image.last(), committed))?)
+    Ok(SURE.save(disk, OWN.sure, &(image.last(), committed))?)
 }
 
 /// How far the backup's log counts as committed. Without a note, all of it does.
 pub fn sure_until(disk: &dyn Disk, image: &Image) -> Option<Position> {
-    match SURE.load::<(Option<Position>, Option<Position>)>(disk, SURE_FILE) {
+    let names = if image.old_version.is_some() { V5 } else { OWN };
+    match SURE.load::<(Option<Position>, Option<Position>)>(disk, names.sure) {
         Ok(Some((end, Some(committed)))) if end == image.last() => Some(committed).min(end),
         _ => image.last(),
     }
 }
 
-fn is_resumed(disk: &dyn Disk, earlier: Option<Position>) -> bool {
-    outdone(disk).is_some_and(|it| earlier > Some(it))
-}
+impl Names {
+    fn best(&self, disk: &dyn Disk, earlier: Image) -> Result<Image> {
+        if self.is_resumed(disk, earlier.last()) {
+            return Ok(earlier);
+        }
+        self.copies.into_iter().try_fold(earlier, |best, log| {
+            Ok(max_by_key(best, Image::load_from(disk, log)?, Image::last))
+        })
+    }
 
-fn outdone(disk: &dyn Disk) -> Option<Position> {
-    OUTDONE.load(disk, OUTDONE_FILE).ok().flatten()
+    fn is_resumed(&self, disk: &dyn Disk, earlier: Option<Position>) -> bool {
+        self.outdone(disk).is_some_and(|it| earlier > Some(it))
+    }
+
+    fn outdone(&self, disk: &dyn Disk) -> Option<Position> {
+        OUTDONE.load(disk, self.outdone).ok().flatten()
+    }
 }

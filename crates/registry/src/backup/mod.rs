@@ -75,7 +75,7 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     let mut committed = read_committed(source);
     let image = best_log(source)?.context("its log is empty or damaged")?;
     ensure!(
-        !image.is_of_earlier_release,
+        image.old_version.is_none(),
         "an earlier release wrote it, and could not restore this program's copy: back it up with that release's program"
     );
     if let Some(earlier) = best_log(target)? {
@@ -160,7 +160,7 @@ fn follows(later: Folder, earlier: Folder) -> Result<bool> {
     (committed.entries).retain(|it| Some(position_of(it.log_id)) <= end);
     ensure!(
         !lacks_last_event(later, (earlier.0, &committed))?,
-        "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-1.log and backup-2.log away to give that history up"
+        "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-v6-1.log and backup-v6-2.log away to give that history up"
     );
     Ok(false)
 }

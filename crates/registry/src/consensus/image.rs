@@ -17,10 +17,10 @@ use crate::rule::{Ballot, Name, Position, ReplicaId};
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
     name: "registry log",
-    version: 5,
+    version: 6,
 };
 /// Their entries are among the present ones, and the ledger knows its snapshots by their first bytes.
-const OLD_VERSIONS: [u32; 2] = [4, 3];
+const OLD_VERSIONS: [u32; 3] = [5, 4, 3];
 
 /// The encoded state machine, and where in the log it stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,9 +43,9 @@ pub struct Image {
     pub cluster: Name,
     /// Where it ended when it was last restored.
     pub restored_at: Option<Position>,
-    /// Whether it was read from a file that an earlier release wrote.
+    /// The version of the file that it was read from, if an earlier release wrote that.
     #[serde(skip)]
-    pub is_of_earlier_release: bool,
+    pub old_version: Option<u32>,
     pub ballot: Ballot,
     pub snapshot: Option<Snapshot>,
     /// The entries that follow the snapshot, with no gaps.
@@ -73,7 +73,7 @@ pub struct Replayed {
 impl Replayed {
     /// The payloads that are on none of the snapshot's pages.
     pub fn recent_payloads(&self) -> impl Iterator<Item = Digest> {
-        let logged = self.records.iter().filter_map(Record::payload);
+        let logged = self.records.iter().flat_map(Record::payloads);
         self.state.archive.recent_payloads().chain(logged)
     }
 
@@ -129,13 +129,11 @@ impl Image {
     /// [`Self::load`], from a file of another name.
     pub fn load_from(disk: &dyn Disk, path: &str) -> io::Result<Self> {
         let mut changes = Log::read(disk, path, FORMAT);
-        let mut image = Self {
-            is_of_earlier_release: matches!(&changes, Err(it) if it.kind() == ErrorKind::Unsupported),
-            ..Self::default()
-        };
+        let (mut image, mut old_version) = (Self::default(), None);
         for version in OLD_VERSIONS {
             changes = changes.or_else(|error| match error.kind() {
                 ErrorKind::Unsupported => {
+                    old_version = Some(version);
                     Log::read(disk, path, Format { version, ..FORMAT }).or(Err(error))
                 }
                 _ => Err(error),
@@ -157,7 +155,10 @@ impl Image {
                 Change::Truncate(from) => image.entries.retain(|entry| entry.log_id.index < from),
             }
         }
-        Ok(image)
+        Ok(Self {
+            old_version,
+            ..image
+        })
     }
 
     /// Writes a log file that holds only this image.

@@ -177,7 +177,7 @@ impl LogStore {
 
     /// Replaces everything. This comes before Raft starts, and makes the file ready for appends.
     pub async fn adopt(&self, mut image: Image) -> io::Result<()> {
-        image.is_of_earlier_release = false;
+        image.old_version = None;
         let ballot = image.ballot;
         self.change_durably(|memory| {
             *memory = Memory::new(image.clone());

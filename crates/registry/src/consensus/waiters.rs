@@ -16,6 +16,8 @@ const ECHO_AFTER: Duration = Duration::from_secs(1);
 pub enum Topic<'a> {
     Area(&'a str),
     Gate,
+    /// Its revision is the version of the inputs.
+    Inputs,
     Anything,
 }
 
@@ -24,6 +26,7 @@ impl Topic<'_> {
         match self {
             Self::Area(id) => ledger.area_revision(id),
             Self::Gate => ledger.cycle_revision(),
+            Self::Inputs => ledger.inputs().version,
             Self::Anything => ledger.revision(),
         }
     }
@@ -80,7 +83,7 @@ impl Waiters {
     pub(super) async fn wait(&self, topic: Topic<'_>, has_changed: impl Fn() -> bool) {
         let mut changes = match topic {
             Topic::Area(id) => self.areas().entry(id.into()).or_default().subscribe(),
-            Topic::Gate => self.exchange(),
+            Topic::Gate | Topic::Inputs => self.exchange(),
             Topic::Anything => self.anything.subscribe(),
         };
         let mut seen = *changes.borrow_and_update();

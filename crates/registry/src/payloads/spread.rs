@@ -33,7 +33,7 @@ const PATIENCE: Duration = Duration::from_millis(200);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
     purpose: Purpose,
-    destination: Destination,
+    destination: Option<Destination>,
     bytes: Bytes,
 }
 call!(Upload -> (Digest, Boot), Bulk, 10);
@@ -118,9 +118,9 @@ impl Spreader {
         voters: &[BTreeSet<ReplicaId>],
         bytes: Bytes,
         purpose: Purpose,
-        cycle: &Cycle,
+        cycle: Option<&Cycle>,
     ) -> io::Result<Stored> {
-        let destination = Destination::of(cycle);
+        let destination = cycle.map(Destination::of);
         let upload = Upload {
             purpose,
             destination,

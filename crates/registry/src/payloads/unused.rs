@@ -48,5 +48,5 @@ async fn accepted_by(
         records.first(),
         Some(Record::Ended(ended)) if Destination::of(&ended.cycle) == destination
     );
-    Ok(has_ended.then(|| records.iter().filter_map(Record::payload).collect()))
+    Ok(has_ended.then(|| records.iter().flat_map(Record::payloads).collect()))
 }

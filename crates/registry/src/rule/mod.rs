@@ -137,7 +137,7 @@ pub struct Answer {
     /// Whether that is only the name that its log would be given. A log of the same cluster that
     /// has seen other members would get another.
     pub is_unnamed: bool,
-    /// Whether an earlier release wrote its log.
+    /// Whether a release from before eras, 0.2.0 at the latest, wrote its log.
     pub is_of_earlier_release: bool,
     /// Whether its log is as a restore left it.
     pub is_restored: bool,

@@ -149,14 +149,14 @@ impl Store {
         self.writer.write(payloads, purpose, None).await
     }
 
-    /// Saves a payload durably. It is removed again unless its cycle accepts it.
+    /// Saves a payload durably. If it is for one cycle, it is removed again unless that accepts it.
     pub async fn put_upload(
         &self,
         payload: Payload,
         purpose: Purpose,
-        destination: Destination,
+        destination: Option<Destination>,
     ) -> io::Result<()> {
-        (self.writer.write(vec![payload], purpose, Some(destination))).await
+        self.writer.write(vec![payload], purpose, destination).await
     }
 
     /// See [`Packs::holdings`].

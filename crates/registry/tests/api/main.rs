@@ -4,5 +4,6 @@ mod access;
 mod containment;
 mod cycle;
 mod exchange;
+mod inputs;
 mod limits;
 mod lists;

@@ -53,6 +53,7 @@ fn a_schedule_that_reaches_the_leader_after_its_deadline_is_refused() {
             congested: Vec::new(),
         };
         let offer = Offer {
+            inputs: None,
             refreezes: frozen.refreezes,
             payload: Schedule::new(header, parts.collect()).encode().into(),
         };

@@ -11,6 +11,7 @@ mod members;
 mod payloads;
 mod polls;
 mod revocations;
+mod roll;
 mod slow_disks;
 mod starts;
 mod strays;

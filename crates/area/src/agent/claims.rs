@@ -1,0 +1,82 @@
+//! Becoming the copy that runs the area.
+//!
+//! The state folder keeps the token of each start that was sent from it. Only one process can hold
+//! that folder, so one that finds the active incarnation's token there need not wait for its silence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use disk::{Disk, Format, offload};
+use ledger::{Claim, MAX_SUCCEEDED, Rule, Start};
+use protocol::{Client, Error, Session};
+use tokio::time::{sleep, timeout};
+
+use super::{Setting, Site, persist};
+
+const FILE: &str = "claims";
+const FORMAT: Format = Format {
+    name: "area claims",
+    version: 1,
+};
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// The file only saves a wait, so a disk that hangs is not worth a longer one.
+const DISK_LIMIT: Duration = Duration::from_secs(5);
+
+/// Waits for as long as another copy runs the area.
+pub async fn claim(
+    area: &str,
+    client: &Client,
+    disk: &Arc<dyn Disk>,
+    site: &impl Site,
+) -> Result<Session, Error> {
+    let mut has_waited = false;
+    loop {
+        let view = persist(|| client.view(area)).await?;
+        let (setting, start) = (Setting::of(&view), client.next_start(&view));
+        let was_own = match site.unanswered_start(&setting) {
+            Some(earlier) => persist(|| client.began_with(&view, earlier)).await?,
+            None => false,
+        };
+        let noted = site.note_start(&setting, was_own, start.token);
+        let ((), succeeds) = tokio::join!(noted, remember(disk, &start));
+        let claim = Claim { start, succeeds };
+        loop {
+            match persist(|| client.claim(&claim)).await {
+                Err(error) if error.rule() == Some(Rule::Incarnation) => break,
+                Err(error) if error.rule() == Some(Rule::Active) => {
+                    if !std::mem::replace(&mut has_waited, true) {
+                        tracing::warn!("{error}, so this one waits");
+                    }
+                    site.stand_by(Some(format!("{error}, so this one waits")));
+                    sleep(ASK_EVERY).await;
+                }
+                outcome => {
+                    if has_waited {
+                        site.stand_by(None);
+                    }
+                    return outcome;
+                }
+            }
+        }
+    }
+}
+
+/// Saves this start's token, and gives those that were sent for the incarnation before it.
+async fn remember(disk: &Arc<dyn Disk>, start: &Start) -> Vec<u64> {
+    let load = offload(disk, |disk| FORMAT.load::<Vec<(u64, u64)>>(disk, FILE));
+    let sent = timeout(DISK_LIMIT, load).await.ok().and_then(Result::ok);
+    let sent = sent.flatten().unwrap_or_default();
+    let newest = |incarnation| {
+        let own = sent.iter().filter(move |it| it.0 == incarnation);
+        own.copied().take(MAX_SUCCEEDED)
+    };
+    // An earlier process's claim to the next incarnation may still be on its way.
+    let next = start.previous + 1;
+    let mut kept = vec![(next, start.token)];
+    kept.extend(newest(next).chain(newest(start.previous)));
+    let save = offload(disk, move |disk| FORMAT.save(disk, FILE, &kept));
+    if let Ok(Err(error)) = timeout(DISK_LIMIT, save).await {
+        tracing::warn!(%error, "this start can't be noted, so the next will be slower");
+    }
+    newest(start.previous).map(|(_, token)| token).collect()
+}

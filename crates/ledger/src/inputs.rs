@@ -1,0 +1,174 @@
+//! The schedulers' input files. They are versioned here, so that whichever scheduler is active has
+//! every delivery. The ledger never reads them.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use planted::Bug;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+use crate::outcome::require;
+use crate::record::Step;
+use crate::{EventKind, Ledger, MAX_REFREEZES, Outcome, Record, Refusal, Reply};
+
+/// Removed ones count too, since they are remembered.
+pub const MAX_INPUT_FILES: usize = 32;
+/// Three weeks of a file that comes every cycle.
+const FORMER_KEPT: usize = 2048;
+
+/// One version of the whole set.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inputs {
+    /// From 1. It is 0 until the first delivery.
+    pub version: u64,
+    pub files: BTreeMap<String, InputFile>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InputFile {
+    /// `None` if it has been removed.
+    pub digest: Option<Digest>,
+    pub bytes: u64,
+    /// The version of the set that last changed it.
+    pub version: u64,
+    pub by: String,
+    /// When it reached its sender, as that one says.
+    pub dated: Timestamp,
+    /// The first eight bytes of its earlier digests, oldest first. History leaves them out.
+    pub former: Vec<u64>,
+}
+
+/// Makes the version after `previous`. A majority holds each new file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deliver {
+    pub previous: u64,
+    pub by: String,
+    pub changes: BTreeMap<String, Delivered>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivered {
+    /// `None` removes the file.
+    pub digest: Option<Digest>,
+    pub bytes: u64,
+    pub dated: Timestamp,
+}
+
+/// The oldest inputs that the closed cycle's schedule may rest on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Needed {
+    version: u64,
+    /// How often that has risen since the gate.
+    rises: u32,
+}
+
+fn prefix(digest: Digest) -> u64 {
+    u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+impl Inputs {
+    /// Whether the file has had this content, and then another. A folder that holds it may be an old one.
+    pub fn had(&self, name: &str, digest: Digest) -> bool {
+        (self.files.get(name)).is_some_and(|file| file.former.contains(&prefix(digest)))
+    }
+
+    pub fn digests(&self) -> impl Iterator<Item = (&String, Digest)> {
+        (self.files.iter()).filter_map(|(name, file)| Some((name, file.digest?)))
+    }
+
+    /// Gives [`Reply::Repeat`] for a delivery that has been made, and whose files still stand.
+    pub fn admit(&self, deliver: &Deliver) -> Outcome {
+        let is_made = |(name, change): (&String, &Delivered)| {
+            self.files.get(name).is_some_and(|file| {
+                (file.version - 1, &file.by, file.digest, file.dated)
+                    == (deliver.previous, &deliver.by, change.digest, change.dated)
+            })
+        };
+        require!(
+            !deliver.changes.is_empty(),
+            Malformed,
+            "a delivery needs a file"
+        );
+        if deliver.changes.iter().all(is_made) {
+            return Ok(Reply::Repeat);
+        }
+        require!(
+            deliver.previous == self.version,
+            Overtaken,
+            "the inputs are at version {}, not {}: read them, and deliver again",
+            self.version,
+            deliver.previous
+        );
+        let new = (deliver.changes.keys()).filter(|&name| !self.files.contains_key(name));
+        require!(
+            self.files.len() + new.count() <= MAX_INPUT_FILES,
+            Malformed,
+            "the inputs may have {MAX_INPUT_FILES} names at most"
+        );
+        Ok(Reply::Done)
+    }
+
+    fn without_former(&self) -> Self {
+        let mut inputs = self.clone();
+        (inputs.files.values_mut()).for_each(|file| file.former = Vec::new());
+        inputs
+    }
+}
+
+impl Ledger {
+    pub fn inputs(&self) -> &Inputs {
+        &self.inputs
+    }
+
+    pub(crate) fn deliver(&mut self, deliver: Deliver, step: &mut Step) -> Outcome {
+        if self.inputs.admit(&deliver)? == Reply::Repeat {
+            return Ok(Reply::Repeat);
+        }
+        let version = deliver.previous + 1;
+        for (name, change) in deliver.changes {
+            let file = self.inputs.files.entry(name).or_default();
+            let mut former = std::mem::take(&mut file.former);
+            former.extend(file.digest.map(prefix));
+            former.retain(|&it| Some(it) != change.digest.map(prefix));
+            former.drain(..former.len().saturating_sub(FORMER_KEPT));
+            *file = InputFile {
+                digest: change.digest,
+                bytes: change.bytes,
+                version,
+                by: deliver.by.clone(),
+                dated: change.dated,
+                former,
+            };
+        }
+        self.inputs.version = version;
+        // Every area can read the timeline, so it names no file.
+        let detail = format!("{} delivered version {version} of the inputs", deliver.by);
+        step.announce(EventKind::Upkeep, detail);
+        let (cycle, inputs) = (step.cycle, self.inputs.without_former());
+        step.records.push(Record::Inputs { cycle, inputs });
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn freeze_inputs(&mut self) {
+        let version = self.inputs.version;
+        self.inputs_needed = Needed { version, rises: 0 };
+    }
+
+    /// A delivery after the gate counts too, but only so often, or a busy feed would starve publishing.
+    pub(crate) fn check_inputs(&mut self, used: u64, step: &mut Step) -> Result<(), Refusal> {
+        let (newest, needed) = (self.inputs.version, &mut self.inputs_needed);
+        if (needed.version..newest).contains(&used) && needed.rises < MAX_REFREEZES {
+            (needed.version, needed.rises) = (newest, needed.rises + 1);
+            let detail =
+                format!("the schedule must be made again, for version {newest} of the inputs");
+            step.announce(EventKind::Upkeep, detail);
+        }
+        require!(
+            (needed.version..=newest).contains(&used) || Bug::OldInputsUsed.is_planted(),
+            Inputs,
+            "the schedule was made from version {used} of the inputs, which are at {newest}"
+        );
+        Ok(())
+    }
+}

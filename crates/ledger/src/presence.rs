@@ -1,0 +1,155 @@
+//! Which process runs an area, and whether it is still there.
+//!
+//! The ledger has no clock, so the leader measures silence and logs what it finds. A wrong finding
+//! can put an area on fallback or hand it to another copy, but incarnations still fence every write.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::{Basis, FallbackReason};
+
+use crate::outcome::require;
+use crate::record::Step;
+use crate::{EventKind, Ledger, Outcome, Refusal, Reply, Start};
+
+/// A start that displaces no running copy. Its incarnation then sends heartbeats.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub start: Start,
+    /// The tokens with which incarnation `previous` may have begun, if it ran on the claimant's
+    /// own state folder. Only one process can hold that, so it has then ended.
+    pub succeeds: Vec<u64>,
+}
+
+/// What the leader has found out about one incarnation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attendance {
+    pub area: String,
+    /// As the leader saw it. A summary or a start that has come since overrules the finding.
+    pub pulse: Pulse,
+    pub is_silent: bool,
+    pub has_standby: bool,
+}
+
+/// Changes with each start, withdrawal and summary of an area.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub incarnation: u64,
+    pub counter: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Presence {
+    /// Its incarnation began with a [`Claim`].
+    pub is_claimed: bool,
+    /// When it was found silent.
+    pub silent_since: Option<Timestamp>,
+    /// Another copy is waiting to take over.
+    pub has_standby: bool,
+}
+
+pub(crate) const SILENT: &str = "no replica has heard from it for over a minute";
+
+impl Ledger {
+    /// The areas that have started, and may call.
+    pub fn roll(&self) -> impl Iterator<Item = (&String, Pulse, Presence)> {
+        let ids = self.areas.keys();
+        ids.filter_map(|id| Some((id, self.pulse(id)?, self.presence(id))))
+    }
+
+    pub fn pulse(&self, id: &str) -> Option<Pulse> {
+        let area = self.areas.get(id)?;
+        (area.incarnation > 0 && area.standing.may_call()).then_some(Pulse {
+            incarnation: area.incarnation,
+            counter: area.summary_counter,
+        })
+    }
+
+    pub(crate) fn presence(&self, id: &str) -> Presence {
+        let may_call = |_: &&Presence| self.areas[id].standing.may_call();
+        let presence = self.presences.get(id).filter(may_call);
+        presence.copied().unwrap_or_default()
+    }
+
+    /// What a gate would freeze now. Silence only covers a summary: an area that is heard again
+    /// withdraws it if its input has changed, as it would at any time.
+    pub(crate) fn basis(&self, id: &str) -> Basis {
+        match (self.areas[id].basis(), self.presence(id).silent_since) {
+            (basis @ Basis::Fallback(FallbackReason::Manual), _) | (basis, None) => basis,
+            (_, Some(_)) => Basis::Fallback(FallbackReason::Silent),
+        }
+    }
+
+    /// Refuses a claim that must wait until the active copy goes unheard.
+    ///
+    /// One that began with a plain start sends no heartbeats, so nothing could tell its calls from
+    /// the claimant's. It is displaced at once.
+    pub fn check_vacant(&self, Claim { start, succeeds }: &Claim) -> Result<(), Refusal> {
+        let is_held = self.areas.get(&start.area).is_some_and(|area| {
+            start.previous == area.incarnation && !succeeds.contains(&area.start_token)
+        });
+        require!(
+            !(is_held && self.presence(&start.area).is_claimed),
+            Active,
+            "another copy runs this area, as incarnation {}",
+            start.previous
+        );
+        Ok(())
+    }
+
+    pub(crate) fn claim(&mut self, claim: Claim, is_unheard: bool, step: &mut Step) -> Outcome {
+        if !is_unheard {
+            self.check_vacant(&claim)?;
+        }
+        let id = claim.start.area.clone();
+        let reply = self.start(claim.start, step)?;
+        if reply == Reply::Done {
+            self.presences.entry(id).or_default().is_claimed = true;
+        }
+        Ok(reply)
+    }
+
+    pub(crate) fn call_roll(&mut self, found: Vec<Attendance>, step: &mut Step) -> Outcome {
+        let before = step.revision;
+        for it in found {
+            if self.pulse(&it.area) == Some(it.pulse) {
+                self.set_silent(&it.area, it.is_silent, step)?;
+                self.set_standby(&it.area, it.has_standby, step)?;
+            }
+        }
+        Ok(match step.revision > before {
+            true => Reply::Done,
+            false => Reply::Repeat,
+        })
+    }
+
+    pub(crate) fn set_silent(
+        &mut self,
+        id: &str,
+        is_silent: bool,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        if self.presence(id).silent_since.is_some() != is_silent {
+            self.presences.entry(id.into()).or_default().silent_since =
+                is_silent.then_some(step.at);
+            let detail = if is_silent {
+                SILENT
+            } else {
+                "it is heard again"
+            };
+            (self.area_mut(id)?).tell(id, step, EventKind::Alarm, detail.into());
+        }
+        Ok(())
+    }
+
+    fn set_standby(&mut self, id: &str, has_standby: bool, step: &mut Step) -> Result<(), Refusal> {
+        if self.presence(id).has_standby != has_standby {
+            self.presences.entry(id.into()).or_default().has_standby = has_standby;
+            let detail = match has_standby {
+                true => "a second copy is waiting",
+                false => "the second copy has gone",
+            };
+            (self.area_mut(id)?).tell(id, step, EventKind::Upkeep, detail.into());
+        }
+        Ok(())
+    }
+}

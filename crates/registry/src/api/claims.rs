@@ -1,0 +1,62 @@
+//! The calls by which one copy of an area becomes the active one, and stays so.
+
+use std::time::Duration;
+
+use ledger::{Claim, Command, Ledger, Rule};
+use protocol::calls::{Done, Heartbeat};
+use protocol::{Error, Role};
+use tokio::time::{Instant, sleep};
+
+use super::Visit;
+use crate::Unavailable;
+use crate::barrier::PATIENCE;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+impl Visit<'_> {
+    /// A copy that has to wait asks every second, so that refusal stays out of the log.
+    pub async fn claim(self, claim: Claim) -> Result<Done, Error> {
+        self.check_is(&claim.start.area)?;
+        let look = |ledger: &Ledger| Ok(ledger.check_vacant(&claim));
+        let held = match self.peek(look) {
+            Ok(Ok(())) => None,
+            _ => self.read(look).await?.err(),
+        };
+        if let Some(refusal) = held.clone()
+            && !self.replica.leader.may_take_over(&claim.start).await?
+        {
+            return Err(refusal.into());
+        }
+        let claim = Command::Claim(claim, held.is_some());
+        self.propose(claim, None).await.map(|_| Done {})
+    }
+
+    /// It fails where the leader wouldn't come to hear of it, which sends the area elsewhere. But it
+    /// sits out an election, or the whole fleet would dial every replica.
+    pub async fn heartbeat(self, beat: Heartbeat) -> Result<Done, Error> {
+        self.check_is(&beat.area)?;
+        self.check_certificate()?;
+        let pulse = self.replica.peek(|ledger| ledger.pulse(&beat.area));
+        if pulse.is_some_and(|it| it.incarnation > beat.incarnation) {
+            let cause = "another process has started for this area";
+            return Err(Rule::Incarnation.refuse(cause).into());
+        }
+        (self.replica.leader.roll).hear(&beat.area, Some(beat.incarnation));
+        let arrived = Instant::now();
+        while !self.replica.node.is_in_touch() {
+            if arrived.elapsed() > PATIENCE {
+                return Err(Unavailable::no_leader().into());
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(Done {})
+    }
+
+    /// Any call will do for an area that began with a plain start.
+    pub fn note_call(self) {
+        let identity = &self.caller.identity;
+        if identity.role == Role::Area && self.check_certificate().is_ok() {
+            self.replica.leader.roll.hear(&identity.name, None);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Saving and reading the schedulers' input files.
+
+use futures::future::try_join_all;
+use ledger::{Command, Deliver, Delivered, Inputs, Record, Reply, Shelf};
+use protocol::calls::{DeliverInputs, Done, FileChange, ReadInputs};
+use protocol::{Error, Span};
+use summary::Digest;
+
+use super::Visit;
+use crate::consensus::Topic;
+use crate::payloads::Purpose;
+
+impl Visit<'_> {
+    pub async fn deliver_inputs(self, call: DeliverInputs) -> Result<Done, Error> {
+        let changes = call.changes.iter();
+        let deliver = Deliver {
+            previous: call.previous,
+            by: self.caller.identity.name.clone(),
+            changes: (changes.map(|(name, it)| (name.clone(), describe(it)))).collect(),
+        };
+        let command = Command::Deliver(deliver.clone());
+        command.check_size()?;
+        // The same file may come again in any cycle, so none is ever removed. Store none in vain.
+        if self.read(|it| Ok(it.inputs().admit(&deliver)?)).await? == Reply::Repeat {
+            return Ok(Done {});
+        }
+        let files = call.changes.into_values().filter_map(|it| it.content);
+        // No schedule is right without them, so they may use the disks' reserve as one does.
+        let stored = files.map(|file| self.replica.store_payload(file, Purpose::Schedule, None));
+        let stored = try_join_all(Vec::from_iter(stored)).await?;
+        self.propose(command, stored).await.map(|_| Done {})
+    }
+
+    pub async fn read_inputs(self, call: ReadInputs) -> Result<Inputs, Error> {
+        let wait_ms = call.version.map_or(call.wait_ms, |_| 0);
+        (self.wait(|_| Ok(()), Topic::Inputs, call.after, wait_ms)).await?;
+        let newest = self.peek(|ledger| Ok(ledger.inputs().clone()))?;
+        let Some(version) = call.version.filter(|&it| it != newest.version) else {
+            return Ok(newest);
+        };
+        let none = || Error::NotFound(format!("the inputs have no version {version}"));
+        if !(1..newest.version).contains(&version) {
+            return Err(none());
+        }
+        let found = self.list(Shelf::Inputs, Span::newest(1), |record| match record {
+            Record::Inputs { inputs, .. } if inputs.version == version => Some(inputs),
+            _ => None,
+        });
+        found.await?.pop().ok_or_else(none)
+    }
+}
+
+fn describe(change: &FileChange) -> Delivered {
+    Delivered {
+        digest: change.content.as_deref().map(Digest::of),
+        bytes: change.content.as_ref().map_or(0, |it| it.len() as u64),
+        dated: change.dated,
+    }
+}

@@ -1,0 +1,121 @@
+//! Finds out which areas are still there.
+//!
+//! Each replica notes the areas that call it. The leader collects those notes every second, and logs
+//! only what has changed, so a healthy fleet costs no writes.
+
+mod register;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledger::{Attendance, Start};
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::consensus::{Node, Raft};
+use crate::peers::{Peers, call};
+use crate::rule::{ReplicaId, is_majority};
+use register::Register;
+
+const ROUND: Duration = Duration::from_secs(1);
+/// A round that takes longer was held up, perhaps with the whole machine, so no more of it counts.
+const LONGEST_ROUND: Duration = Duration::from_secs(2);
+
+/// By area, the highest incarnation that sent a heartbeat, if any did.
+type Heard = BTreeMap<String, Option<u64>>;
+
+/// Takes a replica's notes for this leader.
+#[derive(Serialize, Deserialize)]
+pub struct Collect(pub ReplicaId);
+call!(Collect -> Option<Heard>, Control, 2);
+
+pub struct Roll {
+    node: Arc<Node>,
+    peers: Arc<Peers>,
+    heard: Mutex<Heard>,
+    /// Empty unless this replica leads.
+    register: Mutex<Register>,
+}
+
+impl Roll {
+    pub fn new(node: Arc<Node>, peers: Arc<Peers>) -> Self {
+        Self {
+            node,
+            peers,
+            heard: Mutex::default(),
+            register: Mutex::default(),
+        }
+    }
+
+    pub fn hear(&self, area: &str, incarnation: Option<u64>) {
+        let mut heard = lock(&self.heard);
+        match heard.get_mut(area) {
+            Some(highest) => *highest = incarnation.max(*highest),
+            None => _ = heard.insert(area.into(), incarnation),
+        }
+    }
+
+    /// `None` for any but its own leader. One that doesn't know that it has been replaced would
+    /// otherwise keep every note from its successor.
+    pub fn take_notes(&self, Collect(asker): Collect) -> Option<Heard> {
+        let metrics = self.node.raft().ok()?.server_metrics();
+        let is_leader = metrics.borrow_watched().current_leader == Some(asker);
+        is_leader.then(|| std::mem::take(&mut *lock(&self.heard)))
+    }
+
+    /// Notes that a second copy waits, and says whether the one before it has gone unheard.
+    pub fn may_take_over(&self, start: &Start) -> bool {
+        lock(&self.register).may_take_over(start)
+    }
+
+    /// Listens, while this replica leads, until the ledger is wrong about some areas.
+    pub async fn next_findings(&self, raft: &Raft) -> Vec<Attendance> {
+        let lead = || {
+            let metrics = raft.server_metrics().borrow_watched().clone();
+            (metrics.current_leader == Some(self.node.id)).then_some(metrics.vote)
+        };
+        loop {
+            let (began, led) = (Instant::now(), lead());
+            let listened = async { led.is_some() && self.collect().await };
+            let (listened, ()) = tokio::join!(listened, sleep(ROUND));
+            let mut register = lock(&self.register);
+            if led.is_none() || led != lead() {
+                *register = Register::default();
+            } else if listened && self.node.is_in_touch() {
+                let ledger = &self.node.machine.applied().state.ledger;
+                let found = register.advance(began.elapsed().min(LONGEST_ROUND), ledger);
+                if !found.is_empty() {
+                    return found;
+                }
+            }
+        }
+    }
+
+    /// Returns whether a majority answered. The others have stopped serving, or soon will.
+    async fn collect(&self) -> bool {
+        let Ok(membership) = self.node.membership() else {
+            return false;
+        };
+        let ask = async |id| {
+            let collect = Collect(self.node.id);
+            let heard = match id == self.node.id {
+                true => self.take_notes(collect)?,
+                false => self.peers.call(id, collect).await.ok()??,
+            };
+            lock(&self.register).hear(heard);
+            Some(id)
+        };
+        let members = Vec::from_iter(membership.nodes().map(|(&id, _)| id));
+        let answered = join_all(members.into_iter().map(ask)).await;
+        is_majority(membership.get_joint_config(), |id| {
+            answered.contains(&Some(id))
+        })
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

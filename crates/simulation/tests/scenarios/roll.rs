@@ -1,0 +1,151 @@
+//! Areas that go silent, and second copies of an area.
+
+use std::time::Duration;
+
+use flexgate_simulation::{Loss, World};
+use ledger::{AreaStatus, Claim, EventKind};
+use protocol::{Role, Span};
+use summary::FallbackReason::Silent;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::{LONG, REPLICAS, assert_clean, restart, world};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn status(world: &mut World, area: &'static str) -> AreaStatus {
+    let admin = world.admin();
+    let view = world.call(LONG, async move { admin.view(area).await });
+    view.unwrap().unwrap().status
+}
+
+/// A copy that claims the area as the real one does, and then only keeps it.
+fn second_copy(world: &mut World, area: &'static str) -> JoinHandle<()> {
+    let client = world.client(Role::Area, area);
+    world.spawn(async move {
+        loop {
+            let start = client.next_start(&client.view(area).await.unwrap());
+            let succeeds = Vec::new();
+            if let Ok(session) = client.claim(&Claim { start, succeeds }).await {
+                session.keep_claim().await;
+            }
+            sleep(SECOND).await;
+        }
+    })
+}
+
+#[test]
+fn an_unheard_area_is_on_fallback_under_any_leader_until_it_is_heard() {
+    let mut world = world(70, 3);
+    world.run_for(3 * SECOND);
+    world.set_paused("a4", true);
+    world.run_for(55 * SECOND);
+    let saved = status(&mut world, "a4").basis;
+    assert!(saved.version().is_some());
+    world.run_for(10 * SECOND);
+    assert_eq!(status(&mut world, "a4").troubles().count(), 1);
+    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    world.run_for(10 * SECOND);
+    let admin = world.admin();
+    let frozen = world.call(LONG, async move { admin.close(2).await });
+    let reasons = (frozen.unwrap().unwrap().areas.into_values()).map(|it| it.basis.reason());
+    assert_eq!(Vec::from_iter(reasons), [None, None, None, Some(Silent)]);
+    world.run_for(3 * SECOND);
+    world.set_paused("a4", false);
+    world.run_for(3 * SECOND);
+    assert_eq!(status(&mut world, "a4").silent_since, None);
+    assert_clean(world);
+}
+
+#[test]
+fn any_call_keeps_an_area_that_sends_no_heartbeats() {
+    let mut world = world(71, 3);
+    world.kill("a4", Loss::Process);
+    let area = world.client(Role::Area, "a4");
+    let poll = world.spawn(async move {
+        area.start("a4").await?;
+        area.watch("a4", area.view("a4").await?.revision).await
+    });
+    world.run_for(70 * SECOND);
+    assert_eq!(status(&mut world, "a4").silent_since, None);
+    poll.abort();
+    world.run_for(65 * SECOND);
+    assert_eq!(status(&mut world, "a4").basis.reason(), Some(Silent));
+}
+
+#[test]
+fn no_fault_of_the_replicas_silences_an_area_or_hands_it_over() {
+    type Fault = fn(&mut World, &str, &[&str]);
+    let faults: [Fault; 5] = [
+        |world, _, _| {
+            REPLICAS
+                .iter()
+                .for_each(|it| world.kill(it, Loss::Unsynced))
+        },
+        |world, _, _| REPLICAS.iter().for_each(|it| world.set_paused(it, true)),
+        |world, leader, _| world.set_paused(leader, true),
+        |world, leader, others| others.iter().for_each(|it| world.cut_link(it, leader)),
+        |world, _, others| {
+            for (one, other) in others[..2]
+                .iter()
+                .flat_map(|it| REPLICAS.map(|to| (it, to)))
+            {
+                world.cut_link(one, other);
+                world.cut_link(other, one);
+            }
+        },
+    ];
+    for (fault, seed) in faults.into_iter().zip(72..) {
+        let mut world = world(seed, 5);
+        let areas = ["a1", "a2", "a3", "a4"];
+        let _copies = areas.map(|area| second_copy(&mut world, area));
+        world.run_for(3 * SECOND);
+        let leader = world.leader().unwrap();
+        let others = Vec::from_iter(REPLICAS.into_iter().filter(|&it| it != leader));
+        fault(&mut world, &leader, &others);
+        world.run_for(70 * SECOND);
+        world.mend_links();
+        for replica in REPLICAS {
+            world.set_paused(replica, false);
+            world.start(replica);
+        }
+        world.run_for(LONG);
+        for area in areas {
+            let status = status(&mut world, area);
+            assert_eq!(
+                (status.incarnation, status.has_standby),
+                (1, true),
+                "{seed}"
+            );
+            let admin = world.admin();
+            let events = world.call(
+                LONG,
+                async move { admin.timeline(Some(area), Span::ALL).await },
+            );
+            let mut alarms = events.unwrap().unwrap();
+            alarms.retain(|it| it.kind == EventKind::Alarm && it.detail.contains("heard"));
+            assert_eq!(alarms, [], "{seed}");
+        }
+    }
+}
+
+#[test]
+fn a_restart_is_at_once_and_a_second_copy_waits_for_a_death() {
+    let mut world = world(77, 3);
+    let copy = second_copy(&mut world, "a4");
+    restart(&mut world, &["a4"], Loss::Unsynced);
+    world.run_for(SECOND);
+    assert_eq!(status(&mut world, "a4").incarnation, 2);
+    world.run_for(LONG);
+    assert!(status(&mut world, "a4").basis.version().is_some());
+
+    world.kill("a4", Loss::Unsynced);
+    world.run_for(11 * SECOND);
+    assert_eq!(status(&mut world, "a4").incarnation, 3);
+    world.start("a4");
+    world.run_for(LONG);
+    let waiting = status(&mut world, "a4");
+    assert_eq!((waiting.incarnation, waiting.has_standby), (3, true));
+    copy.abort();
+    assert_clean(world);
+}
