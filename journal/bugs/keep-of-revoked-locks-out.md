@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Nothing looked at whether the one to keep still worked.
 - **Fix:** The registry refuses an order that keeps a revoked serial number, and the command gives that order first. A certificate that was revoked only by its date, because the authority's folder had no record of it, is not noticed.
 - **Cost:** A revocation begins up to a second later.
-- **Test:** `keeping_a_revoked_certificate_revokes_no_other` in `crates/flexgate/tests/replicas.rs`, seen to fail without the fix.
+- **Test:** `keeping_a_revoked_certificate_revokes_no_other` in `crates/flexgate/tests/replicas/main.rs`, seen to fail without the fix.

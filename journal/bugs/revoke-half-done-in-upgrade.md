@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** It put the area on fallback only after `RevokeAll`, which old replicas don't know.
 - **Fix:** The area goes on fallback first. The command still fails against old replicas, since they can't revoke what the `ca` folder has no record of.
 - **Cost:** None.
-- **Test:** `a_revoked_area_is_on_fallback_before_its_unrecorded_certificates_are_revoked` in `crates/flexgate/tests/replicas.rs` checks the order, and was not run without the fix. The tester's script needs an old program. It showed the bug, and now holds.
+- **Test:** `a_revoked_area_is_on_fallback_before_its_unrecorded_certificates_are_revoked` in `crates/flexgate/tests/replicas/main.rs` checks the order, and was not run without the fix. The tester's script needs an old program. It showed the bug, and now holds.

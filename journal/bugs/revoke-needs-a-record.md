@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The fix of `revoke-misses-certificate` still asked the folder's list before it revoked.
 - **Fix:** It always revokes. If the folder doesn't know the name, it then fails and says so, since the name may be misspelt. `--keep` checks the authority's signature, and not its list.
 - **Cost:** None.
-- **Test:** `a_certificate_that_the_authority_has_no_record_of_is_revoked_or_kept` in `crates/flexgate/tests/replicas.rs`, seen to fail without the fix.
+- **Test:** `a_certificate_that_the_authority_has_no_record_of_is_revoked_or_kept` in `crates/flexgate/tests/replicas/main.rs`, seen to fail without the fix.

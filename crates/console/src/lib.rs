@@ -75,6 +75,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         charts: Default::default(),
         now: Default::default(),
     };
+    tokio::spawn(console.client.clone().keep_in_touch());
     let api = Router::new()
         .route("/api/now", get(now::show))
         .route("/api/area", get(area::show))

@@ -10,6 +10,8 @@ pub mod clock;
 mod error;
 mod grpc;
 mod identity;
+mod membership;
+mod memo;
 pub mod metrics;
 pub mod pki;
 mod revoked;
@@ -23,6 +25,7 @@ pub use client::{Client, Connection, History, Session, Survey};
 pub use error::Error;
 pub use grpc::{Grpc, Resolver, Trunk, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};
+pub use membership::Membership;
 pub use revoked::Revoked;
 pub use transport::{Admission, Flow, Handler, Transport};
 

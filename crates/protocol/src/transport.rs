@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use jiff::Timestamp;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Caller, Error};
+use crate::{Caller, Error, Membership};
 
 /// Makes one attempt at a call. It may hang; dropping the future abandons the attempt.
 pub trait Transport: Send + Sync + 'static {
@@ -20,6 +20,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// What has crossed the connection to `address`, if there is one.
     fn flow(&self, _address: &str) -> Option<Flow> {
+        None
+    }
+
+    /// An address for each of the cluster's members, if this transport follows them.
+    fn members(&self) -> Option<Vec<String>> {
         None
     }
 }
@@ -48,6 +53,11 @@ pub trait Handler: Send + Sync + 'static {
     /// Such a caller is denied every call, and keeps no connection.
     fn has_revoked(&self, _caller: &Caller) -> bool {
         false
+    }
+
+    /// A caller that has seen a later one is turned away.
+    fn membership(&self) -> Option<Membership> {
+        None
     }
 
     /// Decides on a call before its body is read.

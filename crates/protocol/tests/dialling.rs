@@ -156,6 +156,23 @@ async fn the_last_answer_stands_in_for_a_name_server_that_hangs() {
     assert_eq!(echo(&client, NAME, 3).await, Ok(3));
 }
 
+#[tokio::test]
+async fn a_known_address_outlasts_a_restart_while_the_name_server_is_dead() {
+    let site = Site::new().await;
+    let address = site.address;
+    let before = site.client(Arc::new(move |_| Ok(vec![address])));
+    assert_eq!(echo(&before, NAME, 3).await, Ok(3));
+    let restart = || site.client(Arc::new(|_| Err(std::io::Error::other("no name server"))));
+    // The address is saved in the background.
+    let reached = async {
+        while echo(&restart(), NAME, 3).await != Ok(3) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(LONG, reached).await.unwrap();
+    assert!(echo(&restart(), "other.test:1", 3).await.is_err());
+}
+
 /// Passes on the first `limit` bytes from each caller, with a pause after each 16 kB.
 async fn relay(listener: TcpListener, to: SocketAddr, limit: usize, pause: Duration) {
     while let Ok((near, _)) = listener.accept().await {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use disk::{Disk, Format, offload};
@@ -33,6 +34,7 @@ pub struct Landmark {
     latest: watch::Sender<Option<Mark>>,
     /// When the file was last seen to hold that. `None` if it has yet to be written.
     seen_at: Mutex<Option<Instant>>,
+    has_failed: AtomicBool,
 }
 
 impl Landmark {
@@ -47,12 +49,18 @@ impl Landmark {
             machine,
             latest: watch::Sender::new(saved),
             seen_at: Mutex::new(Some(Instant::now())),
+            has_failed: AtomicBool::default(),
         }
     }
 
     /// Every log that holds all that was acknowledged reaches this far.
     pub fn mark(&self) -> Option<Mark> {
         self.latest.borrow().clone()
+    }
+
+    /// Without the note, a rollback of the state folder could go unnoticed.
+    pub fn is_unwritable(&self) -> bool {
+        self.has_failed.load(Relaxed)
     }
 
     /// Makes sure of the note, and returns the entry that set the members whom it vouches for.
@@ -90,14 +98,18 @@ impl Landmark {
 
     /// Runs for ever. Keys may be mounted read-only, which must not stop a replica.
     pub async fn keep_up(&self) {
-        let mut has_failed = false;
         loop {
             let updated = self.update(CHECK_EVERY).await;
-            if let (Err(error), false) = (&updated, has_failed) {
+            let had_failed = self.has_failed.swap(updated.is_err(), Relaxed);
+            if let (Err(error), false) = (&updated, had_failed) {
                 tracing::warn!(%error, "can't write `landmark` in the identity folder, so this replica can't vouch for a change of members");
             }
-            has_failed = updated.is_err();
-            sleep(if has_failed { RETRY_EVERY } else { LOOK_EVERY }).await;
+            sleep(if updated.is_err() {
+                RETRY_EVERY
+            } else {
+                LOOK_EVERY
+            })
+            .await;
         }
     }
 }

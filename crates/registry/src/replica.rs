@@ -143,7 +143,7 @@ impl Replica {
         let replica = Self(Arc::new(Parts {
             containment: Containment::new(node.clone(), peers.clone(), fetcher.clone()),
             members: Members::new(&node, &peers, &leader, &repair, &landmark, &recovery),
-            vitals: Vitals::new(&node, &peers, &store, &repair),
+            vitals: Vitals::new(&node, &peers, &store, &repair, &landmark),
             id,
             revoked,
             peers,

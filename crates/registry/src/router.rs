@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use jiff::Timestamp;
-use protocol::{Admission, Caller, Error, Handler, Role};
+use protocol::{Admission, Caller, Error, Handler, Membership, Role};
 
 use crate::Replica;
 use crate::clock::Time;
@@ -32,6 +32,11 @@ impl<Clients> Front<Clients> {
 impl<Clients: Handler> Handler for Front<Clients> {
     fn has_revoked(&self, caller: &Caller) -> bool {
         self.replica.revoked.contains(caller)
+    }
+
+    /// One that is still starting has better reasons to give, and must take an override.
+    fn membership(&self) -> Option<Membership> {
+        (self.replica.has_joined()).then(|| self.replica.vitals.membership())
     }
 
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {

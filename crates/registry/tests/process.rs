@@ -83,7 +83,11 @@ async fn a_replica_is_healthy_only_once_formed_and_keeps_its_folder_to_itself() 
         "{unlisted}"
     );
     let members = vec![member(1)];
+    let obstacle = config.identity.0.join("landmark");
+    std::fs::create_dir(&obstacle).unwrap();
     admin.call(Form { members }).await.unwrap();
+    wait_for(metrics, "/health", "can't write `landmark`");
+    std::fs::remove_dir(obstacle).unwrap();
     wait_for(metrics, "/health", "200 OK");
     wait_for(metrics, "/metrics", "flexgate_registry_leading 1");
 

@@ -9,6 +9,7 @@ mod lists;
 mod members;
 mod reads;
 mod retry;
+mod roster;
 mod session;
 mod survey;
 mod vetting;
@@ -40,7 +41,7 @@ const SILENCE: Duration = Duration::from_secs(6);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Connection {
-    /// `HOST:PORT` of each replica. No other address is ever dialled.
+    /// `HOST:PORT` of each replica. Members that join later are dialled too.
     pub replicas: Vec<String>,
     pub identity: Credentials,
     /// A file to record calls in.

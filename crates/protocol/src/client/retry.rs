@@ -8,12 +8,14 @@
 //! On a narrow link the ping queues behind the client's own transfers, and an idle replica would
 //! always answer first. So a replica isn't silent while those are crossing.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
@@ -43,21 +45,22 @@ const TRANSFER_BYTES: u64 = 1400;
 const STALL: Duration = Duration::from_secs(2);
 /// Repeats a call that a live replica never answers. It doubles too, so any upload gets through.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(30);
+const LOOK_FOR_MEMBERS: Duration = Duration::from_millis(250);
 const BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Replicas {
     transport: Arc<dyn Transport>,
-    pub addresses: Vec<String>,
-    /// This client's own order of `addresses`, which spreads a fleet over the replicas.
-    order: Vec<usize>,
-    /// The position in `order` that calls go to.
-    home: AtomicUsize,
-    /// The position that a call last left for its silence. Other calls there needn't find that out.
-    left: watch::Sender<usize>,
-    /// For each position, when a transfer was last seen to hold up a ping.
-    crossing_at: Mutex<Vec<Option<Instant>>>,
+    pub configured: Vec<String>,
+    /// This client's own order of the addresses, which spreads a fleet over the replicas.
+    order: Mutex<Vec<String>>,
+    /// The address that calls go to.
+    home: Mutex<String>,
+    /// The address that a call last left for its silence. Other calls there needn't find that out.
+    left: watch::Sender<String>,
+    /// For each address, when a transfer was last seen to hold up a ping.
+    crossing_at: Mutex<HashMap<String, Instant>>,
     random: Mutex<StdRng>,
 }
 
@@ -72,17 +75,32 @@ impl Replicas {
     pub fn new(transport: Arc<dyn Transport>, addresses: Vec<String>, seed: u64) -> Self {
         assert!(!addresses.is_empty(), "a client needs a replica to call");
         let mut random = StdRng::seed_from_u64(seed);
-        let mut order: Vec<_> = (0..addresses.len()).collect();
+        let mut order = addresses.clone();
         order.shuffle(&mut random);
+        // An address that is listed twice must not close the ring early.
+        let mut listed = HashSet::new();
+        order.retain(|it| listed.insert(it.clone()));
         Self {
             transport,
-            crossing_at: Mutex::new(vec![None; addresses.len()]),
-            addresses,
-            order,
-            home: AtomicUsize::new(0),
+            crossing_at: Mutex::default(),
+            configured: addresses,
+            home: Mutex::new(order[0].clone()),
+            order: Mutex::new(order),
             left: watch::Sender::default(),
             random: Mutex::new(random),
         }
+    }
+
+    /// An address for each member, as far as they are known.
+    pub fn members(&self) -> Vec<String> {
+        (self.transport.members()).unwrap_or_else(|| self.configured.clone())
+    }
+
+    /// The configured addresses, and then those of any other members.
+    pub fn addresses(&self) -> Vec<String> {
+        let mut learnt = self.members();
+        learnt.retain(|it| !self.configured.contains(it));
+        [&self.configured[..], &learnt].concat()
     }
 
     pub fn random(&self) -> u64 {
@@ -102,7 +120,7 @@ impl Replicas {
         let attempts = async {
             let (mut failures, mut moves, mut warned) = (0, 0, Instant::now());
             loop {
-                let home = self.home.load(Relaxed);
+                let home = &self.home();
                 // The limit may cut this attempt short.
                 let before = std::mem::replace(&mut in_doubt, true);
                 let error = match self.attempt(home, method, body.clone(), moves).await {
@@ -112,7 +130,7 @@ impl Replicas {
                         return reply;
                     }
                     Err(next) => {
-                        self.move_home(home, next);
+                        self.move_home(home, &next);
                         moves += 1;
                         continue;
                     }
@@ -123,7 +141,7 @@ impl Replicas {
                     warned = Instant::now();
                 }
                 last = error;
-                self.move_home(home, home + 1);
+                self.move_home(home, &self.next_after(home));
                 sleep(self.backoff(failures)).await;
                 failures += 1;
             }
@@ -136,14 +154,14 @@ impl Replicas {
         Answer { reply, in_doubt }
     }
 
-    /// The replica's answer, or else the position to move to.
+    /// The replica's answer, or else the address to move to.
     async fn attempt(
         &self,
-        home: usize,
+        home: &str,
         method: &'static str,
         body: Bytes,
         moves: u32,
-    ) -> Result<Result<Bytes, Error>, usize> {
+    ) -> Result<Result<Bytes, Error>, String> {
         let stretch = 1 << moves.min(4);
         let ping_after = match method {
             Watch::METHOD => PING_POLL_AFTER,
@@ -161,20 +179,20 @@ impl Replicas {
         };
         tokio::select! {
             biased;
-            reply = self.transport.call(self.address(home), method, body) => Ok(reply),
+            reply = self.transport.call(home, method, body) => Ok(reply),
             next = self.find_better(home, ping_after, PATIENCE * stretch) => {
-                self.move_home(home, next);
-                self.left.send_replace(home);
+                self.move_home(home, &next);
+                self.left.send_replace(home.to_owned());
                 Err(next)
             }
-            () = has_been_left => Err(self.home.load(Relaxed)),
-            () = overdue => Err(home + 1),
+            () = has_been_left => Err(self.home()),
+            () = overdue => Err(self.next_after(home)),
         }
     }
 
     /// Waits until another replica says that it serves before the home replica does, though that
     /// one has a head start. A cluster that is slow all over therefore moves no one.
-    async fn find_better(&self, home: usize, every: Duration, head_start: Duration) -> usize {
+    async fn find_better(&self, home: &str, every: Duration, head_start: Duration) -> String {
         loop {
             sleep(every).await;
             let has_stopped = AtomicBool::new(false);
@@ -182,7 +200,7 @@ impl Replicas {
             let is_held_up = |before| !has_stopped.load(Relaxed) && self.is_crossing(home, before);
             let rival = async {
                 loop {
-                    let before = self.transport.flow(self.address(home));
+                    let before = self.transport.flow(home);
                     sleep(head_start).await;
                     if !is_held_up(before) {
                         let next = self.first_other_serving(home).await;
@@ -200,24 +218,36 @@ impl Replicas {
         }
     }
 
-    async fn first_other_serving(&self, home: usize) -> usize {
-        if self.order.len() == 1 {
-            return std::future::pending().await;
+    async fn first_other_serving(&self, home: &str) -> String {
+        loop {
+            let known = self.addresses();
+            let race = (0..)
+                .zip(self.others(home))
+                .map(|(turn, address)| async move {
+                    sleep(STAGGER * turn).await;
+                    self.until_serving(&address, PING_AFTER, || ()).await;
+                    address
+                });
+            let mut race = FuturesUnordered::from_iter(race);
+            tokio::select! {
+                biased;
+                Some(address) = race.next() => return address,
+                () = self.until_changed(&known) => {}
+            }
         }
-        let race = (1..self.order.len()).map(|step| {
-            Box::pin(async move {
-                sleep(STAGGER * (step as u32 - 1)).await;
-                self.until_serving(home + step, PING_AFTER, || ()).await;
-                home + step
-            })
-        });
-        select_all(race).await.0
     }
 
-    async fn until_serving(&self, position: usize, pause: Duration, note_stop: impl Fn()) {
+    /// Waits until the addresses are no longer `known`.
+    pub async fn until_changed(&self, known: &[String]) {
+        while self.addresses() == known {
+            sleep(LOOK_FOR_MEMBERS).await;
+        }
+    }
+
+    async fn until_serving(&self, address: &str, pause: Duration, note_stop: impl Fn()) {
         let mut limit = PING_LIMIT;
         loop {
-            match timeout(limit, self.call_at(self.address(position), Ping {})).await {
+            match timeout(limit, self.call_at(address, Ping {})).await {
                 Ok(Ok(Health { serving: true, .. })) => return,
                 Ok(answer) => {
                     _ = answer.inspect(|_| note_stop());
@@ -229,23 +259,46 @@ impl Replicas {
     }
 
     /// Whether a transfer has got on since `before`, or was lately seen to.
-    fn is_crossing(&self, position: usize, before: Option<Flow>) -> bool {
-        let flows = self.transport.flow(self.address(position)).zip(before);
-        let seen_at = &mut self.crossing_at.lock().expect("no holder panics")[position];
+    fn is_crossing(&self, address: &str, before: Option<Flow>) -> bool {
+        let flows = self.transport.flow(address).zip(before);
+        let mut seen_at = self.crossing_at.lock().expect("no holder panics");
         if flows.is_some_and(|(now, before)| now.progress_since(before) >= TRANSFER_BYTES) {
-            *seen_at = Some(Instant::now());
+            seen_at.insert(address.to_owned(), Instant::now());
         }
-        seen_at.is_some_and(|at| at.elapsed() < STALL)
+        seen_at.get(address).is_some_and(|at| at.elapsed() < STALL)
     }
 
-    fn address(&self, position: usize) -> &str {
-        &self.addresses[self.order[position % self.order.len()]]
+    fn home(&self) -> String {
+        self.home.lock().expect("no holder panics").clone()
+    }
+
+    /// The addresses to try after `home`, in order.
+    fn others(&self, home: &str) -> Vec<String> {
+        let addresses = self.addresses();
+        let mut order = self.order.lock().expect("no holder panics");
+        order.retain(|it| addresses.contains(it));
+        for address in addresses {
+            if !order.contains(&address) {
+                let place = self.random() as usize % (order.len() + 1);
+                order.insert(place, address);
+            }
+        }
+        let (before, after) = order.split_at(order.iter().position(|it| it == home).unwrap_or(0));
+        let others = after.iter().chain(before).filter(|it| *it != home);
+        others.cloned().collect()
+    }
+
+    fn next_after(&self, home: &str) -> String {
+        let next = self.others(home).into_iter().next();
+        next.unwrap_or_else(|| home.to_owned())
     }
 
     /// Concurrent calls that fail together move the client once.
-    fn move_home(&self, from: usize, to: usize) {
-        let to = to % self.order.len();
-        self.home.compare_exchange(from, to, Relaxed, Relaxed).ok();
+    fn move_home(&self, from: &str, to: &str) {
+        let mut home = self.home.lock().expect("no holder panics");
+        if *home == from {
+            *home = to.to_owned();
+        }
     }
 
     fn backoff(&self, failures: u32) -> Duration {

@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use crate::calls::Ping;
 use crate::{Client, Error, Health};
 
-/// Each configured replica's address, with its answer.
+/// Each known replica's address, with its answer.
 #[derive(Clone, Debug)]
 pub struct Survey(pub Vec<(String, Result<Health, Error>)>);
 
@@ -19,20 +19,21 @@ impl Client {
     /// A replica counts a scheduler as alive for 1.5 s after its ping, so a scheduler's heartbeat
     /// is a survey about twice a second.
     pub async fn survey(&self, limit: Duration) -> Survey {
-        Survey(join_all(self.pings(limit)).await)
+        let pings = self.addresses().into_iter().map(|at| self.ping(at, limit));
+        Survey(join_all(pings).await)
     }
 
-    /// The calls of a survey, for a caller that may not need every answer.
+    /// A ping of each member, for a caller that may not need every answer.
     pub fn pings(
         &self,
         limit: Duration,
     ) -> impl Iterator<Item = impl Future<Output = (String, Result<Health, Error>)>> {
-        let addresses = self.replicas.addresses.iter().cloned();
-        addresses.map(move |address| async move {
-            let client = self.giving_up_after(limit);
-            let health = client.call_at(&address, Ping {}).await;
-            (address, health)
-        })
+        (self.members().into_iter()).map(move |at| self.ping(at, limit))
+    }
+
+    async fn ping(&self, address: String, limit: Duration) -> (String, Result<Health, Error>) {
+        let health = self.giving_up_after(limit).call_at(&address, Ping {}).await;
+        (address, health)
     }
 }
 

@@ -1,9 +1,10 @@
-//! Keeps a client away from replicas whose certificates are revoked.
+//! Keeps a client with the cluster's present members, and away from revoked replicas.
 //!
 //! A thief would hide its own revocation, so the client asks the other replicas too: a majority
-//! before its first call, and then all of them again and again. It believes only what the authority has signed.
+//! before its first call, and then all of them again and again. It believes only what the authority
+//! has signed. It then asks those that it trusts who the members are.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,9 +13,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout};
 
+use super::roster::Roster;
 use super::{Connection, SILENCE};
-use crate::calls::{Call, ListRevocations, Message, Revocations};
-use crate::{Credentials, Error, Flow, Grpc, Revoked, Transport, pki};
+use crate::calls::{Call, ListRevocations, Message, Ping, Revocations};
+use crate::memo::Memo;
+use crate::{Credentials, Error, Flow, Grpc, Health, Membership, Revoked, Transport, pki};
 
 /// A client that can reach only one replica must still be able to use it.
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(1);
@@ -22,50 +25,85 @@ const ASK_EVERY: Duration = Duration::from_secs(25);
 /// After an idle spell this long, a call waits for the answers, as the first does.
 const STALE_AFTER: Duration = Duration::from_secs(50);
 
+/// Ready once a majority has answered, or has been waited for.
 type Enquiry = Shared<BoxFuture<'static, ()>>;
 
-/// A transport that learns of revocations for as long as it is used.
+/// A transport that learns of revocations and members for as long as it is used.
 pub struct Vetted {
     grpc: Grpc,
     enquirer: Arc<Enquirer>,
     /// When the replicas were last asked, and the last enquiry that calls must wait for.
     asked: Mutex<Option<(Instant, Enquiry)>>,
+    /// The last news of other members that set off an enquiry.
+    rumour: Mutex<Membership>,
 }
 
 struct Enquirer {
-    addresses: Vec<String>,
     credentials: Credentials,
     revoked: Revoked,
+    roster: Mutex<Roster>,
+    memo: Memo,
 }
+
+/// A replica that has told of its revocations, and the connection to it.
+struct Contact {
+    address: String,
+    grpc: Grpc,
+}
+
+type Contacting = Shared<BoxFuture<'static, Option<Arc<Contact>>>>;
 
 impl Vetted {
     pub fn new(connection: &Connection) -> anyhow::Result<Self> {
+        let memo = Memo::new(&connection.identity, "members-1");
         let enquirer = Enquirer {
-            addresses: connection.replicas.clone(),
             credentials: connection.identity.clone(),
             revoked: Revoked::default(),
+            roster: Mutex::new(Roster::resume(&connection.replicas, memo.read())),
+            memo,
         };
         Ok(Self {
             grpc: Grpc::new(&connection.identity, SILENCE)?.refusing(enquirer.revoked.clone()),
             enquirer: Arc::new(enquirer),
             asked: Mutex::default(),
+            rumour: Mutex::default(),
         })
     }
 
     fn ask_if_due(&self) -> Enquiry {
         let asked = &mut *self.asked.lock().expect("no holder panics");
-        let enquire = || {
-            let enquiry = self.enquirer.clone().ask_majority().boxed().shared();
-            tokio::spawn(enquiry.clone());
-            enquiry
-        };
         asked.take_if(|(at, _)| at.elapsed() >= STALE_AFTER);
-        let (at, awaited) = asked.get_or_insert_with(|| (Instant::now(), enquire()));
+        let (at, awaited) = asked.get_or_insert_with(|| (Instant::now(), self.enquire()));
         if at.elapsed() >= ASK_EVERY {
             *at = Instant::now();
-            drop(enquire());
+            drop(self.enquire());
         }
         awaited.clone()
+    }
+
+    /// Members can be replaced faster than enquiries fall due, and any ping shows that.
+    fn ask_if_changed(&self, health: &Health) {
+        let theirs = Membership::of(health);
+        if health.serving && theirs != self.enquirer.roster().seen {
+            let rumour = &mut *self.rumour.lock().expect("no holder panics");
+            if std::mem::replace(rumour, theirs) != theirs {
+                drop(self.enquire());
+            }
+        }
+    }
+
+    fn enquire(&self) -> Enquiry {
+        let own = self.enquirer.clone();
+        let addresses = own.roster().addresses().into_iter();
+        let contacts = Vec::from_iter(addresses.map(|address| {
+            let contact = tokio::spawn(timeout(ASK_EVERY, own.clone().contact(address)));
+            contact.map(|it| it.ok()?.ok()?.ok()).boxed().shared()
+        }));
+        let majority = own.clone().until_majority(contacts.clone());
+        let enquiry = timeout(MAJORITY_PATIENCE, majority).map(drop);
+        let enquiry = enquiry.boxed().shared();
+        tokio::spawn(enquiry.clone().then(|()| own.ask_for_members(contacts)));
+        enquiry
     }
 }
 
@@ -78,35 +116,85 @@ impl Transport for Vetted {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
             self.ask_if_due().await;
-            self.grpc.call(address, method, request).await
+            let seen = self.enquirer.roster().seen;
+            let reply = (self.grpc.call_having_seen(seen, address, method, request)).await?;
+            if method == Ping::METHOD {
+                self.ask_if_changed(&Health::decode(reply.clone())?);
+            }
+            Ok(reply)
         })
     }
 
     fn flow(&self, address: &str) -> Option<Flow> {
         self.grpc.flow(address)
     }
+
+    fn members(&self) -> Option<Vec<String>> {
+        Some(self.enquirer.roster().members.clone())
+    }
 }
 
 impl Enquirer {
-    /// The others' answers are still taken in after this returns.
-    async fn ask_majority(self: Arc<Self>) {
-        let count = self.addresses.len();
-        let enquiries = (0..count).map(|position| tokio::spawn(self.clone().ask(position)));
-        let answers = FuturesUnordered::from_iter(enquiries)
-            .filter(|asked| std::future::ready(matches!(asked, Ok(Ok(())))));
-        _ = timeout(MAJORITY_PATIENCE, answers.take(count / 2 + 1).count()).await;
+    fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().expect("no holder panics")
     }
 
     /// Uses a connection of its own, so that no replica has to keep one open for every client.
-    async fn ask(self: Arc<Self>, position: usize) -> anyhow::Result<()> {
+    async fn contact(self: Arc<Self>, address: String) -> anyhow::Result<Arc<Contact>> {
         let grpc = Grpc::new(&self.credentials, SILENCE)?;
-        let (address, request) = (&self.addresses[position], ListRevocations {}.encode());
-        let reply = grpc.call(address, ListRevocations::METHOD, request);
-        for notice in Revocations::decode(timeout(ASK_EVERY, reply).await??)?.notices {
+        let request = ListRevocations {}.encode();
+        let reply = grpc.call(&address, ListRevocations::METHOD, request);
+        for notice in Revocations::decode(reply.await?)?.notices {
             if let Err(error) = pki::read_notice(&self.credentials, &notice, &self.revoked) {
                 tracing::warn!(address, "a revocation is ignored: {error:#}");
             }
         }
-        Ok(())
+        let grpc = grpc.refusing(self.revoked.clone());
+        Ok(Arc::new(Contact { address, grpc }))
+    }
+
+    async fn until_majority(self: Arc<Self>, contacts: Vec<Contacting>) {
+        let (mut pending, mut reached) = (FuturesUnordered::from_iter(contacts), Vec::new());
+        while !self.roster().is_majority(reached.iter())
+            && let Some(contact) = pending.next().await
+        {
+            reached.extend(contact.map(|it| it.address.clone()));
+        }
+    }
+
+    /// Concludes from a majority's answers too, since a short command may not outlast the rest.
+    async fn ask_for_members(self: Arc<Self>, contacts: Vec<Contacting>) {
+        let ask = |contact: Contacting| async move {
+            let Contact { address, grpc } = &*contact.await?;
+            let reply = grpc.call(address, Ping::METHOD, Ping {}.encode());
+            let reply = timeout(ASK_EVERY, reply).await.ok()?;
+            Some((address.clone(), reply.and_then(Health::decode).ok()?))
+        };
+        let mut pending = FuturesUnordered::from_iter(contacts.into_iter().map(ask));
+        let (mut answers, mut had_majority) = (Vec::new(), false);
+        while let Some(answer) = pending.next().await {
+            answers.extend(answer);
+            let has_majority = self.roster().is_majority(answers.iter().map(|it| &it.0));
+            if pending.is_empty() || has_majority && !had_majority {
+                self.conclude(&answers);
+            }
+            had_majority = has_majority;
+        }
+    }
+
+    fn conclude(self: &Arc<Self>, answers: &[(String, Health)]) {
+        let mut roster = self.roster();
+        let before = roster.clone();
+        roster.learn(answers);
+        if *roster != before {
+            let own = self.clone();
+            tokio::task::spawn_blocking(move || own.memo.update(|saved| own.replace_in(saved)));
+        }
+    }
+
+    fn replace_in(&self, saved: &mut Vec<Roster>) {
+        let roster = self.roster().clone();
+        saved.retain(|it| !it.is_same_cluster(&roster));
+        saved.push(roster);
     }
 }

@@ -21,7 +21,7 @@ use super::names::{Names, Resolver};
 use super::socket::{Gauge, Socket, prepare};
 use super::tls::{Reloading, holder};
 use crate::pki::SERVER_NAME;
-use crate::{Caller, Credentials, Error, Flow, Revoked, Transport};
+use crate::{Caller, Credentials, Error, Flow, Membership, Revoked, Transport};
 
 /// A handshake that a cut swallowed never finishes, and one on a busy machine is merely slow. So
 /// another starts at this interval, and the earlier ones carry on.
@@ -43,6 +43,7 @@ pub trait Carrier: Clone + Send + Sync + 'static {
 
     fn call(
         self,
+        seen: Membership,
         method: &'static str,
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, Error>> + Send;
@@ -78,7 +79,7 @@ impl<C: Carrier> Dialler<C> {
     pub fn new(credentials: &Credentials, silence: Duration) -> Result<Self> {
         Ok(Self {
             tls: Reloading::new(credentials, |keys| keys.client(C::PROTOCOL))?,
-            names: Arc::default(),
+            names: Names::of(credentials),
             silence,
             revoked: Revoked::default(),
             dates: Arc::new(Dates::of(credentials)?),
@@ -99,7 +100,7 @@ impl<C: Carrier> Dialler<C> {
 
     /// Looks names up with this in place of the system's resolver.
     pub fn resolving(self, resolver: Resolver) -> Self {
-        let names = Arc::new(Names::new(resolver));
+        let names = Arc::new(self.names.resolving(resolver));
         Self { names, ..self }
     }
 
@@ -107,6 +108,36 @@ impl<C: Carrier> Dialler<C> {
     pub async fn holder(&self, address: &str) -> Result<Caller, Error> {
         let line = self.line(address, self.tls.current()).await;
         Ok(Caller::clone(&line.map_err(Error::Unavailable)?.holder))
+    }
+
+    /// One attempt, which a replica turns away if it has earlier members than `seen`.
+    pub(crate) async fn call_having_seen(
+        &self,
+        seen: Membership,
+        address: &str,
+        method: &'static str,
+        request: Bytes,
+    ) -> Result<Bytes, Error> {
+        let tls = self.tls.current();
+        let line = self.line(address, tls.clone());
+        let Line {
+            carrier, holder, ..
+        } = line.await.map_err(Error::Unavailable)?;
+        let serial = &holder.serial;
+        let trusted = || match self.revoked.shuns(&holder) {
+            true => Err(format!("{address} has the revoked certificate {serial}")),
+            false => Ok(()),
+        };
+        trusted().map_err(Error::Unavailable)?;
+        let reply = carrier.call(seen, method, request).await;
+        trusted().map_err(Error::Unknown)?;
+        reply.map_err(|error| match error {
+            // A poll can outlast its certificate, which is revoked after a rotation.
+            Error::Denied(cause) if !Arc::ptr_eq(&tls, &self.tls.current()) => {
+                Error::Unavailable(cause)
+            }
+            error => error,
+        })
     }
 
     fn line(&self, address: &str, tls: Arc<ClientConfig>) -> Dialling<C> {
@@ -146,28 +177,7 @@ impl<C: Carrier> Transport for Dialler<C> {
         method: &'static str,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
-        Box::pin(async move {
-            let tls = self.tls.current();
-            let line = self.line(address, tls.clone());
-            let Line {
-                carrier, holder, ..
-            } = line.await.map_err(Error::Unavailable)?;
-            let serial = &holder.serial;
-            let trusted = || match self.revoked.shuns(&holder) {
-                true => Err(format!("{address} has the revoked certificate {serial}")),
-                false => Ok(()),
-            };
-            trusted().map_err(Error::Unavailable)?;
-            let reply = carrier.call(method, request).await;
-            trusted().map_err(Error::Unknown)?;
-            reply.map_err(|error| match error {
-                // A poll can outlast its certificate, which is revoked after a rotation.
-                Error::Denied(cause) if !Arc::ptr_eq(&tls, &self.tls.current()) => {
-                    Error::Unavailable(cause)
-                }
-                error => error,
-            })
-        })
+        Box::pin(self.call_having_seen(Membership::default(), address, method, request))
     }
 
     fn flow(&self, address: &str) -> Option<Flow> {

@@ -15,7 +15,7 @@ use super::socket::Gauge;
 use super::status::from_status;
 use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW};
 use crate::calls::MAX_MESSAGE_BYTES;
-use crate::{Error, Flow};
+use crate::{Error, Flow, Membership};
 
 #[derive(Clone)]
 pub struct Http2(SendRequest<Body>);
@@ -45,13 +45,23 @@ impl Carrier for Http2 {
         self.0.is_closed()
     }
 
-    async fn call(mut self, method: &'static str, request: Bytes) -> Result<Bytes, Error> {
+    async fn call(
+        mut self,
+        seen: Membership,
+        method: &'static str,
+        request: Bytes,
+    ) -> Result<Bytes, Error> {
         let service = tower::service_fn(|request| self.0.send_request(request));
         let origin = Uri::from_static("https://registry.flexgate");
         let path = PathAndQuery::from_static(method);
+        let mut request = tonic::Request::new(request);
+        if seen != Membership::default() {
+            let seen = seen.to_string().parse().expect("digits and a dot");
+            request.metadata_mut().insert(Membership::HEADER, seen);
+        }
         let reply = tonic::client::Grpc::with_origin(service, origin)
             .max_decoding_message_size(MAX_MESSAGE_BYTES)
-            .unary(tonic::Request::new(request), path, Raw)
+            .unary(request, path, Raw)
             .await;
         reply.map(tonic::Response::into_inner).map_err(from_status)
     }

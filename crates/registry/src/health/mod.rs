@@ -9,9 +9,10 @@ use std::sync::Arc;
 use openraft::async_runtime::WatchReceiver;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use protocol::{Health, Member};
+use protocol::{Health, Member, Membership};
 
-use crate::consensus::{Node, addresses_of};
+use crate::consensus::{Node, addresses_of, position_of};
+use crate::landmark::Landmark;
 use crate::payloads::Repair;
 use crate::peers::Peers;
 use crate::store::Store;
@@ -86,6 +87,7 @@ pub struct Vitals {
     peers: Arc<Peers>,
     store: Arc<Store>,
     repair: Arc<Repair>,
+    landmark: Arc<Landmark>,
     pub endings: Arc<Endings>,
 }
 
@@ -95,13 +97,25 @@ impl Vitals {
         peers: &Arc<Peers>,
         store: &Arc<Store>,
         repair: &Arc<Repair>,
+        landmark: &Arc<Landmark>,
     ) -> Self {
         Self {
             node: node.clone(),
             peers: peers.clone(),
             store: store.clone(),
             repair: repair.clone(),
+            landmark: landmark.clone(),
             endings: Arc::default(),
+        }
+    }
+
+    /// Of what it has applied, so a client never remembers a change that wasn't committed.
+    pub fn membership(&self) -> Membership {
+        let applied = self.node.machine.applied();
+        let last = applied.last_log_id().map(position_of);
+        Membership {
+            era: last.map_or(0, |it| it.written_under.era()),
+            since: applied.members_set_by().map_or(0, |it| it.index),
         }
     }
 
@@ -113,7 +127,10 @@ impl Vitals {
         };
         let voters: BTreeSet<_> = voters.into_iter().flatten().collect();
         let shortfall = self.repair.shortfall();
+        let Membership { era, since } = self.membership();
         let mut health = Health {
+            era,
+            members_since: since,
             id: self.node.id,
             payloads_missing: shortfall.wanted + shortfall.lost,
             payloads_lost: shortfall.lost,
@@ -168,6 +185,10 @@ impl Vitals {
             Some("fetching payloads that it lacks")
         } else if self.store.is_down_to_reserve() {
             Some("the disk is nearly full, so summaries are refused")
+        } else if self.landmark.is_unwritable() {
+            Some(
+                "it can't write `landmark` in its identity folder, so a rollback could go unnoticed",
+            )
         } else {
             None
         }

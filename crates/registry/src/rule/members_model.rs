@@ -373,11 +373,11 @@ fn assert_needs_doubt(changes: Changes) {
     }));
 }
 
-/// The machines of a former cluster are then just as a power cut would have left them.
+/// The machines of a former cluster are then just as a power cut would have left them. So it is
+/// the clients that must refuse it.
 #[test]
-#[should_panic = "former-cluster-returns"]
-fn whole_machines_go_back_past_four_changes_without_a_fork() {
-    assert!(!forks(FOUR_CHANGES), "former-cluster-returns");
+fn replicas_alone_cannot_tell_that_whole_machines_went_back_past_four_changes() {
+    assert!(forks(FOUR_CHANGES));
 }
 
 #[test]

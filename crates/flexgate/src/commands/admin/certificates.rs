@@ -242,7 +242,8 @@ async fn shown_by_replicas(connection: &Connection) -> Result<Vec<Caller>> {
         let (grpc, address) = (&grpc, address.clone());
         tokio::time::timeout(PING_LIMIT, async move { grpc.holder(&address).await })
     };
-    let answers = join_all(connection.replicas.iter().map(ask)).await;
+    let addresses = protocol::Client::connect(connection)?.addresses();
+    let answers = join_all(addresses.iter().map(ask)).await;
     Ok(answers.into_iter().flatten().flatten().collect())
 }
 

@@ -173,6 +173,7 @@ async fn roll_call(client: &Client) -> Result<Vec<Member>> {
     let deadline = tokio::time::Instant::now() + STARTING;
     loop {
         let answers = client.survey(STARTING).await.0.into_iter();
+        let answers = answers.filter(|(address, _)| client.configured().contains(address));
         let members = answers.map(|(address, health)| {
             let silent = || format!("the replica at {address} must be running");
             let id = health.with_context(silent)?.id;

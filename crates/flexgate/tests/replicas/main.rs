@@ -1,5 +1,7 @@
 //! Replica processes on real disks: what a wiped one may do, and whom a revoked one may serve.
 
+mod members;
+
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -19,13 +21,15 @@ const LIMIT: Duration = Duration::from_secs(120);
 /// More than any disk has, so that no payload can be saved.
 const NO_ROOM_MB: u64 = 1 << 40;
 
+const MACHINES: usize = 6;
+
 struct Cluster {
     folder: TempDir,
     authority: Authority,
     members: Vec<Member>,
-    running: [Option<Process>; 3],
+    running: [Option<Process>; MACHINES],
     /// Keeps other tests off the replicas' ports while they are down.
-    _ports: [TcpSocket; 3],
+    ports: [TcpSocket; MACHINES],
 }
 
 struct Process(Child);
@@ -39,8 +43,12 @@ impl Drop for Process {
 
 impl Cluster {
     async fn formed() -> Self {
+        Self::formed_of(3).await
+    }
+
+    async fn formed_of(founders: usize) -> Self {
         let folder = TempDir::new().unwrap();
-        let ports = [(); 3].map(|()| {
+        let ports = [(); MACHINES].map(|()| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.set_reuseaddr(true).unwrap();
             socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
@@ -55,11 +63,11 @@ impl Cluster {
         let mut cluster = Self {
             authority: Authority::create(&folder.path().join("authority")).unwrap(),
             folder,
-            members: members.collect(),
+            members: members.take(founders).collect(),
             running: Default::default(),
-            _ports: ports,
+            ports,
         };
-        (0..3).for_each(|index| cluster.start(index, 1));
+        (0..founders).for_each(|index| cluster.start(index, 1));
         let (admin, members) = (cluster.client("admin:admin"), cluster.members.clone());
         admin.call(Form { members }).await.unwrap();
         let (start, settings) = (Timestamp::UNIX_EPOCH, Settings::default());
@@ -105,8 +113,12 @@ impl Cluster {
     }
 
     fn client(&self, identity: &str) -> Client {
+        self.client_of(identity, &self.members)
+    }
+
+    fn client_of(&self, identity: &str, listed: &[Member]) -> Client {
         let connection = Connection {
-            replicas: self.members.iter().map(|it| it.address.clone()).collect(),
+            replicas: listed.iter().map(|it| it.address.clone()).collect(),
             identity: self.keys(identity),
             history: None,
             sync_history: false,
