@@ -6,9 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use certificate::{Certified, Evidence};
+use certificate::Evidence;
 use disk::{Disk, Format, RealDisk};
-use grid::{AreaFiles, Conditions, Standing};
+use grid::{AreaFiles, Conditions};
+use recheck::{Options, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::{Digest, Summary};
@@ -136,7 +137,7 @@ pub(crate) fn refers_to(proof: &[u8], pack: &str) -> bool {
 
 /// Proves an archived summary again, from the inputs archived with it. Also gives the digest by
 /// which a schedule names it.
-pub fn reprove(file: &Path) -> anyhow::Result<(Certified, Standing, Digest)> {
+pub fn reprove_with(file: &Path, options: Options) -> anyhow::Result<(Verdict, Digest)> {
     let name = file.display().to_string();
     let bytes = fs::read(file).with_context(|| name.clone())?;
     let private = Private::decode(&name, &bytes)?;
@@ -156,11 +157,15 @@ pub fn reprove(file: &Path) -> anyhow::Result<(Certified, Standing, Digest)> {
         "{name}: its pages are damaged, or not those that it names"
     );
     let summary = Summary::decode(&origin.summary)?;
-    let edition = evidence.edition();
-    let (certified, standing) = origin
-        .files
-        .prove_stored(edition, &origin.conditions, |day| {
-            anyhow::Ok(certificate::check(day, summary.clone(), evidence.clone())?)
-        })?;
-    Ok((certified, standing, Digest::of(&origin.summary)))
+    let inputs = (&origin.files, &origin.conditions);
+    let verdict = recheck::prove(inputs, evidence.basis()?, (&summary, &evidence), options)?;
+    Ok((verdict, Digest::of(&origin.summary)))
+}
+
+/// The same for a proof that this build made, whose outer bound must be confirmed too.
+#[cfg(test)]
+pub fn reprove(file: &Path) -> anyhow::Result<(certificate::Certified, grid::Standing, Digest)> {
+    let (verdict, digest) = reprove_with(file, Options::default())?;
+    ensure!(verdict.outer == recheck::Outer::Confirmed, verdict.outer);
+    Ok((verdict.certified, verdict.standing, digest))
 }

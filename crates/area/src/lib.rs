@@ -24,7 +24,9 @@ use grid::Day;
 use ledger::AreaView;
 use protocol::{Client, Role};
 
-pub use archive::reprove;
+#[cfg(test)]
+use archive::reprove;
+pub use archive::reprove_with;
 pub use config::{Config, MaxAge, Tie};
 pub use enrolment::{first_fallback, limits, terms};
 pub use os::SOLVER_THREAD;

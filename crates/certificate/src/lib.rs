@@ -4,17 +4,17 @@
 //! limits. The [`Triangulation`] proves that those blends reach every point within the facets. The energy
 //! links prove that no series empties or overfills a store. Only the [`Checker`], which runs all
 //! three, can make a [`Certified`] summary, so a bug elsewhere can cost coverage but never safety.
+//! [`check`] makes one of a stored summary, and leaves the last word to the `verifier` crate.
 
 mod checker;
 mod decoder;
 mod devices;
 mod energy;
 mod evidence;
-mod exact;
+pub mod exact;
 mod failure;
 mod fallback;
 mod figures;
-mod first;
 mod flows;
 mod frame;
 pub mod outer;
@@ -43,7 +43,7 @@ pub use figures::Rates;
 pub use flows::{Breach, Case, Flows, LANES};
 pub use frame::{Frame, Leeway, Patterns};
 pub use packed::{Packed, Unpacked};
-pub use recheck::check;
+pub use recheck::{Hints, Method, Record, check, check_by, is_first_provers};
 pub use spool::Spool;
 pub use summary::polygon;
 pub use triangulation::{Cell, Corner, Edge, Facet, Planes, PoleView, Triangulation};
@@ -94,7 +94,7 @@ pub enum Rejected {
     #[error("the {0} was made for another checker")]
     Foreign(&'static str),
     #[error("the summary is not the one that its evidence proves: {0}")]
-    Differs(&'static str),
+    Differs(String),
 }
 
 impl Rejected {

@@ -4,6 +4,7 @@
 //! may move a bit of a result**, and none of this is shared with `certificate`.
 //! `docs/internals/first-prover.md` says where it applies.
 
+mod lanes;
 pub mod outer;
 pub mod physics;
 

@@ -2,6 +2,7 @@
 
 mod commands;
 mod config;
+mod proving;
 mod saved;
 
 use std::io::{IsTerminal, Write};

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use certificate::{Certified, Evidence};
-use grid::{AreaFiles, Conditions, Day, Edition, Standing};
+use grid::{AreaFiles, Conditions, Day, Edition};
+use recheck::{Options, Verdict};
 use summary::Summary;
 
 pub const SUMMARY: &str = "summary.json";
@@ -27,10 +28,11 @@ impl Folders {
         let (summary, evidence, conditions) = self.saved()?;
         let files = AreaFiles::read(&self.area)?;
         let day = files.day_as(Edition::Current, &conditions)?;
-        self.check_area(&day, &summary)?;
-        let is_same = |then: Day| day.asks_no_more_than(&then);
-        if evidence.edition() < Edition::Current
-            && !(files.day_as(evidence.edition(), &conditions)).is_ok_and(is_same)
+        recheck::check_area(&day, &summary)?;
+        let (basis, is_same) = (evidence.basis_for(&files)?, |then| {
+            day.asks_no_more_than(&then)
+        });
+        if basis != Edition::Current.into() && !files.day_of(&basis, &conditions).is_ok_and(is_same)
         {
             certificate::check(&day, summary.clone(), evidence.clone()).context(
                 "an earlier release made this summary, and read the area's files otherwise: \
@@ -40,13 +42,17 @@ impl Folders {
         Ok((day, summary, evidence))
     }
 
-    /// Proves the summary again, for the files as the release that made it read them.
-    pub fn prove(&self) -> anyhow::Result<(Certified, Standing)> {
+    /// Proves the summary again, for the day that the files meant to the release that made it.
+    pub fn prove(&self, options: Options) -> anyhow::Result<Verdict> {
         let (summary, evidence, conditions) = self.saved()?;
-        AreaFiles::read(&self.area)?.prove_stored(evidence.edition(), &conditions, |day| {
-            self.check_area(day, &summary)?;
-            Ok(certificate::check(day, summary.clone(), evidence.clone())?)
-        })
+        let files = AreaFiles::read(&self.area)?;
+        let basis = evidence.basis_for(&files)?;
+        Ok(recheck::prove(
+            (&files, &conditions),
+            basis,
+            (&summary, &evidence),
+            options,
+        )?)
     }
 
     fn saved(&self) -> anyhow::Result<(Summary, Evidence, Conditions)> {
@@ -57,29 +63,11 @@ impl Folders {
         let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
         Ok((summary, evidence, conditions))
     }
-
-    fn check_area(&self, day: &Day, summary: &Summary) -> anyhow::Result<()> {
-        ensure!(
-            day.area == summary.area,
-            "the summary is of area {:?}, but {} holds {:?}",
-            summary.area,
-            self.area.display(),
-            day.area
-        );
-        Ok(())
-    }
-}
-
-/// Warns of a proof that holds only as an earlier release read the files.
-pub fn warn_of(standing: Standing) {
-    if let Some(caveat) = standing.caveat() {
-        anstream::eprintln!("warning: {caveat}");
-    }
 }
 
 /// The evidence goes first, so that a new summary never stands without its proof.
-pub fn write(folder: &Path, certified: &Certified) -> anyhow::Result<()> {
-    let evidence = certified.evidence().to_bytes()?;
+pub fn write(folder: &Path, certified: &Certified, files: &AreaFiles) -> anyhow::Result<()> {
+    let evidence = certified.evidence().clone().read_from(files).to_bytes()?;
     let write = || {
         let disk = disk::RealDisk::open(folder)?;
         disk::replace(&disk, EVIDENCE, &evidence)?;

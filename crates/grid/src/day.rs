@@ -8,8 +8,8 @@ use serde::Serialize;
 
 use crate::circuit::Travel;
 use crate::{
-    Complex, Edition, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD,
-    PERIOD_HOURS, PowerFlow, Store,
+    Complex, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD, PERIOD_HOURS,
+    PowerFlow, Store,
 };
 
 /// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
@@ -17,8 +17,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Day {
     pub area: String,
-    /// How its files were read. It is no part of the digest.
-    pub edition: Edition,
+    /// Whether the limits on the exchange hold under forecast error. Before 0.3.0 they bound only the setpoint.
+    pub covers_drift: bool,
     pub start: Timestamp,
     pub periods: usize,
     /// The lowest and highest interface voltage. They are equal where the area states no band.

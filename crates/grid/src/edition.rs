@@ -1,10 +1,10 @@
 //! Which release's meaning an area's files are given.
 
 use crate::day::digest_of;
-use crate::{Area, AreaFiles, Conditions, Day, Kind};
+use crate::{Area, AreaFiles, Conditions, Day, Kind, StoredDay};
 
-/// A stored proof holds only for the day that its files meant when it was made, so the version of
-/// its evidence names an edition. The earlier ones serve only to prove such summaries again.
+/// A stored proof holds only for the day that its files meant when it was made. Evidence 4 to 6 doesn't
+/// hold that day, so each names an edition. Later evidence does, so there will be no further one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Edition {
     /// That of evidence 4, which passed over some equipment and limits.
@@ -21,7 +21,6 @@ pub enum Edition {
 /// earlier edition did, for its stored proofs. The readers know nothing else of editions.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Meaning {
-    pub edition: Edition,
     /// Limits on the exchange, on angles, of impedances and of shares, and whatever may hide others.
     pub stated_limits: bool,
     /// That the tap changers which feed an area hold its band.
@@ -49,7 +48,6 @@ impl Edition {
         let [second, third, now] =
             [Self::Second, Self::Third, Self::Current].map(|since| self >= since);
         Meaning {
-            edition: self,
             stated_limits: second,
             substations: second,
             loads_excuse_shares: self == Self::Second,
@@ -70,6 +68,20 @@ impl Default for Meaning {
     }
 }
 
+/// Where the day of a stored proof comes from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// The area's files, as this edition reads them.
+    Reading(Edition),
+    Day(StoredDay),
+}
+
+impl From<Edition> for Basis {
+    fn from(edition: Edition) -> Self {
+        Self::Reading(edition)
+    }
+}
+
 /// What a stored proof is worth today.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -83,40 +95,62 @@ pub enum Standing {
 impl AreaFiles {
     /// The day that the files mean under an edition.
     pub fn day_as(&self, edition: Edition, conditions: &Conditions) -> crate::Result<Day> {
-        Area::parse_as(self, edition.meaning())?.day(conditions)
+        let mut day = Area::parse_as(self, edition.meaning())?.day(conditions)?;
+        if edition < Edition::Third {
+            // Their outer bounds took each of the day's limits as necessary.
+            day.outer_limits.currents.clear();
+            day.outer_limits.exchange = day.exchange.clone();
+            day.covers_drift = false;
+        }
+        Ok(day)
     }
 
-    /// Runs `prove` on the day that the files meant under the proof's own `edition`, which alone
-    /// decides whether it holds. If they mean another day now, that one decides its standing.
+    /// The day that a proof was made for.
+    pub fn day_of(&self, basis: &Basis, conditions: &Conditions) -> crate::Result<Day> {
+        match basis {
+            Basis::Reading(edition) => self.day_as(*edition, conditions),
+            Basis::Day(stored) => stored.day(),
+        }
+    }
+
+    /// Runs `prove` on the day that a proof was made for, which alone decides whether it holds. If the
+    /// files mean another day now, that one decides its standing.
     pub fn prove_stored<T, E: From<crate::Error>>(
         &self,
-        edition: Edition,
+        basis: impl Into<Basis>,
         conditions: &Conditions,
         prove: impl Fn(&Day) -> Result<T, E>,
     ) -> Result<(T, Standing), E> {
-        let then = self.day_as(edition, conditions)?;
+        let basis = basis.into();
+        let then = self.day_of(&basis, conditions)?;
         let proved = prove(&then)?;
-        if edition == Edition::Current {
+        if basis == Edition::Current.into() {
             return Ok((proved, Standing::Current));
         }
-        let holds = |now: &Day| now.asks_no_more_than(&then) || prove(now).is_ok();
-        let standing = match self.day_as(Edition::Current, conditions).ok().filter(holds) {
-            Some(now) if edition < Edition::Third && now.has_cautious_limits() => {
-                Standing::Understated
-            }
-            Some(now) if edition == Edition::First && now.has_doubted_plants() => {
-                Standing::Understated
-            }
-            Some(_) => Standing::Current,
-            None => Standing::Outdated,
+        let Ok(now) = self.day_as(Edition::Current, conditions) else {
+            return Ok((proved, Standing::Outdated));
         };
-        Ok((proved, standing))
+        let Ok(again) = (!now.asks_no_more_than(&then))
+            .then(|| prove(&now))
+            .transpose()
+        else {
+            return Ok((proved, Standing::Outdated));
+        };
+        let is_understated = match basis {
+            Basis::Reading(Edition::First) => now.has_cautious_limits() || now.has_doubted_plants(),
+            Basis::Reading(Edition::Second) => now.has_cautious_limits(),
+            _ => false,
+        };
+        Ok(match is_understated {
+            true => (proved, Standing::Understated),
+            false => (again.unwrap_or(proved), Standing::Current),
+        })
     }
 }
 
 impl Day {
     /// Whether some limit stands in for a stated one, and asks more.
-    fn has_cautious_limits(&self) -> bool {
+    pub fn has_cautious_limits(&self) -> bool {
         !self.outer_limits.currents.is_empty()
             || self.outer_limits.exchange.ranges != self.exchange.ranges
     }
@@ -130,8 +164,8 @@ impl Day {
 
     /// Whether whatever was proved of an `earlier` edition's day holds for this one.
     pub fn asks_no_more_than(&self, earlier: &Self) -> bool {
-        if earlier.edition >= Edition::Third {
-            return self.substance() == earlier.substance() && self.wiring == earlier.wiring;
+        if earlier.covers_drift {
+            return self.stored() == earlier.stored();
         }
         // Before the third edition, limits on the exchange didn't hold under forecast error.
         let has_drift =

@@ -26,6 +26,7 @@ mod network;
 mod outer_limits;
 mod pandapower;
 mod store;
+mod stored;
 pub mod table;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -37,7 +38,7 @@ pub use area::{
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;
-pub use edition::{Edition, Standing};
+pub use edition::{Basis, Edition, Standing};
 pub use elements::{Elements, Identity, Reference};
 pub use error::{Error, Problem, Result};
 pub use exchange::ExchangeLimits;
@@ -47,6 +48,7 @@ pub use network::{Branch, Bus, Excess, Limit, Network, TwoPort};
 pub use outer_limits::OuterLimits;
 pub use pandapower::Import;
 pub use store::Store;
+pub use stored::StoredDay;
 pub use text::read_file;
 
 /// A voltage, current, admittance or power.

@@ -25,7 +25,7 @@ pub struct Store {
     #[serde(skip)]
     pub plan: Vec<f64>,
     /// The three series follow from these, the device and its profiles, so a digest can skip them.
-    limits: EnergyLimits,
+    pub(crate) limits: EnergyLimits,
 }
 
 /// The limits on a battery's charge, or on how far a charger is ahead of its plan.

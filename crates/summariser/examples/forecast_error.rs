@@ -3,9 +3,9 @@
 //!
 //! `cargo run --release -p flexgate-summariser --example forecast_error -- AREA...`
 
+use certificate::Certified;
 use certificate::physics::Prover;
 use certificate::polygon::Polygon;
-use certificate::{Certified, Checker};
 use dispatcher::{complete, verify};
 use flexgate_summariser::{Settings, WarmStart, summarise};
 use grid::{Area, Conditions, Day, ForecastError};
@@ -49,7 +49,7 @@ fn region(period: &summary::Period) -> Polygon {
 
 /// A period whose plan breaks a limit exports all that it can with the stores at rest, and doesn't count.
 fn curtailed(day: &Day, certified: &Certified) -> Result<f64, Box<dyn std::error::Error>> {
-    let (checker, summary) = (Checker::new(day)?, certified.summary());
+    let (checker, summary) = (bounder::checker(day)?, certified.summary());
     let mut prover = Prover::new(checker.model());
     let is_proved = |period: usize| {
         let figures = day.period(period);

@@ -5,7 +5,8 @@
 use std::error::Error;
 use std::time::Instant;
 
-use certificate::outer::{Bounder, Hint};
+use bounder::Bounder;
+use certificate::outer::Hint;
 use certificate::polygon::Polygon;
 use flexgate_summariser::{Settings, WarmStart, summarise};
 use grid::{Area, Complex, Conditions, Day, Limit};

@@ -49,7 +49,7 @@ impl<'a> Run<'a> {
         progress: &'a dyn Progress,
         warm: &mut WarmStart,
     ) -> Result<Self, Error> {
-        let mut checker = Checker::new(day)?.spooling_to(spool);
+        let mut checker = bounder::checker(day)?.spooling_to(spool);
         let meter = Arc::new(Meter::new(progress, day.periods));
         let mut model = reserves::model(&checker);
         firm::choose(&mut checker, &mut model, &meter, warm)?;
@@ -113,7 +113,7 @@ impl<'a> Run<'a> {
         if !firm::could_mend(refused, &refusal) {
             return Err(refusal);
         }
-        let mut checker = Checker::new(refused.day())?.spooling_to(refused.spool().clone());
+        let mut checker = bounder::checker(refused.day())?.spooling_to(refused.spool().clone());
         let mut model = reserves::model(&checker);
         firm::hold_all(&mut checker, &mut model);
         *warm = WarmStart::default();

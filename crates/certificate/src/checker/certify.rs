@@ -1,11 +1,12 @@
 //! Joins proven periods into a summary.
 
-use grid::Complex;
+use grid::{Complex, StoredDay};
 use summary::{Encoded, Facets, JsonFormat, Quality, Summary};
 
 use super::{Checker, FREE_NUDGE_MVA, ProvenPeriod};
 use crate::energy::{self, Accounts, Gains, Layout, Offer};
 use crate::polygon::{Polygon, dot};
+use crate::spool::Blob;
 use crate::{Certified, Evidence, Facet, Frame, Rejected, Triangulation};
 
 /// How far above the least `energy_use` of a period its bound may be.
@@ -18,19 +19,9 @@ impl Checker<'_> {
         quality: Quality,
         periods: &[ProvenPeriod],
     ) -> Result<Certified, Rejected> {
-        self.certify_with(quality, periods, None)
-    }
-
-    /// The same with the `claimed` links, if there are any.
-    pub(crate) fn certify_with(
-        &self,
-        quality: Quality,
-        periods: &[ProvenPeriod],
-        claimed: Option<Accounts>,
-    ) -> Result<Certified, Rejected> {
         let day = self.day;
         if periods.len() != day.periods {
-            return Err(Rejected::Differs("it covers other periods"));
+            return Err(Rejected::Differs("it covers other periods".into()));
         }
         for (index, proven) in periods.iter().enumerate() {
             if !self.proof_holds(index, proven)
@@ -45,10 +36,7 @@ impl Checker<'_> {
         }
         let frames: Vec<&Frame> = periods.iter().map(ProvenPeriod::frame).collect();
         let gains: Vec<&[Gains]> = periods.iter().map(|proven| &proven.gains[..]).collect();
-        let accounts = match claimed {
-            Some(accounts) => accounts.verify(day, &frames, &gains).map(|()| accounts)?,
-            None => Accounts::open(day, &frames)?.booking(day, frames[0], &gains),
-        };
+        let accounts = Accounts::open(day, &frames)?.booking(day, frames[0], &gains);
         let offers: Vec<Offer> = periods.iter().map(ProvenPeriod::offer).collect();
         let errors = energy::errors(&accounts, &offers).ok_or(Rejected::Overdrawn)?;
         let publish = |(index, (proven, error_mva))| {
@@ -66,12 +54,33 @@ impl Checker<'_> {
         let pages = periods.iter().map(|proven| proven.page.clone()).collect();
         let encoded = Encoded::new(&summary);
         let firm = periods.iter().map(ProvenPeriod::is_firm).collect();
-        let evidence = Evidence::new(day, encoded.digest(), frames[0], (pages, firm));
+        let evidence = Evidence::new(
+            day,
+            encoded.digest(),
+            frames[0],
+            (pages, firm),
+            self.store_day(periods),
+        );
         Ok(Certified {
             summary,
             encoded,
             evidence,
         })
+    }
+
+    /// A period that was carried from an earlier cycle lends its copy of the wiring, if that is the same.
+    fn store_day(&self, periods: &[ProvenPeriod]) -> [Blob; 2] {
+        let StoredDay([wiring, cycle]) = self.day.stored();
+        let newest = periods.iter().rev().find_map(|it| it.wiring.get());
+        let lent = newest.filter(|it| it.read().is_some_and(|bytes| *bytes == *wiring));
+        let wiring = lent.cloned().unwrap_or_else(|| {
+            let own = self.spool.put(wiring);
+            for period in periods {
+                period.wiring.get_or_init(|| own.clone());
+            }
+            own
+        });
+        [wiring, self.spool.put(cycle)]
     }
 
     fn publish(
@@ -81,23 +90,33 @@ impl Checker<'_> {
         layout: Layout,
         error_mva: f64,
     ) -> summary::Period {
-        let (mut facets, mut row) = (Facets::new(layout.width()), vec![0.0; layout.width()]);
-        for facet in proven.facets.iter().chain([&Facet::GROUND]) {
-            facet.write(&mut row, layout);
-            facets.push(&row, facet.bound);
-        }
-        energy::push_limits(&mut facets, layout);
         let plan = self.plans[index].exchange;
         summary::Period {
             start: self.day.time(index),
             plan: [plan.re, plan.im].map(|part| (part as f32).into()),
             columns: layout.names(),
-            facets,
+            facets: rows(&proven.facets, layout),
             outer: Facets::from_values(2, proven.outer.facets.concat()),
             error_mva: (error_mva as f32).next_up().into(),
-            tolerance_mva: Some(proven.nudge_mva - FREE_NUDGE_MVA).filter(|mva| *mva > 0.0),
+            tolerance_mva: tolerance_mva(proven.nudge_mva),
         }
     }
+}
+
+/// A period's facets as a summary has them, with the limits of its further columns.
+pub fn rows(own: &[Facet], layout: Layout) -> Facets {
+    let (mut facets, mut row) = (Facets::new(layout.width()), vec![0.0; layout.width()]);
+    for facet in own.iter().chain([&Facet::GROUND]) {
+        facet.write(&mut row, layout);
+        facets.push(&row, facet.bound);
+    }
+    energy::push_limits(&mut facets, layout);
+    facets
+}
+
+/// What a period with this largest nudge must declare.
+pub fn tolerance_mva(nudge_mva: f64) -> Option<f64> {
+    Some(nudge_mva - FREE_NUDGE_MVA).filter(|mva| *mva > 0.0)
 }
 
 impl ProvenPeriod {

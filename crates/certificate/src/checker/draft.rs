@@ -2,8 +2,9 @@
 
 use grid::Day;
 
+use crate::energy::Gains;
 use crate::outer::Hint;
-use crate::{MOST_POLES, Role, Witness};
+use crate::{Leeway, MOST_POLES, Role, Triangulation, Witness};
 
 /// One period's witnesses and how they join.
 #[derive(Clone, Debug)]
@@ -18,7 +19,7 @@ pub struct Draft {
 
 impl Draft {
     /// The slots of the centre and of every cell's corners, in order.
-    pub(super) fn used(&self) -> impl Iterator<Item = usize> {
+    pub(crate) fn used(&self) -> impl Iterator<Item = usize> {
         let mut is_used = [false; 256];
         for &slot in [&[0], self.triangles.as_flattened(), &self.poles]
             .into_iter()
@@ -29,7 +30,25 @@ impl Draft {
         (0..is_used.len()).filter(move |&slot| is_used[slot])
     }
 
-    pub(super) fn is_well_formed(&self, day: &Day) -> bool {
+    /// The largest of its witnesses'.
+    pub(crate) fn nudge_mva(&self) -> f64 {
+        let nudges = self.witnesses.iter().map(|it| it.nudge_mva().norm());
+        nudges.fold(0.0, f64::max)
+    }
+
+    /// Those of each pole, once it is pulled as in a triangulation.
+    pub(crate) fn gains(&self, leeway: &Leeway, triangulation: &Triangulation) -> Vec<Gains> {
+        let gains = |&pole: &u8| {
+            let Role::Pole(rates) = self.witnesses[usize::from(pole)].role else {
+                unreachable!("the draft is well formed");
+            };
+            let kept = 1.0 - triangulation.corner(pole).pull;
+            leeway.gains(rates).map(|side| side.map(|gain| gain * kept))
+        };
+        self.poles.iter().map(gains).collect()
+    }
+
+    pub(crate) fn is_well_formed(&self, day: &Day) -> bool {
         let role = |corner: &u8| Some(self.witnesses.get(usize::from(*corner))?.role);
         let is_whole = |witness: &Witness| {
             (1..=2).contains(&witness.ends.len())

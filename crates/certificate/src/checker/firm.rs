@@ -29,7 +29,7 @@ impl ProvenPeriod {
 }
 
 /// The plan stays as it is, so a firm period's may be beyond its plants' ranges.
-pub(super) fn figures(day: &Day, period: usize, is_firm: bool) -> Period {
+pub fn figures(day: &Day, period: usize, is_firm: bool) -> Period {
     let mut figures = day.period(period);
     if is_firm {
         for (index, device) in day.devices.iter().enumerate() {

@@ -1,9 +1,9 @@
 //! Cuts a period's set down to the limits on the exchange itself. A further facet only takes
 //! points away, so whatever was proved of the set still holds.
 
-use grid::{Edition, ExchangeLimits};
+use grid::ExchangeLimits;
 
-use super::{Checker, FREE_NUDGE_MVA, ProvenTriangulation};
+use super::{Checker, ProvenTriangulation, tolerance_mva};
 use crate::Facet;
 use crate::polygon::{Polygon, dot};
 
@@ -18,23 +18,31 @@ impl Checker<'_> {
 
     /// Some facets, and those that keep them within the limits on the exchange under forecast error.
     pub fn cut(&self, proven: &ProvenTriangulation, facets: &[Facet]) -> Vec<Facet> {
-        // Under the earlier editions, such a limit bound only the setpoint.
-        let room = match self.day.edition {
-            Edition::Third | Edition::Current => proven.drifts,
-            _ => Default::default(),
-        };
-        let tolerance_mva = (proven.nudge_mva() - FREE_NUDGE_MVA).max(0.0);
+        let (limits, tolerance_mva) = self.exchange_limits(proven);
         let mut facets = facets.to_vec();
         cut(
             &mut facets,
-            &self
-                .day
-                .exchange
-                .narrowed(room)
-                .narrowed(self.band_rooms[proven.period]),
+            &limits.narrowed(self.band_rooms[proven.period]),
             tolerance_mva,
         );
         facets
+    }
+
+    /// Whether some facets need no such cut to be safe.
+    pub(crate) fn keeps_exchange(&self, proven: &ProvenTriangulation, facets: &[Facet]) -> bool {
+        let ((limits, tolerance_mva), mut all) = (self.exchange_limits(proven), facets.to_vec());
+        cut(&mut all, &limits, tolerance_mva);
+        all.len() == facets.len()
+    }
+
+    /// What forecast error leaves of them, and the period's tolerance.
+    fn exchange_limits(&self, proven: &ProvenTriangulation) -> (ExchangeLimits, f64) {
+        let drifts = Some(proven.drifts).filter(|_| self.day.covers_drift);
+        let limits = self.day.exchange.narrowed(drifts.unwrap_or_default());
+        (
+            limits,
+            tolerance_mva(proven.draft.nudge_mva()).unwrap_or(0.0),
+        )
     }
 }
 

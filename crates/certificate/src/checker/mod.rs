@@ -5,31 +5,35 @@
 
 mod certify;
 mod draft;
-mod firm;
+pub(crate) mod firm;
 mod interface;
 mod outer;
+mod plan;
 mod stage;
 
-use grid::{Complex, Day, Edition};
+use std::sync::{Arc, OnceLock};
+
+use grid::Day;
 use summary::Digest;
 
 use crate::energy::Gains;
 use crate::evidence::Page;
-use crate::flows::{Flows, LANES};
-use crate::outer::{Bounder, Curbed, curbed};
+use crate::outer::{Bounds, CHARGE_NOISE, Curbed, curbed};
 use crate::packed::Packed;
 use crate::physics::Model;
 use crate::spool::Blob;
 use crate::{Facet, Frame, Rejected, Spool};
 pub use certify::least_use;
+pub(crate) use certify::{rows, tolerance_mva};
 pub use draft::Draft;
 use outer::Outer;
+pub(crate) use outer::hinted_outputs;
+pub use plan::Planned;
+pub(crate) use plan::{most_nudge_mva, plans};
 pub use stage::{ProvenTriangulation, Stage};
 
 /// A nudge up to this size, in MVA, fits within the 1 kVA by which any exchange may miss.
 pub const FREE_NUDGE_MVA: f64 = 8e-4;
-/// A tolerance may be this share of the largest planned exchange at most.
-const MOST_TOLERANCE: f64 = 0.01;
 
 /// A proven period. [`Checker::carry`] takes it to any period of any day that has the same inputs.
 #[derive(Clone, Debug)]
@@ -38,6 +42,8 @@ pub struct ProvenPeriod {
     frame: Frame,
     is_firm: bool,
     page: Blob,
+    /// The stored wiring of its day, if that was written while it was part of a summary.
+    wiring: Arc<OnceLock<Blob>>,
     facets: Vec<Facet>,
     outer: Outer,
     /// For each pole.
@@ -46,19 +52,11 @@ pub struct ProvenPeriod {
     nudge_mva: f64,
 }
 
-/// The plan's power flow at the middle of the band.
-#[derive(Clone, Copy, Debug)]
-pub struct Planned {
-    /// In MVA. Where the flow has no solution, it leaves out the losses.
-    pub exchange: Complex,
-    pub is_feasible: bool,
-}
-
 /// Checks claims about one day. Threads share it, each with a prover of its own.
 pub struct Checker<'a> {
     day: &'a Day,
     model: Model<'a>,
-    bounder: Bounder<'a>,
+    bounder: Box<dyn Bounds + 'a>,
     /// By period.
     curbed: Vec<Vec<Curbed>>,
     plans: Vec<Planned>,
@@ -77,12 +75,7 @@ impl ProvenPeriod {
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(day: &'a Day) -> Result<Self, Rejected> {
-        Self::of_edition(day, Edition::Current)
-    }
-
-    /// One that finds the proofs of an edition again.
-    pub(crate) fn of_edition(day: &'a Day, edition: Edition) -> Result<Self, Rejected> {
+    pub fn new(day: &'a Day, bounder: impl Bounds + 'a) -> Result<Self, Rejected> {
         let efficiencies: Vec<f64> = day.stores.iter().map(|store| store.efficiency).collect();
         let lasting = postcard::to_stdvec(&(
             &day.network,
@@ -94,39 +87,15 @@ impl<'a> Checker<'a> {
             efficiencies,
         ));
         let lasting = Digest::of(&lasting.expect("a vector accepts any bytes"));
-        let mut flows = Flows::new(day, day.middle_voltage());
-        let (mut plans, mut inputs) = (Vec::new(), Vec::new());
-        for first in (0..day.periods).step_by(LANES) {
-            let batch: Vec<_> = (first..day.periods.min(first + LANES))
-                .map(|at| day.period(at))
-                .collect();
-            inputs.extend(batch.iter().map(|period| fingerprint(lasting, period)));
-            let cases: Vec<_> = batch.iter().map(|it| (it, &it.plan[..])).collect();
-            for ((period, exchange), worst) in batch
-                .iter()
-                .zip(flows.solve(&cases))
-                .zip(flows.worst_limits())
-            {
-                let lossless = -period.fixed.iter().chain(&period.plan).sum::<Complex>();
-                plans.push(Planned {
-                    exchange: exchange.unwrap_or(lossless * day.network.base_mva),
-                    is_feasible: exchange.is_some() && worst.amount < 0.0,
-                });
-            }
-        }
-        let band_room = |period| match edition {
-            Edition::Third | Edition::Current => day.band_room(period),
-            _ => Default::default(),
-        };
-        let model = Model::of_edition(day, edition)?;
-        let bounder = Bounder::of_edition(day, edition)?;
+        let mut inputs = Vec::new();
+        let plans = plans(day, |period| inputs.push(fingerprint(lasting, period)));
         Ok(Self {
             day,
-            model,
-            bounder,
-            curbed: curbed(day, edition),
+            model: Model::new(day)?,
+            bounder: Box::new(bounder),
+            curbed: curbed(day, CHARGE_NOISE),
             plans,
-            band_rooms: (0..day.periods).map(band_room).collect(),
+            band_rooms: (0..day.periods).map(|it| day.band_room(it)).collect(),
             inputs,
             firm: vec![false; day.periods],
             spool: Spool::default(),
@@ -156,12 +125,7 @@ impl<'a> Checker<'a> {
 
     /// The largest nudge that a summary may have, in MVA: the free one, and the largest tolerance.
     pub fn most_nudge_mva(&self) -> f64 {
-        let peak = self
-            .plans
-            .iter()
-            .map(|plan| plan.exchange.norm())
-            .fold(0.0, f64::max);
-        FREE_NUDGE_MVA + MOST_TOLERANCE * peak
+        most_nudge_mva(&self.plans)
     }
 
     /// Whether the proof of an earlier period holds for this period too.
@@ -175,7 +139,7 @@ impl<'a> Checker<'a> {
         proven: ProvenTriangulation,
         facets: Vec<Facet>,
     ) -> Result<ProvenPeriod, Rejected> {
-        let (cut, nudge_mva) = (self.cut(&proven, &facets), proven.nudge_mva());
+        let (cut, nudge_mva) = (self.cut(&proven, &facets), proven.draft.nudge_mva());
         let ProvenTriangulation {
             period,
             figures,
@@ -202,7 +166,7 @@ impl<'a> Checker<'a> {
             unheld.as_ref().unwrap_or(&figures),
             (&draft.hints[..], &hinted[..]),
         );
-        let outer = self.outer(period, stated, hints, nudge_mva, &[]);
+        let outer = self.outer(period, stated, hints, nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
             proved_powers: proved_powers(self.day, &figures),
@@ -214,6 +178,7 @@ impl<'a> Checker<'a> {
         Ok(ProvenPeriod {
             inputs,
             page: page.store(&self.spool),
+            wiring: Arc::default(),
             frame: page.frame,
             is_firm,
             facets: cut,
@@ -225,7 +190,7 @@ impl<'a> Checker<'a> {
     }
 }
 
-fn proved_powers(day: &Day, figures: &grid::Period) -> Vec<f32> {
+pub(crate) fn proved_powers(day: &Day, figures: &grid::Period) -> Vec<f32> {
     let least = day.stores.iter().map(|it| &figures.p_min[it.device]);
     let powers = figures.p_max.iter().chain(least);
     powers.map(|&power| power as f32).collect()

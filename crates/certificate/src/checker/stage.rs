@@ -7,9 +7,9 @@ use num_complex::Complex32;
 use summary::Digest;
 
 use super::outer::hinted_outputs;
-use super::{Checker, Draft, proved_powers};
+use super::{Checker, Draft};
 use crate::energy::Gains;
-use crate::physics::{Proof, Prover, prefetch};
+use crate::physics::{Outputs, Proof, Prover, Unproven, prefetch};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Triangulation};
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
@@ -43,11 +43,6 @@ impl ProvenTriangulation {
     pub fn triangulation(&self) -> &Triangulation {
         &self.triangulation
     }
-
-    pub(super) fn nudge_mva(&self) -> f64 {
-        let nudges = self.draft.witnesses.iter().map(|it| it.nudge_mva().norm());
-        nudges.fold(0.0, f64::max)
-    }
 }
 
 impl<'a> Checker<'a> {
@@ -73,11 +68,6 @@ impl<'a> Stage<'a> {
         &self.figures
     }
 
-    /// Each device's most power, and then each store's least.
-    pub(crate) fn proved_powers(&self) -> Vec<f32> {
-        proved_powers(self.checker.day, &self.figures)
-    }
-
     pub fn leeway(&self) -> &Leeway<'a> {
         self.decoder.leeway()
     }
@@ -96,20 +86,21 @@ impl<'a> Stage<'a> {
         prover: &mut Prover,
         draft: Draft,
     ) -> Result<ProvenTriangulation, Rejected> {
-        self.prove_with(prover, draft, None)
-    }
-
-    /// The same, with the witnesses pulled by exactly the given `pulls`, if there are any.
-    pub(crate) fn prove_with(
-        &mut self,
-        prover: &mut Prover,
-        draft: Draft,
-        pulls: Option<&[f64]>,
-    ) -> Result<ProvenTriangulation, Rejected> {
-        let (day, period) = (self.checker.day, self.period);
         if !prover.is_for(&self.checker.model) {
             return Err(Rejected::Foreign("prover"));
         }
+        self.prove_by(draft, |figures, outputs, (faces, poles)| {
+            prover.prove(figures, outputs, faces, poles)
+        })
+    }
+
+    /// The same by any proof of the faces and the poles.
+    pub(crate) fn prove_by(
+        &mut self,
+        draft: Draft,
+        prove: impl FnOnce(&Period, Outputs, (&[[usize; 3]], &[usize])) -> Result<Proof, Unproven>,
+    ) -> Result<ProvenTriangulation, Rejected> {
+        let (day, period) = (self.checker.day, self.period);
         if !(draft.is_well_formed(day) && self.leeway().is_lawful()) {
             let cause = "its witnesses don't fit the area's devices";
             return Err(Rejected::period(period, cause));
@@ -128,22 +119,12 @@ impl<'a> Stage<'a> {
         let faces = draft.triangles.iter().map(|face| face.map(usize::from));
         let faces: Vec<[usize; 3]> = faces.collect();
         let poles: Vec<usize> = draft.poles.iter().map(|&pole| pole.into()).collect();
-        let proof = match pulls {
-            None => prover.prove(&self.figures, &mut outputs, &faces, &poles),
-            Some(pulls) => prover.confirm(&self.figures, &mut outputs, (&faces, &poles), pulls),
-        };
+        let proof = prove(&self.figures, &mut outputs, (&faces, &poles));
         let witness = |slot: usize| draft.witnesses.get(slot).cloned();
         let hinted = hinted_outputs(day, &mut self.decoder, &draft.hints, witness);
         let hinted = hinted.expect("the draft is well formed");
         let proof = proof.map_err(|cause| Rejected::period(period, cause))?;
         let triangulation = triangulation(&draft, &proof);
-        let gains = poles.iter().map(|&pole| {
-            let Role::Pole(rates) = draft.witnesses[pole].role else {
-                unreachable!("the draft is well formed");
-            };
-            let kept = 1.0 - triangulation.corners[pole].pull;
-            (self.leeway().gains(rates)).map(|side| side.map(|gain| gain * kept))
-        });
         Ok(ProvenTriangulation {
             period,
             figures: self.figures.clone(),
@@ -151,7 +132,7 @@ impl<'a> Stage<'a> {
             frame: self.frame.clone(),
             is_firm: self.checker.is_firm(period),
             drifts: proof.drifts,
-            gains: gains.collect(),
+            gains: draft.gains(self.leeway(), &triangulation),
             hinted,
             draft,
             triangulation,

@@ -105,20 +105,20 @@ impl Accounts {
                 && (0..gains.len()).all(|pole| is_within(pole, 0) && is_within(pole, 1))
         };
         let are_earned = self.entries.iter().zip(gains).all(is_earned);
-        are_earned.then_some(()).ok_or(WRONG_LINKS)
+        are_earned.then_some(()).ok_or_else(wrong_links)
     }
 
     /// The part of that check that depends on what the stores hold. Returns the classes' sizes.
     pub(super) fn keep_stores(&self, day: &Day, frames: &[&Frame]) -> Result<PerClass, Rejected> {
         let stores = Stores::new(day, frames)?;
         if (self.entries.len(), self.layout.classes) != (frames.len(), frames[0].patterns.len()) {
-            return Err(WRONG_LINKS);
+            return Err(wrong_links());
         }
         let sizes = stores.sizes;
         let needed = stores.needed_shares(&self.entries)?;
         let mut shares = (self.entries.as_flattened().iter()).zip(needed.as_flattened());
         let are_enough = shares.all(|(entry, needed)| entry.share >= *needed);
-        are_enough.then_some(sizes).ok_or(WRONG_LINKS)
+        are_enough.then_some(sizes).ok_or_else(wrong_links)
     }
 
     /// The largest share of the day's energy that a unit of a period's `energy_use` takes.
@@ -141,7 +141,9 @@ impl Accounts {
     }
 }
 
-const WRONG_LINKS: Rejected = Rejected::Differs("its links are not those that the stores need");
+fn wrong_links() -> Rejected {
+    Rejected::Differs("its links are not those that the stores need".into())
+}
 
 pub(super) fn sizes(day: &Day, classes: &Classes) -> PerClass {
     classes.sizes().map(|size| size * day.network.base_mva)
@@ -158,7 +160,9 @@ impl<'a> Stores<'a> {
                 .iter()
                 .any(|it| it.patterns != *patterns || it.play != frames[0].play)
         {
-            return Err(Rejected::Differs("its periods don't share their classes"));
+            return Err(Rejected::Differs(
+                "its periods don't share their classes".into(),
+            ));
         }
         let baselines: Vec<&[f64]> = frames.iter().map(|frame| &*frame.baseline).collect();
         Ok(Self {

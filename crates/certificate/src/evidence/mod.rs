@@ -5,7 +5,8 @@ mod fourth;
 use std::path::Path;
 use std::sync::Arc;
 
-use grid::{Day, Edition};
+use grid::{AreaFiles, Basis, Day, Edition, StoredDay};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use summary::Digest;
@@ -16,18 +17,22 @@ use crate::spool::{Blob, Saved};
 use crate::{Frame, Patterns, Rejected, Spool, Triangulation};
 
 const MAGIC: &[u8; 4] = b"FGEV";
-/// Each version that can be read, with the meaning that its release gave to an area's files.
-const VERSIONS: [(u8, Edition); 3] = [
+/// The version that is written.
+const VERSION: u8 = 7;
+/// The earlier ones hold no day, so each needs the meaning that its release gave to an area's files.
+const EDITIONS: [(u8, Edition); 3] = [
     (4, Edition::First),
     (5, Edition::Second),
-    (6, Edition::Current),
+    (6, Edition::Third),
 ];
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.
 #[derive(Clone, Debug)]
 pub struct Evidence {
-    edition: Edition,
+    day: Kept,
+    /// The digest of the files that its day was read from, if it was told.
+    files: Option<Digest>,
     pub(crate) summary: Digest,
     pub(crate) devices: Vec<(String, Option<usize>)>,
     /// `None` if its pages are of version 4, and each has its own.
@@ -39,7 +44,15 @@ pub struct Evidence {
     play: Arc<[f32]>,
 }
 
-/// From version 5 on, the patterns follow, and from version 6 on, the firm periods and the play.
+/// What it has of the day that it was proved for.
+#[derive(Clone, Debug)]
+enum Kept {
+    Edition(Edition),
+    /// The parts of a [`StoredDay`].
+    Day([Blob; 2]),
+}
+
+/// Each version adds to what follows: 5 the patterns, 6 the firm periods and the play, and 7 the day.
 type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
@@ -93,9 +106,11 @@ impl Evidence {
         summary: Digest,
         frame: &Frame,
         (pages, firm): (Vec<Blob>, Vec<bool>),
+        stored_day: [Blob; 2],
     ) -> Self {
         Self {
-            edition: Edition::Current,
+            day: Kept::Day(stored_day),
+            files: None,
             summary,
             devices: day
                 .devices
@@ -135,14 +150,46 @@ impl Evidence {
         self.firm.get(period) == Some(&true)
     }
 
-    /// How the release that made it read an area's files, and so by whose rules it is judged.
-    pub fn edition(&self) -> Edition {
-        self.edition
+    /// The day that it was proved for, or else how to read that from the area's files.
+    pub fn basis(&self) -> Result<Basis, Rejected> {
+        match &self.day {
+            Kept::Edition(edition) => Ok(Basis::Reading(*edition)),
+            Kept::Day(parts) => {
+                let [wiring, cycle] = parts.each_ref().map(|it| it.read().ok_or(DAMAGED));
+                Ok(Basis::Day(StoredDay([wiring?.into(), cycle?.into()])))
+            }
+        }
+    }
+
+    /// Notes which files its day was read from, where no archive keeps them beside it.
+    pub fn read_from(self, files: &AreaFiles) -> Self {
+        let files = Some(Digest(files.digest()));
+        Self { files, ..self }
+    }
+
+    /// Like [`Self::basis`], for files that may have been edited since it was [read from](Self::read_from)
+    /// them. Its own day says nothing of such files.
+    pub fn basis_for(&self, files: &AreaFiles) -> Result<Basis, Rejected> {
+        match self.day {
+            Kept::Day(_) if self.files != Some(Digest(files.digest())) => {
+                Ok(Edition::Current.into())
+            }
+            _ => self.basis(),
+        }
+    }
+
+    /// Its pages, and then its day.
+    fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        let day = match &self.day {
+            Kept::Day(parts) => &parts[..],
+            Kept::Edition(_) => &[],
+        };
+        self.pages.iter().chain(day)
     }
 
     /// Whether its proof held plants below their forecast, as that of version 4 did.
     pub fn is_held_firm(&self) -> bool {
-        self.edition == Edition::First
+        matches!(self.day, Kept::Edition(Edition::First))
     }
 
     /// Whether the day has the proof's devices, and as many periods.
@@ -183,17 +230,17 @@ impl Evidence {
 
     /// The spool files that its pages are in.
     pub fn files(&self) -> impl Iterator<Item = &Path> {
-        self.pages.iter().filter_map(Blob::file)
+        self.blobs().filter_map(Blob::file)
     }
 
     /// Whether every page can still be read.
     pub fn is_intact(&self) -> bool {
-        self.pages.iter().all(Blob::is_intact)
+        self.blobs().all(Blob::is_intact)
     }
 
     /// Each spooled page that can still be read: its file's name, its offset there, and its bytes.
     pub fn intact_pages(&self) -> impl Iterator<Item = (&str, u64, Vec<u8>)> {
-        self.pages.iter().filter_map(Blob::placed)
+        self.blobs().filter_map(Blob::placed)
     }
 
     /// The whole of it.
@@ -210,14 +257,21 @@ impl Evidence {
     fn encode(&self, save: fn(&Blob) -> Option<Saved>) -> Result<Vec<u8>, Rejected> {
         let pages: Option<_> = self.pages.iter().map(save).collect();
         let stored: Stored = (self.summary, self.devices.clone(), pages.ok_or(DAMAGED)?);
-        let version = VERSIONS.iter().find(|it| it.1 == self.edition);
-        let header = [&MAGIC[..], &[version.expect("each edition has one").0]].concat();
-        let bytes = match &self.patterns {
-            Some(patterns) if self.edition > Edition::Second => {
-                postcard::to_extend(&(stored, patterns, &self.firm, &self.play), header)
+        let header = |version: u8| [&MAGIC[..], &[version]].concat();
+        let (patterns, firm, play) = (
+            self.patterns.clone().unwrap_or_default(),
+            &self.firm,
+            &self.play,
+        );
+        let bytes = match &self.day {
+            Kept::Edition(Edition::First) => postcard::to_extend(&stored, header(4)),
+            Kept::Edition(Edition::Second) => postcard::to_extend(&(stored, patterns), header(5)),
+            Kept::Edition(_) => postcard::to_extend(&(stored, patterns, firm, play), header(6)),
+            Kept::Day(parts) => {
+                let [wiring, cycle] = parts.each_ref().map(|it| save(it).ok_or(DAMAGED));
+                let day = ([wiring?, cycle?], self.files);
+                postcard::to_extend(&(stored, patterns, firm, play, day), header(VERSION))
             }
-            Some(patterns) => postcard::to_extend(&(stored, patterns), header),
-            None => postcard::to_extend(&stored, header),
         };
         let mut bytes = bytes.expect("a vector accepts any bytes");
         bytes.extend(Digest::of(&bytes).0);
@@ -229,30 +283,45 @@ impl Evidence {
         let Some([version, body @ ..]) = bytes.strip_prefix(MAGIC) else {
             return Err(Rejected::Unreadable("it is another kind of file"));
         };
-        let Some(&(_, edition)) = VERSIONS.iter().find(|it| it.0 == *version) else {
+        let (version, mut rest) = (*version, body);
+        let edition = EDITIONS.iter().find(|it| it.0 == version);
+        if edition.is_none() && version != VERSION {
             return Err(Rejected::Unreadable("it needs another version of flexgate"));
-        };
-        let ((summary, devices, pages), rest): (Stored, _) = match bytes.split_last_chunk() {
-            Some((content, checksum)) if Digest::of(content).0 == *checksum => {
-                postcard::take_from_bytes(body).map_err(|_| DAMAGED)?
-            }
-            _ => return Err(DAMAGED),
-        };
-        let (patterns, (firm, play)) = match edition {
-            Edition::First => Ok((None, Default::default())),
-            Edition::Second => postcard::from_bytes(rest).map(|it| (Some(it), Default::default())),
-            _ => postcard::from_bytes(rest).map(|(it, rest)| (Some(it), rest)),
         }
-        .map_err(|_| DAMAGED)?;
-        let pages: Result<_, _> = pages.into_iter().map(|page| page.open(folder)).collect();
+        let is_whole = |(content, checksum): (&[u8], &_)| Digest::of(content).0 == *checksum;
+        if !bytes.split_last_chunk().is_some_and(is_whole) {
+            return Err(DAMAGED);
+        }
+        let open = |saved: Saved| saved.open(folder).map_err(Rejected::Unreadable);
+        let (summary, devices, pages): Stored = take(&mut rest)?;
+        let pages = pages.into_iter().map(open).collect::<Result<_, _>>()?;
+        let patterns = (version >= 5).then(|| take(&mut rest)).transpose()?;
+        let (firm, play) = (version >= 6)
+            .then(|| take(&mut rest))
+            .transpose()?
+            .unwrap_or_default();
+        let (day, files) = match edition {
+            Some(&(_, edition)) => (Kept::Edition(edition), None),
+            None => {
+                let ([wiring, cycle], files): ([Saved; 2], _) = take(&mut rest)?;
+                (Kept::Day([open(wiring)?, open(cycle)?]), files)
+            }
+        };
         Ok(Self {
-            edition,
+            day,
+            files,
             summary,
             devices,
             patterns,
             firm,
             play,
-            pages: pages.map_err(Rejected::Unreadable)?,
+            pages,
         })
     }
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Rejected> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| DAMAGED)?;
+    *bytes = rest;
+    Ok(value)
 }

@@ -1,60 +1,35 @@
-//! Proves an outer bound: no exchange that the area could carry in a period lies outside it.
-//!
-//! It holds whatever the `stores` lawfully did before.
-//! `docs/internals/outer-bound.md` has the theorem, whose steps the modules follow:
-//!
-//! | steps | module | |
-//! | --- | --- | --- |
-//! | 1 | `network` | The equations of each line, in a trunk and its laterals |
-//! | 2, 5 | `ceilings` | Each line's flow is enclosed, which bounds its losses and gives a loose polygon |
-//! | 3 | `bound` | Any prices then give a bound |
-//! | 4 | `polygon` | The bounds cut the polygon |
-//! | | `search` | Good prices follow from a [`Hint`]. Safety doesn't depend on them, but `check` must find them again |
+//! What a summary's outer bound is worked out from. The `bounder` crate does that, and no safety rests on it.
 
-mod bound;
-mod ceilings;
-mod network;
-mod polygon;
-mod problem;
-mod search;
 mod stores;
-#[cfg(test)]
-mod tests;
 
-use std::sync::{Mutex, OnceLock};
-
-use grid::lanes::fearless_simd::dispatch;
-use grid::lanes::{F32s, Level, level};
-use grid::{Complex, Day, Edition, Limit, Period};
+use grid::{Complex, Limit, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
-use crate::physics::Unproven;
 use crate::physics::disc::abs;
-use crate::polygon::{Polygon, dot};
-use network::Lines;
-use network::cycles::Loops;
-use polygon::{Curve, Side};
-use problem::Problem;
+pub use stores::{CHARGE_NOISE, Curbed, bounds_cover, curbed};
 
-use ceilings::totals::Rooted;
-use search::refine::Refiner;
-use search::{Search, aims};
-pub use stores::{CHARGE_NOISE, bounds_cover};
-pub(crate) use stores::{Curbed, curbed};
+/// Bounds all that one day's area could carry.
+pub trait Bounds: Send + Sync {
+    /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA. An exchange counts as carried if the
+    /// area comes within `tolerance_mva` of it.
+    fn bound(
+        &self,
+        period: &Period,
+        curbed: &[Curbed],
+        hints: &[Hinted],
+        tolerance_mva: f64,
+    ) -> Vec<[f64; 3]>;
+}
 
-const LANES: usize = F32s::LANES;
-/// The laterals' share of the losses. It adds 0.01% of the diameter to an ordinary error. Twice the share
-/// would save a fifth of the first pass's time, but add up to 0.3% after the careful pass.
-const LATERAL_SHARE: f64 = 0.05;
-/// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
-/// takes several times as long. They cost 0.1 to 0.4% on ordinary networks, and 1 to 11% on strained ones.
-const MOST_SLACK: f64 = 0.006;
-/// The careful pass needs this many only where the hints leave out a whole side of the region.
-const MOST_STAGES: usize = 10;
-/// Across a wider band a hint's own end may reach well beyond what the other does, which hides a gap.
-/// So each end gets a careful pass, and half of its stages run whatever they gain.
-const WIDE_BAND: f64 = 0.045;
+/// For a checker that publishes nothing.
+pub(crate) struct Unbounded;
+
+impl Bounds for Unbounded {
+    fn bound(&self, _: &Period, _: &[Curbed], _: &[Hinted], _: f64) -> Vec<[f64; 3]> {
+        Vec::new()
+    }
+}
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,191 +46,10 @@ pub struct Hint {
 /// A hint, with every flexible device's output at its point.
 pub type Hinted<'a> = (&'a Hint, &'a [Complex32]);
 
-/// Spare lanes repeat the last hint.
-#[inline(always)]
-fn of_lane<'a>(hints: &[Hinted<'a>], lane: usize) -> Hinted<'a> {
-    hints[lane.min(hints.len() - 1)]
-}
-
 impl Hint {
     /// Its direction, with length 1.
     pub fn unit(&self) -> Complex {
         let direction = Complex::new(self.direction[0].into(), self.direction[1].into());
         direction / abs(direction)
-    }
-}
-
-/// A day's network, ready for outer bounds. Build it once and share it between threads.
-#[derive(Debug)]
-pub struct Bounder<'a> {
-    day: &'a Day,
-    edition: Edition,
-    lines: Lines,
-
-    /// Every instruction set gets the same bits, or `check` could not find a summary's bound again.
-    level: Level,
-    /// For the careful pass, once that is needed.
-    rooted: OnceLock<Option<Rooted>>,
-    /// Working space that no thread is using.
-    searches: Spares<Search>,
-    refiners: Spares<Refiner>,
-}
-
-#[derive(Debug)]
-struct Spares<T>(Mutex<Vec<T>>);
-
-impl<T> Spares<T> {
-    fn lend<R>(&self, new: impl FnOnce() -> T, work: impl FnOnce(&mut T) -> R) -> R {
-        let spares = || self.0.lock().expect("nothing panics under this lock");
-        let spare = spares().pop();
-        let mut spare = spare.unwrap_or_else(new);
-        let result = work(&mut spare);
-        spares().push(spare);
-        result
-    }
-}
-
-impl<'a> Bounder<'a> {
-    pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        Self::of_edition(day, Edition::Current)
-    }
-
-    /// One that finds the bounds of an edition again. The first had no laterals, which is slower.
-    pub(crate) fn of_edition(day: &'a Day, edition: Edition) -> Result<Self, Unproven> {
-        let share = match edition {
-            Edition::First => 0.0,
-            _ => LATERAL_SHARE,
-        };
-        Self::with_laterals(day, edition, share)
-    }
-
-    fn with_laterals(day: &'a Day, edition: Edition, share: f64) -> Result<Self, Unproven> {
-        Ok(Self {
-            day,
-            edition,
-            lines: Lines::new(day, edition, share)?,
-            level: level(),
-            rooted: OnceLock::new(),
-            searches: Spares(Mutex::default()),
-            refiners: Spares(Mutex::default()),
-        })
-    }
-
-    /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA, anticlockwise and with normals of about unit length.
-    /// Each hint tightens them near its own point. Sixteen hints cost the same as one.
-    /// An exchange counts as carried if the area comes within `tolerance_mva` of it. Every store has its full power.
-    ///
-    /// # Panics
-    /// If a hint comes with fewer outputs than there are devices.
-    pub fn facets(&self, period: &Period, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
-        self.enclose(period, &[], hints, tolerance_mva, &[]).0
-    }
-
-    /// The facets, and in MVA the corners of the tighter polygon that they are rounded out from.
-    /// It spares no effort in the `disputed` unit directions.
-    pub(crate) fn enclose(
-        &self,
-        period: &Period,
-        curbed: &[Curbed],
-        hints: &[Hinted],
-        tolerance_mva: f64,
-        disputed: &[Complex],
-    ) -> (Vec<[f64; 3]>, Vec<Complex>) {
-        let problem = self.problem(period, curbed, tolerance_mva);
-
-        let (curves, slack, exchanges) = self.curves(&problem, hints);
-        let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
-        let mut loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
-        let base = self.day.network.base_mva;
-        let corners = Polygon::within(loose.iter().copied()).0;
-        let limits = match self.edition {
-            Edition::Third | Edition::Current => &self.day.outer_limits.exchange,
-            _ => &self.day.exchange,
-        };
-        let limits = (limits.sides()).map(|(normal, mva)| widen(&(normal, mva / base)));
-        loose.extend(limits.filter(|side| corners.iter().any(|&it| dot(side.0, it) > side.1)));
-        let mut hull = polygon::cut(Polygon::within(loose.iter().copied()), &curves);
-        let tangents = problem.feed_tangents(&hull.0);
-        hull = polygon::cut(hull, &tangents);
-
-        let is_wide = self.day.band[1] - self.day.band[0] > WIDE_BAND;
-        let outline = Polygon(exchanges);
-        for pass in 0..if is_wide {
-            2
-        } else {
-            usize::from(slack > MOST_SLACK * hull.diameter())
-        } {
-            let mut aims = aims::widest(hints, &outline.0, &hull);
-            // Far from any hint, the other end of the band may be the one that binds.
-            aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
-            let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            let mut stages = 0;
-            self.refine(&problem, &aims, |curves| {
-                let cut = polygon::cut(hull.clone(), curves);
-                let before = std::mem::replace(&mut hull, cut);
-                stages += 1;
-                (is_wide && stages < MOST_STAGES / 2)
-                    || aims::is_worth_more([&before, &hull], &outline)
-            });
-        }
-        if !disputed.is_empty() {
-            let aims = aims::towards(hints, disputed.iter().copied());
-            let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            self.refine(&problem, &aims, |curves| {
-                hull = polygon::cut(hull.clone(), curves);
-                true
-            });
-        }
-        let Polygon(hull) = hull;
-        let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
-        (
-            facets,
-            hull.into_iter().map(|corner| corner * base).collect(),
-        )
-    }
-
-    /// The bounds from the hints' own prices, about the most that ceilings add to one of them, and about their exchanges.
-    fn curves(&self, problem: &Problem, hints: &[Hinted]) -> (Vec<Curve>, f64, Vec<Complex>) {
-        let (mut curves, mut slack, mut exchanges) = (Vec::new(), 0.0, Vec::new());
-        for hints in hints.chunks(LANES) {
-            let run = |search: &mut Search| dispatch!(self.level, simd => search.run(simd, problem, hints));
-            let found = self.searches.lend(|| Search::new(&self.lines), run);
-            for (lane, own) in found.curves[..hints.len()].iter().enumerate() {
-                curves.extend(own);
-                exchanges.push(grid::widen(found.exchanges.lane(lane)));
-                if own[0].bound.is_finite() {
-                    slack = found.slacks.0[lane].max(slack);
-                }
-            }
-        }
-        (curves, slack.into(), exchanges)
-    }
-
-    /// The careful pass. It offers bounds from better and better prices, for as long as `take` wants more.
-    fn refine(&self, problem: &Problem, aims: &[Hinted], mut take: impl FnMut(&[Curve]) -> bool) {
-        let rooted = self
-            .rooted
-            .get_or_init(|| Rooted::new(self.day, self.edition, &self.lines).ok());
-        let Some(rooted) = rooted.as_ref().filter(|_| !aims.is_empty()) else {
-            return;
-        };
-        let totals =
-            dispatch!(self.level, simd => rooted.totals(simd, &self.lines, &problem.flows));
-        let loops = Loops::new(&self.lines, &problem.flows.ceilings, true);
-        let mut run = |search: &mut Search, refiner: &mut Refiner| {
-            dispatch!(self.level, simd => refiner.start(simd, search, problem, aims));
-            for _ in 0..MOST_STAGES {
-                let given = (problem, &totals, &loops);
-                let curves = dispatch!(self.level, simd => refiner.advance(simd, search, given));
-                if !take(curves[..aims.len()].as_flattened()) {
-                    break;
-                }
-            }
-        };
-        let with_refiner = |search: &mut Search| {
-            (self.refiners).lend(|| Refiner::new(&self.lines), |refiner| run(search, refiner))
-        };
-        self.searches
-            .lend(|| Search::new(&self.lines), with_refiner)
     }
 }

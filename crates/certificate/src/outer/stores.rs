@@ -1,6 +1,6 @@
 //! The power that each store could have in a period, whatever it lawfully did before.
 
-use grid::{Day, Edition, Store};
+use grid::{Day, Store};
 
 /// For this many periods a store's power follows from its present charge. After them it is taken to
 /// hold any lawful energy, so that a new reading leaves the later periods' bounds as they were.
@@ -20,12 +20,8 @@ pub struct Curbed {
     pub powers: [f32; 2],
 }
 
-/// For each period, the stores that are curbed in it.
-pub fn curbed(day: &Day, edition: Edition) -> Vec<Vec<Curbed>> {
-    let noise = match edition {
-        Edition::Third | Edition::Current => CHARGE_NOISE,
-        _ => 0.0,
-    };
+/// For each period, the stores that are curbed in it, for any charge within the share `noise` of the one that was read.
+pub fn curbed(day: &Day, noise: f64) -> Vec<Vec<Curbed>> {
     let mut periods = vec![Vec::new(); day.periods];
     for store in &day.stores {
         let device = &day.devices[store.device];

@@ -44,7 +44,7 @@ impl Enclosure {
     pub fn find(&mut self, claim: Claim, outputs: Outputs) -> Result<Option<Widths>, Unproven> {
         let found = self.widen(claim, outputs, claim.is_thorough)?;
         // The guess goes by the stated shares alone, and can be too wide to have any gains.
-        let has_guessed = !(claim.is_thorough || claim.model.is_fifth());
+        let has_guessed = !claim.is_thorough;
         match found {
             None if has_guessed && claim.model.day.forecast_error != Default::default() => {
                 self.widen(claim, outputs, true)

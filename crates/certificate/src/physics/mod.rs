@@ -35,12 +35,11 @@ mod tube;
 use grid::{Period, narrow, widen};
 use num_complex::Complex32;
 
-use crate::first;
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
 pub(crate) use lanes::{prefetch, prefetch_one};
 pub use model::{Model, Piece};
-pub(crate) use model::{circuit, disc, sweep};
+pub use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
 pub use skeleton::CENTRE;
 use skeleton::Skeleton;
@@ -58,8 +57,6 @@ pub struct Prover<'a> {
     space: Enclosure,
     /// The model in full and its own space, once [`Self::confirm`] has needed them.
     in_full: Option<Box<(Model<'a>, Enclosure)>>,
-    /// The first release's model, once one of its proofs has needed it.
-    first: Option<Box<first_prover::physics::Model<'a>>>,
 }
 
 impl<'a> Prover<'a> {
@@ -68,7 +65,6 @@ impl<'a> Prover<'a> {
             model,
             space: Enclosure::default(),
             in_full: None,
-            first: None,
         }
     }
 
@@ -87,14 +83,6 @@ impl<'a> Prover<'a> {
         faces: &[impl AsRef<[usize]>],
         poles: &[usize],
     ) -> Result<Proof, Unproven> {
-        let day = self.model.day;
-        if self.model.is_first() && first::covers(day, period) {
-            let model = match &mut self.first {
-                Some(built) => built,
-                none => none.insert(Box::new(first_prover::physics::Model::new(day)?)),
-            };
-            return first::prove((day, model), period, outputs, (faces, poles));
-        }
         let (model, skeleton) = (self.model, &Skeleton::new(faces, poles));
         let claim = Claim {
             model,

@@ -181,6 +181,17 @@ impl Triangulation {
         self.corner(slot).height(normal, slope) - self.lowered(slot.into(), normal)
     }
 
+    /// Whether it has a corner for each of so many witnesses, and all of its edges.
+    pub(crate) fn is_for(&self, witnesses: usize) -> bool {
+        let sizes = (self.corners.len(), self.sides.len(), self.to_poles.len());
+        sizes
+            == (
+                witnesses,
+                self.triangles.len(),
+                witnesses * self.poles.len(),
+            )
+    }
+
     /// Whether it is the one that was `stored`.
     pub(crate) fn is_same(&self, stored: &Self) -> bool {
         let swings = Vec::new();

@@ -8,13 +8,13 @@
 
 use std::array::from_fn;
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Complex, Period, narrow, widen};
 use num_complex::Complex32;
 
 use super::lines::{Line, Lines, ROUNDING, up};
 use super::polygon::Side;
 use super::reach::Range;
+use crate::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use crate::physics::disc::Disc;
 use crate::polygon::dot;
 

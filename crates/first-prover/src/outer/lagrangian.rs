@@ -4,7 +4,6 @@
 //! sum is linear in the devices' outputs, the flows and the squared voltages, and each of those has
 //! a known range. Good prices leave next to nothing on the flows and on voltages within their limits.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 use grid::{narrow, widen};
 
 use super::Problem;
@@ -12,6 +11,7 @@ use super::flows::Ceiling;
 use super::lines::ROUNDING;
 use super::polygon::Curve;
 use super::prices::Prices;
+use crate::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 const LANES: usize = F32s::LANES;
 /// How many terms are added in `f32` before their sum moves on to `f64`.

@@ -16,7 +16,6 @@ mod search;
 
 use std::sync::Mutex;
 
-use grid::lanes::dispatch;
 use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 
@@ -27,6 +26,8 @@ use lines::Lines;
 use polygon::{Curve, Side};
 use reach::Range;
 use search::{LANES, Search};
+
+use crate::lanes::dispatch;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq)]

@@ -4,11 +4,11 @@
 
 use std::f32::consts::PI;
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
 use super::flows::Ceiling;
 use super::lines::{End, Lines, ROUNDING};
+use crate::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 /// One set of prices in each lane.
 #[derive(Clone, Debug)]

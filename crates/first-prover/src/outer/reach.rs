@@ -1,9 +1,9 @@
 //! How far a device's output can go in a given direction.
 
-use grid::lanes::{C32, F32, Simd, prelude::*};
 use grid::{Day, Period};
 
 use super::lines::{ROUNDING, up};
+use crate::lanes::{C32, F32, Simd, prelude::*};
 
 /// A device's limits in one period, rounded outwards.
 #[derive(Clone, Copy, Debug)]

@@ -6,13 +6,13 @@
 
 use std::array::from_fn;
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Limit, narrow};
 
 use super::lines::{End, Lines};
 use super::polygon::Curve;
 use super::prices::Prices;
 use super::{Hint, Hinted, Problem};
+use crate::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 pub const LANES: usize = F32s::LANES;
 /// Rounds towards the state, towards its prices, and towards those that allow for the ceilings.

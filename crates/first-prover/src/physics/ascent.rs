@@ -4,7 +4,6 @@
 //! states, the tube's gains, the terms and their spread. Only the core's blocks are held together.
 
 use grid::Complex;
-use grid::lanes::{F32s, dispatch};
 
 use super::block::Block;
 use super::loops::{Core, Loops};
@@ -14,6 +13,7 @@ use super::scene::Scene;
 use super::spread::{Spread, Watched};
 use super::tile::{Ends, LANES, grow, refill, resize};
 use super::tube::{Tube, Widths};
+use crate::lanes::{F32s, dispatch};
 
 #[derive(Clone, Debug, Default)]
 pub struct Ascent {

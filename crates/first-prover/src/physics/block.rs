@@ -1,9 +1,8 @@
 //! Every witness's state in a block of 16 rows, and the range that they span.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
-
 use super::tile::{Ends, LANES, dot, resize, turn};
 use super::tube::Gain;
+use crate::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 /// Re F/w, Im F/w and w, at the low end of the band and then at the high end.
 pub type State = [F32s; 6];

@@ -5,14 +5,13 @@
 
 use std::ops::Range;
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
-
 use super::injections::Injected;
 use super::model::Model;
 use super::response::Response;
 use super::row::Row;
 use super::running::Running;
 use super::tile::{Ends, add_multiple, add_real_part, dot, fused, refill};
+use crate::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 const MOST_ROUNDS: usize = 60;
 /// The last round moves no case's least or greatest squared voltage by more than this. The next

@@ -1,8 +1,7 @@
 //! Fills lanes from fixed places in a short list of values, by shuffles.
 
-use grid::lanes::{F32, F32s, Simd, fearless_simd::u8x64, prelude::*};
-
 use super::tile::LANES;
+use crate::lanes::{F32, F32s, Simd, fearless_simd::u8x64, prelude::*};
 
 const BYTES: usize = size_of::<f32>();
 

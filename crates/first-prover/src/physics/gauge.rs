@@ -1,6 +1,5 @@
 //! Writes each branch's current limits as linear bounds on one row's F, l and w.
 
-use grid::lanes::{F32, F32s, Simd, prelude::*};
 use grid::{Branch, Complex, Network, narrow};
 use num_complex::Complex32;
 
@@ -10,6 +9,7 @@ use super::disc::{Disc, abs};
 use super::model::FORMULA_ROUNDING;
 use super::sweep::UNIT;
 use super::tile::{LANES, add_real_part, dot, fused};
+use crate::lanes::{F32, F32s, Simd, prelude::*};
 
 /// A current below this share of a limit is taken off the limit, which saves following it.
 const NEGLIGIBLE: f64 = 1e-4;

@@ -1,6 +1,5 @@
 //! What each bus injects in each witness, as a flow. Every 16 witnesses are a *batch*, and share lanes.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use grid::{Period, narrow, widen};
 use num_complex::Complex32;
 
@@ -8,6 +7,7 @@ use super::Outputs;
 use super::model::Model;
 use super::sweep::UNIT;
 use super::tile::{Ends, LANES, add_product, fit, grow, refill};
+use crate::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 
 /// The devices whose P and Q fill a line of lanes.
 const IN_A_LINE: usize = LANES / 2;

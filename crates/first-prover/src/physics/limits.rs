@@ -8,7 +8,6 @@
 //! ```
 
 use grid::Limit;
-use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::CENTRE;
 use super::gather::Gather;
@@ -19,6 +18,7 @@ use super::scene::{Lanes, Scene};
 use super::skeleton::{Edge, Rank};
 use super::spread::{Spread, Watched};
 use super::tile::{LANES, at, fit, fused};
+use crate::lanes::{F32, F32s, Simd, prelude::*};
 
 /// The edges in one group's lanes. A lane with no edge has a floor that no entry passes.
 #[derive(Clone)]

@@ -1,7 +1,5 @@
 //! How one group's deviations pass through the mesh.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
-
 use super::block::Block;
 use super::mesh::Mesh;
 use super::replay::MeshStates;
@@ -11,6 +9,7 @@ use super::sweep::Sweep;
 use super::terms;
 use super::tile::{LANES, fit, fused, size};
 use super::tube::Tube;
+use crate::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 /// What is known of the mesh's buses, a block at a time.
 #[derive(Clone, Copy)]

@@ -49,7 +49,6 @@ mod tile;
 mod tube;
 mod witness;
 
-use grid::lanes::{F32s, dispatch};
 use grid::{Limit, Period};
 use num_complex::Complex32;
 
@@ -63,6 +62,8 @@ use scene::{Lanes, Scene};
 use skeleton::Skeleton;
 use tube::Widths;
 use witness::Witnesses;
+
+use crate::lanes::{F32s, dispatch};
 
 /// The pulls that every witness gets in turn, for as long as no tube holds their blends.
 const LEAST_PULLS: [f32; 8] = [0.0, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];

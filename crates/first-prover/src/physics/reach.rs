@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use grid::lanes::F32s;
-
 use super::scene::{Lanes, Scene};
 use super::sum::Sum;
 use super::tile::{LANES, at};
+use crate::lanes::F32s;
 
 /// What the terms do to the whole network.
 pub struct Reach {

@@ -3,7 +3,6 @@
 //! These states meet l w = |F|² and the flows' linear equations. What the power flow left unsettled
 //! is each row's *misfit* in the linear equation of its squared voltage.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 use grid::{Complex, widen};
 
 use super::block::{Block, state};
@@ -13,6 +12,7 @@ use super::row::TOP;
 use super::running::Running;
 use super::scene::Scene;
 use super::tile::{Ends, LANES, dot, fit, fused, refill, resize, turn};
+use crate::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 /// A bus of the mesh has e, i and F - i, each in two parts, and then w. These are their means over
 /// the band's ends, and then half their differences.

@@ -1,11 +1,10 @@
 //! The mesh's part of a sweep up the rows, for a batch of witnesses.
 
-use grid::lanes::{C32, C32s, F32s, Simd, dispatch};
-
 use super::injections::Injected;
 use super::mesh::Mesh;
 use super::sweep::Sweep;
 use super::tile::{Ends, conj_times, dot, fit};
+use crate::lanes::{C32, C32s, F32s, Simd, dispatch};
 
 /// The slots of one of the mesh's [`Sweep`]s.
 #[derive(Clone, Debug, Default)]

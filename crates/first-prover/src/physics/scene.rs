@@ -1,13 +1,13 @@
 //! What the sweeps over a proof's terms read: the terms in their lanes, and the witnesses.
 
 use grid::Period;
-use grid::lanes::{F32, F32s, Simd};
 
 use super::model::Model;
 use super::skeleton::Skeleton;
 use super::terms::Term;
 use super::tile::{LANES, fused};
 use super::witness::Witnesses;
+use crate::lanes::{F32, F32s, Simd};
 
 /// A proof's terms: its vertices, the unit, the doubt, and its edges. Every 16 are a *group*, which
 /// shares the lanes of a sweep.

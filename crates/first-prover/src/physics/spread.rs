@@ -8,8 +8,6 @@
 
 use std::ops::Range;
 
-use grid::lanes::{F32s, Simd, dispatch};
-
 use super::block::Block;
 use super::gauge::Gauge;
 use super::loops::{Loops, Trees};
@@ -21,6 +19,7 @@ use super::sum::{Brought, Step, Sum};
 use super::terms::{self, Residual, Residuals, Scales};
 use super::tile::{LANES, fit, fused};
 use super::tube::Widths;
+use crate::lanes::{F32s, Simd, dispatch};
 
 /// A gauge that the tube alone doesn't clear, with its row's line in its block.
 #[derive(Clone, Copy, Debug)]

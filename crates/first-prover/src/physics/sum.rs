@@ -1,12 +1,11 @@
 //! How deviations, each a centre and a radius with one term in each lane, pass through a row.
 
-use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
-
 use super::gauge::Gauge;
 use super::row::Row;
 use super::terms::Residual;
 use super::tile::{add_multiple, add_real_part, fused, size};
 use super::tube::Gain;
+use crate::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 /// More than the share that a number loses with the lower half of its bits.
 const TRUNCATION: f32 = 0.01;

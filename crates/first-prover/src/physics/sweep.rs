@@ -9,13 +9,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grid::lanes::{C32s, F32s, Simd};
 use num_complex::Complex32;
 
 use super::Unproven;
 use super::circuit::{Pivot, Terminal};
 use super::disc::{Disc, abs};
 use super::tile::{LANES, add_product, fused};
+use crate::lanes::{C32s, F32s, Simd};
 
 /// The relative error of one `f32` operation.
 pub const UNIT: f64 = 0.5 * f32::EPSILON as f64;

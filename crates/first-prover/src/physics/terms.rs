@@ -8,13 +8,12 @@
 //!
 //! So there is one *term* for each vertex and one for each edge, and each takes a lane of a sweep.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
-
 use super::block::{Block, Range, State, ends};
 use super::model::{FORMULA_ROUNDING, Model};
 use super::replay::MeshState;
 use super::tile::{LANES, conj_times, dot, fused, size, turn};
 use super::tube::UNDERFLOW;
+use crate::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 /// What one lane follows through the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,8 +3,9 @@
 //! A sweep visits one row at a time, so its lanes hold 16 cases. Everything else combines cases
 //! row by row, so its lanes hold a *block* of 16 rows. A tile of 16 by 16 turns one into the other.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
 use num_complex::Complex32;
+
+use crate::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
 
 pub const LANES: usize = F32s::LANES;
 

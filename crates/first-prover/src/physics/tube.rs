@@ -7,8 +7,6 @@
 
 use std::mem::take;
 
-use grid::lanes::F32s;
-
 use super::block::{Block, Range};
 use super::gauge::Gauge;
 use super::model::{FORMULA_ROUNDING, Model};
@@ -17,6 +15,7 @@ use super::row::{Row, TOP};
 use super::scene::Scene;
 use super::sweep::UNIT;
 use super::tile::{LANES, refill};
+use crate::lanes::F32s;
 
 /// More than any square or root loses when it underflows.
 pub const UNDERFLOW: f32 = 1e-15;

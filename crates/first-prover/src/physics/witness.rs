@@ -1,13 +1,13 @@
 //! One period's witnesses: their voltages, and how far those are beyond their limits.
 
 use grid::Period;
-use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::Outputs;
 use super::flows::Solver;
 use super::injections::Injections;
 use super::model::Model;
 use super::tile::{Ends, LANES, fit, grow};
+use crate::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 /// The squared voltages for which the bounds on rounding hold.
 const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use summary::{Basis, Digest, Part, Schedule, ScheduleId, Summary};
 
 use super::cluster::Cluster;
+use crate::proving::{Proving, warn_of};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +27,8 @@ pub struct Args {
     /// A `cycle-N.proof` file from an area's archive, to prove its summary again from its inputs
     #[arg(long, value_name = "FILE")]
     proof: Vec<PathBuf>,
+    #[command(flatten)]
+    proving: Proving,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -58,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let schedule = evidence.check(id)?;
     for proof in &args.proof {
-        let area = prove_again(&schedule, proof)?;
+        let area = prove_again(&schedule, proof, &args.proving)?;
         println!("ok  the summary of {area} is proved again from its archived inputs");
     }
     Ok(())
@@ -142,10 +145,10 @@ impl Evidence {
 }
 
 /// Returns the area whose summary it proved.
-fn prove_again(schedule: &Schedule, proof: &Path) -> Result<String> {
-    let (certified, standing, digest) = area::reprove(proof)?;
-    crate::saved::warn_of(standing);
-    let (summary, _) = certified.into_parts();
+fn prove_again(schedule: &Schedule, proof: &Path, proving: &Proving) -> Result<String> {
+    let (verdict, digest) = proving.run(|options| area::reprove_with(proof, options))?;
+    warn_of(&verdict);
+    let (summary, _) = verdict.certified.into_parts();
     ensure!(
         schedule.part(&summary.area).and_then(named) == Some(digest),
         "{} proves a summary that this schedule doesn't name",

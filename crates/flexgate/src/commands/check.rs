@@ -1,18 +1,25 @@
 //! `flexgate check`.
 
 use anstream::println;
+use recheck::Outer;
 
+use crate::proving::{Proving, warn_of};
 use crate::saved::{self, Folders};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     folders: Folders,
+    #[command(flatten)]
+    proving: Proving,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (certified, standing) = args.folders.prove()?;
-    saved::warn_of(standing);
-    println!("Proved {}", saved::describe(certified.summary()));
+    let verdict = args.proving.run(|options| args.folders.prove(options))?;
+    println!("Proved {}", saved::describe(verdict.certified.summary()));
+    if verdict.outer == Outer::Confirmed {
+        println!("Its {}", verdict.outer);
+    }
+    warn_of(&verdict);
     Ok(())
 }

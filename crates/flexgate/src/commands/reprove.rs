@@ -4,16 +4,22 @@ use std::path::PathBuf;
 
 use anstream::println;
 
+use crate::proving::{Proving, warn_of};
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A `cycle-N.proof` file from an area's archive
     file: PathBuf,
+    #[command(flatten)]
+    proving: Proving,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (certified, standing, digest) = area::reprove(&args.file)?;
-    crate::saved::warn_of(standing);
-    let summary = certified.summary();
+    let (verdict, digest) = args
+        .proving
+        .run(|options| area::reprove_with(&args.file, options))?;
+    warn_of(&verdict);
+    let summary = verdict.certified.summary();
     println!(
         "proved {} periods of {} from {}, with digest {digest}",
         summary.periods.len(),

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use anstream::println;
-use grid::{Area, Conditions};
+use grid::{Area, AreaFiles, Conditions};
 use jiff::Timestamp;
 use summariser::{Settings, WarmStart, summarise};
 use summary::Quality;
@@ -49,7 +49,8 @@ pub fn default_threads() -> usize {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let area = Area::read(&args.area)?;
+    let files = AreaFiles::read(&args.area)?;
+    let area = Area::parse(&files)?;
     let start = args.start.unwrap_or(area.forecast.start);
     let day = area.day(&Conditions::new(start, args.periods))?;
     let settings = Settings {
@@ -69,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let certified = summarise(&day, &settings, &mut WarmStart::default(), &progress);
     bar.finish_and_clear();
     let certified = certified?;
-    saved::write(&args.out, &certified)?;
+    saved::write(&args.out, &certified, &files)?;
     println!(
         "Certified {}. It is in {}",
         saved::describe(certified.summary()),

@@ -3,11 +3,12 @@
 use grid::table::Table;
 use grid::{Area, Complex, Conditions};
 use rstest::rstest;
+use summary::{Digest, Summary};
 
-use crate::stored::{FIRST, Release, SECOND, Stored};
+use crate::stored::{FIRST, Release, SECOND, Stored, THIRD};
 
 #[rstest]
-fn an_old_summary_folder_is_proved_again(#[values(FIRST, SECOND)] release: Release) {
+fn an_old_summary_folder_is_proved_again(#[values(FIRST, SECOND, THIRD)] release: Release) {
     let said = Stored::unpack(release).succeed("check east/input --summary summarized");
     assert!(said.contains("full summary of east: 8 periods"), "{said}");
 }
@@ -40,7 +41,9 @@ fn an_old_summary_that_todays_reading_makes_unsafe_checks_but_is_not_dispatched(
 
 /// There a fresh proof has least to spare over the old one.
 #[rstest]
-fn old_summaries_of_street_grids_are_proved_again(#[values(FIRST, SECOND)] release: Release) {
+fn old_summaries_of_street_grids_are_proved_again(
+    #[values(FIRST, SECOND, THIRD)] release: Release,
+) {
     let stored = Stored::street_grids(release);
     for area in ["plain", "doubted"] {
         let said = stored.succeed(&format!("check {area} --summary {area}/summarized"));
@@ -50,7 +53,7 @@ fn old_summaries_of_street_grids_are_proved_again(#[values(FIRST, SECOND)] relea
 
 #[rstest]
 fn old_summaries_of_every_shape_are_proved_again(
-    #[values(FIRST, SECOND)] release: Release,
+    #[values(FIRST, SECOND, THIRD)] release: Release,
     #[values("grid", "feeder", "doubted-feeder", "rings", "low-battery")] area: &str,
 ) {
     let stored = Stored::shapes(release);
@@ -92,7 +95,7 @@ fn the_first_releases_tightest_summaries_are_proved_again(
     "summarized/summary.json",
     "4.884765625",
     "4.8",
-    "leaves too much out"
+    "names another summary"
 )]
 fn the_first_releases_rules_refuse_what_is_untrue(
     #[case] area: &str,
@@ -105,6 +108,24 @@ fn the_first_releases_rules_refuse_what_is_untrue(
     std::fs::write(stored.path(&file), stored.read(&file).replace(from, to)).unwrap();
     let (is_proved, said) = stored.run(&format!("check {area} --summary {area}/summarized"));
     assert!(!is_proved && said.contains(cause), "{said}");
+}
+
+/// The same cut, had that release made it.
+#[test]
+fn an_untrue_outer_bound_of_the_first_release_is_not_confirmed() {
+    let (stored, file) = (Stored::close_calls(), "outer/summarized/summary.json");
+    let text = stored.read(file).replace("4.884765625", "4.8");
+    let summary: Summary = serde_json::from_str(&text).unwrap();
+    std::fs::write(stored.path(file), text).unwrap();
+    // The summary's digest follows the header, and a checksum ends the file.
+    let file = stored.path("outer/summarized/evidence.bin");
+    let mut bytes = std::fs::read(&file).unwrap();
+    bytes[5..37].copy_from_slice(&Digest::of(&summary.encode()).0);
+    bytes.truncate(bytes.len() - 32);
+    bytes.extend(Digest::of(&bytes).0);
+    std::fs::write(file, bytes).unwrap();
+    let (is_proved, said) = stored.run("check outer --summary outer/summarized");
+    assert!(is_proved && said.contains("only to within 0.08"), "{said}");
 }
 
 /// If its roofs give 30% less, its set loads a line to 120%.
@@ -150,7 +171,7 @@ fn an_old_summary_is_judged_by_its_own_rules_and_outdated_only_if_unsafe(
 }
 
 #[rstest]
-fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND)] release: Release) {
+fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND, THIRD)] release: Release) {
     let stored = Stored::unpack(release);
     stored.succeed("plot summarized/summary.json --out plot.svg");
     assert!(stored.read("plot.svg").contains("<svg"));
@@ -158,7 +179,7 @@ fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND)] release: Release) {
 
 #[rstest]
 fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
-    #[values(FIRST, SECOND)] release: Release,
+    #[values(FIRST, SECOND, THIRD)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     stored.succeed(
@@ -186,7 +207,9 @@ fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
 }
 
 #[rstest]
-fn an_old_summary_is_followed_under_a_newer_forecast(#[values(FIRST, SECOND)] release: Release) {
+fn an_old_summary_is_followed_under_a_newer_forecast(
+    #[values(FIRST, SECOND, THIRD)] release: Release,
+) {
     let (stored, file) = (Stored::unpack(release), "east/input/profiles.csv");
     let raised = |cell: &str| match cell.parse::<f64>() {
         Ok(share) if share < 0.99 => format!("{}", 1.002 * share),
@@ -209,7 +232,7 @@ fn an_old_summary_is_followed_under_a_newer_forecast(#[values(FIRST, SECOND)] re
 }
 
 #[rstest]
-fn old_evidence_audits_with_the_old_proof(#[values(FIRST, SECOND)] release: Release) {
+fn old_evidence_audits_with_the_old_proof(#[values(FIRST, SECOND, THIRD)] release: Release) {
     let stored = Stored::unpack(release);
     for (cycle, id) in stored.schedules() {
         let Some(areas) = [(3, 1), (16, 2)].iter().find(|it| it.0 == cycle) else {
@@ -231,7 +254,7 @@ fn old_evidence_audits_with_the_old_proof(#[values(FIRST, SECOND)] release: Rele
 
 #[rstest]
 fn an_old_archive_proves_every_summary_that_a_schedule_named(
-    #[values(FIRST, SECOND)] release: Release,
+    #[values(FIRST, SECOND, THIRD)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     for (cycle, _) in stored.schedules() {

@@ -4,3 +4,4 @@
 mod exchange;
 mod files;
 mod stored;
+mod verifier;

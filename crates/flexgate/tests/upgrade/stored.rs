@@ -11,6 +11,7 @@ pub struct Release {
     stored: &'static [u8],
     street_grids: &'static [u8],
     shapes: &'static [u8],
+    kinds: &'static [u8],
     /// What that release itself read from the stored exchange: one line a record.
     history: &'static str,
 }
@@ -21,6 +22,7 @@ macro_rules! release {
             stored: include_bytes!(concat!($commit, "/stored.tar.xz")),
             street_grids: include_bytes!(concat!($commit, "/street-grids.tar.xz")),
             shapes: include_bytes!(concat!($commit, "/shapes.tar.xz")),
+            kinds: include_bytes!(concat!($commit, "/kinds.tar.xz")),
             history: include_str!(concat!($commit, "/history.txt")),
         }
     };
@@ -28,11 +30,7 @@ macro_rules! release {
 
 pub const FIRST: Release = release!("fc1ba1d");
 pub const SECOND: Release = release!("0e0760a");
-pub const THIRD: Release = Release {
-    stored: include_bytes!("59979ae/stored.tar.xz"),
-    history: include_str!("59979ae/history.txt"),
-    ..SECOND
-};
+pub const THIRD: Release = release!("59979ae");
 
 pub struct Stored {
     folder: TempDir,
@@ -54,6 +52,12 @@ impl Stored {
     /// feeders of up to 2,600 buses, rings under forecast error, and more. Each has its `summarized` too.
     pub fn shapes(release: Release) -> Self {
         Self::of(release.shapes, "")
+    }
+
+    /// A small area of each kind that the release could summarise, named for it, with two periods or so
+    /// in its `summarized`.
+    pub fn kinds(release: Release) -> Self {
+        Self::of(release.kinds, "")
     }
 
     /// Small random areas whose summaries by the first release are tighter than a later prover's, each
@@ -79,6 +83,15 @@ impl Stored {
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
+    }
+
+    /// Those that have a `summarized`.
+    pub fn areas(&self) -> Vec<String> {
+        let entries = self.folder.path().read_dir().unwrap().map(Result::unwrap);
+        let areas = entries.filter(|it| it.path().join("summarized").is_dir());
+        let areas = Vec::from_iter(areas.map(|it| it.file_name().into_string().unwrap()));
+        assert!(!areas.is_empty());
+        areas
     }
 
     pub fn read(&self, name: &str) -> String {

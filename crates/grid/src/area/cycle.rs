@@ -63,7 +63,7 @@ impl Area {
         };
         Ok(Day {
             area: self.settings.id.clone(),
-            edition: self.circuit.meaning.edition,
+            covers_drift: true,
             start: conditions.start,
             periods: conditions.periods,
             band: self.band(),

@@ -1,13 +1,14 @@
 //! The checker refuses whatever its evidence doesn't prove.
 
 use certificate::physics::Prover;
-use certificate::{Checker, Draft, Evidence, Facet, Frame, Rejected, Role, Witness, check};
+use certificate::{Draft, Evidence, Facet, Frame, Rejected, Role, Witness};
 use grid::{Complex, Day};
 use summary::columns::{POLES, USE};
 use summary::{Facets, Quality, Summary};
 
 use crate::feeder::{self, BATTERY, CHARGER, SOLAR};
 use crate::judge::full;
+use crate::stored::{check, check_both};
 
 fn read(bytes: &[u8]) -> Result<Evidence, Rejected> {
     Evidence::from_bytes(bytes, None)
@@ -24,7 +25,7 @@ fn a_summary_with_any_claim_widened_is_refused() {
     let day = feeder::ordinary();
     let (summary, evidence) = full(&day).unwrap().into_parts();
     let evidence = read(&evidence.to_bytes().unwrap()).unwrap();
-    check(&day, summary.clone(), evidence.clone()).unwrap();
+    check_both(&day, summary.clone(), evidence.clone()).unwrap();
 
     let refusal = |tamper: &dyn Fn(&mut Summary)| {
         let mut tampered = summary.clone();
@@ -89,7 +90,7 @@ fn a_changed_network_or_store_is_refused() {
         .into();
     let emptier = feeder::files(&[SOLAR, &BATTERY.replace(",0.5,", ",0.3,"), CHARGER]);
     for other in [weaker, emptier, feeder::files(&[SOLAR, BATTERY])] {
-        assert!(check(&feeder::day_of(&other), summary.clone(), evidence.clone()).is_err());
+        assert!(check_both(&feeder::day_of(&other), summary.clone(), evidence.clone()).is_err());
     }
 }
 
@@ -157,7 +158,7 @@ type Tamper<'a> = &'a dyn Fn(&mut Frame, &mut Draft);
 #[test]
 fn tampered_witnesses_no_longer_support_the_facets() {
     let day = feeder::day(&[BATTERY]);
-    let checker = Checker::new(&day).unwrap();
+    let checker = bounder::checker(&day).unwrap();
     let verdict = |tamper: Tamper| {
         let (mut frame, mut draft) = (frame(), diamond());
         tamper(&mut frame, &mut draft);
@@ -188,7 +189,7 @@ fn tampered_witnesses_no_longer_support_the_facets() {
 #[test]
 fn periods_that_together_need_more_energy_than_there_is_are_refused() {
     let day = feeder::day(&[BATTERY]);
-    let checker = Checker::new(&day).unwrap();
+    let checker = bounder::checker(&day).unwrap();
     let prove = |period: usize| {
         let proven = checker
             .stage(period, &frame())
@@ -212,7 +213,7 @@ fn another_checkers_prover_or_triangulation_is_refused() {
         .replace("0.04 0 3 0", "0.04 0 2.5 0")
         .into();
     let weak = feeder::day_of(&files);
-    let [of_strong, of_weak] = [&strong, &weak].map(|day| Checker::new(day).unwrap());
+    let [of_strong, of_weak] = [&strong, &weak].map(|day| bounder::checker(day).unwrap());
     let (frame, mut prover) = (frame(), Prover::new(of_strong.model()));
     let refusal = of_weak.stage(0, &frame).prove(&mut prover, diamond());
     assert_eq!(refusal.unwrap_err(), Rejected::Foreign("prover"));

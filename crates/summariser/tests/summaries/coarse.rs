@@ -1,6 +1,6 @@
 //! The coarse summary: as safe as the full one, there whenever that is, and worth scheduling on.
 
-use certificate::{Spool, check};
+use certificate::Spool;
 use flexgate_summariser::{Run, Settings, WarmStart};
 use grid::testing::random_day;
 use grid::{Area, Conditions, Day};
@@ -8,6 +8,7 @@ use summary::Summary;
 
 use crate::feeder::{self, BATTERY, CHARGER, SOLAR};
 use crate::judge::{assert_safe, full, slice};
+use crate::stored::check;
 
 fn assert_proved(day: &Day, run: &Run) {
     let certified = (run.coarse()).unwrap_or_else(|error| panic!("{}: {error}", day.area));

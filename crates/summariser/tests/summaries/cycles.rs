@@ -1,6 +1,6 @@
 //! From one cycle to the next: reusing periods, and verifying against an area that has changed.
 
-use certificate::{Certified, Spool, check};
+use certificate::{Certified, Spool};
 use dispatcher::{complete, dispatch, verify};
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Complex, Conditions, Day};
@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::feasible::furthest;
 use crate::feeder::{self, BATTERY, CHARGER, PERIODS, SOLAR};
 use crate::judge::{assert_safe, full, on_the_edge, replay};
+use crate::stored::check;
 
 /// The plan with `extra_mw` more import in the first period, or the nearest series in the set.
 fn near_plan(certified: &Certified, extra_mw: f64) -> Vec<Vec<f64>> {

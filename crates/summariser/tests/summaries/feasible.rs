@@ -1,6 +1,6 @@
 //! Areas that have a safe day, and so must get a summary that is worth having.
 
-use certificate::{Certified, Evidence, check};
+use certificate::{Certified, Evidence};
 use dispatcher::{complete, dispatch};
 use flexgate_summariser::hold;
 use grid::testing::newton;
@@ -8,6 +8,7 @@ use grid::{Area, Complex, Conditions, Day};
 use synthetic::AreaSpec;
 
 use crate::judge::{assert_safe, full, slice};
+use crate::stored::check;
 use crate::town::Town;
 
 const ERRORS: &str = "forecast_error = { load = 0.05, solar = 0.2 }";

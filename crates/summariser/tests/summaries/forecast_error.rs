@@ -1,12 +1,12 @@
 //! What an area gains by stating how far its forecasts may be off.
 
-use certificate::check;
 use dispatcher::{complete, dispatch, verify};
 use grid::AreaFiles;
 use grid::testing::newton;
 
 use crate::feeder::{self, CHARGER};
 use crate::judge::{assert_safe, full, slice};
+use crate::stored::check;
 
 fn stating(error: &str, devices: &[&str]) -> AreaFiles {
     let mut files = feeder::files(devices);

@@ -1,7 +1,7 @@
 //! Limits on the exchange itself, a regulated substation, and a plant with a minimum output.
 
 use certificate::polygon::Polygon;
-use certificate::{Certified, Spool, check};
+use certificate::{Certified, Spool};
 use dispatcher::{complete, dispatch, verify, verify_while};
 use flexgate_summariser::{Run, hold};
 use grid::testing::newton;
@@ -10,6 +10,7 @@ use grid::{Complex, Day};
 use crate::feasible::furthest;
 use crate::feeder::{self, BATTERY, CHARGER, RUSH, SOLAR};
 use crate::judge::{assert_safe, full, slice};
+use crate::stored::check;
 use crate::town::Town;
 
 fn with(settings: &str, devices: &[&str]) -> Day {

@@ -22,6 +22,7 @@ mod small_region;
 mod split_busbars;
 mod stated_limits;
 mod steadiness;
+mod stored;
 mod tap_steps;
 mod thin;
 mod town;

@@ -1,6 +1,5 @@
 //! The outer bound of generated areas: it holds the certified set, and stays close to it.
 
-use certificate::check;
 use certificate::outer::bounds_cover;
 use flexgate_summariser::{Settings, WarmStart, summarise};
 use grid::{Area, Complex, Conditions};
@@ -8,6 +7,7 @@ use synthetic::{AreaKind, AreaSpec};
 
 use crate::feeder;
 use crate::judge::slice;
+use crate::stored::check;
 
 #[test]
 fn every_period_leaves_out_little_on_radial_and_meshed_networks() {

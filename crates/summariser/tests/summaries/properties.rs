@@ -2,7 +2,6 @@
 
 use std::ops::ControlFlow;
 
-use certificate::check;
 use dispatcher::{Refusal, complete, dispatch};
 use flexgate_summariser::{Error, Settings, WarmStart, summarise};
 use grid::testing::random_day;
@@ -10,6 +9,7 @@ use summary::Quality;
 
 use crate::feeder::{self, PERIODS};
 use crate::judge::{assert_safe, full, slice};
+use crate::stored::check;
 
 #[test]
 fn random_areas_carry_every_series_on_the_edge_of_their_sets() {

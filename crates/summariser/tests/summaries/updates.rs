@@ -1,11 +1,12 @@
 //! Weather updates that change only part of the forecast, against a cold run on the same input.
 
-use certificate::{Certified, Spool, check};
+use certificate::{Certified, Spool};
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Conditions, Day};
 use synthetic::AreaSpec;
 
 use crate::judge::{full, slice};
+use crate::stored::check;
 
 const PERIODS: usize = 96;
 

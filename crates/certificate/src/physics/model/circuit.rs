@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use grid::{Branch, Complex, Day, Edition};
+use grid::{Branch, Complex, Day};
 
 use super::disc::{Disc, Enclosing, abs};
 use super::fine::Fine;
@@ -30,8 +30,6 @@ pub struct Circuit {
     pub leaks: Vec<Disc>,
     /// In order of their higher bus, then their lower.
     pub links: Vec<Link>,
-    /// Whether an elimination may take more digits. Those of evidence 5 never did.
-    may_refine: bool,
 }
 
 /// The branches between two buses, taken together.
@@ -162,8 +160,7 @@ impl<T: Enclosing> Couplings<T> {
 }
 
 impl Circuit {
-    /// With the arithmetic of the release that made proofs of this `edition`.
-    pub fn new(day: &Day, edition: Edition) -> Self {
+    pub fn new(day: &Day) -> Self {
         let network = &day.network;
         // The power flow isn't trusted. Its errors only raise the leaks.
         let mut no_load = day.flow.factor.no_load.clone();
@@ -194,7 +191,6 @@ impl Circuit {
             no_load,
             leaks,
             links,
-            may_refine: edition != Edition::Second,
         }
     }
 
@@ -207,7 +203,7 @@ impl Circuit {
     /// Those pivots with twice the digits, if the `rough` ones have lost too many.
     pub fn refined(&self, day: &Day, buses: &[usize], rough: &[Pivot]) -> Option<Vec<Pivot>> {
         let is_sharp = |it: &Pivot| it.impedance.radius <= MOST_RADIUS * abs(it.impedance.centre);
-        (self.may_refine && !rough.iter().all(is_sharp)).then_some(())?;
+        (!rough.iter().all(is_sharp)).then_some(())?;
         let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
         let mut couplings = Couplings::<Fine>::new(buses.len());
         for branch in &day.network.branches {

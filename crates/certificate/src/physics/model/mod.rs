@@ -26,7 +26,7 @@ mod writer;
 use std::ops::Range;
 
 use grid::lanes::C32s;
-use grid::{Complex, Day, Edition, narrow};
+use grid::{Complex, Day, narrow};
 use num_complex::Complex32;
 
 use super::error::Unproven;
@@ -57,8 +57,6 @@ const MOST_ROUNDING: f32 = 0.1;
 #[derive(Clone, Debug)]
 pub struct Model<'a> {
     pub(super) day: &'a Day,
-    /// That of the proofs that it is to find.
-    edition: Edition,
     /// The trunk's. The first is the interface's.
     pub(super) rows: Vec<Row>,
     /// For every 16 of those, their axes.
@@ -95,21 +93,16 @@ pub struct Model<'a> {
 
 impl<'a> Model<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        Self::of_edition(day, Edition::Current)
-    }
-
-    /// One that finds the proofs of an edition again.
-    pub(crate) fn of_edition(day: &'a Day, edition: Edition) -> Result<Self, Unproven> {
-        Self::build(day, edition, true)
+        Self::build(day, true)
     }
 
     /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
     pub(super) fn in_full(&self) -> Result<Self, Unproven> {
-        Self::build(self.day, Edition::Current, false)
+        Self::build(self.day, false)
     }
 
-    fn build(day: &'a Day, edition: Edition, has_laterals: bool) -> Result<Self, Unproven> {
-        let (buses, circuit) = (day.network.buses.len(), Circuit::new(day, edition));
+    fn build(day: &'a Day, has_laterals: bool) -> Result<Self, Unproven> {
+        let (buses, circuit) = (day.network.buses.len(), Circuit::new(day));
         let mut layout = Layout::new(buses, &circuit.links);
         let burdens = cuts::burdens(day, &layout);
         let cuts = cuts::cut(&circuit.links, &mut layout, &burdens);
@@ -145,7 +138,6 @@ impl<'a> Model<'a> {
         };
         let mut model = Self {
             day,
-            edition,
             slots: trunk::allocate(&parts, &mut rows, &mut meshes),
             rounding: trunk::rounding(&rows, &meshes) + FORMULA_ROUNDING,
             axes: rows.chunks(LANES).map(axes).collect(),
@@ -172,18 +164,6 @@ impl<'a> Model<'a> {
             .ok_or(Unproven::IllConditioned)
     }
 
-    /// Whether it is to find the proofs of evidence 4.
-    pub(crate) fn is_first(&self) -> bool {
-        self.edition == Edition::First
-    }
-
-    /// Whether it rounds and guesses as the release that made evidence 5 did. That is as sound but
-    /// looser, and only the same bits are sure to find that release's proofs again.
-    #[inline(always)]
-    pub(super) fn is_fifth(&self) -> bool {
-        self.edition == Edition::Second
-    }
-
     /// Whether parts of the network may stand at different voltages of the band. A vertex's term then
     /// has a weight of its own in each, so its bounds must hold any share of it.
     #[inline(always)]
@@ -202,10 +182,7 @@ impl<'a> Model<'a> {
     /// [`Self::round_up`] covers the roundings of a whole path, so each part needs it only once.
     #[inline(always)]
     pub(super) fn joined(&self, sum: f32, own: [f32; 2]) -> f32 {
-        match self.is_fifth() {
-            true => (sum + own[0] + own[1]) * self.round_up(),
-            false => sum + (own[0] + own[1]) * self.round_up(),
-        }
+        sum + (own[0] + own[1]) * self.round_up()
     }
 
     /// The trunk's rows and then the laterals: all that has a bound of its own on voltages.

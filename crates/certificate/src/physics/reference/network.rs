@@ -70,7 +70,7 @@ impl Row {
 
 impl Network {
     pub fn new(day: &Day) -> Self {
-        let circuit = Circuit::new(day, day.edition);
+        let circuit = Circuit::new(day);
         let layout = Layout::new(day.network.buses.len(), &circuit.links);
         let mut network = Self {
             circuit,

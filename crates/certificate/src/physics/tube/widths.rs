@@ -25,7 +25,7 @@ impl Widths {
         }: Scene,
     ) -> Self {
         let error = model.day.forecast_error;
-        let may_lack = (period.shortfall.iter()).any(|&lack| lack > 0.0 || model.is_fifth());
+        let may_lack = (period.shortfall.iter()).any(|&lack| lack > 0.0);
         let doubt = (error.load + if may_lack { error.solar } else { 0.0 }) as f32;
         // In a tree, less loss hardly lowers any voltage. In a mesh it moves e by about (e/w)².
         let in_trees = 0.01 + 0.5 * doubt;

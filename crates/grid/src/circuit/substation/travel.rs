@@ -19,9 +19,9 @@ pub(crate) struct Travel {
     pub name: String,
     /// Whether others share the exchange, so that it can trade power with them.
     pub is_shared: bool,
-    pub(super) supply: [f64; 2],
+    pub supply: [f64; 2],
     /// For each run, the `a` and `b` of its positions, from the lowest ratio up.
-    pub(super) runs: Vec<Vec<[Complex; 2]>>,
+    pub runs: Vec<Vec<[Complex; 2]>>,
 }
 
 impl Travel {

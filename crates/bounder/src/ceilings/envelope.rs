@@ -1,0 +1,271 @@
+//! Ceilings on a hanging line's losses that follow the corners of its flow and voltage, with any slope.
+//!
+//! `|S|² / w` is convex, so an affine function that lies above it at some points lies above it in their hull.
+
+use std::iter::zip;
+
+use certificate::exact::{along, dot, fused};
+use certificate::physics::disc::abs;
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use grid::{Complex, narrow, widen};
+use num_complex::Complex32;
+use summary::polygon::Polygon;
+
+use super::corridors::Corridors;
+use crate::LANES;
+use crate::network::{Bus, Line, ROUNDING};
+
+/// A corridor is used if it takes this much off the range of w, at one end of the flow's.
+const LEAST_CUT: f32 = 0.02;
+/// The most corridors' sides that are used.
+const MOST_CUTS: usize = 6;
+
+/// Every feasible state has `l <= 2 centre · S + voltage w_child + bound`, in each lane.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cap {
+    pub centre: C32s,
+    pub voltage: F32s,
+    pub bound: F32s,
+}
+
+impl Cap {
+    /// Its value at a given `S / w` and w.
+    #[inline(always)]
+    pub fn at<S: Simd>(&self, flow: C32<S>, square: F32<S>) -> F32<S> {
+        let simd = square.simd;
+        let slope = dot(self.centre.load(simd), flow) * 2.0 + self.voltage.load(simd);
+        fused(slope, square, self.bound.load(simd))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Corner {
+    power: Complex32,
+    square: f32,
+    /// `|S|² / w`.
+    loss: f32,
+}
+
+/// Points whose convex hull holds a line's S and w, but for rounding.
+#[derive(Clone, Debug, Default)]
+pub struct Envelope {
+    corners: Vec<Corner>,
+    /// At least `|S|`, and the length of each corner's.
+    pub power: f32,
+    /// The least and greatest w of a corner.
+    squares: [f32; 2],
+}
+
+impl Envelope {
+    /// From the points where neighbouring sides of the flow's polygon meet, and the most `|S|`.
+    ///
+    /// Write S as `(t + j s) u`, for some unit u. The polygon bounds (t, s), and the corridors bound (t, w).
+    /// So each corner lies at a corner of one of those two polygons, and on a side of the other.
+    #[inline(always)]
+    pub fn fit<S: Simd>(
+        &mut self,
+        simd: S,
+        (points, power): (C32s, f32),
+        bus: &Bus,
+        corridors: Option<&[Corridors; 2]>,
+    ) {
+        let mut points = Vec::from_iter((0..LANES).map(|lane| widen(points.lane(lane))));
+        self.corners.clear();
+        (self.power, self.squares) = (power, bus.squares);
+        let Some((unit, Polygon(voltages))) =
+            corridors.and_then(|it| within(simd, &points, bus, it))
+        else {
+            for point in points {
+                self.push(point, bus.squares[0].into());
+                self.push(point, bus.squares[1].into());
+            }
+            return;
+        };
+        for point in &mut points {
+            *point *= unit.conj();
+        }
+        for point in &points {
+            for square in span(&voltages, point.re).into_iter().flatten() {
+                self.push(point * unit, square);
+            }
+        }
+        let [first, last] = ends(points.iter().map(|it| it.re));
+        for corner in voltages.iter().filter(|it| first < it.re && it.re < last) {
+            for across in span(&points, corner.re).into_iter().flatten() {
+                self.push(Complex::new(corner.re, across) * unit, corner.im);
+            }
+        }
+        self.squares = ends(voltages.iter().map(|it| it.im)).map(|it| it as f32);
+    }
+
+    /// About the `S / w` in the middle of it.
+    pub fn middle(&self) -> Complex32 {
+        let middle = |part: fn(&Corner) -> f32| {
+            let [least, most] = ends(self.corners.iter().map(|it| part(it).into()));
+            least.midpoint(most) as f32
+        };
+        Complex32::new(middle(|it| it.power.re), middle(|it| it.power.im)) / middle(|it| it.square)
+    }
+
+    fn push(&mut self, power: Complex, square: f64) {
+        self.corners.push(Corner {
+            power: narrow(power),
+            square: square as f32,
+            loss: (power.norm_sqr() / square) as f32,
+        });
+    }
+
+    /// How far the power that reaches the line's parent goes along some normals. Where losses take away
+    /// from that, their tangent at a `near` S stands in for them.
+    #[inline(always)]
+    pub fn arriving<S: Simd>(&self, line: &Line, normals: C32<S>, near: C32<S>) -> F32<S> {
+        let ([low, high], gain) = (self.squares, along(normals, -line.impedance));
+        let (by_losses, by_tangent) = (gain.max(0.0), gain.min(0.0));
+        let flow = near * (0.8 / high);
+        let (of_power, of_square) = (
+            normals + flow * (by_tangent * 2.0),
+            -by_tangent * dot(flow, flow),
+        );
+        let mut most = F32::splat(gain.simd, f32::NEG_INFINITY);
+        for corner in &self.corners {
+            let linear = fused(of_square, corner.square, along(of_power, corner.power));
+            most = most.max(fused(by_losses, corner.loss, linear));
+        }
+        let size = self.power + 3.0 * line.length * self.power * self.power / low;
+        most + (line.skew + 4.0 * line.rounding) * size
+    }
+
+    /// Sets a cap's slope in w and its bound, so that it is about the lowest with its centre at a given w.
+    /// Returns the blend of the corners that it then touches, with that w.
+    #[inline(always)]
+    pub fn lower<S: Simd>(&self, line: &Line, cap: &mut Cap, square: F32<S>) -> C32<S> {
+        let (simd, [low, high]) = (square.simd, self.squares);
+        let (slope, voltage) = (cap.centre.load(simd) * -2.0, cap.voltage.load(simd));
+        let margin = 0.05 * (high - low);
+        let square = square.max(low + margin).min(high - margin);
+        let (zero, none) = (F32::splat(simd, 0.0), F32::splat(simd, f32::NEG_INFINITY));
+        // On each side of that w, the corner that is highest above the cap: its excess, P, Q and w.
+        let mut highest = [
+            [none, zero, zero, zero + low],
+            [none, zero, zero, zero + high],
+        ];
+        for corner in &self.corners {
+            let excess = fused(
+                voltage,
+                -corner.square,
+                along(slope, corner.power) + corner.loss,
+            );
+            let is_below = square.simd_gt(corner.square);
+            for (highest, is_own) in zip(&mut highest, [is_below, !is_below]) {
+                let is_most = is_own & excess.simd_gt(highest[0]);
+                highest[0] = is_most.select(excess, highest[0]);
+                highest[1] = is_most.select(zero + corner.power.re, highest[1]);
+                highest[2] = is_most.select(zero + corner.power.im, highest[2]);
+                highest[3] = is_most.select(zero + corner.square, highest[3]);
+            }
+        }
+        let [below, above] = highest;
+        let per_width = (above[3] - below[3]).max(4.0 * margin).recip();
+        let voltage = fused(above[0] - below[0], per_width, voltage);
+
+        let mut bound = none;
+        for corner in &self.corners {
+            bound = bound.max(fused(
+                voltage,
+                -corner.square,
+                along(slope, corner.power) + corner.loss,
+            ));
+        }
+        let size = (slope.re.abs() + slope.im.abs() + self.power / low) * self.power
+            + voltage.abs() * high;
+        cap.voltage.store(voltage);
+        cap.bound.store(fused(size, 4.0 * line.rounding, bound));
+        let share = (square - below[3]) / (above[3] - below[3]);
+        C32::new(
+            fused(above[1] - below[1], share, below[1]),
+            fused(above[2] - below[2], share, below[2]),
+        )
+    }
+}
+
+/// A unit u along the corridors' slopes, and a polygon that holds (t, w). `None` if they add nothing to the bus's limits.
+#[inline(always)]
+fn within<S: Simd>(
+    simd: S,
+    points: &[Complex],
+    bus: &Bus,
+    corridors: &[Corridors; 2],
+) -> Option<(Complex, Polygon)> {
+    let way = widen(corridors[0].slope.lane(0) - corridors[1].slope.lane(0));
+    let (unit, [low, high]) = (way / abs(way), bus.squares.map(f64::from));
+    let [first, last] = ends(points.iter().map(|it| (it * unit.conj()).re));
+    let [left, right] = ends(points.iter().map(|it| (it * unit.conj()).im)).map(|it| it as f32);
+    // Each side is `normal · (t, w) <= bound`, with a normal of (slope, ±1).
+    let mut sides = [(F32s::ZERO, 1.0, F32s::ZERO); 4];
+    for (own, sides) in zip(corridors, sides.as_chunks_mut::<2>().0) {
+        let slope = own.slope.load(simd);
+        let (of_t, of_s) = (
+            along(slope, narrow(unit)),
+            along(slope, narrow(unit * Complex::I)),
+        );
+        let size = (first.abs() + last.abs()) as f32 + left.abs() + right.abs();
+        let padding =
+            ((slope.re.abs() + slope.im.abs()) * size + high as f32) * (4.0 * ROUNDING) as f32;
+        let (one, other) = (of_s * left, of_s * right);
+        sides[0] = (
+            of_t.into(),
+            1.0,
+            (own.high.load(simd) - one.min(other) + padding).into(),
+        );
+        sides[1] = (
+            (-of_t).into(),
+            -1.0,
+            (one.max(other) - own.low.load(simd) + padding).into(),
+        );
+    }
+    let mut polygon = Polygon(
+        [(first, low), (last, low), (last, high), (first, high)]
+            .map(|(t, w)| Complex::new(t, w))
+            .into(),
+    );
+    let mut cuts = 0;
+    while cuts < MOST_CUTS {
+        let mut deepest = (LEAST_CUT, None);
+        for (of_t, of_w, bound) in &sides {
+            let mut depths = F32::splat(simd, 0.0);
+            for corner in &polygon.0 {
+                depths = depths.max(
+                    of_t.load(simd) * corner.re as f32 + of_w * corner.im as f32 - bound.load(simd),
+                );
+            }
+            let depth = depths.reduce_max();
+            if depth > deepest.0
+                && let Some(lane) = depths.to_array().iter().position(|&it| it == depth)
+            {
+                let normal = Complex::new(of_t.0[lane].into(), (*of_w).into());
+                deepest = (depth, Some((normal, bound.0[lane].into())));
+            }
+        }
+        let Some(side) = deepest.1 else { break };
+        (polygon, cuts) = (polygon.cut([side]), cuts + 1);
+    }
+    (cuts > 0 && !polygon.0.is_empty()).then_some((unit, polygon))
+}
+
+fn ends(values: impl Iterator<Item = f64>) -> [f64; 2] {
+    values.fold([f64::MAX, f64::MIN], |[least, most], it| {
+        [least.min(it), most.max(it)]
+    })
+}
+
+/// The least and greatest second coordinate at which a closed path has a given first one.
+fn span(path: &[Complex], at: f64) -> Option<[f64; 2]> {
+    let edges = zip(path, path[1..].iter().chain(&path[..1]));
+    let crossing = |(tail, head): (&Complex, &Complex)| {
+        let is_crossed = (tail.re <= at || head.re <= at)
+            && (tail.re >= at || head.re >= at)
+            && tail.re != head.re;
+        is_crossed.then(|| tail.im + (head.im - tail.im) * ((at - tail.re) / (head.re - tail.re)))
+    };
+    Some(ends(edges.filter_map(crossing))).filter(|[least, most]| least <= most)
+}

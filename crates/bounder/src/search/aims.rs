@@ -1,0 +1,92 @@
+//! Chooses the careful pass's directions, and when it stops. Safety doesn't depend on anything here.
+
+use certificate::physics::disc::abs;
+use grid::{Complex, narrow};
+use num_complex::Complex32;
+use summary::polygon::{Polygon, cross, dot, nearest_along};
+
+use crate::{Hint, Hinted, LANES};
+
+/// Two directions with a greater cosine than this would prove much the same, at one end of the band.
+const ALIKE: f64 = 0.9999;
+
+/// A stage pays if it takes this share off the hull's area.
+const LEAST_AREA: f64 = 0.01;
+/// While the hull is this share of its diameter beyond the hints' outline, it goes on whatever it gains.
+/// Prices that start far off take several stages to gain anything.
+const WIDE_GAP: f64 = 0.04;
+
+/// The directions in which the hull reaches furthest beyond the hints' exchanges, each with the hint
+/// to start from. They are the hints' own, and those from the exchanges' outline to the hull's corners.
+pub fn widest<'a>(
+    hints: &[Hinted<'a>],
+    exchanges: &[Complex],
+    hull: &Polygon,
+) -> Vec<(Hint, &'a [Complex32])> {
+    let outwards = |&corner: &Complex| outwards(exchanges, corner).map(|way| way / abs(way));
+    let reach = |points: &[Complex], direction| {
+        let reaches = points.iter().map(|&point| dot(direction, point));
+        reaches.fold(f64::MIN, f64::max)
+    };
+    let own = hints.iter().map(|(hint, _)| hint.unit());
+    let directions = own.chain(hull.0.iter().filter_map(outwards));
+    let mut gaps: Vec<(f64, Complex)> = directions
+        .filter(|direction| direction.is_finite())
+        .map(|it| (reach(&hull.0, it) - reach(exchanges, it), it))
+        .collect();
+    gaps.sort_by(|one, other| other.0.total_cmp(&one.0));
+    towards(hints, gaps.into_iter().map(|(_, direction)| direction))
+}
+
+/// As many of these unit `directions` as fit the lanes, each with the hint to start from.
+pub fn towards<'a>(
+    hints: &[Hinted<'a>],
+    directions: impl Iterator<Item = Complex>,
+) -> Vec<(Hint, &'a [Complex32])> {
+    let own = Vec::from_iter(hints.iter().map(|(hint, _)| hint.unit()));
+    let mut aims: Vec<(Hint, _)> = Vec::new();
+    for direction in directions {
+        // Either end of the band may be the one that binds, so start from the nearest hint on each side.
+        let nearest = |side: f64| {
+            let beside = own
+                .iter()
+                .zip(hints)
+                .filter(|(it, _)| side * cross(**it, direction) >= 0.0);
+            let cosines = beside.map(|(&it, hint)| (dot(it, direction), hint));
+            cosines.max_by(|one, other| one.0.total_cmp(&other.0))
+        };
+        let mut starts = Vec::from_iter([1.0, -1.0].into_iter().filter_map(nearest));
+        starts.sort_by(|one, other| other.0.total_cmp(&one.0));
+        for (_, &(start, outputs)) in starts {
+            let is_alike =
+                |(aim, _): &(Hint, _)| aim.end == start.end && dot(aim.unit(), direction) > ALIKE;
+            if aims.len() < LANES && !aims.iter().any(is_alike) {
+                let Complex32 { re, im } = narrow(direction);
+                let hint = Hint {
+                    direction: [re, im],
+                    ..start.clone()
+                };
+                aims.push((hint, outputs));
+            }
+        }
+    }
+    aims
+}
+
+/// Whether a further stage is worth its time, when the last has cut one hull down to another.
+/// The `outline` has the hints' exchanges.
+pub fn is_worth_more([before, after]: [&Polygon; 2], outline: &Polygon) -> bool {
+    let ways = after.0.iter().filter_map(|&it| outwards(&outline.0, it));
+    after.area() < (1.0 - LEAST_AREA) * before.area()
+        || ways.map(abs).fold(0.0, f64::max) > WIDE_GAP * after.diameter()
+}
+
+/// The shortest way from a closed path to a point.
+fn outwards(path: &[Complex], point: Complex) -> Option<Complex> {
+    let chords = path.iter().zip(path.iter().cycle().skip(1));
+    let from_chord = |(&tail, &head): (&Complex, &Complex)| {
+        point - tail - (head - tail) * nearest_along(tail, head, point)
+    };
+    let ways = chords.map(from_chord).filter(|way| way.is_finite());
+    ways.min_by(|one, other| one.norm_sqr().total_cmp(&other.norm_sqr()))
+}

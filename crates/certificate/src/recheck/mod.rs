@@ -1,0 +1,63 @@
+//! Proves a stored summary safe again, from its evidence.
+//!
+//! Another release may have made it, so the last word is the verifier's. The `quick` proof only saves
+//! time: what that confirms stands, and the rest goes to the `plain` one. The outer bound and
+//! `error_mva` don't bear on safety, and aren't judged here.
+
+mod first;
+mod plain;
+mod quick;
+mod record;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use grid::Day;
+use summary::{Encoded, Summary};
+
+use crate::{Certified, Evidence, Rejected};
+pub use first::is_first_provers;
+pub use record::{Hints, Record};
+
+/// Who is to prove a stored summary again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Method {
+    /// The fast prover, and the verifier wherever that doesn't get through.
+    #[default]
+    Quickest,
+    VerifierOnly,
+}
+
+/// Proves a summary's set safe again, trusting nothing in it or in its evidence.
+pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certified, Rejected> {
+    check_by(Method::Quickest, day, summary, evidence, &|_| ())
+}
+
+/// The same. `progress` is told how many periods are proved so far.
+pub fn check_by(
+    method: Method,
+    day: &Day,
+    summary: Summary,
+    evidence: Evidence,
+    progress: &(dyn Fn(usize) + Sync),
+) -> Result<Certified, Rejected> {
+    let record = Record::new(day, &summary, &evidence)?;
+    record.check_plans()?;
+    let count = AtomicUsize::new(0);
+    let advance = || progress(count.fetch_add(1, Relaxed) + 1);
+    let doubted = (method == Method::Quickest).then(|| quick::doubted(&record, &advance));
+    let doubted = (doubted.flatten()).unwrap_or_else(|| Vec::from_iter(0..day.periods));
+    count.store(day.periods - doubted.len(), Relaxed);
+    plain::confirm(&record, &doubted, &advance)?;
+    // Last, so that a claim which is false is refused for that.
+    let encoded = Encoded::new(&summary);
+    if evidence.summary != encoded.digest() {
+        return Err(Rejected::Differs(
+            "the evidence names another summary".into(),
+        ));
+    }
+    Ok(Certified {
+        summary,
+        encoded,
+        evidence,
+    })
+}

@@ -1,0 +1,135 @@
+//! Hands a stored proof to the verifier, as dispatches in plain numbers.
+
+use grid::{Complex, widen};
+use num_complex::Complex32;
+use rayon::prelude::*;
+use verifier::{Cause, Cells, Claim, Refused, Verifier};
+
+use super::record::{CHANGED, Record, Sheet};
+use crate::physics::{CENTRE, Unproven};
+use crate::{Decoder, Flows, LANES, Rejected};
+
+/// How far a power flow may be from its exact solution, in MVA.
+const FLOW_ERROR_MVA: f64 = 1e-5;
+
+/// Confirms some periods, with the links.
+pub fn confirm(
+    record: &Record,
+    periods: &[usize],
+    advance: &(dyn Fn() + Sync),
+) -> Result<(), Rejected> {
+    if periods.is_empty() {
+        return Ok(());
+    }
+    // Files that have changed are the usual cause of a refusal, and far quicker to see.
+    each(periods, |period| {
+        let sheet = record.sheet(period)?;
+        let is_same = has_flows_on_record(record, &sheet, &cells(record, period, &sheet));
+        is_same
+            .then_some(())
+            .ok_or(Rejected::period(period, CHANGED))
+    })?;
+    let claim = claim(record);
+    let verifier = Verifier::new(&claim)?;
+    each(periods, |period| {
+        verifier.period(period, &cells(record, period, &record.sheet(period)?))?;
+        advance();
+        Ok(())
+    })
+}
+
+/// Gives the earliest refusal, however the threads run.
+fn each(
+    periods: &[usize],
+    judge: impl Fn(usize) -> Result<(), Rejected> + Sync,
+) -> Result<(), Rejected> {
+    let verdicts = periods.par_iter().with_max_len(1).map(|&it| judge(it));
+    verdicts.find_first(Result::is_err).unwrap_or(Ok(()))
+}
+
+fn claim<'a>(record: &'a Record) -> Claim<'a> {
+    let widened = |list: &[f32]| Vec::from_iter(list.iter().map(|&it| f64::from(it)));
+    let frames = &record.frames;
+    Claim {
+        day: &record.day,
+        summary: &record.summary,
+        baselines: frames.iter().map(|it| it.baseline.to_vec()).collect(),
+        patterns: frames[0].patterns.iter().map(|it| widened(it)).collect(),
+        play: widened(&frames[0].play),
+        covers_drift: record.day.covers_drift,
+    }
+}
+
+fn cells(record: &Record, period: usize, sheet: &Sheet) -> Cells {
+    let Sheet { figures, draft, .. } = sheet;
+    let mut decoder = Decoder::new(&record.day, figures, &record.frames[period]);
+    let mut decode = |slot: usize| {
+        [0, 1].map(|end| {
+            let mut outputs = vec![Complex32::ZERO; record.day.devices.len()];
+            decoder.decode_into(&draft.witnesses[slot], end, &mut outputs);
+            outputs
+        })
+    };
+    let centre = decode(CENTRE);
+    let witness = |(slot, corner): (usize, &crate::Corner)| {
+        let (own, pull) = (decode(slot), corner.pull);
+        let pulled = |(&own, &central)| widen(own) * (1.0 - pull) + widen(central) * pull;
+        verifier::Witness {
+            outputs: [0, 1].map(|end| own[end].iter().zip(&centre[end]).map(pulled).collect()),
+            energy_use: corner.share,
+            nudge_mva: draft.witnesses[slot].nudge_mva(),
+        }
+    };
+    Cells {
+        witnesses: sheet
+            .triangulation
+            .corners
+            .iter()
+            .enumerate()
+            .map(witness)
+            .collect(),
+        triangles: draft
+            .triangles
+            .iter()
+            .map(|it| it.map(usize::from))
+            .collect(),
+        poles: draft.poles.iter().map(|&it| it.into()).collect(),
+    }
+}
+
+/// Whether each witness makes the exchange of its stored corner. Dispatch steers by those.
+fn has_flows_on_record(record: &Record, sheet: &Sheet, cells: &Cells) -> bool {
+    let slots = Vec::from_iter(sheet.draft.used());
+    (0..2).all(|end| {
+        let mut flows = Flows::new(&record.day, record.day.band[end]);
+        slots.chunks(LANES).all(|slots| {
+            let case = |&slot: &usize| (&sheet.figures, &cells.witnesses[slot].outputs[end][..]);
+            let is_near = |(&slot, made): (&usize, Option<Complex>)| {
+                let (corner, nudge) = (
+                    sheet.triangulation.corners[slot],
+                    cells.witnesses[slot].nudge_mva,
+                );
+                made.is_some_and(|it| {
+                    (it + nudge - corner.exchange[end]).norm() <= corner.error + FLOW_ERROR_MVA
+                })
+            };
+            let made = flows.solve(&Vec::from_iter(slots.iter().map(case)));
+            slots.iter().zip(made).all(is_near)
+        })
+    })
+}
+
+impl From<Refused> for Rejected {
+    fn from(refused: Refused) -> Self {
+        match refused {
+            Refused::Energy(store)
+            | Refused::Period {
+                cause: Cause::Store(store),
+                ..
+            } => Self::Energy(store),
+            Refused::Period { period, cause } => Self::period(period, cause),
+            Refused::Malformed(cause) => Self::Differs(cause),
+            Refused::IllConditioned => Unproven::IllConditioned.into(),
+        }
+    }
+}

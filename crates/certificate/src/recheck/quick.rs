@@ -1,0 +1,108 @@
+//! Has the fast prover find a stored proof again. Its failure says nothing against the summary.
+
+use rayon::prelude::*;
+
+use super::first;
+use super::record::{Record, Sheet};
+use crate::checker::{rows, tolerance_mva};
+use crate::energy::Accounts;
+use crate::outer::Unbounded;
+use crate::physics::Prover;
+use crate::{Checker, ProvenTriangulation};
+
+/// Each thread needs a prover's working space. With more, reading the files takes most of the time.
+const MOST_THREADS: usize = 8;
+
+/// The periods that it can't prove. `None` if it can't prove the links either.
+pub fn doubted(record: &Record, advance: &(dyn Fn() + Sync)) -> Option<Vec<usize>> {
+    let (day, evidence) = (record.day(), record.evidence);
+    let accounts = Accounts::read(&record.summary)?;
+    let mut checker = Checker::new(day, Unbounded).ok()?;
+    (0..day.periods).for_each(|period| checker.hold_firm(period, evidence.is_firm(period)));
+    let first = evidence.is_held_firm().then(|| first::Model::new(day).ok());
+    let quick = Quick {
+        record,
+        accounts: &accounts,
+        checker: &checker,
+        first: first.flatten(),
+    };
+    let prove_all = |periods: &[usize]| {
+        let mut prover = Prover::new(checker.model());
+        let prove = |&period: &usize| {
+            let sheet = record.sheet(period).ok()?;
+            let leeway = record.frames[period].leeway(day, &sheet.figures);
+            let is_proved = quick
+                .prove(&mut prover, period, &sheet)
+                .inspect(|()| advance());
+            Some((
+                is_proved.is_some(),
+                sheet.draft.gains(&leeway, &sheet.triangulation),
+            ))
+        };
+        periods.iter().map(prove).collect::<Option<Vec<_>>>()
+    };
+    let periods = Vec::from_iter(0..day.periods);
+    let each = (day.periods).div_ceil(rayon::current_num_threads().min(MOST_THREADS));
+    let found: Option<Vec<_>> = periods.par_chunks(each).map(prove_all).collect();
+    let found = found?.concat();
+    let gains = Vec::from_iter(found.iter().map(|it| &it.1[..]));
+    (accounts.verify(day, &Vec::from_iter(&record.frames), &gains)).ok()?;
+    Some(Vec::from_iter(
+        periods.into_iter().filter(|&it| !found[it].0),
+    ))
+}
+
+struct Quick<'a> {
+    record: &'a Record<'a>,
+    accounts: &'a Accounts,
+    checker: &'a Checker<'a>,
+    /// For evidence 4.
+    first: Option<first::Model<'a>>,
+}
+
+impl Quick<'_> {
+    /// Proves a period's set, with its witnesses pulled as they are on record.
+    fn prove(&self, prover: &mut Prover, period: usize, sheet: &Sheet) -> Option<()> {
+        let (day, stored) = (self.record.day(), &sheet.triangulation);
+        let (claimed, layout) = (&self.record.summary.periods[period], self.accounts.layout());
+        let facets = self.record.facets(period, sheet);
+        let is_as_published = (&claimed.columns, &claimed.facets)
+            == (&layout.names(), &rows(&facets, layout))
+            && claimed.tolerance_mva == tolerance_mva(sheet.draft.nudge_mva());
+        is_as_published.then_some(())?;
+        let mut stage = self.checker.stage(period, &self.record.frames[period]);
+        let draft = || sheet.draft.clone();
+        let again = match &self.first {
+            Some(model) if first::is_first_provers(day, &sheet.figures) => stage
+                .prove_by(draft(), |figures, outputs, cells| {
+                    first::prove((day, model), figures, outputs, cells)
+                }),
+            _ => stage.prove(prover, draft()),
+        };
+        // The prover that made a triangulation finds the same one. Another must prove its pulls afresh.
+        let proven = again
+            .ok()
+            .filter(|it| it.triangulation().is_same(stored))
+            .or_else(|| {
+                let pulls = Vec::from_iter(stored.corners.iter().map(|it| it.pull));
+                let afresh = stage.prove_by(draft(), |figures, outputs, cells| {
+                    prover.confirm(figures, outputs, cells, &pulls)
+                });
+                afresh.ok().filter(|it| agrees(it, sheet))
+            })?;
+        proven.triangulation().supports(&facets).ok()?;
+        self.checker.keeps_exchange(&proven, &facets).then_some(())
+    }
+}
+
+/// Whether the corners on record can be true of the witnesses that were proved.
+fn agrees(proven: &ProvenTriangulation, sheet: &Sheet) -> bool {
+    sheet.draft.used().all(|slot| {
+        let [stored, fresh] =
+            [&sheet.triangulation, proven.triangulation()].map(|it| it.corners[slot]);
+        let is_near = |end: usize| {
+            (stored.exchange[end] - fresh.exchange[end]).norm() <= stored.error + fresh.error
+        };
+        stored.pull == fresh.pull && is_near(0) && is_near(1)
+    })
+}

@@ -1,0 +1,65 @@
+//! Named columns, packed into bytes.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_bytes::ByteBuf;
+
+use crate::limits;
+
+/// Each column's values, encoded. One that has only defaults is left out.
+#[derive(Default)]
+pub struct Columns(BTreeMap<String, ByteBuf>);
+
+impl Columns {
+    pub fn put<T: Serialize + Default + PartialEq>(&mut self, name: &str, values: &[&T]) {
+        if values.iter().any(|&it| *it != T::default()) {
+            let bytes = postcard::to_stdvec(values).expect("a vector accepts any bytes");
+            self.0.insert(name.into(), bytes.into());
+        }
+    }
+
+    /// `None` unless it has `count` values of that type.
+    pub fn take<T: DeserializeOwned + Default>(
+        &mut self,
+        name: &str,
+        count: usize,
+    ) -> Option<Vec<T>> {
+        let values: Vec<T> = match self.0.remove(name) {
+            Some(bytes) => postcard::from_bytes(&bytes).ok()?,
+            None => (0..count).map(|_| T::default()).collect(),
+        };
+        (values.len() == count).then_some(values)
+    }
+
+    pub fn take_one<T: DeserializeOwned + Default>(&mut self, name: &str) -> Option<T> {
+        self.take(name, 1)?.pop()
+    }
+
+    /// One that hasn't been taken.
+    pub fn left(&self) -> Option<&str> {
+        self.0.keys().next().map(String::as_str)
+    }
+
+    pub fn pack(&self) -> Vec<u8> {
+        let bytes = postcard::to_stdvec(&self.0).expect("a vector accepts any bytes");
+        zstd::bulk::compress(&bytes, zstd::DEFAULT_COMPRESSION_LEVEL)
+            .expect("a vector accepts any bytes")
+    }
+
+    /// Those of all the parts together.
+    pub fn unpack(parts: &[Vec<u8>]) -> Option<Self> {
+        let mut all = Self::default();
+        for part in parts {
+            let (reader, mut bytes) = (zstd::Decoder::with_buffer(&part[..]).ok()?, Vec::new());
+            reader
+                .take(limits::FILE_BYTES as u64)
+                .read_to_end(&mut bytes)
+                .ok()?;
+            all.0.append(&mut postcard::from_bytes(&bytes).ok()?);
+        }
+        Some(all)
+    }
+}

@@ -1,0 +1,358 @@
+//! A day's stored form, which a proof keeps so that it never again depends on how files are read.
+//!
+//! It is a set of named columns, and a column that is missing has its type's default. So it grows by
+//! these rules, with no new version:
+//!
+//! - Never rename a column, or change its type or its meaning.
+//! - Give a new field a new column, whose default means what days meant without it.
+//! - A new rule for working out a period from these fields needs such a field to switch it on.
+//!
+//! A program refuses a day with a column that it doesn't know, since that may hold a limit.
+
+mod columns;
+
+use crate::circuit::Travel;
+use crate::day::{Load, digest_of};
+use crate::store::EnergyLimits;
+use crate::{
+    Branch, Bus, Day, Error, ExchangeLimits, Flexible, ForecastError, Network, OuterLimits,
+    PowerFlow, Result, Store, limits,
+};
+use columns::Columns;
+
+const NAME: &str = "the evidence's day";
+/// Far more than any table has, with the buses and branches that stand in for limits.
+const MOST_ROWS: usize = 4 * limits::DEVICES;
+
+/// A day in two parts: its wiring, which many cycles share, and the rest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredDay(pub [Vec<u8>; 2]);
+
+/// A struct with a column for each field.
+trait Table: Sized {
+    fn put(columns: &mut Columns, table: &str, rows: &[Self]);
+    fn take(columns: &mut Columns, table: &str) -> Option<Vec<Self>>;
+}
+
+/// It doesn't compile unless every field has a column.
+macro_rules! table {
+    ($row:ident { $($field:ident: $name:literal),* }) => {
+        impl Table for $row {
+            fn put(columns: &mut Columns, table: &str, rows: &[Self]) {
+                columns.put(table, &[&rows.len()]);
+                $(columns.put(&format!("{table}.{}", $name), &Vec::from_iter(rows.iter().map(|it| &it.$field)));)*
+            }
+
+            fn take(columns: &mut Columns, table: &str) -> Option<Vec<Self>> {
+                let count = columns.take_one(table).filter(|&it| it <= MOST_ROWS)?;
+                $(let mut $field = columns.take(&format!("{table}.{}", $name), count)?.into_iter();)*
+                (0..count).map(|_| Some(Self { $($field: $field.next()?),* })).collect()
+            }
+        }
+    };
+}
+
+table!(Bus {
+    name: "name",
+    v_min: "v_min",
+    v_max: "v_max",
+    shunt: "shunt"
+});
+table!(Branch {
+    name: "name",
+    from: "from",
+    to: "to",
+    impedance: "impedance",
+    tap: "tap",
+    shunts: "shunts",
+    limits: "limits"
+});
+table!(Load {
+    bus: "bus",
+    power: "power",
+    profiles: "profiles",
+    may_fall_short: "may_fall_short"
+});
+table!(Flexible {
+    id: "id",
+    kind: "kind",
+    bus: "bus",
+    q_min: "q_min",
+    q_max: "q_max",
+    stops: "stops",
+    s_max: "s_max",
+    store: "store",
+    power: "power",
+    profile: "profile",
+    limit_profile: "limit_profile",
+    p_min: "p_min",
+    p_max: "p_max",
+    q_profile: "q_profile",
+    keeps_its_limit: "keeps_its_limit"
+});
+table!(ExchangeLimits {
+    ranges: "ranges",
+    sources: "sources"
+});
+table!(Travel {
+    name: "name",
+    is_shared: "is_shared",
+    supply: "supply",
+    runs: "runs"
+});
+table!(ForecastError {
+    load: "load",
+    solar: "solar"
+});
+table!(EnergyLimits {
+    least: "least",
+    least_at_end: "least_at_end",
+    most: "most"
+});
+
+impl Day {
+    pub fn stored(&self) -> StoredDay {
+        // Every field is named, so that a new one can't be forgotten.
+        let Self {
+            area,
+            covers_drift,
+            start,
+            periods: _,
+            band,
+            exchange,
+            network:
+                Network {
+                    base_mva,
+                    buses,
+                    branches,
+                    core,
+                },
+            split_busbars,
+            travels,
+            outer_limits:
+                OuterLimits {
+                    currents,
+                    exchange: outer_exchange,
+                },
+            flow: _,
+            devices,
+            stores,
+            forecast_error,
+            is_held_firm,
+            loads,
+            profiles,
+            wiring: _,
+        } = self;
+        let (mut wiring, mut cycle) = (Columns::default(), Columns::default());
+        wiring.put("base_mva", &[base_mva]);
+        wiring.put("core", &[core]);
+        wiring.put("split_busbars", &[split_busbars]);
+        wiring.put("outer_currents", &[currents]);
+        Table::put(&mut wiring, "bus", buses);
+        Table::put(&mut wiring, "branch", branches);
+        Table::put(&mut wiring, "travel", travels);
+        Table::put(&mut wiring, "exchange", std::slice::from_ref(exchange));
+        Table::put(
+            &mut wiring,
+            "outer_exchange",
+            std::slice::from_ref(outer_exchange),
+        );
+        Table::put(&mut wiring, "load", loads);
+        Table::put(&mut wiring, "device", devices);
+        wiring.put(
+            "store.efficiency",
+            &Vec::from_iter(stores.iter().map(|it| &it.efficiency)),
+        );
+
+        cycle.put("area", &[area]);
+        cycle.put("covers_drift", &[covers_drift]);
+        cycle.put("is_held_firm", &[is_held_firm]);
+        cycle.put("start", &[start]);
+        cycle.put("band", &[band]);
+        cycle.put("profiles", &[profiles]);
+        cycle.put(
+            "store.energy",
+            &Vec::from_iter(stores.iter().map(|it| &it.energy)),
+        );
+        Table::put(
+            &mut cycle,
+            "store",
+            &Vec::from_iter(stores.iter().map(|it| it.limits)),
+        );
+        Table::put(&mut cycle, "forecast_error", &[*forecast_error]);
+        StoredDay([wiring.pack(), cycle.pack()])
+    }
+}
+
+impl StoredDay {
+    pub fn day(&self) -> Result<Day> {
+        let damaged = || Error::new(NAME, "", "it is damaged");
+        let mut columns = Columns::unpack(&self.0).ok_or_else(damaged)?;
+        let day = read(&mut columns).ok_or_else(damaged)?;
+        match columns.left() {
+            Some(name) => Err(Error::new(
+                NAME,
+                "",
+                format!("it has {name:?}, and needs a later version of flexgate"),
+            )),
+            None => Ok(day),
+        }
+    }
+}
+
+/// `None` if a column is malformed, or names something that isn't there.
+fn read(columns: &mut Columns) -> Option<Day> {
+    let network = Network {
+        base_mva: columns.take_one("base_mva")?,
+        buses: Table::take(columns, "bus")?,
+        branches: Table::take(columns, "branch")?,
+        core: columns.take_one("core")?,
+    };
+    let (loads, devices) = (
+        Load::take(columns, "load")?,
+        Flexible::take(columns, "device")?,
+    );
+    let split_busbars: Vec<usize> = columns.take_one("split_busbars")?;
+    let profiles: Vec<Vec<f64>> = columns.take_one("profiles")?;
+    let (buses, width) = (network.buses.len(), profiles.first()?.len());
+    let is_wired =
+        |bus: usize, profiles: &[usize]| bus < buses && profiles.iter().all(|&it| it < width);
+    let is_whole = is_ordered(&network)
+        && profiles.len() <= limits::PERIODS
+        && profiles.iter().all(|it| it.len() == width)
+        && split_busbars.iter().all(|&it| it < network.branches.len())
+        && loads.iter().all(|it| is_wired(it.bus, &it.profiles))
+        && devices.iter().all(|it| {
+            is_wired(
+                it.bus,
+                &[it.profile, it.limit_profile, it.q_profile.unwrap_or(0)],
+            )
+        });
+    is_whole.then_some(())?;
+    let exchange = ExchangeLimits::take(columns, "exchange")?.pop()?;
+    // The wiring's digest is of devices that have yet to meet a forecast.
+    let wired = devices.iter().map(|it| Flexible {
+        stops: false,
+        ..it.clone()
+    });
+    Some(Day {
+        area: columns.take_one("area")?,
+        covers_drift: columns.take_one("covers_drift")?,
+        start: columns.take_one("start")?,
+        periods: profiles.len(),
+        band: columns.take_one("band")?,
+        travels: Travel::take(columns, "travel")?.into(),
+        outer_limits: OuterLimits {
+            currents: columns.take_one("outer_currents")?,
+            exchange: ExchangeLimits::take(columns, "outer_exchange")?.pop()?,
+        },
+        flow: PowerFlow::new(&network).ok()?,
+        stores: stores(columns, &devices, &profiles)?,
+        forecast_error: ForecastError::take(columns, "forecast_error")?.pop()?,
+        is_held_firm: columns.take_one("is_held_firm")?,
+        wiring: digest_of(&(&network, &exchange, &loads, Vec::from_iter(wired))),
+        exchange,
+        network,
+        split_busbars,
+        devices,
+        loads,
+        profiles,
+    })
+}
+
+/// Whether its buses and branches are in the order that a [`Network`] promises.
+fn is_ordered(
+    Network {
+        buses,
+        branches,
+        core,
+        ..
+    }: &Network,
+) -> bool {
+    let mut parents = vec![None; buses.len()];
+    let mut fits = |it: &Branch| {
+        let (low, high) = (it.from.min(it.to), it.from.max(it.to));
+        low < high
+            && high < buses.len()
+            && (high < *core || *parents[high].get_or_insert(low) == low)
+    };
+    (1..=buses.len()).contains(core)
+        && branches.is_sorted_by_key(|it| it.from.max(it.to))
+        && branches.iter().all(&mut fits)
+        && parents[*core..].iter().all(Option::is_some)
+}
+
+fn stores(
+    columns: &mut Columns,
+    devices: &[Flexible],
+    profiles: &[Vec<f64>],
+) -> Option<Vec<Store>> {
+    let limits = EnergyLimits::take(columns, "store")?;
+    let efficiencies = columns.take("store.efficiency", limits.len())?;
+    let energies = columns.take("store.energy", limits.len())?;
+    let column = |at: usize| Vec::from_iter(profiles.iter().map(|row| row[at]));
+    let series = Vec::from_iter((0..profiles[0].len()).map(column));
+    let store = |(at, device): (usize, (usize, &Flexible))| {
+        let limits = *limits.get(at).filter(|_| device.1.store == Some(at))?;
+        Some(Store::new(
+            device,
+            efficiencies[at],
+            energies[at],
+            limits,
+            &series,
+        ))
+    };
+    let stores = devices.iter().enumerate().filter(|it| it.1.store.is_some());
+    stores.enumerate().map(store).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::random_day;
+
+    #[test]
+    fn a_day_comes_back_whole() {
+        for seed in 0..100 {
+            let day = random_day(seed, 5);
+            assert_eq!(
+                format!("{:?}", day.stored().day().unwrap()),
+                format!("{day:?}")
+            );
+        }
+    }
+
+    fn changed(change: impl FnOnce(&mut Columns)) -> Result<Day> {
+        let mut columns = Columns::unpack(&random_day(1, 2).stored().0).unwrap();
+        change(&mut columns);
+        StoredDay([columns.pack(), Columns::default().pack()]).day()
+    }
+
+    #[test]
+    fn a_new_column_bars_an_older_program_only_where_it_is_used() {
+        changed(|it| it.put("device.droop", &[&0.0, &0.0])).unwrap();
+        let refusal = changed(|it| it.put("device.droop", &[&0.0, &0.04])).unwrap_err();
+        assert!(
+            refusal
+                .to_string()
+                .contains("\"device.droop\", and needs a later version")
+        );
+    }
+
+    #[test]
+    fn a_day_that_names_what_it_lacks_is_damaged() {
+        let day = random_day(1, 2);
+        let (branches, devices) = (day.network.branches.len(), day.devices.len());
+        for (name, count) in [
+            ("branch.to", branches),
+            ("device.bus", devices),
+            ("device.profile", devices),
+            ("load.bus", day.loads.len()),
+            ("core", 1),
+            ("bus", 1),
+        ] {
+            let refusal = changed(|it| it.put(name, &vec![&usize::MAX; count])).unwrap_err();
+            assert!(refusal.to_string().contains("damaged"), "{name}");
+        }
+    }
+}
