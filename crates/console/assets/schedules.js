@@ -24,7 +24,7 @@ export async function schedules(query) {
 
 export async function schedule(query, memory) {
   const cycle = Number(query.get("cycle"));
-  const { id, header, parts, periods, violations } = await read(`schedules/${cycle}`);
+  const { id, header, parts, periods, violations, findings, inputs } = await read(`schedules/${cycle}`);
   const { cost, cost_on_plan, cost_lower_bound } = header.costs;
   const fallbacks = parts.filter((part) => part.reason);
   const nodes = [
@@ -43,12 +43,26 @@ export async function schedule(query, memory) {
       ["Saved (currency units)", number(cost_on_plan - cost)],
       ["Lower bound (currency units)", number(cost_lower_bound)],
       ["On fallback", `${fallbacks.length} of ${parts.length}`],
+      ["Version of the inputs", `${inputs ?? "not kept"}`],
     ]),
+    ...(findings ? [proved(findings)] : []),
     el("p", { class: "faint" }, `Costs are for all ${(periods ?? 0) / 4} hours, in the currency of the areas' prices and the generators' costs.`),
     el("div", { class: "columns" }, reasons(fallbacks, cycle), congestion(header.congested)),
     named(parts, cycle),
   ];
   return { nodes };
+}
+
+const ENDINGS = { optimal: "least cost", stopped: "least violation", unproven: "nothing" };
+
+function proved({ ending, totals }) {
+  return figures([
+    ["Proved nearby", ENDINGS[ending] ?? ending],
+    ["Unserved (MW)", number(totals.unserved_mw, 2)],
+    ["Unserved (Mvar)", number(totals.unserved_mvar, 2)],
+    ["Overload (MVA)", number(totals.overload_mva, 2)],
+    ["Voltage excess (pu)", number(totals.voltage_pu, 4)],
+  ]);
 }
 
 function reasons(fallbacks, cycle) {

@@ -34,8 +34,22 @@ def cluster(flexgate, tmp_path_factory):
 
 
 def test_each_violation_is_an_alarm(page):
-    for what in ["fails to balance", "overloads the grid", "takes a voltage out of its range"]:
-        expect(page.get_by_text(re.compile(rf"Cycle \d+ {what} by up to [\d.]+"))).to_be_visible()
+    for what, unit in [
+        ("fails to balance", "MW"),
+        ("fails to balance", "Mvar"),
+        ("overloads the grid", "MVA"),
+        ("takes a voltage out of its range", "pu"),
+    ]:
+        alarm = re.compile(rf"Cycle \d+ {what} by up to [\d.]+ {unit}")
+        expect(page.get_by_text(alarm)).to_be_visible()
+    page.locator(".figure", has_text="In force").get_by_role("link").click()
+    for name in ["Unserved (MW)", "Unserved (Mvar)", "Overload (MVA)", "Version of the inputs"]:
+        expect(page.locator(".figure", has_text=name)).to_contain_text(re.compile("[1-9]"))
+    expect(page.get_by_text("Proved nearby")).to_be_visible()
+
+
+def test_what_both_schedulers_doubt_is_one_alarm(page):
+    expect(page.get_by_text("s1 and s2: interfaces.csv: the flows leave out a002")).to_be_visible()
 
 
 def test_a_stragglers_time_survives_the_gates(page):
@@ -119,3 +133,7 @@ def test_an_enrolment_without_limits_is_an_alarm(cluster, page):
     cluster.run("admin enrol old --operator op")
     expect(page.get_by_text("its enrolment states no limits")).to_be_visible()
     assert eventually(lambda: cluster.gauge("areas_in_alarm") == 1)
+
+
+def test_a_silent_area_is_an_alarm(page):
+    expect(page.get_by_text("⚠ a001: no replica has heard from it")).to_be_visible()

@@ -135,6 +135,13 @@ def test_the_address_keeps_the_period_and_the_version(cluster, page):
     assert day.bounding_box()["width"] >= 560
 
 
+def test_shares_and_mwh_have_a_chart_each(cluster, page):
+    tile(page, "a004").click()
+    shares, mwh = (page.locator(it).get_attribute("src") for it in ["#energy", "#stored"])
+    assert "energy_use" in shares and "_mwh" not in shares
+    assert "stored_mwh" in mwh and "energy_use" not in mwh and "(MWh)" in mwh
+
+
 def test_the_focus_stays_on_its_row(cluster, page):
     page.goto(cluster.at("schedules"))
     page.get_by_role("link", name="1", exact=True).focus()
@@ -234,6 +241,21 @@ def test_a_refused_file_is_an_alarm_until_it_is_mended(cluster, page):
         expect(alarm).to_be_visible(visible=changed != text)
 
 
+def test_a_schedulers_refused_file_is_an_alarm_and_no_schedule_uses_it(cluster, page, tmp_path):
+    interfaces = cluster.root / "cluster/scheduler-2/input/interfaces.csv"
+    text = interfaces.read_text()
+    for changed in [text.replace("a004", "a04"), text]:
+        interfaces.with_name(".new").write_text(changed)
+        interfaces.with_name(".new").replace(interfaces)
+        alarm = "scheduler-2: interfaces.csv: it has no row for a004"
+        expect(page.get_by_text(alarm)).to_be_visible(visible=changed != text)
+        assert (alarm in cluster.run("status")) == (changed != text)
+        last = json.loads(cluster.run("status", "--json"))["exchange"]["last_ended"]
+        used = tmp_path / str(len(changed))
+        cluster.run("inputs", last["schedule"]["id"], "--out", used)
+        assert (used / "interfaces.csv").read_text() == text
+
+
 def test_explain_asks_the_cluster_beside_a_folder_of_the_areas_name(cluster):
     areas = cluster.root.parent / "fleet/areas"
     assert "on fallback in cycle" in cluster.run("explain", "a004", cwd=areas)
@@ -251,6 +273,9 @@ def test_a_fallback_is_shown_and_explained(cluster, page):
     page.get_by_role("link", name=str(cycle), exact=True).click()
     expect(page.get_by_text("it could not certify a summary for its input")).to_be_visible()
     assert "no-such-device" in cluster.run("explain", "a003")
+    page.get_by_role("link", name="a003").first.click()
+    expect(page.get_by_text(f"The schedule of cycle {cycle} holds it on fallback")).to_be_visible()
+    assert page.locator("#region").count() == 0
 
 
 def test_a_killed_leader_is_replaced(cluster, page):

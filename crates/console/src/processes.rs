@@ -80,6 +80,7 @@ pub fn alarms(survey: &Survey, failure: Option<&Error>) -> Vec<String> {
             _ => {}
         }
     }
+    texts.extend_from_slice(survey.scheduler_alarms());
     for (address, answer) in &survey.0 {
         let fault = match answer {
             Ok(health) if survey.excludes(health.id) => "is not a member",

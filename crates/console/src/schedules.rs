@@ -36,7 +36,11 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
         ..Span::ALL
     };
     let client = &console.client;
-    let (schedule, reports) = tokio::try_join!(client.schedule(cycle), client.reports(None, span))?;
+    let (schedule, reports, mut ended) = tokio::try_join!(
+        client.schedule(cycle),
+        client.reports(None, span),
+        client.cycles(span)
+    )?;
     let results: BTreeMap<_, _> = reports
         .iter()
         .map(|it| (&it.area, &it.verification))
@@ -52,6 +56,7 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
     };
     Ok(Json(json!({
         "id": schedule.id(),
+        "inputs": ended.pop().and_then(|it| it.schedule?.inputs),
         "header": schedule.header(),
         "violations": schedule.alarms(),
         "findings": schedule.findings(),

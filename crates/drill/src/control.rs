@@ -1,11 +1,11 @@
 //! What the drill does at the registry, through the same calls as an administrator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -31,6 +31,8 @@ const ENROLMENTS_AT_ONCE: usize = 32;
 
 /// An area that is down says nothing, so the registry is asked this often whatever areas say.
 const LOOK_ANYWAY: Duration = Duration::from_millis(500);
+/// How long an area that has no summary gets to notice a reading or a file that mends that.
+const MENDING_LIMIT: Duration = Duration::from_secs(3);
 /// How long areas get to write their outputs and declare the reading that follows.
 const FOLLOWING_LIMIT: Duration = Duration::from_secs(5);
 /// How long a switch waits for a neighbour to declare the reading that replaces one from after it.
@@ -112,10 +114,23 @@ impl Control {
         Ok(())
     }
 
-    /// Waits until every area but the `excused` is ready, or `limit` has passed.
+    /// Waits until every area but the `excused` is ready or keeps saying that it can't be, or `limit`
+    /// has passed.
     pub async fn ready(&self, limit: Duration, excused: &BTreeSet<usize>) -> Result<()> {
-        let is_ready =
-            |area, state: &State| matches!(state, State::Ready(_)) || excused.contains(&area);
+        let unable_since = Mutex::new(BTreeMap::new());
+        let is_ready = |area, state: &State| {
+            let mut since = unable_since.lock().expect("no holder panics");
+            let is_done = match state {
+                State::Uncertified(_) => {
+                    since.entry(area).or_insert_with(Instant::now).elapsed() >= MENDING_LIMIT
+                }
+                _ => {
+                    since.remove(&area);
+                    *state != State::Working
+                }
+            };
+            is_done || excused.contains(&area)
+        };
         self.await_areas(limit, is_ready).await.map(drop)
     }
 

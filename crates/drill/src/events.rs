@@ -6,7 +6,8 @@ use std::time::Duration;
 use grid::Result;
 use grid::table::Row;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, SCHEDULERS};
+use crate::layout::TRANSMISSION_FILES;
 use crate::plant::Flaw;
 use crate::rogue::Rogue;
 
@@ -139,6 +140,8 @@ pub enum Action {
         change: Change,
     },
     Switch(Switch),
+    /// A new input, for the schedulers that the target may be.
+    Deliver(Target, PathBuf),
     Strike {
         target: Target,
         blow: Blow,
@@ -192,6 +195,7 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
     match (row.text("event"), value) {
         ("weather", _) => change(Change::Forecast(file()?)),
         ("network", _) => change(Change::Network(file()?)),
+        ("deliver", _) => deliver(row, fleet, file()?),
         ("slow", _) => change(Change::Slowness(number(row, "value", 0.0, 1e6)?)),
         ("switch" | "report", _) => switch(row, fleet).map(Action::Switch),
         ("gate", "") => Ok(Action::Gate(Awaited::None)),
@@ -207,6 +211,18 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
         ("heal", _) => Ok(Action::Heal),
         _ => strike(row, fleet),
     }
+}
+
+fn deliver(row: Row, fleet: &Fleet, file: PathBuf) -> Result<Action> {
+    let target = (fleet.target(row.text("target"))).map_err(|cause| row.error(cause))?;
+    if !(0..SCHEDULERS).any(|it| target.may_be(Node::Scheduler(it))) {
+        return Err(row.bad_cell("target", "but must be a scheduler, or *"));
+    }
+    if !TRANSMISSION_FILES.iter().any(|name| file.ends_with(name)) {
+        let names = TRANSMISSION_FILES.join(", ");
+        return Err(row.bad_cell("value", format_args!("but must be named one of {names}")));
+    }
+    Ok(Action::Deliver(target, file))
 }
 
 fn strike(row: Row, fleet: &Fleet) -> Result<Action> {

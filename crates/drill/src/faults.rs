@@ -114,12 +114,12 @@ impl Faults {
         })
     }
 
-    fn name(&self, node: Option<Node>) -> String {
+    pub fn name(&self, node: Option<Node>) -> String {
         node.map_or("*".into(), |node| self.host.layout.fleet.name(node))
     }
 
     /// None stands for every process.
-    async fn resolve(&self, target: Target) -> Option<Node> {
+    pub async fn resolve(&self, target: Target) -> Option<Node> {
         let first = match target {
             Target::All => return None,
             Target::Node(node) => return Some(node),

@@ -155,9 +155,14 @@ impl Host {
                 (input.join(name), grid::read_file(new)?)
             }
         };
+        self.put(&file, &bytes)
+    }
+
+    /// Renames an input into place.
+    pub fn put(&self, file: &std::path::Path, bytes: &[u8]) -> Result<()> {
         match self.layout.is_durable {
-            true => files::replace_durably(&file, bytes),
-            false => files::replace(&file, bytes),
+            true => files::replace_durably(file, bytes),
+            false => files::replace(file, bytes),
         }
     }
 

@@ -26,7 +26,7 @@ pub const OUTPUTS: &str = "outputs";
 pub const TOLD: &str = "told";
 pub const CLOCK: &str = "clock";
 
-const TRANSMISSION_FILES: [&str; 4] = [
+pub const TRANSMISSION_FILES: [&str; 4] = [
     "transmission.m",
     "interfaces.csv",
     "profiles.csv",

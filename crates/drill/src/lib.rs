@@ -6,6 +6,7 @@
 mod claim;
 mod cluster;
 mod control;
+mod deliveries;
 mod drill;
 mod enrolment;
 mod events;

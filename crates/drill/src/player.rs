@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Options;
 use crate::control::Control;
+use crate::deliveries::Deliveries;
 use crate::events::{Action, Awaited, Blow, Event, Milestone, Switch};
 use crate::faults::Faults;
 use crate::host::Host;
@@ -39,6 +40,7 @@ pub struct Stage {
     pub faults: Faults,
     pub patience: Patience,
     pub replay: Mutex<Replay>,
+    deliveries: Mutex<Deliveries>,
 }
 
 impl Stage {
@@ -70,6 +72,7 @@ impl Stage {
                 links,
                 probes,
             },
+            deliveries: Mutex::default(),
             patience: Patience::new(options.patience),
         })
     }
@@ -142,6 +145,17 @@ impl Player {
             Action::Change { area, ref change } => {
                 self.stage.replay.lock().await.note_change(area, change);
                 self.stage.control.give(area, change)?;
+            }
+            Action::Deliver(target, ref file) => {
+                let Stage {
+                    faults, deliveries, ..
+                } = &*self.stage;
+                let scheduler = faults.resolve(target).await;
+                answer["hit"] = faults.name(scheduler).into();
+                deliveries
+                    .lock()
+                    .await
+                    .give(&faults.host, scheduler, file)?;
             }
             Action::Strike { target, blow } => {
                 if let Blow::Flaw(area, ..) | Blow::Rogue(area, ..) = blow {
@@ -220,9 +234,14 @@ impl Player {
                     .await?;
             }
             stage.replay.lock().await.note_gate(cycle, excused);
-            patience
-                .wait("closing the gate", control.close(cycle))
-                .await
+            let close = async {
+                if !stage.deliveries.lock().await.is_empty() {
+                    let version = control.client.inputs().await?.version;
+                    stage.deliveries.lock().await.note_gate(cycle, version);
+                }
+                control.close(cycle).await
+            };
+            patience.wait("closing the gate", close).await
         });
         let (stage, after) = (self.stage.clone(), closed.clone());
         let published = self.spawn(async move {
@@ -248,6 +267,7 @@ impl Player {
             faults,
             patience,
             replay,
+            deliveries,
         } = &*self.stage;
         self.gate.1.clone().await;
         if milestone >= Milestone::Results {
@@ -262,7 +282,13 @@ impl Player {
             patience
                 .wait("the replicas' recovery", faults.probes.whole())
                 .await?;
+            let deliveries = deliveries.lock().await.clone();
+            let checked = deliveries.check(&control.client);
+            let wrong = patience
+                .wait("the last inputs to be in force", checked)
+                .await?;
             let mut replay = replay.lock().await;
+            replay.findings.wrong_inputs = wrong;
             patience
                 .wait("the replay of outputs", replay.check(control))
                 .await?;

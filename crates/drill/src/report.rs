@@ -147,6 +147,10 @@ impl Report {
             self.findings.harm_from_bad_input.is_empty(),
             "bad input did harm"
         );
+        ensure!(
+            self.findings.wrong_inputs.is_empty(),
+            "a scheduler had the wrong inputs"
+        );
         Ok(())
     }
 }
@@ -201,11 +205,13 @@ impl fmt::Display for Report {
             outputs_replayed,
             wrong_outputs,
             harm_from_bad_input,
+            wrong_inputs,
         } = &self.findings;
         for found in [
             &self.violations,
             wrong_outputs,
             harm_from_bad_input,
+            wrong_inputs,
             &self.grid_violations,
         ] {
             (found.iter().take(VIOLATIONS_SHOWN)).try_for_each(|line| writeln!(f, "{line}"))?;

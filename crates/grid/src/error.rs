@@ -168,7 +168,7 @@ pub(crate) fn quoted(text: &str) -> String {
 }
 
 /// A list for a message: the first few, and how many more there are.
-pub(crate) fn some_of(items: &[impl AsRef<str>]) -> String {
+pub fn some_of(items: &[impl AsRef<str>]) -> String {
     let (first, more) = items.split_at(items.len().min(EXAMPLES + 1));
     let first = Vec::from_iter(first.iter().map(AsRef::as_ref)).join(", ");
     match more.len() {

@@ -20,6 +20,7 @@ use std::time::SystemTime;
 
 pub use folder::is_alike;
 pub use inbox::Inbox;
+pub use saved::has_saved;
 
 #[derive(Clone, Debug)]
 pub struct File {
@@ -150,7 +151,7 @@ impl<T> Snapshot<T> {
         self.value.is_err() || !self.refused.is_empty()
     }
 
-    fn in_force(&self) -> Option<(&Files, &T)> {
+    pub fn in_force(&self) -> Option<(&Files, &T)> {
         Some((&self.files, self.value.as_deref().ok()?))
     }
 }

@@ -38,6 +38,11 @@ pub struct Saved {
     last: Option<(Files, Index)>,
 }
 
+/// Whether a role has had files in force with this `state`.
+pub fn has_saved(state: &Path) -> bool {
+    state.join(FOLDER).join(INDEX).exists()
+}
+
 fn hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_string()
 }

@@ -95,7 +95,10 @@ impl FrozenArea {
     fn check(&self, part: &Part, periods: u32) -> Result<(), &'static str> {
         // A scheduler may drop a version that it can't use, but must then say so.
         let dropped = self.basis.version().is_some()
-            && part.basis == Basis::Fallback(FallbackReason::Unusable);
+            && matches!(
+                part.basis,
+                Basis::Fallback(FallbackReason::Unusable | FallbackReason::Unlisted)
+            );
         let holds = || part.setpoints == vec![self.fallback; periods as usize];
         if part.ties != self.ties {
             Err("its ties are not the frozen ones")

@@ -189,6 +189,8 @@ pub struct Health {
     pub members: Vec<Member>,
     /// The schedulers that have just pinged it, the active one first.
     pub schedulers: Vec<String>,
+    /// What they say is wrong, each after their names.
+    pub scheduler_alarms: Vec<String>,
     /// Its own wall clock.
     pub now: Timestamp,
     /// By identity, the ends of the certificates in use that are near.

@@ -221,7 +221,7 @@ structs! {
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
         schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
-        time_is_doubtful, era, members_since
+        time_is_doubtful, era, members_since, scheduler_alarms
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices }
@@ -277,7 +277,6 @@ macro_rules! extended {
 extended! {
     Declare = DeclareRequest { stamp, ties_revision, fallback } + whole: bool;
     Offer = PublishRequest { refreezes, payload, inputs } + deadline: Option<Timestamp>;
-    Ping = PingRequest {} + is_heartbeat: bool;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;
     AddTie = AddTieRequest { tie, feeder, neighbour } + seen: Option<u64>;
@@ -341,3 +340,26 @@ macro_rules! failures {
 }
 failures!(Refused, Denied, Invalid, NotFound, Unavailable, Unknown);
 message!(Error, pb::Failure);
+
+/// A heartbeat is a ping with a list of alarms.
+impl Wire<pb::PingRequest> for With<Ping, Option<Vec<String>>> {
+    fn pack(self) -> pb::PingRequest {
+        pb::PingRequest {
+            is_heartbeat: self.1.is_some(),
+            alarms: self.1.unwrap_or_default(),
+        }
+    }
+    fn unpack(wire: pb::PingRequest) -> Result<Self, String> {
+        Ok(With(Ping {}, wire.is_heartbeat.then_some(wire.alarms)))
+    }
+}
+message!(With<Ping, Option<Vec<String>>>, pb::PingRequest);
+
+impl Message for Ping {
+    fn encode(self) -> Bytes {
+        With(self, None).encode()
+    }
+    fn decode(bytes: Bytes) -> Result<Self, Error> {
+        With::<Self, _>::decode(bytes).map(|with| with.0)
+    }
+}

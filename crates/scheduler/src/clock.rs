@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use ledger::{Cycle, Delay, Overview, Skip};
 use protocol::{Client, Error};
 use serde::{Deserialize, Serialize};
-use summary::{FallbackReason, PERIOD};
+use summary::PERIOD;
 use tokio::time::Instant;
 
 use crate::time::Time;
@@ -183,13 +183,7 @@ impl Clock {
 
     fn next_delay(&self, overview: &Overview, late: SignedDuration) -> Option<Delay> {
         let limit_mw = self.max_fallback_mw?;
-        // Waiting doesn't bring back an area that an administrator has taken out.
-        let may_return =
-            |reason| !matches!(reason, FallbackReason::Manual | FallbackReason::Revoked);
-        let waited_for = overview
-            .areas
-            .iter()
-            .filter(|area| area.basis.reason().is_some_and(may_return));
+        let waited_for = overview.areas.iter().filter(|area| area.is_awaited());
         let fallback_mw: f64 = waited_for.map(|area| area.fallback[0].abs()).sum();
         let most_s = self.max_delay_s.min(overview.settings.max_delay_s);
         let late_s = late.as_secs_f64() as u32;
@@ -211,6 +205,7 @@ fn seconds(count: u32) -> SignedDuration {
 mod tests {
     use ledger::{AreaStatus, Settings, Standing, Terms};
     use summary::Basis;
+    use summary::FallbackReason;
 
     use super::*;
 

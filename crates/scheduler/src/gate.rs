@@ -16,10 +16,11 @@ use summary::{Schedule, ScheduleId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::alarms::{Alarm, Alarms, some_of};
 use crate::clock::SOLVES_IN_TIME;
 use crate::metrics::Metrics;
 use crate::outputs::Latest;
-use crate::plan::Failed;
+use crate::plan::{Failed, Plan};
 use crate::solver::{Solved, Solver};
 use crate::time::Time;
 use crate::{Clock, plan};
@@ -32,6 +33,10 @@ const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(3);
 /// How long one skip is offered to a registry that doesn't answer.
 const SKIP_PATIENCE: Duration = Duration::from_secs(3);
 
+/// Topics of alarms.
+const UNUSABLE: &str = "unusable";
+const PUBLISHING: &str = "publishing";
+
 pub struct Gate {
     pub client: Client,
     pub solver: Arc<Solver>,
@@ -39,6 +44,7 @@ pub struct Gate {
     pub time: Time,
     pub is_active: watch::Receiver<bool>,
     pub metrics: Metrics,
+    pub alarms: Alarms,
     /// Tells the outputs which schedule to hold.
     pub latest: watch::Sender<Latest>,
 }
@@ -64,6 +70,7 @@ impl Gate {
                 overview = self.client.overview().await?;
                 continue;
             }
+            self.alarms.clear(PUBLISHING);
             overview = tokio::select! {
                 changed = self.client.watch_gate(&overview) => changed?,
                 failed = self.keep_time(&overview.cycle) => match failed? {},
@@ -75,6 +82,7 @@ impl Gate {
         self.latest.send_if_modified(|latest| {
             let is_news = (latest.cycle, latest.id) != (cycle, id);
             if is_news {
+                self.alarms.clear(UNUSABLE);
                 *latest = Latest { cycle, id, made };
             }
             is_news
@@ -141,9 +149,13 @@ impl Gate {
         while let Err(error) = self.publish(overview, seen, solve_time()).await {
             match error.downcast_ref().and_then(protocol::Error::rule) {
                 Some(Rule::Cycle) => return,
-                Some(Rule::Refrozen) => tracing::info!("{error}"),
+                Some(Rule::Refrozen | Rule::Inputs) => tracing::info!("{error}"),
                 _ => {
-                    tracing::error!(cycle = overview.cycle.number, "can't publish: {error:#}");
+                    let cycle = overview.cycle.number;
+                    (self.alarms).fail(
+                        PUBLISHING,
+                        format!("can't publish: {error:#}, in cycle {cycle}"),
+                    );
                     if error.is::<Failed>() {
                         self.metrics.failed_solves.inc();
                         sleep(PAUSE_AFTER_FAILING).await;
@@ -166,17 +178,24 @@ impl Gate {
                 _ = is_active.wait_for(|active| *active) => {}
                 () = sleep_until(seen + STANDBY_PATIENCE.min(solve_time)) => {}
             }
-            let frozen = Arc::new(self.client.frozen(overview.cycle.number).await?);
-            anyhow::Ok((self.solver.solve(&frozen, solve_time).await?, frozen))
+            let frozen = self.client.frozen(overview.cycle.number);
+            let (frozen, shared) = tokio::join!(frozen, self.solver.deliveries.newest());
+            let (frozen, shared) = (Arc::new(frozen?), shared?);
+            let solved = self.solver.solve(shared.inputs()?, &frozen, solve_time);
+            anyhow::Ok((solved.await?, frozen, shared.version.version))
         };
-        let (solved, frozen) = tokio::select! {
+        let (solved, frozen, version) = tokio::select! {
             made = make => made?,
             ended = self.client.watch_gate(overview) => return ended.map(drop).map_err(Into::into),
         };
         let Solved {
             inputs,
-            parts,
-            outcome,
+            plan:
+                Plan {
+                    parts,
+                    outcome,
+                    unusable,
+                },
             began_ahead,
         } = solved;
         let schedule = plan::schedule(&inputs, &frozen, parts, &outcome);
@@ -184,7 +203,11 @@ impl Gate {
         let lightened = plan::lightened(&schedule);
         let offered = lightened.as_ref().unwrap_or(&schedule);
         let deadline = self.deadline_for_registry(&overview.cycle, seen).await;
-        if let Err(error) = self.client.publish_by(&frozen, offered, deadline).await {
+        if let Err(error) = self
+            .client
+            .publish_from(&frozen, offered, deadline, version)
+            .await
+        {
             if error.rule() == Some(Rule::Schedule) {
                 self.solver.cache.reject_misfits(schedule.parts()).await?;
             }
@@ -200,6 +223,10 @@ impl Gate {
             tracing::warn!(cycle, "the schedule falls short: it {alarm}");
         }
         self.note_end(cycle, Some(id), Some(schedule.into()));
+        if let Some(areas) = some_of(unusable.iter()) {
+            let text = format!("cycle {cycle} could not use the summary of {areas}");
+            self.alarms.raise(Alarm::notice(UNUSABLE, text));
+        }
         Ok(())
     }
 }

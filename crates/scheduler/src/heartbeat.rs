@@ -1,6 +1,7 @@
 //! Tells the replicas that this scheduler is alive, and learns the time and whether it is active.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -10,6 +11,8 @@ use protocol::{Client, Error, Health, Survey};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::alarms::{Alarm, Alarms};
+use crate::deliveries::Deliveries;
 use crate::metrics::Metrics;
 use crate::time::Time;
 
@@ -20,23 +23,29 @@ const ANSWER_LIFE: Duration = Duration::from_millis(400);
 /// The longest that an answer is waited for over a slow link, and how long its clock counts.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// Many times what an election takes.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(10);
+
 pub struct Heartbeat {
     pub name: String,
     pub is_active: watch::Sender<bool>,
     pub time: Time,
     pub metrics: Metrics,
+    pub alarms: Alarms,
 }
 
 impl Heartbeat {
     /// Each replica is pinged at its own pace, so that a paused one delays no news from the others.
-    pub async fn run(self, client: Client, replicas: Vec<String>) {
+    pub async fn run(self, client: Client, replicas: Vec<String>, deliveries: Arc<Deliveries>) {
         let (client, started) = (&client, Instant::now());
+        let alarms = &|| Vec::from_iter(self.alarms.all(&deliveries).into_iter().map(Alarm::brief));
         let pings = replicas.iter().map(|address| {
             let ping = move |(due, limit): (Instant, Duration)| async move {
                 sleep_until(due).await;
                 let sent = Instant::now();
                 let client = client.giving_up_after(limit);
-                let answer = dated(client.call_at(address, With(Ping {}, true)), limit).await;
+                let beat = With(Ping {}, Some(alarms()));
+                let answer = dated(client.call_at(address, beat), limit).await;
                 let took = sent.elapsed();
                 let limit = (3 * took).clamp(ANSWER_LIFE, PATIENCE);
                 Some(((address, answer, took), (sent + BEAT, limit)))
@@ -44,29 +53,47 @@ impl Heartbeat {
             stream::unfold((started, ANSWER_LIFE), ping).boxed()
         });
         let mut answers = stream::select_all(pings.collect::<Vec<_>>());
-        let (mut latest, mut has_warned) = (HashMap::new(), false);
+        let (mut latest, mut failing_since) = (HashMap::new(), None);
         while let Some((address, answer, took)) = answers.next().await {
             let is_waiting = !self.time.is_known() && started.elapsed() >= PATIENCE;
-            match answer {
-                Ok((mut health, at)) => {
-                    self.allow_for_delay(&mut health, at, took).await;
-                    let is_alone = is_waiting || replicas.len() == 1 || health.members.len() == 1;
-                    latest.insert(address.clone(), (health, at));
-                    latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);
-                    self.learn_time(&latest, is_alone);
-                    self.learn_role(&latest);
-                    if is_waiting
-                        && !self.time.is_known()
-                        && !std::mem::replace(&mut has_warned, true)
-                    {
-                        tracing::warn!("no gate closes until a second replica bears out the time");
-                    }
+            self.judge_contact(answer.as_ref().map(|it| &it.0), &mut failing_since);
+            if let Ok((mut health, at)) = answer {
+                self.allow_for_delay(&mut health, at, took).await;
+                let is_alone = is_waiting || replicas.len() == 1 || health.members.len() == 1;
+                latest.insert(address.clone(), (health, at));
+                latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);
+                self.learn_time(&latest, is_alone);
+                self.learn_role(&latest);
+                if self.time.is_known() {
+                    self.alarms.clear("time");
+                } else if is_waiting {
+                    let text = "no gate closes until a second replica bears out the time";
+                    self.alarms.fail("time", text.into());
                 }
-                Err(error) if is_waiting && !std::mem::replace(&mut has_warned, true) => {
-                    tracing::warn!("no gate closes until a replica tells the time: {error}");
-                }
-                Err(_) => {}
             }
+        }
+    }
+
+    /// A replica that answers but has no leader is no better than a silent one.
+    fn judge_contact(
+        &self,
+        answer: Result<&Health, &Error>,
+        failing: &mut Option<(Instant, String)>,
+    ) {
+        let cause = match answer {
+            Ok(health) if health.serving => {
+                *failing = None;
+                return self.alarms.clear("registry");
+            }
+            Ok(health) => format!("replica {} is catching up, or has no leader", health.id),
+            Err(error) => error.to_string(),
+        };
+        let (since, cause) = failing.get_or_insert((Instant::now(), cause));
+        if since.elapsed() >= CUT_OFF_AFTER {
+            let text = format!(
+                "no replica serves it, so it can close no gate and publish nothing: {cause}"
+            );
+            self.alarms.fail("registry", text);
         }
     }
 
@@ -157,6 +184,30 @@ mod tests {
             is_active: watch::Sender::default(),
             time: Time::default(),
             metrics: Metrics::default(),
+            alarms: Alarms::default(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_scheduler_that_no_replica_serves_says_so_until_one_does() {
+        let (heartbeat, mut failing) = (heartbeat(), None);
+        let (silent, leaderless) = (Error::Unavailable("no route".into()), Health::default());
+        let serving = Health {
+            serving: true,
+            ..Health::default()
+        };
+        for (answer, is_raised) in [
+            (Err(&silent), false),
+            (Ok(&leaderless), true),
+            (Ok(&serving), false),
+            (Err(&silent), false),
+        ] {
+            heartbeat.judge_contact(answer, &mut failing);
+            assert_eq!(
+                heartbeat.alarms.raised().contains_key("registry"),
+                is_raised
+            );
+            tokio::time::advance(CUT_OFF_AFTER).await;
         }
     }
 

@@ -3,9 +3,11 @@
 //! It closes gates by its [`Clock`], turns each frozen cycle into a schedule with the optimiser,
 //! publishes it, and writes out the generation and flows behind it.
 
+mod alarms;
 mod clock;
 mod config;
 mod congestion;
+mod deliveries;
 mod gate;
 mod heartbeat;
 mod inputs;
@@ -22,7 +24,6 @@ mod time;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use inbox::Inbox;
 use protocol::Client;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -33,9 +34,10 @@ pub use config::Config;
 pub use inputs::Inputs;
 pub use memory::grow_heaps_in_large_steps;
 
+use alarms::Alarms;
+use deliveries::Deliveries;
 use gate::Gate;
 use heartbeat::Heartbeat;
-use inputs::InputReader;
 use lookout::Lookout;
 use metrics::Metrics;
 use sets::Cache;
@@ -56,29 +58,34 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     config.clock.iter().try_for_each(Clock::validate)?;
     let own = [&config.state].into_iter().chain(&config.outputs);
     let _claim = disk::Claim::take(own, "a scheduler")?;
-    let inbox = Inbox::open(&config.folder, &config.state, InputReader);
-    let inputs = inbox.snapshot().value.clone().map_err(anyhow::Error::msg);
-    inputs.with_context(|| format!("can't use {}", config.folder.display()))?;
-    let client = Client::connect(&config.registry)?;
+    let (client, time) = (Client::connect(&config.registry)?, Time::default());
+    let opening = Deliveries::open(&config.folder, &config.state, client.clone(), time.clone());
+    let (deliveries, alarms) = (Arc::new(opening.await?), Alarms::default());
     let name = config.registry.identity.holder()?.identity.name;
     let metrics = Metrics::default();
     let mut tasks = JoinSet::new();
-    serve_locally(&config, &inbox, &metrics, &mut tasks).await?;
+    serve_locally(&config, &deliveries, &alarms, &metrics, &mut tasks).await?;
+    let (carrier, raised) = (deliveries.clone(), alarms.clone());
+    tasks.spawn(async move { match carrier.run(&raised).await {} });
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = config.threads.unwrap_or(cores).max(1);
     let (sender, is_active) = watch::channel(false);
-    let time = Time::default();
     let heartbeat = Heartbeat {
         name,
         is_active: sender,
         time: time.clone(),
         metrics: metrics.clone(),
+        alarms: alarms.clone(),
     };
-    let beating = heartbeat.run(client.clone(), config.registry.replicas.clone());
+    let beating = heartbeat.run(
+        client.clone(),
+        config.registry.replicas.clone(),
+        deliveries.clone(),
+    );
     tasks.spawn(async move { _ = beating.await });
     let solver = Arc::new(Solver::new(
-        inbox.clone(),
+        deliveries.clone(),
         Cache::new(client.clone(), threads)?,
         threads,
     ));
@@ -99,7 +106,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     });
     let (latest, ended) = watch::channel(Default::default());
     if let Some(folder) = config.outputs {
-        tokio::spawn(outputs::keep(folder, client.clone(), ended));
+        tokio::spawn(outputs::keep(folder, client.clone(), ended, alarms.clone()));
     }
     let gate = Gate {
         client,
@@ -109,18 +116,20 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         latest,
         is_active,
         metrics,
+        alarms,
     };
     // Going on without one of them would keep the standby from taking over.
     tokio::select! {
         never = gate.run() => match never {},
-        cause = inbox.failed() => bail!(cause),
+        cause = deliveries.inbox.failed() => bail!(cause),
         _ = tasks.join_next() => bail!("one of its tasks has crashed"),
     }
 }
 
 async fn serve_locally(
     config: &Config,
-    inbox: &Arc<Inbox<InputReader>>,
+    deliveries: &Arc<Deliveries>,
+    alarms: &Alarms,
     metrics: &Metrics,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<()> {
@@ -132,16 +141,21 @@ async fn serve_locally(
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("can't listen on {address}"))?;
-        let (inbox, routes) = (inbox.clone(), outputs::routes(config.outputs.clone()));
+        let (inbox, routes) = (
+            deliveries.inbox.clone(),
+            outputs::routes(config.outputs.clone()),
+        );
         tasks.spawn(async move { _ = inbox::api::serve(listener, &token, inbox, routes).await });
     }
     if let Some(address) = config.metrics {
-        let (inbox, refused) = (inbox.clone(), metrics.inputs_refused.clone());
+        let (deliveries, alarms, gauges) = (deliveries.clone(), alarms.clone(), metrics.clone());
         let health = move || {
-            let snapshot = inbox.snapshot();
-            refused.set(snapshot.refused.len() as i64);
-            let refusal = snapshot.refused.values().next().cloned();
-            (refusal.or(inbox.unsaved().borrow().clone())).map_or(Ok(()), Err)
+            let all = alarms.all(&deliveries);
+            gauges
+                .inputs_refused
+                .set(deliveries.refusals().len() as i64);
+            let fault = all.into_iter().find(|it| it.is_fault);
+            fault.map_or(Ok(()), |it| Err(it.text))
         };
         protocol::metrics::serve(address, metrics.registry(), health).await?;
     }

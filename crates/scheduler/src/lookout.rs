@@ -1,7 +1,7 @@
 //! Follows the fleet while the gate is open. It prepares summaries as they are saved, and begins
 //! the solve once what the gate will freeze is unlikely to change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,11 +10,12 @@ use jiff::{SignedDuration, Timestamp};
 use ledger::{AreaStatus, Cycle, Frozen, FrozenArea, Standing};
 use optimiser::TEAM;
 use protocol::Client;
-use summary::{Basis, FallbackReason, Quality};
+use summary::{Basis, Quality};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::Clock;
+use crate::inputs::InputReader;
 use crate::metrics::Metrics;
 use crate::sets::Effort;
 use crate::solver::{Solver, digest};
@@ -39,16 +40,26 @@ pub struct Lookout {
 impl Lookout {
     pub async fn follow(&self) -> anyhow::Result<Infallible> {
         let mut seen = self.client.overview().await?;
-        let mut areas = BTreeMap::new();
+        let (mut areas, mut to_come) = (BTreeMap::new(), BTreeSet::new());
         let mut is_active = self.is_active.clone();
+        let mut inputs = self.solver.deliveries.changes();
         loop {
             for status in std::mem::take(&mut seen.areas) {
+                match status.is_awaited() || is_coarse(status.basis) {
+                    true => to_come.insert(status.area.clone()),
+                    false => to_come.remove(&status.area),
+                };
                 match status.standing {
                     Standing::Retired => areas.remove(&status.area),
                     _ => areas.insert(status.area.clone(), frozen(status)),
                 };
             }
-            let awaited = areas.values().filter(|it| is_awaited(it.basis)).count();
+            self.solver.deliveries.judge_by(InputReader {
+                areas: Some(Arc::new(areas.keys().cloned().collect())),
+                start: seen.cycle.start,
+                periods: seen.cycle.periods as usize,
+            });
+            let awaited = to_come.len();
             let stretch = self.last_stretch(&seen.cycle).await;
             let is_open = seen.cycle.closed_at.is_none();
             let is_ripe = match self.clock {
@@ -65,12 +76,13 @@ impl Lookout {
                         areas,
                     },
                     time,
-                )?;
+                );
             }
-            self.metrics.solving_ahead.set((is_open && is_ripe).into());
+            let has_inputs = self.solver.deliveries.shared().inputs().is_ok();
+            (self.metrics.solving_ahead).set((is_open && is_ripe && has_inputs).into());
             // A coarse summary is left until then, because a full one usually replaces it.
             let bases = areas.values().map(|area| area.basis);
-            let wanted = bases.filter(|basis| is_ripe || !is_open || !is_awaited(*basis));
+            let wanted = bases.filter(|basis| is_ripe || !is_open || !is_coarse(*basis));
             let wanted: Vec<_> = wanted.filter_map(digest).collect();
             let effort = match (is_ripe || !is_open, *is_active.borrow()) {
                 // The standby has time to prepare while it waits to hear that the other is gone.
@@ -83,6 +95,7 @@ impl Lookout {
             tokio::select! {
                 changes = self.client.watch_changes(seen.revision) => seen = changes?,
                 Ok(()) = is_active.changed() => {}
+                Ok(()) = inputs.changed() => {}
                 () = self.time.sleep_until(stretch.unwrap_or(Timestamp::MAX)) => {}
             }
         }
@@ -105,12 +118,6 @@ fn frozen(status: AreaStatus) -> FrozenArea {
     }
 }
 
-/// Whether the area will probably save a summary before the gate.
-fn is_awaited(basis: Basis) -> bool {
-    match basis {
-        Basis::Summary { quality, .. } => quality == Quality::Coarse,
-        Basis::Fallback(reason) => {
-            !matches!(reason, FallbackReason::Manual | FallbackReason::Revoked)
-        }
-    }
+fn is_coarse(basis: Basis) -> bool {
+    matches!(basis, Basis::Summary { quality, .. } if quality == Quality::Coarse)
 }

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::alarms::Alarms;
 use crate::listings::{self, LISTINGS};
 
 const JSON: &str = "schedule.json";
@@ -36,16 +37,23 @@ pub struct Latest {
 }
 
 /// Whenever a cycle ends, replaces the files with its schedule's, or removes them if it has none.
-pub async fn keep(folder: PathBuf, client: Client, mut latest: watch::Receiver<Latest>) {
+pub async fn keep(
+    folder: PathBuf,
+    client: Client,
+    mut latest: watch::Receiver<Latest>,
+    alarms: Alarms,
+) {
     while latest.changed().await.is_ok() {
         let wanted = latest.borrow_and_update().clone();
         if let Err(error) = bring_up_to_date(&folder, &client, &wanted).await {
-            tracing::error!(wanted.cycle, "can't write the outputs: {error:#}");
+            alarms.fail("outputs", format!("can't write the outputs: {error:#}"));
             // An earlier cycle's must not pass for this one's meanwhile.
             let stale = folder.clone();
             _ = spawn_blocking(move || remove_unless_of(&stale, wanted.id)).await;
             sleep(PAUSE_AFTER_FAILING).await;
             latest.mark_changed();
+        } else {
+            alarms.clear("outputs");
         }
     }
 }

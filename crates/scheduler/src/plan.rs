@@ -5,7 +5,7 @@ use optimiser::{
     Area, AreaSet, Ending, Haste, Hurry, Offer, Outcome, Prices, Violations, optimise,
 };
 use protocol::calls::MAX_MESSAGE_BYTES;
-use summary::{Basis, FallbackReason, Findings, Header, Part, Schedule};
+use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Schedule, Violation};
 
 use crate::congestion::congested;
 use crate::sets::Sets;
@@ -19,6 +19,13 @@ const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 #[error("the optimiser could not meet the grid's limits, nor show that none can: {0:?} are left")]
 pub struct Failed(Violations);
 
+pub struct Plan {
+    pub parts: Vec<Part>,
+    pub outcome: Outcome,
+    /// Each area whose summary could not be used, with the cause.
+    pub unusable: Vec<String>,
+}
+
 /// Optimises over the frozen summaries. An area whose summary can't be used, or spoils the
 /// solve, gets its fallback.
 pub fn plan(
@@ -27,7 +34,7 @@ pub fn plan(
     sets: &Sets,
     threads: usize,
     haste: Hurry,
-) -> anyhow::Result<(Vec<Part>, Outcome)> {
+) -> anyhow::Result<Plan> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
     let solve = |areas: &[Area]| optimise(&inputs.grid, &outlooks, areas, threads, haste);
     plan_by(inputs, frozen, sets, &solve, haste)
@@ -39,9 +46,18 @@ fn plan_by(
     sets: &Sets,
     solve: &dyn Fn(&[Area]) -> Outcome,
     haste: Hurry,
-) -> anyhow::Result<(Vec<Part>, Outcome)> {
+) -> anyhow::Result<Plan> {
     let periods = frozen.cycle.periods as usize;
-    let (mut parts, mut usable) = (Vec::new(), Vec::new());
+    let (mut parts, mut usable, mut unusable) = (Vec::new(), Vec::new(), Vec::new());
+    let mut drop_summary = |part: &mut Part, cause: &str| {
+        tracing::warn!(
+            area = part.area,
+            cause,
+            "its summary can't be used, so it is on fallback"
+        );
+        unusable.push(format!("{} ({cause})", part.area));
+        part.basis = Basis::Fallback(FallbackReason::Unusable);
+    };
     for (id, area) in &frozen.areas {
         let mut part = Part {
             area: id.clone(),
@@ -49,7 +65,10 @@ fn plan_by(
             ties: area.ties.clone(),
             setpoints: vec![area.fallback.to_vec(); periods],
         };
-        let set = usable_set(inputs, id, area, sets, periods);
+        if inputs.bus(id).is_none() && area.basis.version().is_some() {
+            part.basis = Basis::Fallback(FallbackReason::Unlisted);
+        }
+        let set = usable_set(part.basis, sets, periods);
         usable.push(
             set.inspect_err(|cause| drop_summary(&mut part, cause))
                 .ok()
@@ -85,7 +104,11 @@ fn plan_by(
             for (index, setpoints) in connected.into_iter().zip(setpoints) {
                 parts[index].setpoints = setpoints;
             }
-            return Ok((parts, outcome));
+            return Ok(Plan {
+                parts,
+                outcome,
+                unusable,
+            });
         }
         for (index, cause) in spoilers {
             drop_summary(&mut parts[index], cause);
@@ -109,7 +132,10 @@ pub fn lightened(schedule: &Schedule) -> Option<Schedule> {
 }
 
 pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Outcome) -> Schedule {
-    let violations: Vec<_> = outcome.each_violation().collect();
+    let violations: Vec<_> = outcome
+        .each_violation()
+        .chain(unplaced(inputs, &parts))
+        .collect();
     let ending = match outcome.ending {
         Ending::Optimal => summary::Ending::Optimal,
         Ending::Stopped => summary::Ending::Stopped,
@@ -126,27 +152,32 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
     Schedule::with_grid(header, parts, grid, findings)
 }
 
-fn drop_summary(part: &mut Part, cause: &str) {
-    tracing::warn!(
-        area = part.area,
-        cause,
-        "its summary can't be used, so it is on fallback"
-    );
-    part.basis = Basis::Fallback(FallbackReason::Unusable);
+/// No generator covers an area that has no bus, and no flow carries it.
+fn unplaced(inputs: &Inputs, parts: &[Part]) -> Vec<Violation> {
+    let mut all = Vec::new();
+    for part in parts.iter().filter(|it| inputs.bus(&it.area).is_none()) {
+        for (period, setpoint) in (0..).zip(&part.setpoints) {
+            let kinds = [Kind::UnservedP, Kind::UnservedQ].into_iter().zip(setpoint);
+            all.extend(
+                kinds
+                    .filter(|it| *it.1 != 0.0)
+                    .map(|(kind, &excess)| Violation {
+                        kind,
+                        element: Element::Area(part.area.clone()),
+                        period,
+                        excess,
+                    }),
+            );
+        }
+    }
+    all
 }
 
-/// `None` for an area that the gate put on fallback.
-fn usable_set<'a>(
-    inputs: &Inputs,
-    id: &str,
-    area: &FrozenArea,
-    sets: &'a Sets,
-    periods: usize,
-) -> Result<Option<&'a AreaSet>, &'a str> {
-    let Basis::Summary { digest, .. } = area.basis else {
+/// `None` for an area that is on fallback.
+fn usable_set(basis: Basis, sets: &Sets, periods: usize) -> Result<Option<&AreaSet>, &str> {
+    let Basis::Summary { digest, .. } = basis else {
         return Ok(None);
     };
-    inputs.bus(id).ok_or("interfaces.csv doesn't list it")?;
     let set = sets.get(&digest).ok_or("it was not fetched")?.as_ref();
     let set = set.map_err(String::as_str)?;
     if set.periods() != periods {
@@ -168,13 +199,7 @@ fn connect<'a>(
         .zip(sets)
         .enumerate();
     let connected = members.filter_map(|(index, ((part, area), set))| {
-        let Some(bus) = inputs.bus(&part.area) else {
-            tracing::warn!(
-                area = part.area,
-                "interfaces.csv doesn't list it, so the flows leave it out"
-            );
-            return None;
-        };
+        let bus = inputs.bus(&part.area)?;
         let prices = Prices::new(area.terms.price_per_mwh, area.terms.price_per_mvarh);
         let offer = set.map_or(Offer::Fixed(&part.setpoints), |set| Offer::Flexible {
             set,
@@ -250,18 +275,40 @@ mod tests {
     }
 
     #[test]
+    fn an_unlisted_area_counts_as_unserved() {
+        let (inputs, mut frozen, sets) = congested_by(-5.0);
+        let stray = FrozenArea {
+            fallback: [40.0, -5.0],
+            ..frozen.areas["a"].clone()
+        };
+        frozen.areas.insert("stray".into(), stray);
+        let plan = plan(&inputs, &frozen, &sets, 1, &|| Haste::None).unwrap();
+        let schedule = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
+        let reasons = [0, 1].map(|at| schedule.parts()[at].basis.reason());
+        assert_eq!(reasons, [None, Some(FallbackReason::Unlisted)]);
+        assert_eq!(schedule.header().costs.overload_mw, 40.0);
+        let alarms = schedule.alarms();
+        assert!(
+            alarms[0].contains("40.00 MW, most at area stray"),
+            "{alarms:?}"
+        );
+        assert!(alarms[1].contains("5.00 Mvar"), "{alarms:?}");
+    }
+
+    #[test]
     fn a_solve_that_leaves_an_avoidable_overload_gives_no_schedule() {
         // So little can be mended with no step at all.
         for (mw, may_succeed) in [(0.5, true), (2.0, false)] {
             let (inputs, frozen, sets) = congested_by(mw);
             match plan(&inputs, &frozen, &sets, 1, &|| Haste::Cancelled) {
-                Ok((_, outcome)) => {
+                Ok(Plan { outcome, .. }) => {
                     assert!(may_succeed && outcome.violations.is_none(), "{outcome}")
                 }
                 Err(error) => assert!(error.is::<Failed>()),
             }
             for haste in [Haste::None, Haste::Some, Haste::Utmost] {
-                let (parts, outcome) = plan(&inputs, &frozen, &sets, 1, &|| haste).unwrap();
+                let Plan { parts, outcome, .. } =
+                    plan(&inputs, &frozen, &sets, 1, &|| haste).unwrap();
                 assert!(outcome.violations.is_none(), "{haste:?}: {outcome}");
                 assert_eq!(parts[0].basis, frozen.areas["a"].basis, "{haste:?}");
             }
@@ -284,7 +331,7 @@ mod tests {
                 }
                 outcome
             };
-            let (parts, _) = plan_by(&inputs, &frozen, &sets, &solve, &|| haste).ok()?;
+            let Plan { parts, .. } = plan_by(&inputs, &frozen, &sets, &solve, &|| haste).ok()?;
             let unusable = Basis::Fallback(FallbackReason::Unusable);
             Some([0, 1].map(|at| parts[at].basis == unusable))
         };

@@ -5,22 +5,19 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use inbox::Inbox;
 use ledger::{Frozen, FrozenArea};
-use optimiser::{Haste, Outcome};
+use optimiser::Haste;
 use summary::{Basis, Part};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use crate::inputs::InputReader;
+use crate::deliveries::Deliveries;
+use crate::plan::Plan;
 use crate::sets::{Cache, Effort};
 use crate::{Inputs, plan};
 
-/// A disk that hangs must not hold up the schedule.
-const DISK_PATIENCE: Duration = Duration::from_secs(5);
-
 pub struct Solver {
-    inbox: Arc<Inbox<InputReader>>,
+    pub deliveries: Arc<Deliveries>,
     pub cache: Cache,
     threads: usize,
     ahead: Mutex<Ahead>,
@@ -37,54 +34,47 @@ struct Ahead {
 struct Job {
     inputs: Arc<Inputs>,
     frozen: Arc<Frozen>,
-    result: oneshot::Receiver<anyhow::Result<(Vec<Part>, Outcome)>>,
+    result: oneshot::Receiver<anyhow::Result<Plan>>,
 }
 
 pub struct Solved {
     pub inputs: Arc<Inputs>,
-    pub parts: Vec<Part>,
-    pub outcome: Outcome,
+    pub plan: Plan,
     pub began_ahead: bool,
 }
 
 impl Solver {
-    pub fn new(inbox: Arc<Inbox<InputReader>>, cache: Cache, threads: usize) -> Self {
+    pub fn new(deliveries: Arc<Deliveries>, cache: Cache, threads: usize) -> Self {
         let ahead = Mutex::default();
         Self {
-            inbox,
+            deliveries,
             cache,
             threads,
             ahead,
         }
     }
 
-    pub fn inputs(&self) -> anyhow::Result<Arc<Inputs>> {
-        let inputs = self.inbox.snapshot().value.clone();
-        inputs.map_err(anyhow::Error::msg)
-    }
-
     /// Takes what an open gate would freeze now. It stops a solve of anything else, and with a
     /// time for it, begins this one.
-    pub fn expect(&self, frozen: Frozen, time: Option<Duration>) -> anyhow::Result<()> {
-        let (inputs, mut ahead) = (self.inputs()?, self.ahead());
+    pub fn expect(&self, frozen: Frozen, time: Option<Duration>) {
+        let (Ok(inputs), mut ahead) = (self.deliveries.shared().inputs(), self.ahead()) else {
+            return;
+        };
         ahead.job.take_if(|job| !job.is_for(&inputs, &frozen));
         if let Some(time) =
             time.filter(|_| ahead.job.is_none() && frozen.cycle.number != ahead.closed)
         {
             ahead.job = Some(self.begin(inputs, frozen.into(), time));
         }
-        Ok(())
     }
 
-    pub async fn solve(&self, frozen: &Arc<Frozen>, time: Duration) -> anyhow::Result<Solved> {
-        // A file dropped a moment ago counts, and what is published on should outlast a power cut.
-        let inbox = self.inbox.clone();
-        let settled = spawn_blocking(move || {
-            inbox.scan();
-            inbox.sync().ok();
-        });
-        _ = tokio::time::timeout(DISK_PATIENCE, settled).await;
-        let (inputs, job) = (self.inputs()?, self.close(frozen.cycle.number));
+    pub async fn solve(
+        &self,
+        inputs: Arc<Inputs>,
+        frozen: &Arc<Frozen>,
+        time: Duration,
+    ) -> anyhow::Result<Solved> {
+        let job = self.close(frozen.cycle.number);
         if let Some(job) = job.filter(|job| job.is_for(&inputs, frozen)) {
             // Only the solve shows which summaries are unusable, and so which fallbacks count.
             let holds = |(part, area): (&Part, &FrozenArea)| {
@@ -92,7 +82,12 @@ impl Solver {
                     || part.setpoints.iter().all(|it| *it == area.fallback)
             };
             if let Ok(solved) = job.finish(frozen, true).await
-                && solved.parts.iter().zip(frozen.areas.values()).all(holds)
+                && solved
+                    .plan
+                    .parts
+                    .iter()
+                    .zip(frozen.areas.values())
+                    .all(holds)
             {
                 return Ok(solved);
             }
@@ -168,15 +163,14 @@ impl Job {
     }
 
     async fn finish(self, frozen: &Frozen, began_ahead: bool) -> anyhow::Result<Solved> {
-        let (mut parts, outcome) = self.result.await.context("the optimiser crashed")??;
-        for (part, area) in parts.iter_mut().zip(frozen.areas.values()) {
+        let mut plan = self.result.await.context("the optimiser crashed")??;
+        for (part, area) in plan.parts.iter_mut().zip(frozen.areas.values()) {
             part.ties.clone_from(&area.ties);
         }
         let inputs = self.inputs;
         Ok(Solved {
             inputs,
-            parts,
-            outcome,
+            plan,
             began_ahead,
         })
     }

@@ -107,6 +107,10 @@ impl Time {
         self.0.borrow().is_some()
     }
 
+    pub fn known(&self) -> Option<Timestamp> {
+        self.0.borrow().as_ref().map(Reading::now)
+    }
+
     /// Waits for a first reading.
     pub async fn now(&self) -> Timestamp {
         self.reading().await.now()

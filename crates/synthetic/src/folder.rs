@@ -58,6 +58,11 @@ impl<'a> Folder<'a> {
         self.save("transmission.m", grid.case.as_bytes())?;
         self.save("profiles.csv", grid.profiles.as_bytes())?;
         self.save("interfaces.csv", grid.interfaces.as_bytes())?;
+        for (name, text) in &script.deliveries {
+            let folder = self.path.join(name).with_file_name("");
+            fs::create_dir_all(&folder).with_context(|| failed(&folder))?;
+            self.save(name, text.as_bytes())?;
+        }
         self.save("events.csv", &script.table())
     }
 }

@@ -39,6 +39,8 @@ pub struct Findings {
     pub wrong_outputs: Vec<String>,
     /// Harm to another area, or that right input didn't undo.
     pub harm_from_bad_input: Vec<String>,
+    /// Deliveries to a scheduler that were undone, or that a schedule left out.
+    pub wrong_inputs: Vec<String>,
 }
 
 /// What has happened since the last check.

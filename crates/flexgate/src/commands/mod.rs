@@ -13,6 +13,7 @@ mod drill;
 mod explain;
 mod generate;
 mod import;
+mod inputs;
 mod plot;
 mod registry;
 mod reprove;
@@ -63,6 +64,8 @@ pub enum Command {
     Admin(admin::Args),
     /// Show the state of a running cluster
     Status(status::Args),
+    /// List or fetch the schedulers' inputs: those in force, or those that a schedule used
+    Inputs(inputs::Args),
     /// Check an old schedule against the summaries that it names
     Audit(audit::Args),
     /// Prove an archived summary again, from the inputs archived with it
@@ -90,6 +93,7 @@ impl Command {
             Self::Console(args) => console::run(args),
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),
+            Self::Inputs(args) => inputs::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Reprove(args) => reprove::run(args),
         }

@@ -35,6 +35,7 @@ struct Status<'a> {
     /// The live ones.
     schedulers: &'a [String],
     active_scheduler: Option<&'a String>,
+    scheduler_alarms: &'a [String],
     certificates_ending: BTreeMap<&'a String, &'a Timestamp>,
     /// Absent if the registry doesn't answer.
     exchange: Option<&'a Overview>,
@@ -81,6 +82,7 @@ impl<'a> Status<'a> {
             replicas: replicas.collect(),
             schedulers: survey.schedulers(),
             active_scheduler: survey.schedulers().first(),
+            scheduler_alarms: survey.scheduler_alarms(),
             certificates_ending: survey.certificates_ending(),
             exchange,
         }
@@ -103,6 +105,9 @@ impl Display for Status<'_> {
                     )
                 }
             }?;
+        }
+        for alarm in self.scheduler_alarms {
+            writeln!(f, "ALARM: {}", super::one_line(alarm))?;
         }
         for (identity, end) in &self.certificates_ending {
             writeln!(f, "ALARM: The certificate of {identity} ends at {end}")?;

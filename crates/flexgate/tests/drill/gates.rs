@@ -95,11 +95,11 @@ fn a_switch_that_overtakes_a_reading_leaves_the_setpoint_less_the_section() {
 }
 
 #[test]
-fn an_area_with_no_feasible_day_falls_back_once_a_ready_gate_has_waited_its_limit() {
+fn an_area_with_no_feasible_day_falls_back_and_holds_up_no_ready_gate() {
     let rig = Rig::playing(&["0,gate,,ready"]);
     rig.write("fleet/areas/a003/network.m", &rig.weak_network("a003"));
-    let left = rig.drill_with("--patience 30 --replicas 3");
-    assert!(left.cycle(1)["cycle_s"].as_f64().unwrap() >= 30.0);
+    let left = rig.drill_with("--patience 300 --replicas 3");
+    assert!(left.cycle(1)["cycle_s"].as_f64().unwrap() < 300.0);
     assert_eq!(left.on_fallback(1), ["a003"]);
     assert_eq!(left.cycle(1)["cannot_hold"], 1);
     let setpoints = left.entry(1, "a003")["setpoints"].as_array().unwrap();

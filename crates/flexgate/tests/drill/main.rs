@@ -4,6 +4,7 @@
 //! rows end them at the right point.
 
 mod bad_input;
+mod deliveries;
 mod faults;
 mod files;
 mod gates;

@@ -53,6 +53,10 @@ impl Survey {
         self.best().map_or(&[], |health| &health.schedulers)
     }
 
+    pub fn scheduler_alarms(&self) -> &[String] {
+        self.best().map_or(&[], |health| &health.scheduler_alarms)
+    }
+
     /// By identity, the ends of the certificates in use that are near.
     pub fn certificates_ending(&self) -> BTreeMap<&String, &Timestamp> {
         let answers = self.0.iter().filter_map(|(_, health)| health.as_ref().ok());

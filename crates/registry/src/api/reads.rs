@@ -23,16 +23,23 @@ const CHARGE_EVERY: usize = 1000;
 const MAX_WAIT: Duration = Duration::from_mins(1);
 
 impl Visit<'_> {
-    pub async fn ping(self, With(_, is_heartbeat): With<Ping, bool>) -> Result<Health, Error> {
+    pub async fn ping(
+        self,
+        With(_, alarms): With<Ping, Option<Vec<String>>>,
+    ) -> Result<Health, Error> {
         self.check_certificate()?;
         let identity = &self.caller.identity;
         // `status` asks with a scheduler's certificate too, perhaps because that has died.
-        let is_alive = is_heartbeat && identity.role == Role::Scheduler;
+        let is_alive = alarms.is_some() && identity.role == Role::Scheduler;
         let scheduler = is_alive.then_some(&*identity.name);
         let schedulers = self.replica.peek(|ledger| {
             let last = ledger.last_ended().and_then(|it| it.schedule.as_ref());
             (self.service.schedulers).alive(scheduler, last)
         });
+        if let Some((scheduler, alarms)) = scheduler.zip(alarms) {
+            self.service.schedulers.set_alarms(scheduler, alarms);
+        }
+        let alarms = self.reads_all().then(|| self.service.schedulers.alarms());
         let mut ending = self.replica.vitals.endings.list();
         ending.retain(|(holder, _)| match holder.role {
             Role::Area => self.replica.peek(|it| self.may_read(it, &holder.name)),
@@ -42,6 +49,7 @@ impl Visit<'_> {
         let now = (self.replica.clock.own)();
         Ok(Health {
             schedulers,
+            scheduler_alarms: alarms.unwrap_or_default(),
             certificates_ending: ending.collect(),
             now,
             time_is_doubtful: self.replica.clock.is_doubtful(),

@@ -3,6 +3,7 @@
 //! This stays out of the log, because no promise rests on it. If replicas disagree, both schedulers
 //! work, and the first accepted schedule wins.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio::time::Instant;
 const ALIVE_FOR: Duration = Duration::from_millis(1500);
 /// A scheduler that is silent for this long lets the other work. A false alarm costs only a solve.
 const ACTIVE_FOR: Duration = Duration::from_millis(350);
+const MOST_ALARMS: usize = 16;
 
 #[derive(Default)]
 pub struct Schedulers(Mutex<Heard>);
@@ -23,6 +25,7 @@ struct Heard {
     alive: Vec<(String, Instant)>,
     /// The last schedule whose publisher has since died and left another to take over.
     orphaned: Option<ScheduleId>,
+    alarms: BTreeMap<String, Vec<String>>,
 }
 
 impl Schedulers {
@@ -31,9 +34,14 @@ impl Schedulers {
     /// That is the one that published last, unless it has gone quiet. Replicas differ on which has
     /// been alive longest, so by that rule alone a change of leader could start a second solve.
     pub fn alive(&self, from: Option<&str>, last: Option<&Published>) -> Vec<String> {
-        let Heard { alive, orphaned } = &mut *self.0.lock().expect("no holder panics");
+        let Heard {
+            alive,
+            orphaned,
+            alarms,
+        } = &mut *self.0.lock().expect("no holder panics");
         let silent = alive.extract_if(.., |(_, heard)| heard.elapsed() >= ALIVE_FOR);
         let dead: Vec<_> = silent.map(|(name, _)| name).collect();
+        alarms.retain(|name, _| !dead.contains(name));
         if let Some(last) = last.filter(|it| dead.contains(&it.scheduler) && !alive.is_empty()) {
             *orphaned = Some(last.id);
         }
@@ -51,6 +59,30 @@ impl Schedulers {
         let mut ranked: Vec<_> = alive.iter().collect();
         ranked.sort_by_cached_key(rank);
         ranked.into_iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn set_alarms(&self, from: &str, mut alarms: Vec<String>) {
+        alarms.truncate(MOST_ALARMS);
+        for text in &mut alarms {
+            text.truncate(text.floor_char_boundary(ledger::MAX_TEXT_BYTES));
+        }
+        let mut heard = self.0.lock().expect("no holder panics");
+        heard.alarms.insert(from.into(), alarms);
+    }
+
+    /// What both say is listed once.
+    pub fn alarms(&self) -> Vec<String> {
+        let (heard, mut sayers) = (
+            self.0.lock().expect("no holder panics"),
+            BTreeMap::<_, Vec<_>>::new(),
+        );
+        for (name, alarms) in &heard.alarms {
+            alarms
+                .iter()
+                .for_each(|text| sayers.entry(text).or_default().push(&**name));
+        }
+        let line = |(text, names): (_, Vec<_>)| format!("{}: {text}", names.join(" and "));
+        sayers.into_iter().map(line).collect()
     }
 }
 

@@ -242,7 +242,11 @@ async fn asking_with_a_dead_schedulers_certificate_does_not_revive_it() {
 async fn ping(service: &impl protocol::Handler, scheduler: &str) -> Vec<String> {
     use protocol::calls::{Call, Message, Ping, With};
     let caller = caller(&format!("scheduler:{scheduler}"));
-    let reply = service.handle(&caller, Ping::METHOD, With(Ping {}, true).encode());
+    let reply = service.handle(
+        &caller,
+        Ping::METHOD,
+        With(Ping {}, Some(Vec::new())).encode(),
+    );
     let health = protocol::Health::decode(reply.await.unwrap());
     health.unwrap().schedulers
 }

@@ -1,5 +1,6 @@
 //! The scheduler process, against a real registry.
 
+mod deliveries;
 mod rig;
 
 use flexgate_scheduler::{Clock, Inputs};
@@ -299,7 +300,7 @@ async fn outages_sent_to_the_api_reach_the_next_schedule() {
     assert!(send("wrong", 1).await.contains(" 401 "));
     let refusal = send(&token, 99).await;
     assert!(
-        refusal.contains(" 422 ") && refusal.contains("must be from 1 to 4"),
+        refusal.contains(" 422 ") && refusal.contains("rows run from 1 to 4"),
         "{refusal}"
     );
     assert!(send(&token, 1).await.contains(" 200 "));

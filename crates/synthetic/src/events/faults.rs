@@ -12,6 +12,7 @@ use super::skew::switch_near;
 use crate::{Fleet, stream};
 
 const STREAM: u64 = 5;
+const DELIVERIES_STREAM: u64 = 50;
 const ROUND_S: f64 = 4.0;
 const STORM_S: f64 = 2.0;
 const SERVER_FAULTS: usize = 4;
@@ -40,7 +41,7 @@ pub(super) struct Round<'a> {
 /// Every cycle but the last is a round of faults. The last has a `ready` gate, after healing.
 pub fn faults(fleet: &Fleet, replicas: usize) -> Script {
     let (mut script, random) = (Script::default(), &mut stream(fleet.options.seed, STREAM));
-    let mut start_s = 0.0;
+    let (mut start_s, mut deliveries) = (0.0, stream(fleet.options.seed, DELIVERIES_STREAM));
     for _ in 1..fleet.options.cycles {
         let mut round = Round {
             gate_s: start_s + random.random_range(1.0..STORM_S + 0.5),
@@ -54,6 +55,8 @@ pub fn faults(fleet: &Fleet, replicas: usize) -> Script {
         round.strike_servers();
         round.cut_power();
         round.strike_areas();
+        let scheduler = format!("scheduler-{}", deliveries.random_range(1..=2));
+        script.deliver_outages(start_s + deliveries.random_range(0.0..STORM_S), &scheduler);
         start_s += ROUND_S;
         script.heal(start_s);
     }

@@ -26,6 +26,8 @@ pub struct Script {
     rows: Vec<(f64, [String; 3])>,
     /// The forecasts to write: an area's index, and the number of the update.
     pub(crate) updates: BTreeSet<(usize, u64)>,
+    /// The schedulers' new inputs, by their paths within the fleet's folder.
+    pub(crate) deliveries: Vec<(String, String)>,
 }
 
 /// Where an update is, within the fleet's folder.
@@ -69,6 +71,17 @@ impl Script {
         self.updates.insert((area, update));
         let id = &fleet.areas[area].id;
         self.event(at_s, "weather", id, &weather_file(id, update));
+    }
+
+    /// Gives one scheduler a list of outages that neither has had. They are over, so they cost nothing.
+    fn deliver_outages(&mut self, at_s: f64, scheduler: &str) {
+        let number = self.deliveries.len() as i32 + 1;
+        let (path, until) = (
+            format!("deliveries/{number}/outages.csv"),
+            jiff::Timestamp::UNIX_EPOCH + grid::PERIOD * number,
+        );
+        self.event(at_s, "deliver", scheduler, &path);
+        (self.deliveries).push((path, format!("element,row,from,until\nbranch,1,,{until}\n")));
     }
 
     pub(crate) fn table(&self) -> Vec<u8> {

@@ -1,0 +1,256 @@
+//! What this scheduler knows of its own folder and of the registry's inputs. It does no I/O.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use inbox::{Absence, Arrival, File, Files, Reader, Snapshot};
+use jiff::Timestamp;
+use ledger::InputFile;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::receipt::{Now, Receipt, Sighting, Standing};
+use crate::Inputs;
+use crate::inputs::InputReader;
+use crate::time::Time;
+
+/// How long a sender waits to hear that the registry has its file.
+const CONFIRM_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What outlasts a restart, by name.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipts {
+    /// This state has yet to take its first files.
+    pub is_new: bool,
+    pub own: BTreeMap<String, Receipt>,
+    pub seen: BTreeMap<String, Sighting>,
+}
+
+/// One version of the registry's inputs.
+pub struct Shared {
+    pub version: ledger::Inputs,
+    pub set: Snapshot<Inputs>,
+}
+
+impl Shared {
+    pub fn inputs(&self) -> anyhow::Result<Arc<Inputs>> {
+        self.set.value.clone().map_err(anyhow::Error::msg)
+    }
+}
+
+pub struct Desk {
+    state: Mutex<State>,
+    settled: Condvar,
+    time: Time,
+    /// Marked whenever a receipt changes, or the registry's inputs do.
+    pub changed: watch::Sender<()>,
+}
+
+#[derive(Clone)]
+pub struct State {
+    /// The last good ones in the folder. `None` before the first look at it.
+    files: Option<Files>,
+    has_opened: bool,
+    /// For the newest file of each name: its sender's date, and how it came.
+    arrivals: BTreeMap<String, (SystemTime, Arrival)>,
+    pub receipts: Receipts,
+    pub shared: Arc<Shared>,
+    pub reader: InputReader,
+    /// Why files that are due don't fit those in the registry.
+    pub misfits: BTreeMap<String, String>,
+}
+
+impl Desk {
+    pub fn new(receipts: Receipts, time: Time) -> Self {
+        let set = Snapshot {
+            files: Files::new(),
+            value: Err("the registry has no inputs yet".into()),
+            refused: BTreeMap::new(),
+        };
+        let version = ledger::Inputs::default();
+        let state = State {
+            files: None,
+            has_opened: false,
+            arrivals: BTreeMap::new(),
+            receipts,
+            shared: Shared { version, set }.into(),
+            reader: InputReader::default(),
+            misfits: BTreeMap::new(),
+        };
+        Self {
+            state: state.into(),
+            settled: Condvar::new(),
+            time,
+            changed: watch::Sender::default(),
+        }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    pub fn now(&self) -> Now {
+        let agreed = self.time.known().unwrap_or_else(protocol::clock::now);
+        Now(agreed, SystemTime::now())
+    }
+
+    pub fn learn(&self, shared: Arc<Shared>) {
+        let (mut state, now) = (self.state(), self.now());
+        let before = state.receipts.clone();
+        for (name, receipt) in &mut state.receipts.own {
+            receipt.fix_date(now);
+            receipt.settle(name, &shared.version, now);
+        }
+        for (name, &InputFile { dated, .. }) in &shared.version.files {
+            if state
+                .receipts
+                .seen
+                .get(name)
+                .is_none_or(|it| it.dated != dated)
+            {
+                state
+                    .receipts
+                    .seen
+                    .insert(name.clone(), Sighting { dated, at: now.1 });
+            }
+        }
+        let is_new = !Arc::ptr_eq(&state.shared, &shared) || state.receipts != before;
+        state.shared = shared;
+        self.changed.send_if_modified(|()| is_new);
+        self.settled.notify_all();
+    }
+}
+
+impl State {
+    pub fn having(
+        &self,
+        standing: Standing,
+        now: Now,
+    ) -> impl Iterator<Item = (&String, &Receipt)> {
+        let receipts = self.receipts.own.iter().filter(|_| self.files.is_some());
+        let version = &self.shared.version;
+        receipts.filter(move |(name, it)| it.standing(name, version, now) == standing)
+    }
+
+    /// The registry's set with as many of the due files as fit, and the dates of all that are due.
+    pub fn proposal(&self, now: Now) -> (Snapshot<Inputs>, BTreeMap<String, Timestamp>) {
+        let (mut files, mut dates) = (self.shared.set.files.clone(), BTreeMap::new());
+        for (name, receipt) in self.having(Standing::Due, now) {
+            match self.files.as_ref().and_then(|it| it.get(name)) {
+                Some(file) => files.insert(name.clone(), undated(&file.bytes)),
+                None => files.remove(name),
+            };
+            dates.insert(name.clone(), receipt.date(now));
+        }
+        (inbox::accept(&self.reader, &files, &self.shared.set), dates)
+    }
+
+    fn note(&mut self, files: &Files, now: Now) {
+        let arrival = |name: &String, file: &File| match self.arrivals.get(name) {
+            Some(&(date, arrival)) if date == file.delivered => arrival,
+            _ => Arrival {
+                at: file.delivered,
+                was_watched: false,
+            },
+        };
+        let since = files
+            .iter()
+            .map(|(name, file)| arrival(name, file).at)
+            .min();
+        let since = std::mem::take(&mut self.receipts.is_new)
+            .then_some(since)
+            .flatten();
+        let (receipts, known) = (&mut self.receipts.own, &self.shared.version);
+        let before = self.files.replace(files.clone()).unwrap_or_default();
+        for (name, file) in files.iter().filter(|it| before.get(it.0) != Some(it.1)) {
+            let (last, seen) = (receipts.get(name), self.receipts.seen.get(name).copied());
+            let receipt = Receipt::of_file(file, arrival(name, file), last, seen, since);
+            receipts.insert(name.clone(), receipt);
+        }
+        let is_gone =
+            |name: &String, it: &mut Receipt| it.digest.is_some() && !files.contains_key(name);
+        for (name, last) in Vec::from_iter(receipts.extract_if(.., is_gone)) {
+            let removal = last.of_removal(&name, before.contains_key(&name), known, now);
+            receipts.extend(removal.map(|it| (name, it)));
+        }
+    }
+}
+
+/// In the registry's set, only the content tells two files apart.
+pub fn undated(bytes: &Arc<[u8]>) -> File {
+    File {
+        bytes: bytes.clone(),
+        delivered: SystemTime::UNIX_EPOCH,
+    }
+}
+
+/// The folder need not hold a whole set, or a new one, so its files are judged with the registry's.
+impl Reader for Desk {
+    type Value = Files;
+
+    fn names(&self, files: &Files) -> Vec<String> {
+        self.state().reader.names(files)
+    }
+
+    fn absence(&self, name: &str) -> Absence {
+        self.state().reader.absence(name)
+    }
+
+    fn subject(&self, name: &str) -> &'static [&'static str] {
+        self.state().reader.subject(name)
+    }
+
+    fn parse(&self, files: &Files, _: Option<(&Files, &Files)>) -> Result<Files, String> {
+        Ok(files.clone())
+    }
+
+    fn admit(&self, name: &str, files: &Files, _: Option<&Files>) -> Result<(), String> {
+        let (mut trial, now) = (self.state().clone(), self.now());
+        trial.note(files, now);
+        let (mut set, _) = trial.proposal(now);
+        set.value?;
+        set.refused.remove(name).map_or(Ok(()), Err)
+    }
+
+    fn arrived(&self, name: &str, file: &File, arrival: Arrival) {
+        (self.state().arrivals).insert(name.into(), (file.delivered, arrival));
+    }
+
+    fn replaced(&self, name: &str) -> Option<Arc<[u8]>> {
+        let state = self.state();
+        let is_due = (state.having(Standing::Due, self.now())).any(|it| it.0 == name);
+        let file = state.shared.set.files.get(name).filter(|_| !is_due);
+        file.map(|it| it.bytes.clone())
+    }
+
+    fn confirm(&self, name: &str) -> Result<(), String> {
+        let waits = |state: &mut State| {
+            let mut standing = state.having(Standing::Due, self.now());
+            standing.any(|it| it.0 == name)
+        };
+        let waited = (self.settled).wait_timeout_while(self.state(), CONFIRM_PATIENCE, waits);
+        match waited.expect("no holder panics").1.timed_out() {
+            true => {
+                Err("accepted, but only this scheduler has it until the registry takes it".into())
+            }
+            false => Ok(()),
+        }
+    }
+
+    fn take(&self, snapshot: &Arc<Snapshot<Files>>) {
+        let (mut state, now) = (self.state(), self.now());
+        // The first is the saved copy, which may be older than the receipts.
+        if std::mem::replace(&mut state.has_opened, true) && snapshot.value.is_ok() {
+            state.note(&snapshot.files, now);
+            if self.time.is_known() {
+                state
+                    .receipts
+                    .own
+                    .values_mut()
+                    .for_each(|it| it.fix_date(now));
+            }
+            self.changed.send_replace(());
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! Takes files from this scheduler's folder to the registry, and the inputs in force from there.
+//!
+//! A schedule is made only from a version that the registry holds, so both schedulers have the same.
+
+mod desk;
+mod receipt;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use disk::{Format, RealDisk};
+use inbox::{Files, Inbox, Snapshot};
+use ledger::Rule;
+use protocol::Client;
+use protocol::calls::FileChange;
+use tokio::sync::{Mutex, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::Inputs;
+use crate::alarms::{Alarm, Alarms};
+use crate::gate::RETRY_PAUSE;
+use crate::inputs::InputReader;
+use crate::time::Time;
+pub use desk::{Desk, Shared};
+use desk::{Receipts, undated};
+use receipt::Standing;
+
+const RECEIPTS: &str = "receipts";
+const FORMAT: Format = Format {
+    name: "receipts of inputs",
+    version: 1,
+};
+/// A disk that hangs must not hold up the schedule.
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a scheduler with no usable files of its own asks the registry for some.
+const START_PATIENCE: Duration = Duration::from_secs(5);
+/// How long files wait for the replicas' time, before this machine's dates them.
+const TIME_PATIENCE: Duration = Duration::from_secs(1);
+const CHECK_RECEIPTS_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Deliveries {
+    pub inbox: Arc<Inbox<Desk>>,
+    state: PathBuf,
+    client: Client,
+    time: Time,
+    /// Held while settling. It says whether the time has been waited for.
+    turn: Mutex<bool>,
+}
+
+impl Deliveries {
+    /// Fails if neither the folder nor the registry has usable inputs.
+    pub async fn open(
+        folder: &Path,
+        state: &Path,
+        client: Client,
+        time: Time,
+    ) -> anyhow::Result<Self> {
+        let loaded = RealDisk::open(state).and_then(|disk| FORMAT.load(&disk, RECEIPTS));
+        let receipts = match loaded {
+            Ok(Some(receipts)) => receipts,
+            // Until 0.3.0 a scheduler kept its files, but no receipts.
+            Ok(None) if inbox::has_saved(state) => Receipts::default(),
+            _ => {
+                // Or a crash would make a new state look like that.
+                let new = Receipts {
+                    is_new: true,
+                    ..Receipts::default()
+                };
+                _ = save(state, &new);
+                new
+            }
+        };
+        let inbox = Inbox::open(folder, state, Desk::new(receipts, time.clone()));
+        let deliveries = Self {
+            inbox,
+            state: state.into(),
+            client,
+            time,
+            turn: Mutex::default(),
+        };
+        // Files that make no set by themselves can be judged only beside the registry's.
+        let (own, now) = (deliveries.desk().state().clone(), deliveries.desk().now());
+        if own.proposal(now).0.value.is_err() {
+            _ = timeout(START_PATIENCE, deliveries.settle()).await;
+        }
+        match &deliveries.inbox.snapshot().value {
+            Err(cause) if deliveries.shared().inputs().is_err() => {
+                Err(anyhow!("{cause}").context(format!("can't use {}", folder.display())))
+            }
+            _ => Ok(deliveries),
+        }
+    }
+
+    fn desk(&self) -> &Desk {
+        self.inbox.reader()
+    }
+
+    /// The registry's inputs, as last read.
+    pub fn shared(&self) -> Arc<Shared> {
+        self.desk().state().shared.clone()
+    }
+
+    /// Is marked when those change, or a file in the folder does.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.desk().changed.subscribe()
+    }
+
+    /// Takes what new files are judged by, besides the files in force.
+    pub fn judge_by(&self, reader: InputReader) {
+        if std::mem::replace(&mut self.desk().state().reader, reader.clone()) != reader {
+            let inbox = self.inbox.clone();
+            spawn_blocking(move || inbox.judge_again());
+            let has_misfits = !self.desk().state().misfits.is_empty();
+            self.desk().changed.send_if_modified(|()| has_misfits);
+        }
+    }
+
+    /// The inputs in force, with any file that was dropped a moment ago.
+    pub async fn newest(&self) -> anyhow::Result<Arc<Shared>> {
+        let inbox = self.inbox.clone();
+        _ = timeout(DISK_PATIENCE, spawn_blocking(move || inbox.scan())).await;
+        self.settle().await
+    }
+
+    pub async fn run(&self, alarms: &Alarms) -> Infallible {
+        let carry = async {
+            loop {
+                let Err(error) = self.follow(alarms).await;
+                alarms.fail(
+                    "inputs",
+                    format!("can't keep up with the inputs: {error:#}"),
+                );
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            never = carry => never,
+            never = self.keep_receipts(alarms) => never,
+        }
+    }
+
+    async fn follow(&self, alarms: &Alarms) -> anyhow::Result<Infallible> {
+        let mut changed = self.changes();
+        loop {
+            let version = self.settle().await?.version.version;
+            alarms.clear("inputs");
+            tokio::select! {
+                _ = changed.changed() => {}
+                newer = self.client.watch_inputs(version) => drop(newer?),
+            }
+        }
+    }
+
+    /// Returns once the registry has every file that is due and fits.
+    async fn settle(&self) -> anyhow::Result<Arc<Shared>> {
+        let mut has_waited = self.turn.lock().await;
+        loop {
+            let version = self.client.inputs().await?;
+            if !std::mem::replace(&mut *has_waited, true) {
+                _ = timeout(TIME_PATIENCE, self.time.now()).await;
+            }
+            let (known, inbox) = (self.shared(), self.inbox.clone());
+            let is_new = known.version != version;
+            let shared = if is_new {
+                self.fetch(version, known).await?
+            } else {
+                known
+            };
+            self.desk().learn(shared.clone());
+            if is_new {
+                // A file that was refused may fit these.
+                _ = timeout(DISK_PATIENCE, spawn_blocking(move || inbox.judge_again())).await;
+            }
+            let changes = self.due().await?;
+            if changes.is_empty() {
+                return Ok(shared);
+            }
+            let (previous, files) = (
+                shared.version.version,
+                Vec::from_iter(changes.keys().cloned()),
+            );
+            match self.client.deliver_inputs(previous, changes).await {
+                Ok(()) => tracing::info!(version = previous + 1, ?files, "saved new inputs"),
+                Err(error) if error.rule() == Some(Rule::Overtaken) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    async fn due(&self) -> anyhow::Result<BTreeMap<String, FileChange>> {
+        let (state, now) = (self.desk().state().clone(), self.desk().now());
+        let (mut set, mut dates) = spawn_blocking(move || state.proposal(now)).await?;
+        if let Err(cause) = &set.value {
+            set.refused = (dates.keys().map(|name| (name.clone(), cause.clone()))).collect();
+        }
+        dates.retain(|name, _| !set.refused.contains_key(name));
+        self.desk().state().misfits = set.refused;
+        let change = |(name, dated)| {
+            let content = (set.files.get(&name)).map(|it| Bytes::from_owner(it.bytes.clone()));
+            (name, FileChange { content, dated })
+        };
+        Ok(dates.into_iter().map(change).collect())
+    }
+
+    /// Fetches and reads only what differs from the `known`.
+    async fn fetch(
+        &self,
+        version: ledger::Inputs,
+        known: Arc<Shared>,
+    ) -> anyhow::Result<Arc<Shared>> {
+        let mut files = Files::new();
+        for (name, digest) in Vec::from_iter(version.digests()) {
+            let is_known = known.version.digests().any(|it| it == (name, digest));
+            let file = match is_known {
+                true => known.set.files[name].clone(),
+                false => {
+                    let fetched = self.client.fetch(&[digest]).await;
+                    undated(&fetched.with_context(|| name.clone())?.concat().into())
+                }
+            };
+            files.insert(name.clone(), file);
+        }
+        let read = move || {
+            let value = match files == known.set.files {
+                true => known.set.value.clone(),
+                false => Inputs::parse(&files, known.set.in_force()).map(Arc::new),
+            };
+            let refused = BTreeMap::new();
+            let set = Snapshot {
+                files,
+                value,
+                refused,
+            };
+            Shared { version, set }.into()
+        };
+        Ok(spawn_blocking(read).await?)
+    }
+
+    /// It also tries again after a failure, and notices a file that has been removed.
+    async fn keep_receipts(&self, alarms: &Alarms) -> Infallible {
+        let (mut changed, mut saved) = (self.changes(), None);
+        loop {
+            let (state, receipts) = (self.state.clone(), self.desk().state().receipts.clone());
+            let is_saved = saved.take().as_ref() == Some(&receipts);
+            let keep = move || match is_saved && state.join(RECEIPTS).exists() {
+                true => Ok(receipts),
+                false => save(&state, &receipts).map(|()| receipts),
+            };
+            match spawn_blocking(keep)
+                .await
+                .unwrap_or_else(|it| Err(it.into()))
+            {
+                Ok(receipts) => {
+                    saved = Some(receipts);
+                    alarms.clear(RECEIPTS);
+                }
+                Err(error) => alarms.fail(
+                    RECEIPTS,
+                    format!("the inputs' receipts can't be saved: {error}"),
+                ),
+            }
+            _ = timeout(CHECK_RECEIPTS_EVERY, changed.changed()).await;
+        }
+    }
+
+    pub fn doubts(&self) -> Vec<Alarm> {
+        let (shared, reader) = (self.shared(), self.desk().state().reader.clone());
+        match &shared.set.value {
+            Ok(inputs) => reader.doubts(inputs),
+            Err(_) if shared.version.version == 0 => Vec::new(),
+            Err(cause) => vec![Alarm::fault("unusable inputs", cause.clone())],
+        }
+    }
+
+    /// One for each file in the folder that is neither in force nor plainly superseded.
+    pub fn refusals(&self) -> Vec<Alarm> {
+        let snapshot = self.inbox.snapshot();
+        let state = self.desk().state();
+        let mut causes = state.misfits.clone();
+        for (name, receipt) in state.having(Standing::Doubtful, self.desk().now()) {
+            let saved = &state.shared.version.files[name];
+            let what = match receipt.digest {
+                Some(_) => "the one here may be an old copy",
+                None => "the one that went from here may not have been the one in force",
+            };
+            let cause = format!(
+                "{name}: {what}, so what {} was given at {:.0} stands. Deliver the right one with a \
+                 new date. `flexgate inputs` fetches those in force",
+                saved.by, saved.dated
+            );
+            causes.insert(name.clone(), cause);
+        }
+        causes.extend(snapshot.refused.clone());
+        if let Some(cause) = snapshot.value.as_ref().err().filter(|_| causes.is_empty()) {
+            causes.insert("folder".into(), cause.clone());
+        }
+        (causes
+            .into_iter()
+            .map(|(name, cause)| Alarm::fault(name, cause)))
+        .collect()
+    }
+}
+
+fn save(state: &Path, receipts: &Receipts) -> std::io::Result<()> {
+    FORMAT.save(&RealDisk::open(state)?, RECEIPTS, receipts)
+}

@@ -1,0 +1,185 @@
+//! Whether what this folder holds is newer than what the registry does.
+//!
+//! For each file the last delivery wins, by when it reached its scheduler. A delivery is dated after
+//! all that its scheduler knew of, so the clock only orders those that were made out of touch.
+//! An old file that is put back is not a delivery, though it looks like one. Where the two can't be
+//! told apart, the registry's stays in force, with an alarm.
+
+use std::time::SystemTime;
+
+use inbox::{Arrival, File};
+use jiff::{SignedDuration, Timestamp};
+use ledger::Inputs as Version;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+const MOMENT: SignedDuration = SignedDuration::from_micros(1);
+/// A delivery that is dated this far ahead had a wrong clock, and says nothing of the order.
+const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
+
+/// What last happened to one name in this folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// `None` for a removal.
+    pub digest: Option<Digest>,
+    /// Its sender's date, and when it came, by this machine's clock.
+    modified: SystemTime,
+    came_at: SystemTime,
+    origin: Origin,
+    /// The folder had the same content before.
+    is_repeat: bool,
+    /// The date of the last delivery that is known to have come before it.
+    after: Option<Timestamp>,
+    /// By the replicas' clocks, once those are known.
+    dated: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Origin {
+    /// It was seen to come.
+    Watched,
+    /// It came while the scheduler was down or paused, or with a whole new folder.
+    Found,
+    /// It was there when the scheduler first ran with this state, in a folder that has had files `since`.
+    Inherited { since: SystemTime },
+    /// The registry has had it.
+    Saved,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    InForce,
+    /// The registry should have it.
+    Due,
+    Superseded,
+    /// It may be a delivery, or part of an old folder.
+    Doubtful,
+}
+
+/// The date of a delivery in the registry, and when this machine learnt of it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub dated: Timestamp,
+    pub at: SystemTime,
+}
+
+/// The time by the replicas' clocks, and by this machine's.
+#[derive(Clone, Copy)]
+pub struct Now(pub Timestamp, pub SystemTime);
+
+impl Now {
+    fn convert(self, own: SystemTime) -> Timestamp {
+        let age = self.1.duration_since(own).unwrap_or_default();
+        self.0.saturating_sub(age).unwrap_or(self.0)
+    }
+}
+
+impl Receipt {
+    /// For a file that follows the `last`. A new state gives the time `since` which its folder has had files.
+    pub fn of_file(
+        file: &File,
+        Arrival { at, was_watched }: Arrival,
+        last: Option<&Self>,
+        seen: Option<Sighting>,
+        since: Option<SystemTime>,
+    ) -> Self {
+        let digest = Some(Digest::of(&file.bytes));
+        let same = last.filter(|it| it.digest == digest);
+        // A copy of a delivery that the registry has yet to take is still that delivery.
+        let is_no_news = |it: &&Self| {
+            it.modified == file.delivered || !was_watched && it.origin != Origin::Saved
+        };
+        if let Some(same) = same.filter(is_no_news) {
+            return same.clone();
+        }
+        let seen = seen.filter(|it| it.at <= at);
+        Self {
+            digest,
+            modified: file.delivered,
+            came_at: at,
+            origin: match (was_watched, since) {
+                (true, _) => Origin::Watched,
+                (false, None) => Origin::Found,
+                (false, Some(since)) => Origin::Inherited { since },
+            },
+            is_repeat: same.is_some(),
+            after: (seen.map(|it| it.dated)).max(last.and_then(|it| it.dated)),
+            dated: None,
+        }
+    }
+
+    /// For its removal, unless that only tidies away a file that never counted.
+    pub fn of_removal(
+        &self,
+        name: &str,
+        was_watched: bool,
+        known: &Version,
+        now: Now,
+    ) -> Option<Self> {
+        let origin = match self.standing(name, known, now) {
+            Standing::InForce | Standing::Due if was_watched => Origin::Watched,
+            Standing::Doubtful => return None,
+            Standing::Superseded if matches!(self.origin, Origin::Inherited { .. }) => return None,
+            _ => Origin::Found,
+        };
+        Some(Self {
+            digest: None,
+            modified: now.1,
+            came_at: now.1,
+            origin,
+            is_repeat: false,
+            after: known.files.get(name).map(|it| it.dated).max(self.dated),
+            dated: None,
+        })
+    }
+
+    pub fn date(&self, now: Now) -> Timestamp {
+        let least = self.after.map_or(Timestamp::MIN, |it| it + MOMENT);
+        self.dated.unwrap_or(now.convert(self.came_at).max(least))
+    }
+
+    /// From now on, no change of this machine's clock moves its date.
+    pub fn fix_date(&mut self, now: Now) {
+        self.dated = Some(self.date(now));
+    }
+
+    /// Notes that the registry has it, if so. It is due again if a restore takes the registry back.
+    pub fn settle(&mut self, name: &str, version: &Version, now: Now) {
+        if let Some(saved) = version.files.get(name)
+            && self.standing(name, version, now) == Standing::InForce
+        {
+            (self.origin, self.dated) = (Origin::Saved, Some(saved.dated.min(self.date(now))));
+        }
+    }
+
+    pub fn standing(&self, name: &str, version: &Version, now: Now) -> Standing {
+        use {Origin::*, Standing::*};
+        let Some(saved) = version.files.get(name) else {
+            return self.digest.map_or(InForce, |_| Due);
+        };
+        let dated = self.date(now);
+        if saved.digest == self.digest {
+            // To deliver it again is to overrule what another scheduler may have been given since.
+            let is_news = dated > saved.dated && matches!(self.origin, Watched | Saved);
+            return if is_news { Due } else { InForce };
+        }
+        if dated <= saved.dated {
+            let is_sure = self.origin == Saved || saved.dated.duration_since(now.0) < FAR_AHEAD;
+            return if is_sure { Superseded } else { Doubtful };
+        }
+        let is_former = self.is_repeat || self.digest.is_none_or(|it| version.had(name, it));
+        let predates = |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0);
+        let is_older = predates(self.modified);
+        match self.origin {
+            Watched if is_former && is_older => Doubtful,
+            Found if is_former || is_older => Doubtful,
+            Inherited { .. } if is_former || is_older => Superseded,
+            // The whole folder was copied from somewhere, so its dates say nothing.
+            Inherited { since } if !predates(since) => Doubtful,
+            _ => Due,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

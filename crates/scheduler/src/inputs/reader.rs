@@ -1,0 +1,124 @@
+//! What a set of inputs must keep of the last one, and what is doubtful about one that is in force.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use inbox::{Absence, Files, Reader};
+use jiff::Timestamp;
+use protocol::calls::MAX_MESSAGE_BYTES;
+
+use super::{CASE, INTERFACES, Inputs, OUTAGES, PROFILES, outages};
+use crate::alarms::{Alarm, some_of};
+
+/// The files that change together go to the registry in one message.
+const MOST_NEW_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
+
+/// What is known of the exchange.
+#[derive(Clone, Default, PartialEq)]
+pub struct InputReader {
+    /// Those that gates don't leave out. `None` until they are known.
+    pub areas: Option<Arc<BTreeSet<String>>>,
+    /// The span of the present cycle.
+    pub start: Timestamp,
+    pub periods: usize,
+}
+
+impl InputReader {
+    fn check_kept(&self, before: &Inputs, inputs: &Inputs) -> Result<(), String> {
+        let is_lost = |area: &&String| {
+            inputs.bus(area).is_none() && self.areas.as_ref().is_none_or(|it| it.contains(*area))
+        };
+        if let Some(lost) = some_of(before.interfaces.keys().filter(is_lost)) {
+            return Err(format!(
+                "{INTERFACES}: it has no row for {lost}. An area needs one until it is retired"
+            ));
+        }
+        if Arc::ptr_eq(&before.grid, &inputs.grid) {
+            return Ok(());
+        }
+        if let Some(lost) = inputs.grid.case().lost_limits(before.grid.case()) {
+            return Err(format!(
+                "{CASE}: {lost}. To lift a limit, widen it, and a rating by twenty times at most"
+            ));
+        }
+        let [before, now] = [before, inputs].map(|it| (&it.outages[..], &*it.catalogue));
+        outages::check_kept(before, now, self.start)
+    }
+
+    /// Each way in which these inputs may give a schedule that looks better than it is, or none.
+    pub fn doubts(&self, inputs: &Inputs) -> Vec<Alarm> {
+        let mut alarms = Vec::new();
+        let lines = (inputs.grid.case().branches.iter()).filter(|it| it.in_service);
+        let (all, unrated) = (
+            lines.clone().count(),
+            lines.filter(|it| it.rate_mva == 0.0).count(),
+        );
+        if 2 * unrated > all {
+            let text = format!(
+                "{CASE}: {unrated} of its {all} branches have no rating, so no overload of them shows"
+            );
+            alarms.push(Alarm::notice("unrated", text));
+        }
+        let Some(areas) = &self.areas else {
+            return alarms;
+        };
+        if let Some(names) = some_of(areas.iter().filter(|it| inputs.bus(it).is_none())) {
+            let text = format!(
+                "{INTERFACES}: it has no row for {names}, whose exchange counts as unserved"
+            );
+            alarms.push(Alarm::fault("unlisted", text));
+        }
+        if let Some(names) = some_of(inputs.interfaces.keys().filter(|it| !areas.contains(*it))) {
+            let text =
+                format!("{INTERFACES}: the flows leave out {names}, as retired or not enrolled");
+            alarms.push(Alarm::notice("unenrolled", text));
+        }
+        if let Err(error) = inputs.loads(self.start, self.periods) {
+            let text = format!("{error}, so this cycle can't be scheduled yet");
+            alarms.push(Alarm::notice("forecast", text));
+        }
+        alarms
+    }
+}
+
+impl Reader for InputReader {
+    type Value = Inputs;
+
+    fn names(&self, _: &Files) -> Vec<String> {
+        [CASE, INTERFACES, PROFILES, OUTAGES]
+            .map(String::from)
+            .to_vec()
+    }
+
+    fn absence(&self, name: &str) -> Absence {
+        match name {
+            PROFILES | OUTAGES => Absence::Meaningful,
+            _ => Absence::Mistaken,
+        }
+    }
+
+    fn subject(&self, name: &str) -> &'static [&'static str] {
+        match name {
+            INTERFACES => &["area"],
+            OUTAGES => &["element", "row", "from"],
+            _ => &[],
+        }
+    }
+
+    fn parse(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {
+        let new = (files.iter())
+            .filter(|(name, file)| previous.and_then(|it| it.0.get(*name)) != Some(file));
+        if new.clone().map(|it| it.1.bytes.len()).sum::<usize>() > MOST_NEW_BYTES {
+            let (names, most) = (
+                some_of(new.map(|it| it.0)).unwrap_or_default(),
+                MOST_NEW_BYTES >> 20,
+            );
+            return Err(format!(
+                "{names}: at most {most} MB can be delivered at once"
+            ));
+        }
+        let inputs = Inputs::parse(files, previous)?;
+        previous.map_or(Ok(()), |it| self.check_kept(it.1, &inputs))?;
+        Ok(inputs)
+    }
+}

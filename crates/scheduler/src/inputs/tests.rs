@@ -1,0 +1,155 @@
+use inbox::{File, Reader};
+
+use super::*;
+
+pub const GRID: &str = "mpc.version = '2'; mpc.baseMVA = 100;
+    mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 5 0 0 0 1 1 0 110 1 1.1 0.9];
+    mpc.gen = [1 0 0 99 -99 1 100 1 99 0; 2 0 0 99 -99 1 100 1 99 0];
+    mpc.branch = [1 2 0.01 0.1 0 90 0 0 0 0 1 -360 360];
+    mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 10 0];";
+
+#[test]
+fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
+    let case = Case::parse(CASE, GRID.as_bytes()).unwrap();
+    let below = |row| {
+        outages::parse(
+            format!("{row}\nelement,row,from,until\ngenerator,2,,").as_bytes(),
+            &Catalogue::new(&case),
+        )
+    };
+    assert_eq!(below("Week,23,,").unwrap().len(), 1);
+    assert!(below("Branch,1,,").is_err_and(|it| it.to_string().contains("above")));
+}
+
+#[test]
+fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
+    let good = [
+        (CASE, GRID),
+        (INTERFACES, "area,bus\na,2"),
+        (PROFILES, "time,load\n2027-06-01T12:00:00Z,0.5"),
+        (OUTAGES, "element,row,from,until\ngenerator,2,,"),
+    ];
+    let start = "2027-06-01T12:00:00Z".parse().unwrap();
+    for (name, text) in good {
+        let mistyped = format!("{text}\noops,(");
+        for bad in [Some(&*mistyped), Some(""), Some("\0\0\0"), None] {
+            let [folder, state, lost] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+            let path = |name| folder.path().join(name);
+            let open = |state: &tempfile::TempDir| {
+                Inbox::open(folder.path(), state.path(), InputReader::default())
+            };
+            for (name, text) in good {
+                std::fs::write(path(name), text).unwrap();
+            }
+            open(&state).sync().unwrap();
+            std::fs::remove_file(path(name)).unwrap();
+            if let Some(bad) = bad {
+                std::fs::write(path(name), bad).unwrap();
+                assert!(open(&lost).snapshot().value.is_err(), "{name}: {bad}");
+            }
+            let snapshot = open(&state).snapshot();
+            assert_eq!(Vec::from_iter(snapshot.refused.keys()), [name]);
+            let inputs = snapshot.value.clone().unwrap();
+            let outlook = inputs.outlooks(start, 1).unwrap().remove(0);
+            assert!(inputs.bus("a").is_some());
+            assert_eq!((outlook.load, outlook.generators_out), (0.5, vec![1]));
+        }
+    }
+}
+
+const TO_TWO: &str = "1 2 0.01 0.1 0 90 0 0 0 0 1";
+const TO_THREE: &str = "1 3 0.01 0.1 0 90 0 0 0 0 1";
+const ACROSS: &str = "2 3 0.01 0.1 0 90 0 0 0 0 1";
+
+fn files(branches: &[&str], interfaces: &str, outages: &str) -> Files {
+    let case = format!(
+        "mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 5 0 0 0 1 1 0 110 1 1.1 0.9;
+                   3 1 5 0 0 0 1 1 0 110 1 1.1 0.9];
+        mpc.gen = [1 0 0 99 -99 1 100 1 99 0];
+        mpc.branch = [{}];
+        mpc.gencost = [2 0 0 2 10 0];",
+        branches.join(";")
+    );
+    let file = |(name, text): (&str, String)| {
+        let (bytes, delivered) = (text.as_bytes().into(), std::time::UNIX_EPOCH);
+        (name.to_owned(), File { bytes, delivered })
+    };
+    let texts = [
+        (CASE, case),
+        (INTERFACES, format!("area,bus\n{interfaces}")),
+        (OUTAGES, format!("element,row,from,until\n{outages}")),
+    ];
+    texts.map(file).into()
+}
+
+/// With `a` enrolled, in June 2027.
+fn reader() -> InputReader {
+    InputReader {
+        areas: Some(Arc::new(["a".into()].into())),
+        start: "2027-06-01T12:00:00Z".parse().unwrap(),
+        periods: 1,
+    }
+}
+
+/// The branches that are out, by row from 0, once one set has followed another.
+fn follow(before: &Files, files: &Files) -> Result<Vec<usize>, String> {
+    let first = reader().parse(before, None).unwrap();
+    let inputs = reader().parse(files, Some((before, &first)))?;
+    Ok(inputs
+        .outlooks(reader().start, 1)
+        .unwrap()
+        .remove(0)
+        .branches_out)
+}
+
+#[test]
+fn a_new_case_moves_no_outage_to_another_element() {
+    let shift = |before, after| {
+        let before = files(&[TO_TWO, TO_THREE], "a,2", before);
+        follow(&before, &files(&[ACROSS, TO_TWO, TO_THREE], "a,2", after))
+    };
+    let (named, over) = ("branch,bus:3-1,,", "branch,2,,2027-05-01T00:00:00Z");
+    assert_eq!(shift(named, named), Ok(vec![2]));
+    assert_eq!(shift(over, over), Ok(vec![]));
+    assert_eq!(shift("branch,2,,", "branch,3,,"), Ok(vec![2]));
+    let both = "branch,1,,\nbranch,2,,";
+    assert_eq!(shift(both, "branch,2,,\nbranch,3,,"), Ok(vec![1, 2]));
+    for (before, after) in [
+        ("branch,2,,", "branch,2,,"),
+        ("branch,2,,", "branch,2,,\ngenerator,1,,"),
+        (both, both),
+    ] {
+        let cause = shift(before, after).unwrap_err();
+        assert!(cause.contains("call it bus:1-3"), "{cause}");
+    }
+}
+
+#[test]
+fn a_new_set_keeps_every_rating_and_every_enrolled_area() {
+    let before = files(&[TO_TWO, TO_THREE], "a,2\nretired,3", "");
+    let rated = |mva| files(&[TO_TWO, &TO_THREE.replace("90", mva)], "a,3", "");
+    assert!(follow(&before, &rated("120")).is_ok());
+    let cause = follow(&before, &rated("0")).unwrap_err();
+    assert!(cause.contains("lost their ratings: bus:1-3"), "{cause}");
+    let cause = follow(&before, &files(&[TO_TWO, TO_THREE], "a0,2", "")).unwrap_err();
+    assert!(cause.contains("no row for a."), "{cause}");
+}
+
+#[test]
+fn doubtful_inputs_that_are_in_force_raise_alarms() {
+    let topics = |files: Files| {
+        let alarms = reader().doubts(&reader().parse(&files, None).unwrap());
+        Vec::from_iter(alarms.into_iter().map(|it| it.topic))
+    };
+    assert_eq!(topics(files(&[TO_TWO, TO_THREE], "a,2", "")), [""; 0]);
+    let unrated = [TO_TWO, TO_THREE].map(|it| it.replace("90", "0"));
+    let mut poor = files(&[&unrated[0], &unrated[1]], "a0,2", "");
+    let mut stale = poor[CASE].clone();
+    stale.bytes = b"time,load\n2027-05-01T00:00:00Z,1"[..].into();
+    poor.insert(PROFILES.into(), stale);
+    assert_eq!(
+        topics(poor),
+        ["unrated", "unlisted", "unenrolled", "forecast"]
+    );
+}

@@ -1,0 +1,95 @@
+//! Two schedulers, each with a folder of its own.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use protocol::calls::Ping;
+use summary::Digest;
+
+use crate::rig::{Rig, eventually, free_address, http};
+
+const OUTAGES: &str = "outages.csv";
+
+fn outage(row: u32) -> String {
+    format!("element,row,from,until\ngenerator,{row},,\n")
+}
+
+/// Returns the addresses of its API and its `/health`.
+fn start_apart(rig: &Rig) -> [SocketAddr; 2] {
+    let (folder, [api, health]) = (rig.path("other"), [(); 2].map(|()| free_address()));
+    fs::create_dir_all(&folder).unwrap();
+    rig.scheduler("two", |config| {
+        (config.folder, config.listen, config.metrics) = (folder, Some(api), Some(health));
+    });
+    [api, health]
+}
+
+async fn with_one_scheduler() -> Rig {
+    let rig = Rig::new().await;
+    fs::write(rig.path(OUTAGES), outage(2)).unwrap();
+    rig.scheduler("one", |_| {});
+    rig.client("admin:admin").watch_inputs(0).await.unwrap();
+    rig
+}
+
+#[tokio::test]
+async fn a_standby_with_an_empty_folder_takes_an_outage_for_the_active_one() {
+    let rig = with_one_scheduler().await;
+    let ([api, health], admin) = (start_apart(&rig), rig.client("admin:admin"));
+    let token = rig.text("two/api-token").await;
+    let send = async |row| http(api, "PUT /inputs/outages.csv", &token, &outage(row)).await;
+    assert!(send(99).await.contains("rows run from 1 to 4"));
+    assert!(send(1).await.contains(" 200 "));
+    admin.close(1).await.unwrap();
+    let version = rig.ended(1).await.schedule.unwrap().inputs.unwrap();
+    let used = admin.inputs_at(version).await.unwrap();
+    assert_eq!(admin.fetch_inputs(&used).await.unwrap()[OUTAGES], outage(1));
+    let whole: serde_json::Value = rig.text("one/schedule.json").await.parse().unwrap();
+    assert_eq!(whole["generators"][0]["p_mw"][0], 0.0);
+    assert!(http(health, "GET /health", "", "").await.contains(" 200 "));
+}
+
+#[tokio::test]
+async fn a_new_machines_copy_of_an_unknown_folder_raises_an_alarm_and_undoes_nothing() {
+    let rig = with_one_scheduler().await;
+    // Clocks are compared only as closely as answers are quick.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    fs::create_dir(rig.path("other")).unwrap();
+    for name in ["transmission.m", "interfaces.csv"] {
+        fs::copy(rig.path(name), rig.path("other").join(name)).unwrap();
+    }
+    fs::write(rig.path("other").join(OUTAGES), outage(3)).unwrap();
+    let [_, health] = start_apart(&rig);
+    let (admin, area) = (rig.client("admin:admin"), rig.client("area:a"));
+    let alarm =
+        eventually(async || admin.call(Ping {}).await.unwrap().scheduler_alarms.pop()).await;
+    assert!(
+        alarm.starts_with("two: outages.csv: the one here may be an old copy"),
+        "{alarm}"
+    );
+    assert!(
+        area.call(Ping {})
+            .await
+            .unwrap()
+            .scheduler_alarms
+            .is_empty()
+    );
+    assert!(http(health, "GET /health", "", "").await.contains(" 503 "));
+    let inputs = admin.inputs().await.unwrap();
+    assert_eq!(
+        inputs.files[OUTAGES].digest,
+        Some(Digest::of(outage(2).as_bytes()))
+    );
+    assert!(inputs.files["profiles.csv"].digest.is_some());
+
+    fs::write(rig.path("other/draft"), outage(3)).unwrap();
+    fs::rename(rig.path("other/draft"), rig.path("other").join(OUTAGES)).unwrap();
+    let inputs = admin.watch_inputs(inputs.version).await.unwrap();
+    assert_eq!(
+        inputs.files[OUTAGES].digest,
+        Some(Digest::of(outage(3).as_bytes()))
+    );
+    fs::remove_file(rig.path("other").join(OUTAGES)).unwrap();
+    let inputs = admin.watch_inputs(inputs.version).await.unwrap();
+    assert_eq!(inputs.files[OUTAGES].digest, None);
+}
