@@ -43,7 +43,7 @@ def grid(x):
             profile_name=[name],
             data_source=source,
         )
-        return dict(object={"_object": json.dumps(saved)})
+        return dict(object={"_class": "ConstControl", "_object": json.dumps(saved)})
 
     device = dict(bus=1, p_mw=0.0, q_mvar=0.0, scaling=1)
     line = dict(
