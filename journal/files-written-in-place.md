@@ -17,6 +17,9 @@ lifted outages, closed breakers and dropped fixed plants. We had called that unf
 
 Refusing such a list outright would hold back its new outages, which 0.3.0 applied. So its rows are joined to the lost ones, and it is reported as refused.
 
+The first version also refused every last line with no end. That lost a tie's switch, which nobody sends again, and an older test showed it. Now only a line that stops in a number
+is refused, and never in `ties.csv`. The others wait 2 s, as before.
+
 ## Telling that a file was written in place
 
 | sign | covers |

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use ledger::{AreaStatus, Event, EventKind, Report, Version};
-use protocol::calls::{Events, ListEvents};
+use protocol::calls::{Events, ListEvents, ReadSetpoints};
 use protocol::{Client, Error, Span};
 use serde::Deserialize;
 use serde_json::json;
@@ -87,7 +87,15 @@ async fn results(client: &Client, status: &AreaStatus) -> Result<Vec<Report>, Er
 pub async fn part(client: &Client, id: &str, cycle: u64) -> Result<Option<Part>, Error> {
     match client.receive(id, cycle).await {
         Err(Error::NotFound(_)) => Ok(None),
-        delivery => Ok(Some(delivery?.part)),
+        delivery => {
+            let mut part = delivery?.part;
+            // A delivery has only the reasons that every release knows.
+            if part.basis.reason().is_some() {
+                let area = id.to_owned();
+                part.basis = client.call(ReadSetpoints { area, cycle }).await?.basis;
+            }
+            Ok(Some(part))
+        }
     }
 }
 

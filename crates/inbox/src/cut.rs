@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use grid::table::{Cell, Row, Table, Writer};
 
-use crate::Reader;
+use crate::{Absence, Reader};
 
 /// Why a file may be only part of what its writer meant.
 pub struct Cut {
@@ -26,7 +26,12 @@ pub fn find(reader: &impl Reader, name: &str, bytes: &[u8], before: &[u8]) -> Op
         );
         Some(Cut { cause, mended })
     };
-    if ends_row(before) && !ends_row(bytes) && !bytes.is_empty() {
+    // Part of a number is a number too. But an event that is refused is not sent again.
+    let last = bytes.iter().rfind(|it| **it != 0);
+    if is_unended(bytes, before)
+        && last.is_some_and(|it| it.is_ascii_digit() || *it == b'.')
+        && reader.absence(name) != Absence::Usual
+    {
         return cut("its last line has no end", None);
     }
     let subject = reader.subject(name);
@@ -35,10 +40,12 @@ pub fn find(reader: &impl Reader, name: &str, bytes: &[u8], before: &[u8]) -> Op
         let about = |row: Row| Vec::from_iter(subject.iter().map(|it| row.text(*it).to_owned()));
         let kept = HashSet::<_>::from_iter(new.rows().map(about));
         let lost = Vec::from_iter(old.rows().filter(|row| !kept.contains(&about(*row))));
-        let mut first = about(*lost.first()?);
-        first.retain(|cell| !cell.is_empty());
-        let sign = format!("has lost its row for {}", first.join(" ").escape_debug());
-        return cut(&sign, joined(&new, &old, &lost).map(Into::into));
+        if let Some(mut first) = lost.first().copied().map(about) {
+            first.retain(|cell| !cell.is_empty());
+            let sign = format!("has lost its row for {}", first.join(" ").escape_debug());
+            let mended = joined(&new, &old, &lost).filter(|_| !is_unended(bytes, before));
+            return cut(&sign, mended.map(Into::into));
+        }
     }
     let [bytes, before] = [bytes, before].map(<[u8]>::trim_ascii_end);
     let is_beginning = bytes.len() < before.len() && before.starts_with(bytes);
@@ -48,8 +55,10 @@ pub fn find(reader: &impl Reader, name: &str, bytes: &[u8], before: &[u8]) -> Op
     }
 }
 
-fn ends_row(bytes: &[u8]) -> bool {
-    bytes.ends_with(b"\n") || bytes.ends_with(b"\n\0")
+/// Whether it stops within a line, though the file `before` it didn't.
+pub fn is_unended(bytes: &[u8], before: &[u8]) -> bool {
+    let ends_row = |bytes: &[u8]| bytes.ends_with(b"\n") || bytes.ends_with(b"\n\0");
+    bytes.is_empty() || ends_row(before) && !ends_row(bytes)
 }
 
 /// `None` if their columns differ.

@@ -131,7 +131,9 @@ impl Entry {
             Some((seen, since, first)) => (if seen == stamp { since } else { now }, first),
             None => (now, now),
         };
-        let is_moving = is_rewritten && (file.bytes.is_empty() || now - since < STANDING);
+        let is_unended =
+            (self.taken.as_ref()).is_some_and(|it| cut::is_unended(&file.bytes, &it.file.bytes));
+        let is_moving = is_rewritten && (is_unended || now - since < STANDING);
         if (cut.is_some() || is_moving) && now - first < FINISHING && self.taken.is_some() {
             self.unfinished = Some((stamp, since, first));
             // It stays known as one that is written in place.

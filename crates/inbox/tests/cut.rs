@@ -109,6 +109,13 @@ async fn in_place_a_list_gains_and_changes_rows_but_loses_them_only_by_renaming(
 }
 
 #[tokio::test]
+async fn a_new_row_needs_no_line_end_unless_it_stops_in_a_number() {
+    let (rig, longer) = (Rig::new(&["id"]), format!("{WHOLE}d,"));
+    fs::write(rig.path(), &longer).unwrap();
+    assert_eq!(rig.outcome(&longer).await, (longer, String::new()));
+}
+
+#[tokio::test]
 async fn a_new_file_is_not_whole_while_its_writer_has_it_open() {
     let (rig, half) = (Rig::new(&["id"]), "id,mw\na,1\n");
     fs::remove_file(rig.path()).unwrap();

@@ -35,10 +35,27 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
+    /// It follows the members.
+    pub async fn run(self, client: Client, deliveries: Arc<Deliveries>) {
+        let started = Instant::now();
+        loop {
+            let replicas = client.addresses();
+            tokio::select! {
+                () = self.beat(&client, &replicas, &deliveries, started) => return,
+                () = client.until_addresses_change(&replicas) => {}
+            }
+        }
+    }
+
     /// Each replica is pinged at its own pace, so that a paused one delays no news from the others.
-    pub async fn run(self, client: Client, replicas: Vec<String>, deliveries: Arc<Deliveries>) {
-        let (client, started) = (&client, Instant::now());
-        let alarms = &|| Vec::from_iter(self.alarms.all(&deliveries).into_iter().map(Alarm::brief));
+    async fn beat(
+        &self,
+        client: &Client,
+        replicas: &[String],
+        deliveries: &Deliveries,
+        started: Instant,
+    ) {
+        let alarms = &|| Vec::from_iter(self.alarms.all(deliveries).into_iter().map(Alarm::brief));
         let pings = replicas.iter().map(|address| {
             let ping = move |(due, limit): (Instant, Duration)| async move {
                 sleep_until(due).await;

@@ -78,11 +78,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
         alarms: alarms.clone(),
     };
-    let beating = heartbeat.run(
-        client.clone(),
-        config.registry.replicas.clone(),
-        deliveries.clone(),
-    );
+    let beating = heartbeat.run(client.clone(), deliveries.clone());
     tasks.spawn(async move { _ = beating.await });
     let solver = Arc::new(Solver::new(
         deliveries.clone(),
