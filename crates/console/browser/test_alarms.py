@@ -4,6 +4,7 @@ The schedulers close the gates by their own clock. The one area is enrolled but 
 """
 
 import re
+import shutil
 import signal
 import time
 from datetime import datetime
@@ -31,6 +32,26 @@ def cluster(flexgate, tmp_path_factory):
             exchange.start_scheduler(name, CLOCK)
         exchange.start_console(CLOCK + exchange.registry)
         yield exchange
+
+
+@pytest.fixture(scope="module")
+def twins(flexgate, tmp_path_factory):
+    """Another exchange, whose area runs twice."""
+    with Exchange(flexgate, tmp_path_factory.mktemp("twins"), replicas=1) as exchange:
+        exchange.found("2027-06-01T08:00:00Z")
+        for name in ["one", "two"]:
+            shutil.copytree(exchange.top / "fleet/areas/a001", exchange.top / name / "input")
+            config = f"folder = 'input'\noutputs = 'outputs'\n{exchange.registry}"
+            exchange.start("area", name, "area:a001", config)
+        exchange.start_console(exchange.registry)
+        yield exchange
+
+
+def test_a_waiting_twin_is_an_alarm(twins, page):
+    other = page.context.browser.new_page()
+    other.goto(twins.url)
+    expect(other.get_by_text("⚠ a001: A second copy of it is running")).to_be_visible()
+    twins.signal(signal.SIGKILL, "one", "two")
 
 
 def test_each_violation_is_an_alarm(page):
@@ -135,5 +156,9 @@ def test_an_enrolment_without_limits_is_an_alarm(cluster, page):
     assert eventually(lambda: cluster.gauge("areas_in_alarm") == 1)
 
 
-def test_a_silent_area_is_an_alarm(page):
-    expect(page.get_by_text("⚠ a001: no replica has heard from it")).to_be_visible()
+def test_a_silent_area_is_an_alarm(twins, page):
+    """It comes last, so that its minute passes while the others run."""
+    twins.signal(signal.SIGKILL, "one", "two")
+    other = page.context.browser.new_page()
+    other.goto(twins.url)
+    expect(other.get_by_text("⚠ a001: no replica has heard from it")).to_be_visible()
