@@ -23,14 +23,15 @@ struct Substation {
     batteries: [usize; 2],
     /// At bus 1.
     capacitor_mvar: f64,
-    step: f64,
+    /// None if the file doesn't say.
+    step: Option<f64>,
 }
 
 const SPLIT: Substation = Substation {
     is_sole: false,
     batteries: [1, 2],
     capacitor_mvar: 0.0,
-    step: STEP,
+    step: Some(STEP),
 };
 /// A battery on the high side shares the exchange too.
 const HIGH_SIDE: Substation = Substation {
@@ -54,7 +55,8 @@ pub fn table(name: &str, columns: &str, rows: &[String]) -> String {
 impl Substation {
     fn day(self) -> Day {
         let transformer = |bus: usize| {
-            let (mva, percent) = (RATINGS_MVA[bus - 1], 100.0 * self.step);
+            let mva = RATINGS_MVA[bus - 1];
+            let percent = (self.step).map_or("null".into(), |it| (100.0 * it).to_string());
             format!(
                 r#"0, {bus}, {mva}, 110, 20, 18, 0, 0, 0, 0, "hv", "Ratio", 0, 0, -9, 9, {percent}, 1, 1"#
             )
@@ -146,7 +148,7 @@ fn no_step_jumps_over_the_band_where_the_exchange_is_shared() {
 fn dispatch_refuses_outputs_that_would_make_a_step_jump() {
     // A set that was proved for taps that the file doesn't give has outputs that trade freely.
     let unknown = Substation {
-        step: 0.0,
+        step: None,
         ..HIGH_SIDE
     };
     let gaps = HIGH_SIDE.gaps(&certified(&unknown.day()));
