@@ -1,13 +1,20 @@
 //! The day's problem, and what it costs with every area's setpoints given.
 
+use std::collections::HashMap;
+
 use grid::Complex;
 
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
-use crate::distant::Leads;
-use crate::network::{Dispatch, GridIterate, Model, Site};
+use crate::joint::Joint;
+use crate::network::{CLEAR_SHARE, Dispatch, GridIterate, Model, Site, weighed};
 use crate::transmission::Conditions;
-use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Transmission, starts};
+use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Transmission, Violations};
+
+/// No bound for the whole day can speak for a period with less than this share of its penalty.
+const SLIGHT_SHARE: f64 = 1e-3;
+/// The day's worst violation may be this multiple of what it was, since each solve rounds it anew.
+const AS_LARGE: f64 = 1.001;
 
 pub struct Day<'a> {
     pub crew: &'a Crew,
@@ -47,7 +54,8 @@ pub struct Candidate {
     pub moved: Vec<(usize, Point)>,
     pub periods: Vec<Dispatch>,
     pub cost: f64,
-    /// The part of that which is the worth of stored energy used up.
+    /// The areas' part of that, and the part of theirs which is the worth of stored energy used up.
+    pub of_areas: f64,
     pub spent: f64,
     pub is_balanced: bool,
 }
@@ -58,6 +66,7 @@ impl Candidate {
         Self {
             moved: Vec::new(),
             cost: of_areas + periods.iter().map(|period| period.cost).sum::<f64>(),
+            of_areas,
             spent: 0.0,
             is_balanced: periods.iter().all(|period| period.is_balanced),
             periods,
@@ -74,8 +83,46 @@ impl Candidate {
         self.periods.iter().all(Dispatch::is_lawful)
     }
 
-    pub fn is_all_but_lawful(&self) -> bool {
-        self.is_balanced && self.periods.iter().all(|it| it.state.is_all_but_lawful())
+    /// One period's avoidable violation counts, however large another's unavoidable one is.
+    pub fn violates_less_than(&self, other: &Self) -> bool {
+        let mut pairs = self.periods.iter().zip(&other.periods);
+        // What stores only move to another period is no gain.
+        let gain = other.penalty() - self.penalty();
+        let is_less = pairs.any(|(own, other)| {
+            gain.min(other.penalty - own.penalty) > CLEAR_SHARE * other.penalty
+        });
+        self.is_balanced && (is_less || !other.is_balanced)
+    }
+
+    /// The least fall in the cost that could be clearly less violation in some period, as far as a
+    /// solve can resolve it.
+    pub fn clear_gain(&self) -> f64 {
+        let penalties = self.periods.iter().map(|it| it.penalty);
+        let least = penalties.filter(|it| *it > 0.0).reduce(f64::min);
+        CLEAR_SHARE * least.unwrap_or(0.0).max(SLIGHT_SHARE * self.penalty())
+    }
+
+    /// Whether its published violations are larger, in all or at their worst.
+    pub fn shows_more_than(&self, other: &Self) -> bool {
+        let [(sum, worst), (other_sum, other_worst)] = [self, other].map(|it| {
+            let periods = it.periods.iter().map(|it| it.state.violations);
+            let worst = periods
+                .clone()
+                .fold(Violations::default(), Violations::worst);
+            (periods.map(|it| weighed(&it)).sum::<f64>(), weighed(&worst))
+        });
+        sum > other_sum || worst > AS_LARGE * other_worst
+    }
+
+    /// In another model's money, and at its penalties.
+    pub fn repriced(self, from: &Model, to: &Model) -> Self {
+        let unit = from.money / to.money;
+        let periods = self.periods.into_iter().map(|it| it.repriced(from, to));
+        Self {
+            moved: self.moved,
+            spent: unit * self.spent,
+            ..Self::new(periods.collect(), unit * self.of_areas)
+        }
     }
 
     pub fn into_states(self) -> Vec<GridState> {
@@ -193,30 +240,55 @@ impl<'a> Day<'a> {
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
-    /// Only a stricter solve can be cancelled here, since the first must leave some answer.
-    pub fn on_plan<'s>(
-        &'s self,
-        leads: &Leads<'s>,
-        warmth: f64,
-        haste: Hurry,
-    ) -> Option<(Candidate, Vec<GridIterate<'s>>)> {
-        let is_stricter = self.model.strictness > 1.0;
-        let solve = |(period, outlook)| {
-            let points = self.flexible.iter().map(|it| (it.site, it.set.nearest()));
-            let exchanges = self.exchanges(period, points);
-            (!is_stricter || haste() < Haste::Cancelled)
-                .then(|| self.model.dispatch(outlook, &exchanges, warmth))
-        };
-        let solved = self.crew.map(self.outlooks.iter().enumerate(), solve);
-        let mut solved = solved.into_iter().collect::<Option<Vec<_>>>()?;
-        // In an ordinary solve, most violations are for the areas to relieve.
-        if is_stricter {
-            starts::try_others(self, &mut solved, leads, warmth, haste);
-        }
+    pub fn on_plan(&self) -> (Candidate, Vec<GridIterate<'_>>) {
+        let warmth = Joint::warmth(self);
+        let solve =
+            |(outlook, exchanges): (_, Vec<_>)| self.model.dispatch(outlook, &exchanges, warmth);
+        let solved = self
+            .crew
+            .map(self.outlooks.iter().zip(self.exchanges_with(&[])), solve);
         let (periods, starts) = solved.into_iter().unzip();
         let costs = self
             .crew
             .map(&self.flexible, |it| it.cost(it.set.nearest()));
-        Some((Candidate::new(periods, costs.iter().sum()), starts))
+        (Candidate::new(periods, costs.iter().sum()), starts)
+    }
+
+    /// Solves again each period in which the plans break a limit, if there is time.
+    pub fn on_plan_again(&self, on_plan: Candidate, haste: Hurry) -> Option<Candidate> {
+        let problems = self.outlooks.iter().zip(self.exchanges_with(&[]));
+        let periods = self.crew.map(
+            problems.zip(on_plan.periods),
+            |((outlook, exchanges), was)| {
+                if was.is_lawful() {
+                    return Some(was);
+                }
+                let found = (haste() == Haste::None)
+                    .then(|| self.model.dispatch(outlook, &exchanges, 0.0).0)?;
+                Some(if found.is_better_than(&was) {
+                    found
+                } else {
+                    was
+                })
+            },
+        );
+        Some(Candidate::new(
+            periods.into_iter().collect::<Option<_>>()?,
+            on_plan.of_areas,
+        ))
+    }
+
+    /// For each period and site, with the other flexible areas as near their plans as they can be.
+    pub fn exchanges_with(&self, moved: &[(usize, Point)]) -> Vec<Vec<Complex>> {
+        let moved: HashMap<_, _> = moved.iter().map(|(index, point)| (*index, point)).collect();
+        let point = |it: &Flexible<'a>| moved.get(&it.index).copied().unwrap_or(it.set.nearest());
+        let points: Vec<_> = self
+            .flexible
+            .iter()
+            .map(|it| (it.site, point(it)))
+            .collect();
+        self.crew.map(0..self.outlooks.len(), |period| {
+            self.exchanges(period, points.iter().copied())
+        })
     }
 }

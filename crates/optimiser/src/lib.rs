@@ -4,9 +4,10 @@
 //! by an interior-point method that follows the problem's shape: areas join periods, and periods
 //! join areas. `docs/internals/optimiser.md` has the equations.
 //!
-//! From the top down: `search` decides when to stop, the `roster` puts the areas in teams,
+//! From the top down: `least` puts violation before cost, `search` decides when to stop, the `roster` puts the areas in teams,
 //! `joint` takes a step of the whole `day`, and `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
 
+mod answer;
 mod area;
 mod barrier;
 mod crew;
@@ -15,6 +16,8 @@ mod direction;
 mod distant;
 mod joint;
 mod lanes;
+mod leads;
+mod least;
 mod limit;
 mod network;
 mod problem;
@@ -23,12 +26,12 @@ mod search;
 mod sparse;
 mod standing;
 mod starts;
-mod strictness;
 mod transmission;
 
 pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
+pub use leads::Leads;
+pub use least::{optimise, optimise_from};
 pub use network::{Breach, GridState};
 pub use problem::{Area, Ending, Haste, Hurry, Offer, Outcome, Prices};
-pub use search::optimise;
 pub use summary::Violations;
 pub use transmission::{Bus, Outlook, Transmission};

@@ -31,6 +31,13 @@ impl Hard {
         }
     }
 
+    /// Multiplies the multiplier, and its product with the slack, by `scale`, and adds to the first.
+    pub fn repriced(&self, scale: f64, more: impl PerLane) -> Self {
+        let product = by_lane(|lane| scale * self.dual.0[lane] * self.slack.0[lane]);
+        let dual = |lane: usize| scale * self.dual.0[lane] + more.lane(lane);
+        Self::centred(by_lane(|lane| product.0[lane] / dual(lane)), product)
+    }
+
     #[inline(always)]
     pub fn weight<S: Simd>(&self, simd: S) -> F64<S> {
         self.dual.load(simd) / self.slack.load(simd)
@@ -161,6 +168,22 @@ impl Soft {
             under: side(dual),
             over: side(by_lane(|lane| penalty.lane(lane) - dual.0[lane])),
             value,
+        }
+    }
+
+    /// Multiplies the multipliers by `scale`, and the penalty by `rise`. This share of the difference goes to
+    /// the limit's own multiplier: none, or half for an [`absolute`](Self::absolute) cost.
+    pub fn repriced(&self, scale: f64, rise: f64, share: f64) -> Self {
+        let more =
+            |lane: usize| (rise - scale) * (self.under.dual.0[lane] + self.over.dual.0[lane]);
+        Self {
+            under: self
+                .under
+                .repriced(scale, by_lane(|lane| share * more(lane))),
+            over: self
+                .over
+                .repriced(scale, by_lane(|lane| (1.0 - share) * more(lane))),
+            value: self.value,
         }
     }
 

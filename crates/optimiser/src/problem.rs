@@ -1,6 +1,7 @@
 //! What the optimiser is given, and what it gives back.
 
 use std::fmt;
+use std::time::Duration;
 
 use grid::Complex;
 use summary::{Costs, Violation};
@@ -42,17 +43,30 @@ impl Prices {
     }
 }
 
-/// How pressed the caller is. Only `Cancelled` ends a solve that has no schedule fit to publish,
-/// since another would have to take the same steps again.
+/// How pressed the caller is. Only `Cancelled` ends a solve that has no balanced schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Haste {
     None,
-    /// Each solve ends once it keeps the limits, or shows that it can't.
+    /// It tries no further starts, and each solve ends once it keeps the limits, or shows that it can't.
     Some,
-    /// The first schedule that may be published stands.
+    /// It finishes only the first solve.
     Utmost,
+    /// The best balanced schedule so far stands.
+    Spent,
     /// The answer is no longer wanted.
     Cancelled,
+}
+
+impl Haste {
+    /// It grows with each `time` that is taken.
+    pub fn after(taken: Duration, time: Duration) -> Self {
+        match taken {
+            _ if taken >= 3 * time => Self::Spent,
+            _ if taken >= 2 * time => Self::Utmost,
+            _ if taken >= time => Self::Some,
+            _ => Self::None,
+        }
+    }
 }
 
 /// Asked between steps, from any thread.
@@ -66,8 +80,9 @@ pub enum Ending {
     /// It ran out of time or steps, or stopped gaining, with no violation that it could avoid.
     /// The costs show how far from the optimum it may be.
     Stopped,
-    /// Some period's AC equations did not converge, or a violation is left that may be avoidable.
-    /// The schedule must not be published.
+    /// It balances, but has a violation that may be avoidable.
+    Unproven,
+    /// Some period's AC equations did not converge. The schedule must not be published.
     Failed,
 }
 
@@ -90,7 +105,7 @@ pub struct Outcome {
     pub violations: Violations,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
     pub doubtful_areas: Vec<usize>,
-    /// Newton steps of the whole day, and conjugate-gradient rounds within them.
+    /// Newton steps of the whole day in all solves, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,
 }

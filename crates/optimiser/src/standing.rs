@@ -24,18 +24,42 @@ pub struct Standing {
     /// The last best whose violation was proven, with that proof, if `best`'s isn't.
     proven: Option<(Candidate, Bound)>,
     savings_left: f64,
+    /// In a strict solve, the schedule that stands unless this finds clearly less violation.
+    incumbent: Option<Candidate>,
+    strictness: f64,
 }
 
 impl Standing {
-    pub fn new(on_plan: Candidate, bound: Bound) -> Self {
+    pub fn new(on_plan: Candidate) -> Self {
         Self {
             cost_on_plan: on_plan.cost,
             best: on_plan,
             lawful: None,
             proven: None,
-            bound,
+            bound: Bound::NONE,
             savings_left: SAVINGS_LEFT[0],
+            incumbent: None,
+            strictness: 1.0,
         }
+    }
+
+    pub fn strict(
+        first: Candidate,
+        cost_on_plan: f64,
+        incumbent: Candidate,
+        strictness: f64,
+    ) -> Self {
+        Self {
+            cost_on_plan,
+            incumbent: Some(incumbent),
+            strictness,
+            ..Self::new(first)
+        }
+    }
+
+    /// Sets the bound before any step.
+    pub fn bound_by(&mut self, bound: impl FnOnce(&Candidate) -> Bound) {
+        self.bound = bound(&self.best);
     }
 
     pub fn ask_for_less(&mut self) {
@@ -66,15 +90,34 @@ impl Standing {
         // At negative prices the bound stays loose, however long the search goes on.
         let has_stalled = gap <= SAVINGS_LEFT[0] * (self.cost_on_plan - cost)
             && progress <= LEAST_PROGRESS * allowance;
-        self.is_solved() && (gap <= allowance || has_stalled)
+        self.is_solved() && (gap <= allowance || has_stalled || self.incumbent_stands())
+    }
+
+    /// Whether the bound leaves no room for clearly less violation than the incumbent's.
+    fn incumbent_stands(&self) -> bool {
+        self.incumbent.as_ref().is_some_and(|it| {
+            !self.best.violates_less_than(it) && it.cost - self.bound.trusting <= it.clear_gain()
+        })
     }
 
     /// How far above the bound a schedule of this cost may be.
     pub fn allowance(&self, cost: f64) -> f64 {
         let savings = self.cost_on_plan - cost;
-        // Penalties on plan inflate the savings, which must not excuse wasting real money.
-        let at_stake = savings.min(cost.abs() + 1e-4 * savings);
+        // Until it has less violation in sight, a strict solve need only show that there is none.
+        if let Some(it) = &self.incumbent
+            && it.cost - cost < it.clear_gain()
+            && !self.best.violates_less_than(it)
+        {
+            return 0.5 * it.clear_gain();
+        }
+        // Penalties on plan inflate the savings, which must not excuse wasting real money. Nor must
+        // a strict penalty that can't be avoided.
         let size = cost.abs().max(1e3);
+        let cost = match self.incumbent {
+            Some(_) => cost.abs().min((self.best.cost - self.best.penalty()).abs()),
+            None => cost.abs(),
+        };
+        let at_stake = savings.min(cost + 1e-4 * savings / self.strictness);
         if savings < 5.0 * PLAN_RESOLUTION * size {
             return PLAN_RESOLUTION * size;
         }
@@ -92,9 +135,8 @@ impl Standing {
         best.is_lawful() || best.is_balanced && gap <= PENALTY_LEFT * best.penalty()
     }
 
-    /// Whether it could end now with a schedule that is lawful or proven.
-    pub fn has_schedule(&self) -> bool {
-        self.is_solved() || self.lawful.is_some() || self.proven.is_some()
+    pub fn is_balanced(&self) -> bool {
+        self.best.is_balanced
     }
 
     pub fn finish(mut self) -> (Ending, Candidate, Bound) {
@@ -105,14 +147,14 @@ impl Standing {
         }
         if !self.is_solved()
             && let Some(proven) = self.proven.take()
+            && !self.best.violates_less_than(&proven.0)
         {
             (self.best, self.bound) = proven;
         }
         let ending = match (self.is_solved(), self.is_optimal()) {
             (true, true) => Ending::Optimal,
             (true, false) => Ending::Stopped,
-            // The equations are met only to 1 kW, so no bound can settle the next.
-            (false, _) if self.best.is_all_but_lawful() => Ending::Stopped,
+            (false, _) if self.best.is_balanced => Ending::Unproven,
             (false, _) => Ending::Failed,
         };
         (ending, self.best, self.bound)

@@ -1,81 +1,221 @@
-//! Looks for a dispatch with less violation from other starts, since one may be only a local optimum.
+//! Where a strict solve starts. With the areas held, each period that breaks a limit is solved on its
+//! own from several starts, since any one may end at only a local optimum.
 
-use crate::day::Day;
-use crate::distant::Leads;
-use crate::network::{GridIterate, Solved};
-use crate::{Haste, Hurry};
+use grid::Complex;
 
-/// The first barrier, in MW at the dearest price. It doesn't grow with the penalties, so each stricter
-/// solve takes another path.
+use crate::day::{Candidate, Day};
+use crate::distant::distant_dispatches;
+use crate::joint::Joint;
+use crate::leads::Ends;
+use crate::network::{GridIterate, Saved, Solved, keep_better};
+use crate::{Haste, Hurry, Leads};
+
+/// The first barrier of a new start, in MW at the dearest price.
 const BARRIER_MW: f64 = 3e4;
 /// A period is worth starting from if it has less than this share of the penalty.
 const BETTER_SHARE: f64 = 0.5;
 
-/// Improves the periods that aren't lawful, for as long as there is time.
-pub fn try_others<'a>(
-    day: &'a Day,
-    periods: &mut [Solved<'a>],
-    leads: &Leads<'a>,
-    warmth: f64,
-    haste: Hurry,
-) {
-    let unlawful = periods.iter_mut().zip(day.outlooks);
-    let unlawful = unlawful.filter(|(period, _)| !period.0.is_lawful());
-    day.crew.map(unlawful, |(period, outlook)| {
-        if haste() == Haste::None {
-            day.model.start_afresh(outlook, BARRIER_MW, warmth, period);
+pub struct Starts<'a> {
+    day: &'a Day<'a>,
+    /// The schedule whose setpoints the areas are held at, and those by period and site.
+    held: Candidate,
+    exchanges: Vec<Vec<Complex>>,
+    periods: Vec<Start<'a>>,
+}
+
+enum Start<'a> {
+    /// The period kept its limits at the ordinary penalties, and starts where it did then.
+    Lawful(Saved),
+    /// The best end so far.
+    Searched(Box<Solved<'a>>),
+}
+
+impl<'a> Starts<'a> {
+    /// Gives up once the time is spent.
+    pub fn new(ordinary: &Day, day: &'a Day<'a>, held: Candidate, haste: Hurry) -> Option<Self> {
+        let [planned, exchanges] = [&[][..], &held.moved].map(|moved| day.exchanges_with(moved));
+        let warmth = Joint::warmth(day);
+        let start = |period: usize| {
+            let (outlook, now) = (&day.outlooks[period], &held.periods[period]);
+            let mild = |exchanges| ordinary.model.dispatch(outlook, exchanges, warmth).1.save();
+            if now.is_lawful() {
+                return Start::Lawful(mild(&planned[period]));
+            }
+            let exchanges = &exchanges[period];
+            let mut best = day.model.dispatch(outlook, exchanges, warmth);
+            if now.is_better_than(&best.0) {
+                // The ordinary penalties led to a better valley, so they are raised there.
+                let raised = day
+                    .model
+                    .restore(&mild(exchanges), outlook, exchanges.clone(), true);
+                keep_better(&mut best, raised.resume(warmth));
+            }
+            Start::Searched(best.into())
+        };
+        let periods = day.crew.map(0..exchanges.len(), |period| {
+            (haste() < Haste::Spent).then(|| start(period))
+        });
+        let periods = periods.into_iter().collect::<Option<_>>()?;
+        Some(Self {
+            day,
+            held,
+            exchanges,
+            periods,
+        })
+    }
+
+    /// Earlier solves' leads are tried even in haste, since they stand for searches that there is no time for.
+    /// Returns whether every period got its turn, so that its end is at least as good as they are.
+    pub fn follow_leads(&mut self, leads: &Leads, haste: Hurry) -> bool {
+        let has_time = || haste() < Haste::Spent;
+        self.follow(&leads.on(self.day.model.grid.case()), has_time);
+        has_time()
+    }
+
+    pub fn try_others(&mut self, haste: Hurry) {
+        let (day, warmth) = (self.day, Joint::warmth(self.day));
+        self.improve(
+            || haste() == Haste::None,
+            |period, _, best| {
+                day.model
+                    .start_afresh(&day.outlooks[period], BARRIER_MW, warmth, best);
+            },
+        );
+        self.follow_better_twins(haste);
+    }
+
+    /// Holds the areas as in this schedule, and returns whether a distant dispatch has less violation.
+    pub fn look_afar(&mut self, held: Candidate, round: u64, haste: Hurry) -> bool {
+        let (day, exchanges) = (self.day, self.day.exchanges_with(&held.moved));
+        let found = distant_dispatches(day, &held, &exchanges, round, haste);
+        if found.is_empty() {
+            return false;
         }
-    });
-    let start_each = |periods: &mut [Solved<'a>], starts: Vec<Option<GridIterate<'a>>>, until| {
-        day.crew
-            .map(periods.iter_mut().zip(starts), |(period, start)| {
-                if let Some(start) = start.filter(|_| haste() < until) {
-                    start.start_from(warmth, period);
+        // What was found with other setpoints is now only a start.
+        for (period, start) in self.periods.iter_mut().enumerate() {
+            if let Start::Searched(best) = start
+                && exchanges[period] != self.exchanges[period]
+            {
+                best.0 = held.periods[period].clone();
+            }
+        }
+        (self.held, self.exchanges) = (held, exchanges);
+        let mut ends = Ends::new();
+        for (period, found) in found {
+            ends.push((day.outlooks[period].owned(), found.1.save()));
+            self.periods[period] = Start::Searched(found.into());
+        }
+        self.follow(&ends, || haste() < Haste::Spent);
+        self.follow_better_twins(haste);
+        true
+    }
+
+    /// The best that has been found with the areas held, and each period's warm start.
+    pub fn schedule(&self) -> (Candidate, Vec<GridIterate<'a>>) {
+        let (day, held) = (self.day, &self.held);
+        let periods = day
+            .crew
+            .map(self.periods.iter().enumerate(), |(period, start)| {
+                let (outlook, now) = (&day.outlooks[period], &held.periods[period]);
+                match start {
+                    Start::Lawful(saved) => {
+                        let exchanges = self.exchanges[period].clone();
+                        (
+                            now.clone(),
+                            day.model.restore(saved, outlook, exchanges, false),
+                        )
+                    }
+                    Start::Searched(best) if now.is_better_than(&best.0) => {
+                        (now.clone(), best.1.clone())
+                    }
+                    Start::Searched(best) => Solved::clone(best),
                 }
             });
-    };
-    start_each(periods, better_twins(day, periods), Haste::Some);
-    if !leads.is_empty() {
-        start_each(
-            periods,
-            nearest_leads(day, periods, leads),
-            Haste::Cancelled,
-        );
-        start_each(periods, better_twins(day, periods), Haste::Some);
+        let (periods, iterates) = periods.into_iter().unzip();
+        let schedule = Candidate {
+            moved: held.moved.clone(),
+            spent: held.spent,
+            ..Candidate::new(periods, held.of_areas)
+        };
+        (schedule, iterates)
     }
-}
 
-/// For each period, the nearest that has far less violation.
-fn better_twins<'a>(day: &Day, periods: &[Solved<'a>]) -> Vec<Option<GridIterate<'a>>> {
-    let twin = |(period, (own, _)): (usize, &Solved)| {
-        let most = BETTER_SHARE * own.penalty;
-        let is_better = |(_, it): &(usize, &Solved)| it.0.is_balanced && it.0.penalty < most;
-        nearest(day, period, periods.iter().enumerate().filter(is_better))
-    };
-    periods.iter().enumerate().map(twin).collect()
-}
+    pub fn leave_in(self, leads: &Leads) {
+        let end =
+            |(period, best): (usize, &Solved)| (self.day.outlooks[period].owned(), best.1.save());
+        leads.replace(
+            self.day.model.grid.case(),
+            self.searched().map(end).collect(),
+        );
+    }
 
-fn nearest_leads<'a>(
-    day: &Day,
-    periods: &[Solved],
-    leads: &Leads<'a>,
-) -> Vec<Option<GridIterate<'a>>> {
-    let lead = |(period, (own, _)): (usize, &Solved)| {
-        let leads = leads.iter().map(|(period, lead)| (*period, lead));
-        nearest(day, period, leads.filter(|_| !own.is_lawful()))
-    };
-    periods.iter().enumerate().map(lead).collect()
-}
+    fn searched(&self) -> impl Iterator<Item = (usize, &Solved<'a>)> {
+        self.periods
+            .iter()
+            .enumerate()
+            .filter_map(|(period, start)| match start {
+                Start::Searched(best) => Some((period, &**best)),
+                Start::Lawful(_) => None,
+            })
+    }
 
-/// Of these periods, the nearest in load that has the same equipment.
-fn nearest<'s, 'a: 's>(
-    day: &Day,
-    period: usize,
-    others: impl Iterator<Item = (usize, &'s Solved<'a>)>,
-) -> Option<GridIterate<'a>> {
-    let own = &day.outlooks[period];
-    let twins = others.filter(|(other, _)| day.outlooks[*other].has_equipment_of(own));
-    let distance = |other: usize| (day.outlooks[other].load - own.load).abs();
-    let (_, (_, start)) = twins.min_by(|a, b| distance(a.0).total_cmp(&distance(b.0)))?;
-    Some(start.clone())
+    /// Starts each period from the nearest that has far less violation.
+    fn follow_better_twins(&mut self, haste: Hurry) {
+        let outlooks = self.day.outlooks;
+        let mut twins: Vec<_> = outlooks.iter().map(|_| None).collect();
+        for (period, (own, _)) in self.searched() {
+            let is_better =
+                |it: &Solved| it.0.is_balanced && it.0.penalty < BETTER_SHARE * own.penalty;
+            let better = self.searched().filter(|it| is_better(it.1));
+            let twin = outlooks[period].nearest(better.map(|(at, it)| (&outlooks[at], it)));
+            twins[period] = twin.map(|it| it.1.save());
+        }
+        self.start_from(|period| twins[period].as_ref(), || haste() == Haste::None);
+    }
+
+    /// Starts each period from the nearest of these.
+    fn follow(&mut self, ends: &Ends, has_time: impl Fn() -> bool + Sync) {
+        let outlooks = self.day.outlooks;
+        self.start_from(
+            |period| outlooks[period].nearest(ends.iter().map(|(at, end)| (at, end))),
+            has_time,
+        );
+    }
+
+    fn start_from<'s>(
+        &mut self,
+        start: impl Fn(usize) -> Option<&'s Saved> + Sync,
+        has_time: impl Fn() -> bool + Sync,
+    ) {
+        let (day, warmth) = (self.day, Joint::warmth(self.day));
+        self.improve(has_time, |period, exchanges, best| {
+            if let Some(saved) = start(period) {
+                let start =
+                    day.model
+                        .restore(saved, &day.outlooks[period], exchanges.to_vec(), true);
+                keep_better(best, start.resume(warmth));
+            }
+        });
+    }
+
+    /// Works on each period that still breaks a limit.
+    fn improve(
+        &mut self,
+        has_time: impl Fn() -> bool + Sync,
+        work: impl Fn(usize, &[Complex], &mut Solved<'a>) + Sync,
+    ) {
+        let unlawful =
+            self.periods
+                .iter_mut()
+                .enumerate()
+                .filter_map(|(period, start)| match start {
+                    Start::Searched(best) if !best.0.is_lawful() => Some((period, best)),
+                    _ => None,
+                });
+        self.day.crew.map(unlawful, |(period, best)| {
+            if has_time() {
+                work(period, &self.exchanges[period], best);
+            }
+        });
+    }
 }

@@ -1,7 +1,7 @@
 //! Times the scheduler's work at the gate on a fleet's real summaries, with no cluster.
 
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
@@ -21,6 +21,9 @@ struct Args {
     /// The most that the optimiser may use. Default: every core
     #[arg(long)]
     threads: Option<usize>,
+    /// Hurries after this many seconds, as a scheduler does after 30 by default
+    #[arg(long)]
+    hurry_s: Option<f64>,
 }
 
 /// An area, and its summary in the form that the registry serves.
@@ -68,7 +71,9 @@ fn main() -> anyhow::Result<()> {
     let mut seconds = Vec::new();
     let mut solve = || {
         let started = Instant::now();
-        let outcome = optimise(&inputs.grid, &outlooks, &areas, threads, &|| Haste::None);
+        let time = args.hurry_s.map(Duration::from_secs_f64);
+        let haste = || time.map_or(Haste::None, |time| Haste::after(started.elapsed(), time));
+        let outcome = optimise(&inputs.grid, &outlooks, &areas, threads, &haste);
         seconds.push(started.elapsed().as_secs_f64());
         outcome
     };

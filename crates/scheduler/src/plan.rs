@@ -2,7 +2,7 @@
 
 use ledger::{Frozen, FrozenArea};
 use optimiser::{
-    Area, AreaSet, Ending, Haste, Hurry, Offer, Outcome, Prices, Violations, optimise,
+    Area, AreaSet, Ending, Haste, Hurry, Leads, Offer, Outcome, Prices, Violations, optimise_from,
 };
 use protocol::calls::MAX_MESSAGE_BYTES;
 use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Schedule, Violation};
@@ -14,9 +14,9 @@ use crate::{Inputs, listings};
 /// With more of the grid's own schedule than this, the areas' might not fit in a message.
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
-/// What is left of a solve that found neither a lawful schedule nor the least violation.
+/// What is left of a solve that found no balanced schedule.
 #[derive(Debug, thiserror::Error)]
-#[error("the optimiser could not meet the grid's limits, nor show that none can: {0:?} are left")]
+#[error("the optimiser could not solve the grid's equations: {0:?} are left")]
 pub struct Failed(Violations);
 
 pub struct Plan {
@@ -32,11 +32,13 @@ pub fn plan(
     inputs: &Inputs,
     frozen: &Frozen,
     sets: &Sets,
+    leads: &Leads,
     threads: usize,
     haste: Hurry,
 ) -> anyhow::Result<Plan> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
-    let solve = |areas: &[Area]| optimise(&inputs.grid, &outlooks, areas, threads, haste);
+    let solve =
+        |areas: &[Area]| optimise_from(leads, &inputs.grid, &outlooks, areas, threads, haste);
     plan_by(inputs, frozen, sets, &solve, haste)
 }
 
@@ -139,7 +141,7 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
     let ending = match outcome.ending {
         Ending::Optimal => summary::Ending::Optimal,
         Ending::Stopped => summary::Ending::Stopped,
-        Ending::Failed => summary::Ending::Unproven,
+        Ending::Unproven | Ending::Failed => summary::Ending::Unproven,
     };
     let findings = Findings::new(ending, outcome.penalty, &violations);
     let header = Header {
@@ -282,7 +284,10 @@ mod tests {
             ..frozen.areas["a"].clone()
         };
         frozen.areas.insert("stray".into(), stray);
-        let plan = plan(&inputs, &frozen, &sets, 1, &|| Haste::None).unwrap();
+        let plan = plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| {
+            Haste::None
+        })
+        .unwrap();
         let schedule = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
         let reasons = [0, 1].map(|at| schedule.parts()[at].basis.reason());
         assert_eq!(reasons, [None, Some(FallbackReason::Unlisted)]);
@@ -296,19 +301,23 @@ mod tests {
     }
 
     #[test]
-    fn a_solve_that_leaves_an_avoidable_overload_gives_no_schedule() {
-        // So little can be mended with no step at all.
-        for (mw, may_succeed) in [(0.5, true), (2.0, false)] {
+    fn an_avoidable_overload_is_left_only_when_time_is_spent_and_is_marked_unproven() {
+        for mw in [0.5, 2.0] {
             let (inputs, frozen, sets) = congested_by(mw);
-            match plan(&inputs, &frozen, &sets, 1, &|| Haste::Cancelled) {
-                Ok(Plan { outcome, .. }) => {
-                    assert!(may_succeed && outcome.violations.is_none(), "{outcome}")
-                }
-                Err(error) => assert!(error.is::<Failed>()),
+            let spent = plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| {
+                Haste::Spent
+            })
+            .unwrap();
+            let schedule = schedule(&inputs, &frozen, spent.parts, &spent.outcome);
+            assert_eq!(schedule.parts()[0].basis, frozen.areas["a"].basis);
+            // So little as the first can be mended with no step at all.
+            if mw > 1.0 || !schedule.alarms().is_empty() {
+                let alarms = schedule.alarms();
+                assert!(alarms[1].starts_with("is unproven"), "{alarms:?}");
             }
             for haste in [Haste::None, Haste::Some, Haste::Utmost] {
                 let Plan { parts, outcome, .. } =
-                    plan(&inputs, &frozen, &sets, 1, &|| haste).unwrap();
+                    plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| haste).unwrap();
                 assert!(outcome.violations.is_none(), "{haste:?}: {outcome}");
                 assert_eq!(parts[0].basis, frozen.areas["a"].basis, "{haste:?}");
             }
@@ -323,7 +332,8 @@ mod tests {
         // The solve fails while the area `spoiler` is flexible, and blames those in `doubtful`.
         let on_fallback = |spoiler: usize, doubtful: &[usize], haste: Haste| {
             let solve = |areas: &[Area]| {
-                let mut outcome = optimise(&inputs.grid, &outlooks, areas, 1, &|| Haste::None);
+                let mut outcome =
+                    optimiser::optimise(&inputs.grid, &outlooks, areas, 1, &|| Haste::None);
                 let is_flexible = |at: &usize| matches!(areas[*at].offer, Offer::Flexible { .. });
                 if is_flexible(&spoiler) {
                     outcome.ending = Ending::Failed;

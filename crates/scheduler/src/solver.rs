@@ -1,12 +1,12 @@
 //! Runs the optimiser, at the gate or ahead of it. A solve that began ahead is used only if the
 //! gate froze the very problem that it was given, so it never changes the schedule.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use ledger::{Frozen, FrozenArea};
-use optimiser::Haste;
+use optimiser::{Haste, Hurry, Leads};
 use summary::{Basis, Part};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -21,6 +21,9 @@ pub struct Solver {
     pub cache: Cache,
     threads: usize,
     ahead: Mutex<Ahead>,
+    leads: Arc<Leads>,
+    /// The latest solve watches this, and stops its search when it is dropped.
+    latest: Mutex<Arc<()>>,
 }
 
 #[derive(Default)]
@@ -51,6 +54,8 @@ impl Solver {
             cache,
             threads,
             ahead,
+            leads: Arc::default(),
+            latest: Mutex::default(),
         }
     }
 
@@ -103,10 +108,10 @@ impl Solver {
         ahead.job.take()
     }
 
-    /// After `time` the solve hurries, and after twice that it takes the first schedule that it has.
     fn begin(&self, inputs: Arc<Inputs>, frozen: Arc<Frozen>, time: Duration) -> Job {
         let (sender, result) = oneshot::channel();
         let (cache, threads, began) = (self.cache.clone(), self.threads, Instant::now());
+        let (leads, is_latest) = (self.leads.clone(), self.supersede());
         let job = Job {
             inputs: inputs.clone(),
             frozen: frozen.clone(),
@@ -116,24 +121,55 @@ impl Solver {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
             let sets = cache.load(digests, Effort::All).await;
             spawn_blocking(move || {
-                let haste = || match began.elapsed() {
-                    _ if sender.is_closed() => Haste::Cancelled,
-                    taken if taken >= 2 * time => Haste::Utmost,
-                    taken if taken >= time => Haste::Some,
-                    _ => Haste::None,
+                let solve = |haste: Hurry| match &sets {
+                    Ok(sets) => plan::plan(&inputs, &frozen, sets, &leads, threads, haste),
+                    Err(error) => Err(anyhow!("{error:#}")),
                 };
-                if !sender.is_closed() {
-                    let plan = |sets| plan::plan(&inputs, &frozen, &sets, threads, &haste);
-                    let planned = sets.and_then(plan);
-                    sender.send(planned).ok();
-                }
+                let is_violating = |it: &anyhow::Result<Plan>| {
+                    it.as_ref().is_ok_and(|it| it.outcome.penalty > 0.0)
+                };
+                solve_in_time(solve, is_violating, (began, time), sender, &is_latest);
             });
         });
         job
     }
 
+    fn supersede(&self) -> Weak<()> {
+        let mut latest = self.latest.lock().expect("no holder panics");
+        *latest = Arc::default();
+        Arc::downgrade(&latest)
+    }
+
     fn ahead(&self) -> MutexGuard<'_, Ahead> {
         self.ahead.lock().expect("no holder panics")
+    }
+}
+
+/// The solve hurries after `time`. If that cut short a search for less violation, the
+/// search goes on after the answer is sent, so that the next gate's solve has its leads.
+fn solve_in_time<T: Send>(
+    solve: impl Fn(Hurry) -> T,
+    is_violating: impl Fn(&T) -> bool,
+    (began, time): (Instant, Duration),
+    sender: oneshot::Sender<T>,
+    is_latest: &Weak<()>,
+) {
+    let haste = || match sender.is_closed() {
+        true => Haste::Cancelled,
+        false => Haste::after(began.elapsed(), time),
+    };
+    if sender.is_closed() {
+        return;
+    }
+    let answer = solve(&haste);
+    let goes_on = is_violating(&answer) && began.elapsed() >= time;
+    sender.send(answer).ok();
+    let until_next = || match is_latest.strong_count() {
+        0 => Haste::Cancelled,
+        _ => Haste::None,
+    };
+    if goes_on && until_next() == Haste::None {
+        solve(&until_next);
     }
 }
 
@@ -173,5 +209,42 @@ impl Job {
             plan,
             began_ahead,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// Each solve's haste at its start, and once the next job has begun, which is during the second.
+    fn hastes(is_violating: bool, time: Duration) -> Vec<Haste> {
+        let (latest, seen) = (RefCell::new(Arc::new(())), RefCell::new(Vec::new()));
+        let (sender, result) = oneshot::channel();
+        let solve = |haste: Hurry| {
+            seen.borrow_mut().push(haste());
+            if !result.is_empty() {
+                latest.take();
+                seen.borrow_mut().push(haste());
+            }
+        };
+        let is_latest = Arc::downgrade(&latest.borrow());
+        solve_in_time(
+            solve,
+            |()| is_violating,
+            (Instant::now(), time),
+            sender,
+            &is_latest,
+        );
+        seen.into_inner()
+    }
+
+    #[test]
+    fn only_a_hurried_violation_is_searched_on_after_its_answer_and_until_the_next_solve() {
+        use Haste::{Cancelled, None, Spent};
+        assert_eq!(hastes(true, Duration::ZERO), [Spent, None, Cancelled]);
+        assert_eq!(hastes(false, Duration::ZERO), [Spent]);
+        assert_eq!(hastes(true, Duration::from_secs(3600)), [None]);
     }
 }

@@ -110,11 +110,6 @@ impl<'a> Joint<'a> {
         gap
     }
 
-    /// Whether a surplus sets some period's prices.
-    pub fn has_surplus(&self) -> bool {
-        self.periods.iter().any(|it| it.surplus.is_deep())
-    }
-
     /// The part of the cost that is for violations.
     pub fn penalty(&self) -> f64 {
         self.periods.iter().map(|it| it.grid.penalty()).sum()

@@ -97,8 +97,6 @@ impl<'a> Period<'a> {
 
     /// Presses harder towards balance.
     pub fn tighten(&mut self) {
-        // Damping that grew would hold the voltages short of the optimum, and ruin the bound.
-        self.grid.calm(0.0);
         self.surplus.ease();
         if !self.grid.is_balanced() {
             self.give /= STIFFENING;

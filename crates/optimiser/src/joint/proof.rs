@@ -24,6 +24,14 @@ pub struct Bound {
     pub voltages: Vec<Vec<Complex>>,
 }
 
+impl Bound {
+    pub const NONE: Self = Self {
+        cost: f64::NEG_INFINITY,
+        trusting: f64::NEG_INFINITY,
+        voltages: Vec::new(),
+    };
+}
+
 impl Joint<'_> {
     /// Sets each period's rises to those at which the areas would mend what their unequal steps
     /// have left out of balance. Behind a full line, the grid could do that only at a high price.

@@ -41,7 +41,7 @@ impl Surplus {
         }
     }
 
-    pub fn is_deep(&self) -> bool {
+    fn is_deep(&self) -> bool {
         self.depth > 0.0
     }
 

@@ -44,7 +44,7 @@ impl Model<'_> {
             }
             state.note(Kind::LowVoltage, ranges[bus][0], || Element::Bus(id));
             state.voltages[row] = Complex::ZERO;
-            state.prices[row] = self.penalties.unserved_per_mw / self.strictness * self.money;
+            state.prices[row] = self.penalties.unserved_per_mw * self.money;
         }
     }
 }

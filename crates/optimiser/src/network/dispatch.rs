@@ -6,10 +6,6 @@ use super::{GridIterate, GridState, Model};
 use crate::transmission::Conditions;
 
 const MOST_STEPS: usize = 100;
-/// After this many steps, a period that chases losses is calmed every few steps.
-const RESTLESS_STEPS: usize = 40;
-const STEPS_A_CALMING: usize = 4;
-const CALMING_GROWTH: f64 = 4.0;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const MOST_SETTLING_STEPS: usize = 4;
 const SHORT_SETTLING_STEP: f64 = 0.5;
@@ -21,6 +17,7 @@ const MOST_LOOSENED_STEPS: usize = 20;
 const ACCURACY: f64 = 1e-7;
 /// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
 /// limits. One that can't has prices as high as the penalties, and jams unless the barrier is too.
+/// A strict solve is only asked for then, so it has the second alone, times its strictness.
 const FIRST_BARRIERS_MW: [f64; 2] = [10.0, 1e4];
 /// It has jammed after this many steps in a row that are shorter than this share.
 const JAM: (usize, f64) = (3, 0.1);
@@ -28,8 +25,13 @@ const JAM: (usize, f64) = (3, 0.1);
 /// the strictness, and from where others ended, in MW at the prices there.
 const AFRESH_MW: f64 = 1e3;
 const RESUMING_MW: f64 = 0.01;
+/// A warm start has this many times the barrier if penalties set its prices. The areas will move
+/// those far, and it would jam on the way.
+const STRAINED_WARMTH: f64 = 100.0;
 /// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
 pub const PENALTY_LEFT: f64 = 0.1;
+/// A period's violation is clearly less if it is less by this share.
+pub const CLEAR_SHARE: f64 = 0.01;
 
 /// The generation that carries one period.
 #[derive(Clone)]
@@ -37,7 +39,8 @@ pub struct Dispatch {
     pub state: GridState,
     /// For an hour.
     pub cost: f64,
-    /// The part of that which is for violations.
+    /// The parts of that which are for generation and for violations. The rest is for rounding.
+    generation_cost: f64,
     pub penalty: f64,
     /// With these exchanges, no hour costs less if losses are linear, and they earn no more than this.
     pub lower_bound: f64,
@@ -51,14 +54,35 @@ impl Dispatch {
         self.is_balanced && self.state.violations.is_none()
     }
 
+    /// In another model's money, and at its penalties. Its bound doesn't carry over.
+    pub fn repriced(mut self, from: &Model, to: &Model) -> Self {
+        let (unit, rise) = (from.money / to.money, to.penalties.over(from.penalties));
+        let rounding = self.cost - self.generation_cost - self.penalty;
+        self.generation_cost *= unit;
+        self.penalty *= rise;
+        self.cost = self.generation_cost + self.penalty + rounding * rise.min(unit);
+        self.lower_bound = f64::NEG_INFINITY;
+        self.site_prices.iter_mut().for_each(|price| *price *= unit);
+        if self.penalty > 0.0 {
+            let most = to.penalties.unserved_per_mw * to.money;
+            self.state
+                .prices
+                .iter_mut()
+                .for_each(|it| *it = it.clamp(-most, most));
+        }
+        self
+    }
+
     /// Whether it balances, and its bound shows that any violation is unavoidable nearby.
     fn is_solved(&self) -> bool {
         let unproven = self.cost - self.lower_bound;
         self.is_lawful() || self.is_balanced && unproven <= PENALTY_LEFT * self.penalty
     }
 
-    fn is_better_than(&self, other: &Self) -> bool {
-        let rank = |it: &Self| (!it.is_balanced, !it.is_solved(), it.cost);
+    pub fn is_better_than(&self, other: &Self) -> bool {
+        // A proof counts only between violations that are much the same.
+        let is_close = (self.penalty - other.penalty).abs() <= CLEAR_SHARE * other.penalty;
+        let rank = |it: &Self| (!it.is_balanced, is_close && !it.is_solved(), it.cost);
         self.cost.is_finite() && rank(self) < rank(other)
     }
 }
@@ -78,7 +102,9 @@ impl<'a> Warm<'a> {
     }
 
     pub fn offer(&mut self, period: &GridIterate<'a>, barrier: f64) {
-        if self.kept.is_none() && barrier <= self.mw * period.price_level() {
+        let is_strained = period.mean_price() > period.model.dearest_mwh;
+        let mw = self.mw * if is_strained { STRAINED_WARMTH } else { 1.0 };
+        if self.kept.is_none() && barrier <= mw * period.price_level() {
             self.kept = Some(period.clone());
         }
     }
@@ -105,7 +131,7 @@ impl Model<'_> {
         let (period, warm) = self.step_boldly(flat, warmth);
         let mut best = (period.dispatch(), warm.unwrap_or_else(|| period.clone()));
         if !best.0.is_solved() {
-            period.start_from(warmth, &mut best);
+            keep_better(&mut best, period.resume(warmth));
         }
         if !best.0.is_solved() {
             self.start_afresh(outlook, AFRESH_MW * self.strictness, warmth, &mut best);
@@ -154,18 +180,17 @@ impl Model<'_> {
         warmth: f64,
     ) -> (GridIterate<'a>, Option<GridIterate<'a>>) {
         let [first, second] = FIRST_BARRIERS_MW;
-        let mut barriers = vec![second * self.strictness, second];
-        barriers.dedup();
+        let (first, mut higher) = match self.strictness > 1.0 {
+            true => (second * self.strictness, None),
+            false => (first, Some(second)),
+        };
         let (mut period, mut warm) = (flat(first), Warm::at(warmth));
         let (mut steps, mut short_steps) = (0, 0);
         while steps < MOST_STEPS {
             steps += 1;
-            if steps >= RESTLESS_STEPS && steps % STEPS_A_CALMING == 0 {
-                period.calm(CALMING_GROWTH);
-            }
             let wanted_gap = period.wanted_gap();
             // Damped steps close the gap without nearing the optimum, so it must wait for them.
-            let still_to_go = if period.damping > 0.0 && !period.is_calmed() {
+            let still_to_go = if period.damping > 0.0 {
                 period.cost() - period.lower_bound()
             } else {
                 0.0
@@ -182,7 +207,7 @@ impl Model<'_> {
                 0
             };
             let is_broken = !gap.after.is_finite();
-            if let Some(barrier) = barriers.pop_if(|_| short_steps >= JAM.0 || is_broken) {
+            if let Some(barrier) = higher.take_if(|_| short_steps >= JAM.0 || is_broken) {
                 (period, warm) = (flat(barrier), Warm::at(warmth));
                 (steps, short_steps) = (0, 0);
             } else if is_broken {
@@ -196,17 +221,8 @@ impl Model<'_> {
 }
 
 impl<'a> GridIterate<'a> {
-    /// Tries checked steps from here, for `best`'s loads and exchanges. Its equipment must be the same.
-    pub fn start_from(mut self, warmth: f64, best: &mut Solved<'a>) {
-        for (nodes, own) in self.nodes.iter_mut().zip(&best.1.nodes) {
-            nodes.load = own.load;
-        }
-        self.exchanges.clone_from(&best.1.exchanges);
-        self.measure();
-        keep_better(best, self.resume(warmth));
-    }
-
-    fn resume(self, warmth: f64) -> Solved<'a> {
+    /// Takes checked steps from here.
+    pub fn resume(self, warmth: f64) -> Solved<'a> {
         let barrier = RESUMING_MW * self.price_level();
         descend(self, barrier, warmth)
     }
@@ -260,6 +276,7 @@ impl<'a> GridIterate<'a> {
             },
             state,
             cost: self.cost() + leftover,
+            generation_cost: self.generation_cost(),
             lower_bound: self.lower_bound(),
             gain_from_losses: self.gain_from_losses(),
             is_balanced,

@@ -15,6 +15,9 @@ use crate::transmission::Branches;
 
 /// The most that one step may change the angle across a branch by.
 const MOST_ANGLE_STEP: f64 = 0.6;
+/// The weights, in a branch's damping, of its own negative curvature and of its price.
+const CONCAVE_WEIGHT: f64 = 5.0;
+pub const EVEN_WEIGHT: f64 = 0.01;
 
 #[derive(Clone)]
 pub struct Flows<'a> {
@@ -49,6 +52,11 @@ impl<'a> Flows<'a> {
     pub fn all_limits(&self) -> impl Iterator<Item = &Soft> {
         let turns = self.turns.iter().map(|turns| &turns.limit);
         self.limits.iter().chain(turns)
+    }
+
+    pub fn all_limits_mut(&mut self) -> impl Iterator<Item = &mut Soft> {
+        let turns = self.turns.iter_mut().map(|turns| &mut turns.limit);
+        self.limits.iter_mut().chain(turns)
     }
 
     /// Takes each bus's voltage, and adds to what is drawn from it.
@@ -86,7 +94,7 @@ impl<'a> Flows<'a> {
         }
     }
 
-    /// Adds the Jacobian and the curvature. `damping` is extra curvature, as a price.
+    /// Adds the Jacobian and the curvature. `damping` scales the extra curvature.
     #[inline(always)]
     pub fn assemble<S: Simd>(
         &self,
@@ -95,6 +103,7 @@ impl<'a> Flows<'a> {
         damping: f64,
         blocks: &mut [Block],
     ) {
+        let damping = self.concavity(simd, prices) * damping;
         let ([aa0, an0, af0, nn0, nf0, ff0], [angle0, near0, far0]) = (
             self.curvature(simd, 0, prices, damping),
             self.slopes(simd, 0),
@@ -195,6 +204,22 @@ impl<'a> Flows<'a> {
         }
     }
 
+    /// Each branch's part in the damping, as a price. It goes mostly to those that bend the wrong
+    /// way, so that one such pocket doesn't hold back the rest of a large grid.
+    #[inline(always)]
+    fn concavity<S: Simd>(&self, simd: S, prices: &[Complex]) -> F64<S> {
+        let (mut size, mut bend) = (zero(simd), zero(simd));
+        for (end, limit) in self.limits.iter().enumerate() {
+            let price = self.price(simd, end, prices, limit.dual(simd));
+            size += (price.re.abs() + price.im.abs()) * 0.5;
+            bend += price.dot(self.across[end].load(simd));
+        }
+        let admittance = self.branches.across[0].load(simd);
+        // A spare branch has none.
+        let admittance = admittance.re.abs() + admittance.im.abs() + 1e-9;
+        size * EVEN_WEIGHT + bend.max(0.0) / admittance * CONCAVE_WEIGHT
+    }
+
     /// One end's second derivatives, in the order of an upper triangle's rows.
     #[inline(always)]
     fn curvature<S: Simd>(
@@ -202,7 +227,7 @@ impl<'a> Flows<'a> {
         simd: S,
         end: usize,
         prices: &[Complex],
-        damping: f64,
+        damping: F64<S>,
     ) -> [F64<S>; 6] {
         let (branches, live, limit) = (self.branches, self.live.load(simd), &self.limits[end]);
         let (slopes, rises) = (self.slopes(simd, end), self.limit_slopes(simd, end));

@@ -13,7 +13,7 @@ use grid::Complex;
 
 use super::Model;
 use super::block::{Block, PRICE, Vector};
-use super::flow::Flows;
+use super::flow::{EVEN_WEIGHT, Flows};
 use super::node::Nodes;
 use super::output::Outputs;
 use crate::area::Elasticity;
@@ -22,8 +22,16 @@ use crate::lanes::*;
 use crate::sparse::{Matrix, Operator};
 use crate::transmission::Conditions;
 
+const LEAST_PRICE: f64 = 1e-9;
 const LEAST_DAMPING: f64 = 1e-4;
 const MOST_DAMPING: f64 = 1e12;
+/// Each step divides the damping by the first, and then multiplies it by the second until the matrix is sound.
+const DAMPING_FALL: f64 = 2.0;
+const DAMPING_RISE: f64 = 4.0;
+/// Damping that only just mends the matrix leaves it near singular, and the step short. So after a
+/// shorter one than this it rises, if it is between these shares of the mean price.
+const SHORT_STEP: f64 = 0.3;
+const RAISED_DAMPINGS: [f64; 2] = [1e-5, 0.2];
 
 #[derive(Clone)]
 pub struct GridIterate<'a> {
@@ -42,7 +50,8 @@ pub struct GridIterate<'a> {
     aim: Aim,
     pull: Vec<Vector>,
     direction: Vec<Vector>,
-    /// The extra curvature that the last factorisation needed.
+    /// The extra curvature that the last factorisation needed, as a price. Each bus and branch takes it
+    /// in proportion to its own price, over the mean.
     pub damping: f64,
     pub least_damping: f64,
 }
@@ -89,20 +98,6 @@ impl<'a> GridIterate<'a> {
     /// Whether it needs more damping than rounding alone would explain.
     pub fn is_concave(&self) -> bool {
         self.damping > 1e-3 * self.model.dearest_mwh
-    }
-
-    /// At negative prices losses pay, and the iterate can chase them without ever balancing. This
-    /// damps such a period for good, by its mean price or by `growth` times as much as before.
-    pub fn calm(&mut self, growth: f64) {
-        let sum: f64 = self.prices.iter().map(|price| price.re).sum();
-        let is_negative = |price: &Complex| price.re < -1e-3 * sum.abs() / self.prices.len() as f64;
-        if self.is_concave() && self.prices.iter().any(is_negative) {
-            self.least_damping = (growth * self.least_damping).max(self.mean_price());
-        }
-    }
-
-    pub(super) fn is_calmed(&self) -> bool {
-        self.least_damping > 0.0
     }
 
     pub fn site_prices(&self) -> Vec<Complex> {
@@ -218,14 +213,15 @@ impl<'a> GridIterate<'a> {
     /// Of a diagonal block, only the lower triangle counts.
     #[inline(always)]
     fn assemble<S: Simd>(&mut self, simd: S) {
+        let share = self.damping / self.mean_price().max(LEAST_PRICE);
         let blocks = &mut self.matrix.entries[..];
         blocks[self.pull.len()..].fill(Block::default());
-        let damping = self.damping * self.model.grid.case().base_mva;
+        let base_mva = self.model.grid.case().base_mva;
         for (nodes, blocks) in self.nodes.iter().zip(blocks.as_chunks_mut().0) {
-            nodes.assemble(simd, damping, blocks);
+            nodes.assemble(simd, EVEN_WEIGHT * share * base_mva, blocks);
         }
         for flows in &self.flows {
-            flows.assemble(simd, &self.prices, self.damping, blocks);
+            flows.assemble(simd, &self.prices, share, blocks);
         }
         for outputs in &self.outputs {
             outputs.assemble(simd, &self.model.grid.pattern, blocks);
@@ -278,7 +274,7 @@ impl<'a> GridIterate<'a> {
     /// negative eigenvalues and its direction climbs, so curvature is added until it descends.
     pub fn factor(&mut self) {
         self.damping = if self.damping > LEAST_DAMPING {
-            self.damping / 5.0
+            self.damping / DAMPING_FALL
         } else {
             0.0
         };
@@ -289,7 +285,7 @@ impl<'a> GridIterate<'a> {
             if negatives <= 2 * self.pull.len() || self.damping > MOST_DAMPING {
                 break;
             }
-            self.damping = (8.0 * self.damping).max(100.0 * LEAST_DAMPING);
+            self.damping = (DAMPING_RISE * self.damping).max(100.0 * LEAST_DAMPING);
         }
     }
 
@@ -312,5 +308,11 @@ impl<'a> GridIterate<'a> {
             }
         });
         self.measure();
+        let [least, most] = RAISED_DAMPINGS.map(|share| share * self.mean_price());
+        if step.shorter() < SHORT_STEP && self.damping > least {
+            let wanted = (DAMPING_FALL * self.damping).min(most);
+            // The next factorisation begins by lowering it.
+            self.damping = self.damping.max(DAMPING_FALL * wanted);
+        }
     }
 }

@@ -9,11 +9,13 @@ mod flow;
 mod iterate;
 mod node;
 mod output;
+mod saved;
 mod state;
 mod turn;
 
-pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved, keep_better};
+pub(crate) use dispatch::{CLEAR_SHARE, Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
+pub(crate) use saved::Saved;
 pub(crate) use state::weighed;
 pub use state::{Breach, GridState};
 
@@ -37,13 +39,19 @@ pub(crate) struct Site {
     pub supply_pu: [f64; 2],
 }
 
-/// What an hour of each kind of violation costs. They are far above any ordinary price, and the
-/// [search](crate::search) raises them where relief may be dearer still.
+/// What an hour of each kind of violation costs. They are far above any ordinary price, and a
+/// [strict solve](crate::least) raises them where relief may be dearer still.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Penalties {
     pub overload_per_mva: f64,
     pub unserved_per_mw: f64,
     pub voltage_per_pu: f64,
+}
+
+impl Penalties {
+    fn over(self, other: Self) -> f64 {
+        self.overload_per_mva / other.overload_per_mva
+    }
 }
 
 /// What all periods share.

@@ -102,7 +102,9 @@ impl Nodes {
     #[inline(always)]
     pub fn assemble<S: Simd>(&self, simd: S, damping: f64, blocks: &mut [Block; LANES]) {
         let shunt = self.shunt.load(simd);
-        let mut bend = self.price(simd).dot(shunt).mul_add(2.0, damping);
+        let price = self.price(simd);
+        let damping = (price.re.abs() + price.im.abs()) * damping;
+        let mut bend = price.dot(shunt).mul_add(2.0, damping);
         for (limit, slope) in self.limits.iter().zip(self.slopes(simd)) {
             let steepening = limit.dual(simd) * (PER_PU / STEEPENING_PU);
             let is_passed = limit.value.load(simd).simd_gt(0.0);

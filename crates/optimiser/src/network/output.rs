@@ -25,6 +25,9 @@ pub struct Outputs<'a> {
     high: Hard,
 }
 
+/// The outputs, and their two limits.
+pub type Levels = (F64s, [Hard; 2]);
+
 impl<'a> Outputs<'a> {
     /// Generation starts as near this share of its limit, and all else as near zero, as stays well
     /// inside the limits.
@@ -44,6 +47,16 @@ impl<'a> Outputs<'a> {
             low: Hard::centred(by_lane(|lane| value.0[lane] - least[lane]), barrier),
             high: Hard::centred(by_lane(|lane| most[lane] - value.0[lane]), barrier),
         }
+    }
+
+    pub fn levels(&self) -> Levels {
+        (self.value, [self.low, self.high])
+    }
+
+    /// `scale` multiplies the multipliers.
+    pub fn set_levels(&mut self, (value, limits): &Levels, scale: f64) {
+        self.value = *value;
+        [self.low, self.high] = limits.map(|it| it.repriced(scale, 0.0));
     }
 
     /// Sets each supply's price to its own, and this much more.

@@ -64,14 +64,6 @@ impl GridState {
         self.note(Kind::UnservedP, lacking.re, || Element::Bus(bus));
         self.note(Kind::UnservedQ, lacking.im, || Element::Bus(bus));
     }
-
-    /// Whether no violation is over twice what counts as rounding.
-    pub(crate) fn is_all_but_lawful(&self) -> bool {
-        let it = self.violations;
-        let unserved = it.unserved_mw.max(it.unserved_mvar);
-        let mva = [it.overload_mva, it.voltage_pu * PER_PU, 0.5 * unserved];
-        mva.iter().all(|it| *it <= 2.0 * TOLERANCE)
-    }
 }
 
 /// The published figures together, weighted as their penalties are at first.
@@ -99,13 +91,17 @@ pub struct Breach {
 impl GridIterate<'_> {
     /// The cost of an hour: generation, and the penalty for every violation.
     pub fn cost(&self) -> f64 {
+        self.generation_cost() + self.penalty()
+    }
+
+    pub(super) fn generation_cost(&self) -> f64 {
         dispatch!(simd => {
             let mut cost = zero(simd);
             for outputs in &self.outputs {
                 cost += outputs.cost(simd);
             }
             cost.reduce_sum()
-        }) + self.penalty()
+        })
     }
 
     pub fn penalty(&self) -> f64 {

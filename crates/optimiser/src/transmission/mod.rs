@@ -7,6 +7,7 @@ mod cost;
 mod supply;
 mod unloaded;
 
+use std::borrow::Cow;
 use std::collections::{HashMap, VecDeque};
 
 use grid::matpower::{self, BusKind, Case};
@@ -67,25 +68,46 @@ impl Outlook {
 
 /// An outlook, and the way that each DC line may not run, if that has been settled.
 pub(crate) struct Conditions<'a> {
-    outlook: &'a Outlook,
+    outlook: Cow<'a, Outlook>,
     pub dc_ways_closed: Vec<Way>,
 }
 
 impl Conditions<'_> {
     /// Whether the two differ only in their load.
-    pub fn has_equipment_of(&self, other: &Self) -> bool {
+    pub fn has_equipment_of(&self, other: &Conditions) -> bool {
         let unloaded = |it: &Outlook| Outlook {
             load: 0.0,
             ..it.clone()
         };
         self.dc_ways_closed == other.dc_ways_closed && unloaded(self) == unloaded(other)
     }
+
+    /// Of these, the nearest in load that has the same equipment.
+    pub fn nearest<'c, T>(
+        &self,
+        others: impl Iterator<Item = (&'c Conditions<'c>, T)>,
+    ) -> Option<T> {
+        let twins = others.filter(|it| self.has_equipment_of(it.0));
+        let distance = |other: &Outlook| (other.load - self.load).abs();
+        Some(
+            twins
+                .min_by(|a, b| distance(a.0).total_cmp(&distance(b.0)))?
+                .1,
+        )
+    }
+
+    pub fn owned(&self) -> Conditions<'static> {
+        Conditions {
+            outlook: Cow::Owned(Outlook::clone(self)),
+            dc_ways_closed: self.dc_ways_closed.clone(),
+        }
+    }
 }
 
 impl<'a> From<&'a Outlook> for Conditions<'a> {
     fn from(outlook: &'a Outlook) -> Self {
         Self {
-            outlook,
+            outlook: Cow::Borrowed(outlook),
             dc_ways_closed: Vec::new(),
         }
     }
@@ -95,7 +117,7 @@ impl std::ops::Deref for Conditions<'_> {
     type Target = Outlook;
 
     fn deref(&self) -> &Outlook {
-        self.outlook
+        &self.outlook
     }
 }
 

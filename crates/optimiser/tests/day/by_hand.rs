@@ -1,6 +1,6 @@
 //! Two buses and one lossless line, where the answers are known.
 
-use flexgate_optimiser::{Area, Ending, Haste, Offer, Outlook, Transmission, optimise};
+use flexgate_optimiser::{Area, Ending, Haste, Offer, Outcome, Outlook, Transmission, optimise};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, Case, Cost, Generator};
 use summary::{Kind, Link};
@@ -224,13 +224,36 @@ fn stopped_at_once_it_still_has_a_schedule() {
 }
 
 #[test]
-fn a_violation_that_there_was_no_time_to_relieve_is_a_failure() {
+fn a_violation_that_there_was_no_time_to_relieve_is_unproven() {
     let fleet = pair(80.0, &[1.0]);
     assert_eq!(
         fleet.solve_with(1, &|| Haste::Cancelled).ending,
-        Ending::Failed
+        Ending::Unproven
     );
     assert_eq!(fleet.solve().violations, Default::default());
+}
+
+#[test]
+fn the_cost_does_not_jump_with_the_solve_that_found_the_least_violation() {
+    // A weak line takes a share of the flow. Below a fiftieth or so, its relief costs more than
+    // the ordinary penalty, and only a strict solve pays for that.
+    let [cheap, dear] = [0.03, 0.3].map(|reactance| {
+        let mut fleet = pair(0.0, &[1.0]);
+        let share = 1e-3 / (1e-3 + reactance);
+        fleet.case.branches.push(Branch {
+            impedance: Complex::new(0.0, reactance),
+            rate_mva: 70.0 * share - 0.02,
+            ..fleet.case.branches[0].clone()
+        });
+        fleet.solve()
+    });
+    for outcome in [&cheap, &dear] {
+        assert_near(outcome.violations.overload_mva, 0.02, 1e-3);
+        assert_ne!(outcome.ending, Ending::Unproven);
+    }
+    assert_near(dear.costs.cost / cheap.costs.cost, 1.0, 0.01);
+    let real = |it: &Outcome| it.costs.cost - it.penalty;
+    assert_near(real(&dear), real(&cheap), 1.0);
 }
 
 #[test]

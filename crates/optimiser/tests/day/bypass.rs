@@ -1,7 +1,7 @@
 //! A strong mesh with a weak path across it. Keeping that path within its rating bends the whole
 //! dispatch, so bold steps don't converge, and there are several local optima.
 
-use flexgate_optimiser::{Ending, Haste, Outcome, Outlook, Violations};
+use flexgate_optimiser::{Ending, Haste, Leads, Outcome, Outlook, Violations};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, Generator};
 use rand::{Rng, SeedableRng};
@@ -135,7 +135,7 @@ fn left_alone(seed: u64) -> impl Iterator<Item = Violations> {
 
 #[test]
 fn with_no_such_period_a_distant_dispatch_is_found() {
-    for seed in [315, 505, 682, 2981] {
+    for seed in [315, 505, 682, 1154, 2981] {
         assert!(left_alone(seed).all(|it| it.is_none()), "{seed}");
     }
 }
@@ -148,21 +148,6 @@ fn the_search_afar_gives_one_schedule_on_any_number_of_threads() {
     }
 }
 
-/// A known issue: `journal/bugs/distant-dispatch-missed.md`.
-#[test]
-#[should_panic(expected = "a violation could have been avoided")]
-fn a_few_distant_dispatches_are_still_missed() {
-    let mut fleet = mesh(1154);
-    let load = fleet.outlooks[3].load;
-    let more = [1.05, 1.1, 1.2].map(|it| Outlook::intact(it * load));
-    fleet.outlooks.extend(more);
-    fleet.members = pair(0.0, &[1.0; 7]).members;
-    let among_others = fleet.solve_with(1, &|| Haste::None);
-    assert!(among_others.periods[0].violations.is_none());
-    let alone = left_alone(1154).next().unwrap();
-    assert!(alone.is_none(), "a violation could have been avoided");
-}
-
 /// Another dispatch has less violation over the day, but 316 in its worst period.
 #[test]
 fn the_search_afar_raises_no_worst_violation() {
@@ -171,13 +156,34 @@ fn the_search_afar_raises_no_worst_violation() {
     assert!(size < 240.0, "{left:?}");
 }
 
-/// A known issue: `journal/bugs/hurried-solve-keeps-violation.md`.
 #[test]
-#[should_panic(expected = "haste left a violation")]
-fn a_hurried_solve_still_keeps_a_violation_that_a_calm_one_avoids() {
-    for seed in [259, 270, 315, 434, 505] {
-        assert!(solved(seed).violations.is_none(), "{seed}");
-        let hurried = mesh(seed).solve_with(1, &|| Haste::Utmost);
-        assert!(hurried.violations.is_none(), "haste left a violation");
+fn a_hurried_solve_keeps_what_the_last_cycles_search_found() {
+    let mut helped = 0;
+    for seed in [259, 270, 315, 434, 505, 682, 908, 1855, 2981, 5003] {
+        let (mut fleet, leads) = (mesh(seed), Leads::default());
+        fleet.solve_from(&leads, 1, &|| Haste::None);
+        fleet.outlooks.rotate_left(1);
+        fleet.outlooks.iter_mut().for_each(|it| it.load *= 1.002);
+        let led = fleet.solve_from(&leads, 1, &|| Haste::Some);
+        check_stated_violations(&fleet, &led).unwrap();
+        assert!(led.violations.is_none(), "{seed}: {led}");
+        helped += usize::from(!fleet.solve_with(1, &|| Haste::Some).violations.is_none());
+    }
+    assert!(helped >= 2, "{helped}");
+}
+
+#[test]
+fn leads_from_another_grid_or_other_equipment_are_passed_over() {
+    let mut with_outage = mesh(56);
+    for outlook in &mut with_outage.outlooks {
+        outlook.generators_out.push(1);
+    }
+    for other in [mesh(86), with_outage] {
+        let leads = Leads::default();
+        let first = mesh(56).solve_from(&leads, 1, &|| Haste::None);
+        let [led, alone] =
+            [leads, Leads::default()].map(|it| other.solve_from(&it, 1, &|| Haste::Some));
+        assert!(!first.violations.is_none() && !led.violations.is_none());
+        assert_eq!(led.periods, alone.periods);
     }
 }

@@ -1,7 +1,8 @@
 //! Problems to solve.
 
 use flexgate_optimiser::{
-    Area, AreaSet, Haste, Hurry, Offer, Outcome, Outlook, Prices, Transmission, optimise,
+    Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Transmission,
+    optimise_from,
 };
 use grid::matpower::Case;
 use jiff::Timestamp;
@@ -75,13 +76,21 @@ impl Fleet {
     }
 
     pub fn solve_with(&self, threads: usize, haste: Hurry) -> Outcome {
+        self.solve_from(&Leads::default(), threads, haste)
+    }
+
+    pub fn solve_from(&self, leads: &Leads, threads: usize, haste: Hurry) -> Outcome {
         let summaries: Vec<_> = self.members.iter().map(|m| m.summary.clone()).collect();
         let sets = AreaSet::prepare(&summaries).into_iter().map(Result::unwrap);
-        self.solve_sets(&sets.collect::<Vec<_>>(), threads, haste)
+        self.checked(&sets.collect::<Vec<_>>(), leads, threads, haste)
+    }
+
+    pub fn solve_sets(&self, sets: &[AreaSet], threads: usize, haste: Hurry) -> Outcome {
+        self.checked(sets, &Leads::default(), threads, haste)
     }
 
     /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
-    pub fn solve_sets(&self, sets: &[AreaSet], threads: usize, haste: Hurry) -> Outcome {
+    fn checked(&self, sets: &[AreaSet], leads: &Leads, threads: usize, haste: Hurry) -> Outcome {
         let grid = Transmission::new("case", self.case.clone()).unwrap();
         let plan = |it: &Member| {
             it.summary
@@ -103,7 +112,7 @@ impl Fleet {
             },
         };
         let areas: Vec<_> = self.members.iter().enumerate().map(area).collect();
-        let outcome = optimise(&grid, &self.outlooks, &areas, threads, haste);
+        let outcome = optimise_from(leads, &grid, &self.outlooks, &areas, threads, haste);
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
             if !self.is_held {
                 member.summary.contains(setpoints).unwrap();

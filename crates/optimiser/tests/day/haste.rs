@@ -55,6 +55,25 @@ fn a_violation_that_the_areas_can_relieve_is_relieved_in_any_haste() {
 }
 
 #[test]
+fn a_solve_whose_time_is_spent_gives_its_best_balanced_schedule_at_once() {
+    let fleet = surplus();
+    let (calm, all) = hurried(&fleet, Haste::None, 0);
+    let (on_plan, _) = hurried(&fleet, Haste::Spent, 0);
+    assert_eq!((on_plan.ending, on_plan.steps), (Ending::Unproven, 0));
+    for after in (5..all).step_by(7) {
+        let (outcome, _) = hurried(&fleet, Haste::Spent, after);
+        check_stated_violations(&fleet, &outcome).unwrap();
+        assert!(outcome.steps <= after, "{after}: {outcome}");
+        assert!(outcome.penalty < on_plan.penalty, "{after}: {outcome}");
+        match outcome.ending {
+            Ending::Failed => panic!("{after}: {outcome}"),
+            Ending::Unproven => {}
+            _ => assert!(outcome.penalty < 1.1 * calm.penalty, "{after}: {outcome}"),
+        }
+    }
+}
+
+#[test]
 fn a_cancelled_solve_begins_no_other() {
     let fleet = surplus();
     let (_, asked) = hurried(&fleet, Haste::Cancelled, 0);

@@ -262,6 +262,7 @@ fn judge(mut fleet: Fleet, factor: f64) -> Result<(), String> {
     let require =
         |holds: bool, fault: &str| holds.then_some(()).ok_or(format!("{fault}: {outcome}"));
     require(outcome.ending != Ending::Failed, "no schedule")?;
+    require(outcome.ending != Ending::Unproven, "no proof")?;
     check_stated_violations(&fleet, &outcome)?;
     // Where losses pay there are many local optima, and rounding may choose among them.
     let mut prices = outcome.periods.iter().flat_map(|state| &state.prices);

@@ -4,7 +4,7 @@ use flexgate_optimiser::{Ending, Outcome, Outlook};
 use rayon::prelude::*;
 
 use crate::ac::check_stated_violations;
-use crate::fleet::{Fleet, Member, unserved_mva};
+use crate::fleet::{Fleet, Member, assert_near, unserved_mva};
 
 const PERIODS: usize = 6;
 const LOAD: f64 = 0.5;
@@ -71,11 +71,14 @@ fn a_surplus_that_they_can_only_just_take_leaves_no_violation() {
     });
 }
 
-/// A known issue: `journal/bugs/slight-overload-unproven.md`. The first day that fails ends it.
+/// No bound gets close enough to prove so small a violation. The first day is just lawful.
 #[test]
-#[should_panic(expected = "a surplus got no schedule")]
-fn a_surplus_that_overloads_a_large_grid_by_a_few_kw_still_defeats_the_solve() {
-    for share in [0.381_875, 0.381_86, 0.381_9] {
-        true_schedule(380, share);
+fn a_surplus_that_overloads_a_large_grid_by_a_few_kw_gets_a_schedule_at_its_neighbours_cost() {
+    let shares = [0.381_8, 0.381_875, 0.381_86, 0.381_9].into_par_iter();
+    let days: Vec<_> = shares.map(|share| true_schedule(380, share)).collect();
+    for day in &days {
+        let left = day.violations;
+        assert!(left.overload_mva + unserved_mva(left) < 0.05, "{day}");
+        assert_near(day.costs.cost / days[0].costs.cost, 1.0, 0.02);
     }
 }

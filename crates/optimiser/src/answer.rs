@@ -1,0 +1,129 @@
+//! The schedule that would be published now, and what is proved of it.
+//!
+//! Its costs are for an hour a period, at the ordinary penalties.
+
+use grid::{Complex, PERIOD_HOURS};
+use summary::Costs;
+
+use crate::day::{Candidate, Day};
+use crate::network::Model;
+use crate::search::Found;
+use crate::standing::SAVINGS_LEFT;
+use crate::{Area, Ending, Outcome, Violations};
+
+pub struct Answer {
+    found: Found,
+    cost_on_plan: f64,
+    /// The ordinary solve shows only that relief would cost more than its penalty.
+    is_violation_proven: bool,
+    strict_solves: usize,
+    /// Whether one of those found it.
+    is_strict: bool,
+}
+
+impl Answer {
+    pub fn new(found: Found, cost_on_plan: f64) -> Self {
+        Self {
+            found,
+            cost_on_plan,
+            is_violation_proven: false,
+            strict_solves: 0,
+            is_strict: false,
+        }
+    }
+
+    pub fn schedule(&self) -> &Candidate {
+        &self.found.best
+    }
+
+    /// Takes a strict solve's schedule if it has clearly less violation, and otherwise only its proof.
+    pub fn consider(&mut self, strict: Found, model: &Model, ordinary: &Model) {
+        let own = &mut self.found;
+        own.steps += strict.steps;
+        own.rounds += strict.rounds;
+        self.strict_solves += 1;
+        let is_proven = matches!(strict.ending, Ending::Optimal | Ending::Stopped);
+        let unproven = (strict.best.cost - strict.bound.cost) * model.money / ordinary.money;
+        let best = strict.best.repriced(model, ordinary);
+        // A distant dispatch can move a violation to where the published figures show more of it.
+        let is_distant = self.strict_solves > 1 && own.best.is_balanced;
+        if !best.violates_less_than(&own.best) || is_distant && best.shows_more_than(&own.best) {
+            self.is_violation_proven |= is_proven && !is_distant;
+            return;
+        }
+        // Each bound holds for a schedule with no more violation, unless it was for another valley.
+        let mut bound = strict.bound;
+        bound.cost = best.cost - unproven;
+        if own.bound.cost < bound.cost || own.bound.cost > best.cost {
+            own.bound = bound;
+        }
+        (own.best, own.ending) = (best, strict.ending);
+        (self.is_strict, self.is_violation_proven) = (true, is_proven);
+    }
+
+    pub fn is_strict(&self) -> bool {
+        self.is_strict
+    }
+
+    /// A schedule that pays for dear relief is fairly compared with plans whose generators do too.
+    pub fn compare_with(&mut self, strict_plans: &Candidate) {
+        self.cost_on_plan = self.cost_on_plan.max(strict_plans.cost);
+    }
+
+    pub fn into_outcome(self, day: &Day, areas: &[Area]) -> Outcome {
+        let (found, to_money) = (self.found, PERIOD_HOURS * day.model.money);
+        let best = found.best;
+        // A strict solve measures its savings at its own penalties, which make them look larger.
+        let savings = self.cost_on_plan - best.cost;
+        let is_loose = savings > 0.0 && best.cost - found.bound.cost > SAVINGS_LEFT[0] * savings;
+        let ending = match found.ending {
+            Ending::Failed => Ending::Failed,
+            _ if !best.is_lawful() && !self.is_violation_proven => Ending::Unproven,
+            Ending::Optimal if !(self.is_strict && is_loose) => Ending::Optimal,
+            _ => Ending::Stopped,
+        };
+        let (cost, spent, penalty) = (best.cost, best.spent, best.penalty());
+        // The plans' violations are charged at least what their relief costs. If no area can leave
+        // its plan, a cheaper schedule is only a better solve of the plan.
+        let cost_on_plan = if day.flexible.is_empty() {
+            cost
+        } else {
+            self.cost_on_plan.max(cost)
+        };
+        let setpoints = day.setpoints(areas, &best.moved);
+        let mut periods = best.into_states();
+        for (period, (outlook, state)) in day.outlooks.iter().zip(&mut periods).enumerate() {
+            let exchanges = areas.iter().zip(&setpoints).map(|(area, setpoints)| {
+                let point = &setpoints[period];
+                (area.bus, Complex::new(point[0], point[1]))
+            });
+            day.model.show_dead_buses(outlook, exchanges, state);
+        }
+        let violations = periods.iter().map(|state| state.violations);
+        let violations = violations.fold(Violations::default(), Violations::worst);
+        let costs = Costs {
+            cost: cost * to_money,
+            cost_on_plan: cost_on_plan * to_money,
+            cost_lower_bound: found.bound.cost.min(cost) * to_money,
+            ..Costs::default()
+        };
+        let mut stored_energy_prices = vec![0.0; areas.len()];
+        for (index, worth) in found.worths {
+            stored_energy_prices[index] = worth * to_money;
+        }
+        Outcome {
+            ending,
+            setpoints,
+            periods,
+            costs: costs.with(violations),
+            penalty: penalty * to_money,
+            stored_energy_spent: spent * to_money,
+            stored_energy_prices,
+            bound_voltages: found.bound.voltages,
+            violations,
+            doubtful_areas: found.doubtful_areas,
+            steps: found.steps,
+            rounds: found.rounds,
+        }
+    }
+}

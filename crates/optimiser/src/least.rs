@@ -1,0 +1,147 @@
+//! Finds the least violation first, and then the least cost.
+//!
+//! The first solve has ordinary penalties, which keep the equations well scaled, and nearly always
+//! breaks no limit. If it does break one, relief may only have been dear. A strict solve follows, in which
+//! no real price counts beside a violation, so its barrier settles the violation first and the cost
+//! after. Whichever solve finds a schedule, its cost is stated at the ordinary penalties.
+
+use crate::answer::Answer;
+use crate::area::grouped;
+use crate::crew::Crew;
+use crate::day::{Candidate, Day, area_prices};
+use crate::direction::hold_to_one_way;
+use crate::network::reference_prices;
+use crate::search::search;
+use crate::standing::Standing;
+use crate::starts::Starts;
+use crate::transmission::Conditions;
+use crate::{Area, Haste, Hurry, Leads, Offer, Outcome, Outlook, Transmission};
+
+/// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
+const BUSES_A_THREAD: usize = 20;
+/// The strict penalties, as a multiple of the ordinary ones.
+const STRICTNESS: f64 = 1e3;
+/// They are at least this multiple of what the dearest area's price would make the ordinary ones.
+const STRICTNESS_FOR_DEAREST: f64 = 30.0;
+/// The most searches for a distant dispatch. One that finds none is the last.
+const DISTANT_ROUNDS: usize = 3;
+
+/// Minimises the violations, and then the cost of generation, each area's prices for leaving its
+/// plan, and the worth of the stored energy that is used up.
+///
+/// It uses up to `most_threads`, and the answer doesn't depend on how many.
+pub fn optimise(
+    grid: &Transmission,
+    outlooks: &[Outlook],
+    areas: &[Area],
+    most_threads: usize,
+    haste: Hurry,
+) -> Outcome {
+    optimise_from(
+        &Leads::default(),
+        grid,
+        outlooks,
+        areas,
+        most_threads,
+        haste,
+    )
+}
+
+/// The same, but a period that breaks a limit also starts from where earlier solves' searches ended.
+pub fn optimise_from(
+    leads: &Leads,
+    grid: &Transmission,
+    outlooks: &[Outlook],
+    areas: &[Area],
+    most_threads: usize,
+    haste: Hurry,
+) -> Outcome {
+    Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
+        let solve = |outlooks: &[Conditions]| {
+            let day = Day::new(crew, grid, outlooks, areas, 1.0);
+            let (on_plan, starts) = day.on_plan();
+            let first = search(
+                &day,
+                &on_plan,
+                Standing::new(on_plan.clone()),
+                starts,
+                haste,
+            );
+            let mut answer = Answer::new(first, on_plan.cost);
+            if !answer.schedule().is_lawful() {
+                lessen_violation(&day, areas, &on_plan, &mut answer, leads, haste);
+            }
+            answer.into_outcome(&day, areas)
+        };
+        let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
+        let either_way = solve(&outlooks);
+        if !hold_to_one_way(grid, &mut outlooks, &either_way.periods) {
+            return either_way;
+        }
+        // Its own bound says nothing of the ways that were closed.
+        let mut outcome = solve(&outlooks);
+        let bound = &mut outcome.costs.cost_lower_bound;
+        *bound = bound.min(either_way.costs.cost_lower_bound);
+        outcome
+    })
+}
+
+fn lessen_violation(
+    day: &Day,
+    areas: &[Area],
+    on_plan: &Candidate,
+    answer: &mut Answer,
+    leads: &Leads,
+    haste: Hurry,
+) {
+    let (ordinary, can_publish) = (&day.model, answer.schedule().is_balanced);
+    let haste: Hurry = &|| match haste() {
+        Haste::Utmost if can_publish => Haste::Spent,
+        other => other,
+    };
+    if haste() >= Haste::Spent {
+        return;
+    }
+    let prices = area_prices(areas);
+    let spread = prices.dearest / reference_prices(ordinary.grid, prices.median).1;
+    let strictness = STRICTNESS.max(STRICTNESS_FOR_DEAREST * spread);
+    let strict = Day::new(day.crew, ordinary.grid, day.outlooks, areas, strictness);
+    let raised = |it: &Candidate| it.clone().repriced(ordinary, &strict.model);
+    let Some(mut starts) = Starts::new(day, &strict, raised(answer.schedule()), haste) else {
+        return;
+    };
+    let has_followed = starts.follow_leads(leads, haste);
+    starts.try_others(haste);
+    let on_plan = raised(on_plan);
+    for round in 0..=DISTANT_ROUNDS {
+        let (held, iterates) = starts.schedule();
+        let standing = Standing::strict(held, on_plan.cost, raised(answer.schedule()), strictness);
+        answer.consider(
+            search(&strict, &on_plan, standing, iterates, haste),
+            &strict.model,
+            ordinary,
+        );
+        if round == DISTANT_ROUNDS
+            || !starts.look_afar(raised(answer.schedule()), leads.next_round(), haste)
+        {
+            break;
+        }
+    }
+    if has_followed {
+        starts.leave_in(leads);
+    }
+    if answer.is_strict()
+        && let Some(plans) = strict.on_plan_again(on_plan, haste)
+    {
+        answer.compare_with(&plans.repriced(&strict.model, ordinary));
+    }
+}
+
+fn useful_threads(grid: &Transmission, areas: &[Area]) -> usize {
+    let sets = areas.iter().filter_map(|area| match area.offer {
+        Offer::Flexible { set, .. } => Some(set),
+        Offer::Fixed(_) => None,
+    });
+    let teams = grouped(sets.collect(), |set| &set.shape).len();
+    teams.max(2 + grid.buses.len() / BUSES_A_THREAD)
+}
