@@ -98,9 +98,17 @@ def staleness_means_fallback(record: Record) -> Iterator[str]:
             causes = [c for c in withdrawals if c.sent > sent or sent < c.done < math.inf]
             causes += [call for call in switches if call.done > sent]
             end = ended[schedule["id"]]
-            beats = sorted(c.sent for c in record.calls("heartbeat", area) if c.ok and sent < c.sent and c.done < end)
+            beats = sorted(
+                c.sent
+                for c in record.calls("heartbeat", area)
+                if c.ok and sent < c.sent and c.done < end
+            )
             unheard = max(later - earlier for earlier, later in pairwise([sent, *beats, end]))
-            if str(part["reason"]).startswith("no replica ") and end - sent >= 60e9 and unheard >= 30e9:
+            if (
+                str(part["reason"]).startswith("no replica ")
+                and end - sent >= 60e9
+                and unheard >= 30e9
+            ):
                 continue
             if not any(call.sent < end for call in causes):
                 yield f"{area} is on fallback in cycle {cycle} though its summary was current"

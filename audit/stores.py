@@ -95,15 +95,17 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
 
 
 def may_be_unscheduled(folder: Path, output: Json, part: Json, input_changed: bool) -> bool:
-    """They follow only a failed fallback, or a setpoint that lacks room for a stated error."""
+    """They follow a failed fallback, a lack of room for a stated error, unsafe plans, or new input."""
     if part["result"] == "failed" and part["version"] is None:
         return True
-    if "forecast_error" not in (folder.parent / "input/area.toml").read_text():
-        return False
     log = (folder.parent / "log").read_text().splitlines()
     if part["result"] == "failed":
+        if any(f"for {output['start']} failed, and the plans would break" in it for it in log):
+            return True
         causes = [it for it in log if f"reported cycle={output['cycle']} " in it]
-        return any("stated forecast error" in it or "nearest safe exchange" in it for it in causes)
+        return "forecast_error" in (folder.parent / "input/area.toml").read_text() and any(
+            "stated forecast error" in it or "nearest safe exchange" in it for it in causes
+        )
     alarms = [it for it in log if f"the outputs for {output['start']} are withdrawn" in it]
     is_replaced = any("The safest outputs stand" in it for it in alarms)
     return part["result"] == "passed" and input_changed and is_replaced

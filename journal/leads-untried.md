@@ -12,9 +12,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Scheduler | On days with a surplus or negative prices, `cost_lower_bound` was 4 to 22% under the cost | Seen |
 | | The stated cost at [the edge of a violation](bugs/slight-overload-unproven.md) can be far from its neighbours' | Seen |
 | | A wide surplus on a large grid may outlast the deadline on few cores | 146 s on two, with no haste |
-| Area | One forecast changes the running row, the next drops it, and a kill comes before `recent-rows` is saved. The older row may come back | Reading |
-| | A future charge row that a fast clock let in may be believed, if one file lacks it and the next repeats it | Reading |
-| | The status holds one alarm, so a failed period's hides a later period's | Reading |
+| Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
 | | Mended outputs of later periods pass a power flow, but have no proved room for forecast error | Reading |
 | | An area with no flexible device has a standing alarm in the console, for an error of 2.3 kVA | Seen |
 | Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |

@@ -12,17 +12,22 @@ use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Sse};
 use axum::routing::get;
 use axum::{Json, Router};
+use inbox::Inbox;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio_stream::wrappers::WatchStream;
 use tokio_stream::{Stream, StreamExt};
 
-use crate::station::{HEADER, Station};
+use crate::station::{HEADER, Reader, Station};
 use crate::{Config, Status};
 
 /// Starts the listeners that the config asks for.
-pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()> {
+pub async fn start(
+    config: &Config,
+    station: &Arc<Station>,
+    inbox: Arc<Inbox<Reader>>,
+) -> anyhow::Result<()> {
     if let Some(address) = config.listen {
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("can't listen on {address}"))?;
@@ -33,7 +38,6 @@ pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()
             .route("/running", get(running))
             .route("/events", get(events))
             .with_state(station.clone());
-        let inbox = station.inbox.clone();
         inbox::api::keep_token(&config.state, &token);
         tokio::spawn(async move { inbox::api::serve(listener, &token, inbox, routes).await });
     }
@@ -65,7 +69,7 @@ async fn running(State(station): State<Arc<Station>>) -> impl IntoResponse {
 /// Each version of `running.csv`. While there is none, its header stands for it.
 pub(crate) fn running_versions(station: Arc<Station>) -> impl Stream<Item = String> {
     let changes = WatchStream::new(station.running_changed.subscribe());
-    let changes = changes.merge(WatchStream::new(station.instructed.subscribe()));
+    let changes = changes.merge(WatchStream::new(station.instructed.subscribe()).map(drop));
     let read = move |()| {
         let station = station.clone();
         async move { station.running().await }
@@ -81,7 +85,7 @@ pub(crate) fn running_versions(station: Arc<Station>) -> impl Stream<Item = Stri
 /// The newest schedule and status at once, then each new one.
 async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
     let reader = station.clone();
-    let latest = move |()| {
+    let latest = move |_| {
         let reader = reader.clone();
         async move { reader.latest().await }
     };

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use disk::{Claim, is_same_folder};
-use grid::AreaFiles;
+use grid::{Area, AreaFiles, Reference};
 use protocol::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +130,15 @@ impl Default for MaxAge {
 #[serde(deny_unknown_fields)]
 pub struct Tie {
     pub tie: String,
-    /// The branch that the section stands behind, by its row in the network file, from 1.
-    pub branch: usize,
+    /// The branch that the section stands behind, by name or by its row in the network file.
+    pub branch: Reference,
+}
+
+impl Tie {
+    /// The row of its branch in this area's network file, from 1.
+    pub(crate) fn row(&self, area: &Area) -> grid::Result<usize> {
+        let refuse =
+            |cause| grid::Error::new("the config file", format!("tie {}", self.tie), cause);
+        area.branches().row(&self.branch).map_err(refuse)
+    }
 }

@@ -63,8 +63,11 @@ pub fn first_fallback(
     fed: &BTreeSet<String>,
 ) -> anyhow::Result<Fallback> {
     let mut conditions = Conditions::new(start, 1);
-    let closed = ties.iter().map(|tie| (tie.branch, fed.contains(&tie.tie)));
-    conditions.branches.extend(closed);
+    for tie in ties {
+        conditions
+            .branches
+            .insert(tie.row(area)?, fed.contains(&tie.tie));
+    }
     let sections = sections(area, &conditions, ties)?;
     let loads = sections.iter().filter(|(tie, _)| fed.contains(*tie));
     let less = |[p, q]: [f64; 2], (_, load): (_, &[f64; 2])| [p - load[0], q - load[1]];
@@ -89,11 +92,13 @@ pub(crate) fn sections(
         let mut state = conditions.clone();
         for (other, theirs) in ties.iter().zip(&behind) {
             if own.is_subset(theirs) != theirs.is_subset(own) && !own.is_disjoint(theirs) {
-                state.branches.insert(other.branch, own.is_subset(theirs));
+                state
+                    .branches
+                    .insert(other.row(area)?, own.is_subset(theirs));
             }
         }
         let mut exchange = |closed| {
-            state.branches.insert(tie.branch, closed);
+            state.branches.insert(tie.row(area)?, closed);
             anyhow::Ok(match plans.entry(state.branches.clone()) {
                 Entry::Occupied(known) => *known.get(),
                 Entry::Vacant(place) => *place.insert(plan(area, &state)?),
@@ -116,13 +121,16 @@ fn buses_behind(
     }
     let live = |open: Option<usize>| {
         let mut state = conditions.clone();
-        (state.branches).extend(ties.iter().map(|it| (it.branch, Some(it.branch) != open)));
+        for tie in ties {
+            let row = tie.row(area)?;
+            state.branches.insert(row, Some(row) != open);
+        }
         let buses = area.day(&state)?.network.buses.into_iter();
         anyhow::Ok(BTreeSet::from_iter(buses.map(|bus| bus.name)))
     };
     let all = live(None)?;
     ties.iter()
-        .map(|tie| Ok(&all - &live(Some(tie.branch))?))
+        .map(|tie| Ok(&all - &live(Some(tie.row(area)?))?))
         .collect()
 }
 
@@ -148,7 +156,7 @@ mpc.branch = [1 2 0.001 0.001 0 9 0 0 0 0 1 -360 360; 2 3 0.001 0.001 0 9 0 0 0 
     let area = area.unwrap();
     let ties = [("inner", 1), ("outer", 2)].map(|(tie, branch)| Tie {
         tie: tie.into(),
-        branch,
+        branch: grid::Reference::Row(branch),
     });
     for fed in [&[][..], &["inner"], &["inner", "outer"]] {
         let fed = fed.iter().map(|it| it.to_string()).collect();

@@ -9,7 +9,7 @@ mod archive;
 mod config;
 mod enrolment;
 mod os;
-mod station;
+pub mod station;
 mod status;
 mod turns;
 
@@ -21,6 +21,7 @@ use anyhow::{anyhow, ensure};
 use disk::RealDisk;
 use futures::FutureExt;
 use grid::Day;
+use inbox::Inbox;
 use ledger::AreaView;
 use protocol::{Client, Role};
 
@@ -30,7 +31,7 @@ pub use archive::reprove_with;
 pub use config::{Config, MaxAge, Tie};
 pub use enrolment::{first_fallback, limits, terms};
 pub use os::SOLVER_THREAD;
-use station::Station;
+use station::{Share, Station, Surroundings};
 pub use status::{Alarm, Saved, Status, status_path};
 pub use turns::pass_over;
 
@@ -78,29 +79,37 @@ fn start(config: &Config) -> anyhow::Result<()> {
 pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>> {
     let mut setting = agent::Setting::of(view);
     setting.is_live &= !config.trial;
-    let station = Station::glance(&view.status.area, config, &setting)?;
-    let case = station.case(&station.inbox.snapshot(), &setting);
-    Ok(case.map_err(anyhow::Error::msg)?.day)
+    Station::glance(&view.status.area, config, &setting)
 }
 
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     let _claim = config.claim_folders(area)?;
-    let disk = Arc::new(RealDisk::open(&config.state)?);
-    let station = Station::open(area, config)?;
+    let (around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
+    RealDisk::open(&outputs)?;
+    let (disk, share) = (around.disk.clone(), Share::take(&outputs)?);
+    let open = |reader| Inbox::open(&config.folder, &config.state, reader);
+    let (station, jobs, inbox) = Station::new(area, config, around, open);
+    let report_unsaved = async {
+        let mut unsaved = inbox.unsaved();
+        loop {
+            agent::Site::fault(&station, "inputs", unsaved.borrow_and_update().clone());
+            unsaved.changed().await?;
+        }
+    };
     let work = async {
-        api::start(config, &station).await?;
-        station.check_jump(client).await;
+        api::start(config, &station, inbox.clone()).await?;
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
-            never = station.keep_up(client) => match never {},
-            cause = station.inbox.failed() => Err(anyhow!(cause)),
+            never = station.run(jobs, client) => match never {},
+            stop = report_unsaved => stop,
+            cause = inbox.failed() => Err(anyhow!(cause)),
         }
     };
     let stopped = AssertUnwindSafe(work).catch_unwind().await;
     let stopped = stopped.unwrap_or_else(|_| Err(anyhow!("one of its tasks has crashed")));
     if let Err(cause) = &stopped {
-        station.stop(&format!("{cause:#}"));
+        station.stop(&share, &format!("{cause:#}"));
         if config.listen.is_some() {
             tokio::time::sleep(LAST_EVENTS).await;
         }

@@ -14,10 +14,14 @@ use summary::{Digest, Quality};
 pub(crate) const OUTPUTS: &str = "outputs";
 /// Listed with the refused files while the registry refuses the newest reading.
 pub(crate) const FALLBACK: &str = "fallback";
-/// The one warning that the registry is told of: the plain outputs may break a limit within the band.
+/// The two warnings that the registry is told of. The files leave some limit open.
+pub(crate) const GENEROUS: &str = "generous";
+/// The plain outputs may break a limit within the band.
 pub(crate) const UNSAFE_BAND: &str = "unsafe_band";
 /// The one warning that fails its health.
 pub(crate) const CUT_OFF: &str = "registry";
+/// Why another copy of the area is the active one.
+pub(crate) const STANDBY: &str = "standby";
 
 pub fn status_path(state: &Path) -> PathBuf {
     state.join("status.json")
@@ -44,11 +48,17 @@ pub struct Status {
     pub warnings: BTreeMap<String, String>,
     /// Set while the period being followed can't be carried, whether its schedule passed or failed.
     pub alarm: Option<Alarm>,
+    /// The same for each later period that has orders.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_alarms: Vec<Alarm>,
     /// Why the outputs, the state or the archive can't be written.
     pub fault: Option<String>,
     /// The cause of each fault, by what can't be saved.
     #[serde(skip)]
     unsaved: BTreeMap<&'static str, String>,
+    /// Whether `alarm` is its last word.
+    #[serde(skip)]
+    has_stopped: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,7 +119,14 @@ impl Status {
 
     /// Why the devices may not be following the schedule that passed.
     pub(crate) fn danger(&self) -> Option<String> {
-        let alarm = self.alarm.as_ref().map(Alarm::to_string);
+        let alarms = self
+            .alarm
+            .iter()
+            .chain(&self.later_alarms)
+            .map(Alarm::to_string);
+        let alarm = alarms
+            .take(2)
+            .reduce(|first, next| format!("{first}; and {next}"));
         self.unsaved.get(OUTPUTS).cloned().or(alarm)
     }
 
@@ -118,13 +135,40 @@ impl Status {
         let files = self.refused.iter().filter(|(file, _)| *file != FALLBACK);
         let refused = files.map(|(file, why)| (file.clone(), format!("{file} was refused: {why}")));
         let danger = self.danger().map(|text| (OUTPUTS.into(), text));
-        let band = (self.warnings.get(UNSAFE_BAND)).map(|it| (UNSAFE_BAND.into(), it.clone()));
+        let warning = |topic: &str| Some((topic.into(), self.warnings.get(topic)?.clone()));
         let kept = danger
             .into_iter()
-            .chain(band)
+            .chain([UNSAFE_BAND, GENEROUS].into_iter().filter_map(warning))
             .chain(refused)
             .take(ledger::MAX_ALARMS);
         protocol::Session::as_saved(kept.collect())
+    }
+
+    pub(crate) fn set_alarms(&mut self, alarms: &[Alarm]) {
+        if self.has_stopped {
+            return;
+        }
+        let is_known =
+            |it: &&Alarm| self.alarm.as_ref() == Some(it) || self.later_alarms.contains(it);
+        (alarms.iter().filter(|it| !is_known(it))).for_each(|it| tracing::error!("{it}"));
+        let mut alarms = alarms.iter().cloned();
+        (self.alarm, self.later_alarms) = (alarms.next(), alarms.collect());
+    }
+
+    pub(crate) fn stop(&mut self, alarm: Alarm) {
+        self.set_alarms(&[alarm]);
+        self.has_stopped = true;
+    }
+
+    /// Sets or clears one warning. Returns whether that is news.
+    pub(crate) fn warn(&mut self, topic: &str, text: Option<String>) -> bool {
+        let before = self.warnings.remove(topic);
+        if let Some(text) = text.as_ref().filter(|_| text != before) {
+            tracing::warn!("{text}");
+        }
+        self.warnings
+            .extend(text.clone().map(|it| (topic.into(), it)));
+        text != before
     }
 
     /// Sets or clears one fault. Returns whether that is news.
@@ -150,6 +194,7 @@ impl Status {
             .or(self.fault.clone())
             .or(self.uncertified.clone())
             .or(refused)
+            .or(self.warnings.get(STANDBY).cloned())
             .or(waiting)
             .or(self.warnings.get(CUT_OFF).cloned())
     }

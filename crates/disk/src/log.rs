@@ -74,10 +74,25 @@ impl Log {
 
     /// Adds records durably, with one sync for all. After an error, create the log afresh.
     pub fn append<T: Serialize>(&mut self, disk: &dyn Disk, records: &[T]) -> io::Result<()> {
+        self.append_unsynced(disk, records)?;
+        disk.sync(&self.path)
+    }
+
+    /// The same, but a power cut before the next sync may lose them.
+    pub fn append_unsynced<T: Serialize>(
+        &mut self,
+        disk: &dyn Disk,
+        records: &[T],
+    ) -> io::Result<()> {
         let bytes = frames(Vec::new(), records)?;
         disk.extend(&self.path, self.end, &bytes)?;
         self.end += bytes.len() as u64;
-        disk.sync(&self.path)
+        Ok(())
+    }
+
+    /// In bytes, without its room.
+    pub fn length(&self) -> u64 {
+        self.end
     }
 }
 

@@ -124,7 +124,7 @@ impl Fleet {
     pub fn ties_of(&self, area: usize) -> Vec<area::Tie> {
         let ties = self.ends_of(area).map(|(tie, branch)| area::Tie {
             tie: self.ties[tie].id.clone(),
-            branch,
+            branch: branch.into(),
         });
         ties.collect()
     }

@@ -3,6 +3,7 @@
 //! The code under test is the code that ships. Only an area's physics and the scheduler's optimiser
 //! are stand-ins. Everything happens on one thread and follows from one seed, so a failure replays.
 //! [`simulate`] plays random faults, heals them, demands progress and checks the promises.
+//! In [`simulate_plant`], one area has its real physics too.
 
 mod bad_input;
 mod conductor;
@@ -10,6 +11,7 @@ mod deliveries;
 mod faults;
 mod network;
 mod orders;
+mod plant;
 mod probes;
 mod process;
 mod scheduler;
@@ -21,6 +23,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
+pub use plant::simulate_plant;
 pub use verdict::Verdict;
 pub use world::{Loss, World};
 

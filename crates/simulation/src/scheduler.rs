@@ -45,20 +45,24 @@ async fn solve(
 ) -> Result<Schedule, Error> {
     let mut parts = Vec::new();
     for (id, area) in &frozen.areas {
-        let mut point = area.fallback;
+        let mut setpoints = vec![area.fallback.into(); frozen.cycle.periods as usize];
         if let Basis::Summary { digest, .. } = area.basis {
             let payloads = client.fetch(&[digest]).await?;
-            point = Summary::decode(&payloads[0])
-                .map_err(Error::invalid)?
-                .periods[0]
-                .plan;
+            let summary = Summary::decode(&payloads[0]).map_err(Error::invalid)?;
+            let mut point = summary.periods[0].plan;
             point[0] += REACH * random.random_range(-1.03..1.03);
+            setpoints.fill(point.into());
+            // A real area's has columns for its stores too.
+            if !summary.links.is_empty() {
+                setpoints = dispatcher::complete(&summary, &vec![point; setpoints.len()])
+                    .unwrap_or_default();
+            }
         }
         parts.push(Part {
             area: id.clone(),
             basis: area.basis,
             ties: area.ties.clone(),
-            setpoints: vec![point.into(); frozen.cycle.periods as usize],
+            setpoints,
         });
     }
     let header = Header {

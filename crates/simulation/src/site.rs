@@ -1,16 +1,21 @@
 //! An area's physics, reduced to a box of exchanges that depends on the weather and the ties.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use area::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
+use disk::Disk;
 use drill::Rogue;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Fallback, Terms, Verdict};
+use protocol::{Client, Error};
 use summary::{Basis, Delivery, Digest, Facets, PERIOD, Period, Quality, Summary};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
+
+use crate::plant::Host;
 
 /// Every summary allows P and Q within this of the plan, and no more.
 pub const REACH: f64 = 1.0;
@@ -32,6 +37,8 @@ pub struct Plant {
     misreading: Option<Misreading>,
     /// What runs in place of the area when it next starts.
     pub rogue: Option<Rogue>,
+    /// The machine of a real station, which then runs in place of this site.
+    pub host: Option<Host>,
     settled: BTreeSet<Timestamp>,
     /// The cycles whose setpoints it followed.
     pub followed: BTreeSet<u64>,
@@ -50,6 +57,19 @@ impl BoxSite {
             area: area.into(),
             changes: watch::Sender::new(()),
             plant: Arc::default(),
+        }
+    }
+
+    pub async fn run(
+        &self,
+        area: &str,
+        client: &Client,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Infallible, Error> {
+        let host = self.plant().host.clone();
+        match host {
+            Some(host) => host.run(area, client, disk).await,
+            None => area::agent::run(area, client, disk, self, true).await,
         }
     }
 
@@ -195,7 +215,7 @@ impl Site for BoxSite {
         plant.followed.extend(pass.map(|_| cycle));
     }
 
-    fn has_followed(&self, start: Timestamp) -> bool {
+    async fn has_followed(&self, start: Timestamp) -> bool {
         self.plant().settled.contains(&start)
     }
 

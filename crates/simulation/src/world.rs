@@ -206,7 +206,7 @@ impl World {
                     if let Some(rogue) = rogue {
                         match rogue.run(client, name, first).await {}
                     }
-                    let Err(error) = area::agent::run(&name, &client, disk, &site, true).await;
+                    let Err(error) = site.run(&name, &client, disk).await;
                     error.to_string()
                 })
             }

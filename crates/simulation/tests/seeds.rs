@@ -1,6 +1,8 @@
 //! Random runs: the shipping code keeps every promise.
 
-use flexgate_simulation::{simulate, simulate_bad_input, simulate_deliveries, simulate_orders};
+use flexgate_simulation::{
+    simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_plant,
+};
 use rayon::prelude::*;
 
 #[test]
@@ -38,11 +40,25 @@ fn every_acknowledged_delivery_is_kept_and_used() {
 }
 
 #[test]
+fn a_plant_that_obeys_the_station_stays_within_its_limits() {
+    let run = |seed| {
+        let (verdict, followed) = simulate_plant(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        followed
+    };
+    let seeds = std::env::var("PLANT_SEEDS").map_or(32, |it| it.parse().unwrap());
+    let followed: usize = (0..seeds).into_par_iter().map(run).sum();
+    // A station that gave no outputs would be safe too.
+    assert!(followed as u64 > 2 * seeds, "{followed}");
+}
+
+#[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs the flags in .cargo/config.toml")]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {
         let elsewhere = std::thread::spawn(move || simulate(seed).history);
         assert_eq!(simulate(seed).history, elsewhere.join().unwrap());
     }
+    assert!(simulate_plant(0).0.history == simulate_plant(0).0.history);
     assert_ne!(simulate(0).history, simulate(2).history);
 }

@@ -38,7 +38,7 @@ def check():
     x.forecast()
     run(8)
     stale, loading = x.table("now.csv"), x.loading()
-    alarms = dict(x.view("t").status.alarms)
+    alarms = set(x.view("t").status.alarms) - {"generous"}
     cycle = x.gate(1)
     run(8)
     reported = cycle in x.results("t")

@@ -11,7 +11,7 @@ use ledger::{Claim, MAX_SUCCEEDED, Rule, Start};
 use protocol::{Client, Error, Session};
 use tokio::time::{sleep, timeout};
 
-use super::{Setting, Site, persist};
+use super::{Site, persist};
 
 const FILE: &str = "claims";
 const FORMAT: Format = Format {
@@ -32,13 +32,8 @@ pub async fn claim(
     let mut has_waited = false;
     loop {
         let view = persist(|| client.view(area)).await?;
-        let (setting, start) = (Setting::of(&view), client.next_start(&view));
-        let was_own = match site.unanswered_start(&setting) {
-            Some(earlier) => persist(|| client.began_with(&view, earlier)).await?,
-            None => false,
-        };
-        let noted = site.note_start(&setting, was_own, start.token);
-        let ((), succeeds) = tokio::join!(noted, remember(disk, &start));
+        let start = client.next_start(&view);
+        let succeeds = remember(disk, &start).await;
         let claim = Claim { start, succeeds };
         loop {
             match persist(|| client.claim(&claim)).await {

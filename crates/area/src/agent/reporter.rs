@@ -87,7 +87,7 @@ impl<S: Site> Agent<'_, S> {
         }
         // A crash between the report and following it leaves nothing owed, but work to do.
         let last_report = view.status.last_report.map(|report| report.cycle);
-        let to_follow = !self.site.has_followed(setting.start);
+        let to_follow = !self.site.has_followed(setting.start).await;
         if !(owed.contains(&cycle) || to_follow && last_report == Some(cycle)) {
             if to_follow {
                 self.site.follow(cycle, &setting, None).await;
@@ -97,7 +97,7 @@ impl<S: Site> Agent<'_, S> {
 
         let delivery = self.receive(cycle).await?;
         let outcome = self.verify(&setting, &delivery).await;
-        if is_patient && self.site.awaits_switch(&setting) {
+        if is_patient && self.site.awaits_switch(&setting).await {
             return Err(Rule::Ties.refuse("a switch is not yet saved").into());
         }
         let own = match &outcome {
@@ -127,7 +127,7 @@ impl<S: Site> Agent<'_, S> {
     async fn resume_earlier(&self, cycle: u64, setting: &Setting) -> Result<(), Error> {
         let (mut passes, mut next) = (Vec::new(), setting.start);
         for cycle in (1..cycle).rev() {
-            if !self.site.lacks_orders(next - PERIOD) {
+            if !self.site.lacks_orders(setting, next - PERIOD).await {
                 break;
             }
             let span = Span {
@@ -144,9 +144,11 @@ impl<S: Site> Agent<'_, S> {
                 passes.push(persist(|| self.client.receive(self.area, cycle)).await?);
             }
         }
-        passes.retain(|it| self.site.lacks_orders(it.header.start));
         for delivery in passes.into_iter().rev() {
             let (cycle, start) = (delivery.header.cycle, delivery.header.start);
+            if !self.site.lacks_orders(setting, start).await {
+                continue;
+            }
             let setting = Setting {
                 start,
                 ..setting.clone()

@@ -34,8 +34,6 @@ pub struct Setting {
     pub saved: Option<(u64, Digest)>,
     /// How many processes have started for this area.
     pub incarnation: u64,
-    /// Whether it was last told that outputs are withdrawn.
-    pub has_alarm: bool,
 }
 
 /// A cycle that opens further than this from its first period is a trial's.
@@ -62,7 +60,6 @@ impl Setting {
             is_live: Self::is_near(view.cycle.start, view.cycle.opened_at),
             saved: (view.status.last_version.as_ref()).map(|it| (it.cycle, it.digest)),
             incarnation: view.status.incarnation,
-            has_alarm: view.status.alarms.contains_key(crate::status::OUTPUTS),
             reported: view.status.last_report.as_ref().map(|report| {
                 let from = match &view.last_ended {
                     _ if report.verification.verdict == Verdict::Unverifiable => Timestamp::MAX,
@@ -160,24 +157,8 @@ pub trait Site: Send + Sync {
     /// Changes whenever anything below might answer differently.
     fn changes(&self) -> watch::Receiver<()>;
 
-    /// The token of a start that it sent, if that may have begun the incarnation of `setting`.
-    fn unanswered_start(&self, _setting: &Setting) -> Option<u64> {
-        None
-    }
-
     /// Another copy runs the area, and this one waits. `None` ends the wait.
     fn stand_by(&self, _cause: Option<String>) {}
-
-    /// A start with `token` is about to be sent. The present incarnation `was_own` if the unanswered
-    /// one began it.
-    fn note_start(
-        &self,
-        _setting: &Setting,
-        _was_own: bool,
-        _token: u64,
-    ) -> impl Future<Output = ()> + Send {
-        async {}
-    }
 
     fn input(&self, setting: &Setting) -> impl Future<Output = Input<Self::Day>> + Send;
 
@@ -227,11 +208,15 @@ pub trait Site: Send + Sync {
     fn fault(&self, _what: &'static str, _cause: Option<String>) {}
 
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
-    fn has_followed(&self, start: Timestamp) -> bool;
+    fn has_followed(&self, start: Timestamp) -> impl Future<Output = bool> + Send;
 
     /// Whether it has no orders for the period that starts then, which is live and has yet to end.
-    fn lacks_orders(&self, _start: Timestamp) -> bool {
-        false
+    fn lacks_orders(
+        &self,
+        _setting: &Setting,
+        _start: Timestamp,
+    ) -> impl Future<Output = bool> + Send {
+        async { false }
     }
 
     /// What the control room should know, by topic, once that differs from what the registry has.
@@ -243,8 +228,8 @@ pub trait Site: Send + Sync {
     }
 
     /// Whether the plant has reported a switch that `setting` has yet to show.
-    fn awaits_switch(&self, _setting: &Setting) -> bool {
-        false
+    fn awaits_switch(&self, _setting: &Setting) -> impl Future<Output = bool> + Send {
+        async { false }
     }
 
     /// The exchange as last metered, with whichever tie sections it held.

@@ -1,302 +1,189 @@
-//! The time that says which period is running. It is the machine's, unless most replicas agree
-//! that that is wrong.
+//! The one notion of time: the registry's, carried forward by the boot clock.
 //!
-//! What is dated before they have been heard notes the clock's *origin*: when it would say that the
-//! machine booted. Any jump or correction moves that. The date is right only if they confirm that origin.
+//! The machine's own time of day is only a first guess, and a hint that it is time to ask again.
 
-use std::convert::Infallible;
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use jiff::{SignedDuration, Timestamp};
-use protocol::Client;
-use tokio::time::{sleep, timeout};
-
-use super::guard::Job;
-use super::upkeep::TICK;
-use super::{Station, lock};
-use crate::status::CUT_OFF;
+use rustix::time::{ClockId, clock_gettime};
 
 /// Clocks that are nearer than this agree.
-const TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
-/// What was booked by a clock that was this far off can't be relied on.
-const WRONG: SignedDuration = SignedDuration::from_secs(10);
-/// How long a replica gets to tell the time.
-const ANSWER: Duration = Duration::from_secs(2);
-/// How long the outputs wait for that after a jump. A start has to connect first, and waits in full.
-const PAUSE: Duration = Duration::from_millis(500);
-const EVERY: Duration = Duration::from_mins(1);
+pub const TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
 
+/// One look at the machine's clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// The time since the machine booted. Nothing sets it.
+    pub steady: Duration,
+    pub wall: Timestamp,
+    /// The clock that stamps files. Only a drill's differs from `wall`.
+    pub files: SystemTime,
+}
+
+impl Now {
+    pub fn of_this_machine() -> Self {
+        let steady = clock_gettime(ClockId::Boottime);
+        Self {
+            steady: Duration::new(steady.tv_sec as u64, steady.tv_nsec as u32),
+            wall: protocol::clock::now(),
+            files: SystemTime::now(),
+        }
+    }
+
+    /// When the machine would say that it booted. Only a jump of its clock moves that.
+    fn origin(self) -> Timestamp {
+        self.wall - self.steady
+    }
+}
+
+/// What the replicas said when they were asked the time.
+#[derive(Clone)]
+pub struct Answers {
+    pub asked: Now,
+    pub times: Vec<Timestamp>,
+    /// How many were asked.
+    pub replicas: usize,
+    /// Whether one of those that answered is serving.
+    pub is_served: bool,
+}
+
+impl Answers {
+    /// Those that leave the machine's own clock to go by.
+    pub fn of_nobody(asked: Now) -> Self {
+        Self {
+            asked,
+            times: Vec::new(),
+            replicas: 0,
+            is_served: true,
+        }
+    }
+
+    fn lags(&self) -> impl Iterator<Item = SignedDuration> {
+        (self.times.iter()).map(|it| it.duration_since(self.asked.wall))
+    }
+
+    fn votes(&self, lag: SignedDuration) -> usize {
+        self.lags().filter(|it| agree(*it, lag)).count()
+    }
+
+    /// How far the machine is behind most of the replicas, if they agree.
+    pub fn lag(&self) -> Option<SignedDuration> {
+        let shared = self.lags().filter(|it| 2 * self.votes(*it) > self.replicas);
+        shared.min_by_key(|it| it.abs())
+    }
+}
+
+fn agree(one: SignedDuration, other: SignedDuration) -> bool {
+    (one - other).abs() <= TOLERANCE
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Clock {
-    machine: Box<dyn Fn() -> Timestamp + Send + Sync>,
-    /// How long the machine has run. Nothing sets it.
-    uptime: Box<dyn Fn() -> Duration + Send + Sync>,
-    correction: Mutex<SignedDuration>,
-    /// The machine's own origin, when it was last looked at for a jump.
-    mark: Mutex<Option<Timestamp>>,
-    compared_at: Mutex<Option<Instant>>,
-    /// The origin that the replicas last confirmed, or else the first.
-    trusted: Mutex<Timestamp>,
-    /// `None` until they first have.
-    missed: Mutex<Option<Duration>>,
-}
-
-/// A time that was `ago` before `now`.
-#[derive(Clone, Copy)]
-pub struct Stamp {
-    pub now: Timestamp,
-    pub ago: Duration,
-    /// The clock's origin, if that has yet to be confirmed.
-    pub unchecked: Option<Timestamp>,
-}
-
-/// Where the system doesn't say, it counts from the process's start, and a restart looks like a boot.
-fn uptime() -> impl Fn() -> Duration {
-    let text = std::fs::read_to_string("/proc/uptime").unwrap_or_default();
-    let seconds = text.split(['.', ' ']).next().and_then(|it| it.parse().ok());
-    let (before, started) = (Duration::from_secs(seconds.unwrap_or(0)), Instant::now());
-    move || before + started.elapsed()
+    /// How far the machine was behind when this was last set.
+    pub correction: SignedDuration,
+    /// The machine's origin then. `None` until it is first set.
+    origin: Option<Timestamp>,
+    /// How much time the replicas have shown to pass uncounted, as while a virtual machine was paused.
+    /// `None` until they have agreed.
+    missed: Option<Duration>,
 }
 
 impl Clock {
-    pub fn new(machine: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
-        Self::with_uptime(machine, uptime())
+    /// It doesn't follow a jump until that is confirmed, so a jump ends no period.
+    pub fn time(&self, now: Now) -> Timestamp {
+        now.wall + self.correction - self.jump(now)
     }
 
-    pub fn with_uptime(
-        machine: impl Fn() -> Timestamp + Send + Sync + 'static,
-        uptime: impl Fn() -> Duration + Send + Sync + 'static,
-    ) -> Self {
-        Self {
-            trusted: (machine() - uptime()).into(),
-            machine: Box::new(machine),
-            uptime: Box::new(uptime),
-            correction: Mutex::default(),
-            mark: Mutex::default(),
-            missed: Mutex::default(),
-            compared_at: Mutex::default(),
-        }
+    /// The time if a jump ahead is real.
+    pub fn latest(&self, now: Now) -> Timestamp {
+        self.time(now).max(now.wall + self.correction)
     }
 
-    pub fn now(&self) -> Timestamp {
-        (self.machine)() + self.correction()
+    /// How far the machine's clock has jumped ahead since this was set.
+    pub fn jump(&self, now: Now) -> SignedDuration {
+        let jump = self.origin.map(|it| now.origin().duration_since(it));
+        jump.filter(|it| it.abs() > TOLERANCE).unwrap_or_default()
     }
 
-    pub fn correction(&self) -> SignedDuration {
-        *lock(&self.correction)
+    pub fn is_set(&self) -> bool {
+        self.origin.is_some()
     }
 
-    /// What it would say but for a jump ahead that has yet to be confirmed.
-    pub fn without_jump(&self) -> Option<Timestamp> {
-        let jump = self.origin().duration_since(*lock(&self.trusted));
-        (jump > WRONG).then(|| self.now() - jump)
+    pub fn is_sure(&self, now: Now) -> bool {
+        self.is_set() && self.jump(now).is_zero()
     }
 
-    /// How much time the replicas have shown to pass uncounted, as while the machine was suspended.
-    pub fn missed(&self) -> Duration {
-        lock(&self.missed).unwrap_or_default()
+    /// Takes the machine's word.
+    pub fn trust(&mut self, now: Now) {
+        self.origin = Some(now.origin());
     }
 
-    fn trust(&self) {
-        let origin = self.origin();
-        let moved = origin.duration_since(std::mem::replace(&mut *lock(&self.trusted), origin));
-        let moved = Duration::try_from(moved).unwrap_or_default();
-        let mut missed = lock(&self.missed);
-        *missed = Some(missed.map_or(Duration::ZERO, |it| it + moved));
-    }
-
-    pub fn stamp(&self, ago: Duration) -> Stamp {
-        Stamp {
-            now: self.now(),
-            ago,
-            unchecked: self.unchecked(),
-        }
-    }
-
-    fn origin(&self) -> Timestamp {
-        self.machines_origin() + self.correction()
-    }
-
-    fn machines_origin(&self) -> Timestamp {
-        (self.machine)() - (self.uptime)()
-    }
-
-    /// Its origin, unless it has been compared with the registry's since the start, and since any jump.
-    pub fn unchecked(&self) -> Option<Timestamp> {
-        let is_compared = lock(&self.compared_at).is_some();
-        (!is_compared || self.has_jumped()).then(|| self.origin())
-    }
-
-    /// How far it has jumped ahead, unless it has only started.
-    fn jump(&self) -> Option<SignedDuration> {
-        let mark = (*lock(&self.mark))?;
-        Some(self.machines_origin().duration_since(mark))
-    }
-
-    /// A start counts as a jump.
-    fn has_jumped(&self) -> bool {
-        self.jump().is_none_or(|it| it.abs() > TOLERANCE)
-    }
-
-    /// How far the machine is behind most of the `replicas`, if they agree. It said `before` as they
-    /// were asked.
-    fn lag(
-        &self,
-        times: &[Timestamp],
-        replicas: usize,
-        before: Timestamp,
-    ) -> Option<SignedDuration> {
-        if (self.machine)().duration_since(before).abs() > TOLERANCE {
+    /// Goes by the answers, if they settle anything. Returns how far that moves the time on.
+    pub fn set(&mut self, answers: &Answers, now: Now) -> Option<SignedDuration> {
+        if now.wall.duration_since(answers.asked.wall).abs() > TOLERANCE {
             return None;
         }
-        let lags = Vec::from_iter(times.iter().map(|it| it.duration_since(before)));
-        let is_shared = |own: &&SignedDuration| {
-            let near = lags.iter().filter(|it| (**it - **own).abs() <= TOLERANCE);
-            2 * near.count() > replicas
-        };
-        let lag = lags.iter().filter(is_shared).min_by_key(|it| it.abs())?;
+        let (before, lag) = (self.time(now), answers.lag());
+        // With no majority, the machine's own clock breaks the tie.
+        let is_own = self.missed.is_none() || answers.votes(self.correction) > 0;
+        let found = lag.or((answers.is_served && is_own).then_some(self.correction))?;
         // The answers' delays must not move it to and fro.
-        let mut steady = [SignedDuration::ZERO, self.correction()].into_iter();
-        Some(
-            steady
-                .find(|it| (*lag - *it).abs() <= TOLERANCE)
-                .unwrap_or(*lag),
-        )
+        let mut steady = [SignedDuration::ZERO, self.correction].into_iter();
+        self.correction = steady.find(|it| agree(*it, found)).unwrap_or(found);
+        self.trust(now);
+        let shift = self.time(now).duration_since(before);
+        self.missed = match self.missed {
+            Some(missed) => Some(missed + Duration::try_from(shift).unwrap_or_default()),
+            None => lag.map(|_| Duration::ZERO),
+        };
+        Some(shift)
+    }
+
+    pub fn sighting(&self, delivered: SystemTime, now: Now) -> Sighting {
+        Sighting {
+            delivered,
+            at: now,
+            missed: self.missed.unwrap_or_default(),
+        }
+    }
+
+    /// How long ago a file was delivered. Setting the machine's clock doesn't change that.
+    pub fn age(&self, file: &Sighting, now: Now) -> Duration {
+        let steady = now.steady.saturating_sub(file.at.steady);
+        let missed = self.missed.unwrap_or_default().saturating_sub(file.missed);
+        let stamped = now.files.duration_since(file.at.files).unwrap_or_default();
+        file.first_age() + stamped.clamp(steady, steady + missed)
     }
 }
 
-impl Station {
-    pub(super) async fn keep_time(&self, client: &Client) -> Infallible {
-        if self.config.trial {
-            return std::future::pending().await;
-        }
-        loop {
-            sleep(TICK).await;
-            if self.clock.has_jumped() {
-                self.stir.notify_one();
-            }
-            let is_due = lock(&self.clock.compared_at).is_none_or(|it| it.elapsed() >= EVERY);
-            if is_due || self.status.borrow().warnings.contains_key(CUT_OFF) {
-                self.compare_clocks(client).await;
-            }
-        }
-    }
+/// The first look at a file.
+#[derive(Clone, Copy)]
+pub struct Sighting {
+    pub delivered: SystemTime,
+    pub at: Now,
+    missed: Duration,
+}
 
-    /// A jump is checked before it can end a period.
-    pub async fn check_jump(&self, client: &Client) {
-        if !self.config.trial && self.clock.has_jumped() {
-            let pause = self.clock.jump().map_or(ANSWER, |_| PAUSE);
-            self.note_jump();
-            _ = timeout(pause, self.compare_clocks(client)).await;
-        }
+impl Sighting {
+    /// One from the future was stamped by a clock that has since been set back, so it may be that old.
+    pub fn first_age(&self) -> Duration {
+        (self.at.files.duration_since(self.delivered)).unwrap_or_else(|it| it.duration())
     }
+}
 
-    pub(super) fn note_jump(&self) {
-        let clock = &self.clock;
-        if let Some(jump) = clock.jump() {
-            if (jump - clock.correction()).abs() <= WRONG {
-                // It has been set to the time that the area went by.
-                *lock(&clock.correction) = SignedDuration::ZERO;
-                self.warn("clock", None);
-            } else if jump < -WRONG {
-                // No time that really passes takes it back, so it was wrong before or is now.
-                self.review_record();
-            }
-        }
-        *lock(&clock.compared_at) = None;
-        *lock(&clock.mark) = Some(clock.machines_origin());
+#[test]
+fn a_step_of_the_clock_ages_a_file_only_if_that_time_has_really_passed() {
+    let (minute, hour) = (Duration::from_mins(1), Duration::from_hours(1));
+    let (first, mut clock) = (Now::of_this_machine(), Clock::default());
+    let file = clock.sighting(first.files - minute, first);
+    let later = |files| Now {
+        steady: first.steady + minute,
+        files,
+        ..first
+    };
+    for stepped in [first.files - hour, first.files + minute, first.files + hour] {
+        assert_eq!(clock.age(&file, later(stepped)), 2 * minute);
     }
-
-    /// It doesn't wait for a silent replica once most agree, and one serves.
-    async fn compare_clocks(&self, client: &Client) {
-        let before = (self.clock.machine)();
-        let mut pings = FuturesUnordered::from_iter(client.pings(ANSWER));
-        let (replicas, mut times) = (pings.len(), Vec::new());
-        let (mut is_compared, mut is_served) = (false, false);
-        while !(is_compared && is_served)
-            && let Some((_, answer)) = pings.next().await
-        {
-            is_served |= answer.as_ref().is_ok_and(|it| it.serving);
-            times.extend(answer.map(|it| it.now));
-            if !is_compared && let Some(lag) = self.clock.lag(&times, replicas, before) {
-                self.correct_clock(lag);
-                is_compared = true;
-            }
-        }
-        // An area with nothing to send would not notice otherwise.
-        let cause = match times.is_empty() {
-            true => "no replica answers it",
-            false => "no replica that answers it is serving",
-        };
-        self.warn(CUT_OFF, (!is_served).then(|| cause.into()));
-    }
-
-    /// The outputs changed at times that are now unknown, if an unchecked clock with another origin
-    /// dated them.
-    fn review_record(&self) {
-        let ties = lock(&self.ties);
-        let mut followed = lock(&self.followed);
-        let origin = self.clock.origin();
-        let is_same = |it: &Timestamp| it.duration_since(origin).abs() <= WRONG;
-        if followed.unchecked.iter().flatten().all(is_same) {
-            return;
-        }
-        match ties.as_ref().map(|it| it.is_live) {
-            None => followed.doubt(self.now()),
-            Some(true) => followed.lose(self.now()),
-            Some(false) => {}
-        }
-        followed.unchecked = Some([origin; 2]);
-        self.ask(Job::Book);
-        self.input_changed();
-    }
-
-    /// Takes what is unchecked as checked, now that the correction has changed by `shift`.
-    fn confirm_dates(&self, shift: SignedDuration) {
-        self.review_record();
-        if lock(&self.followed).unchecked.take().is_some() {
-            self.ask(Job::Book);
-        }
-        if let Ok(inputs) = &self.inbox.snapshot().value {
-            let mut gauges = lock(&inputs.gauges);
-            let moved = (gauges.origin).map_or(shift, |it| self.clock.origin().duration_since(it));
-            let lag = match moved {
-                _ if moved.abs() <= TOLERANCE => Some(SignedDuration::ZERO),
-                // Between two processes, a reboot can't be told from a clock that was set.
-                _ if gauges.is_inherited && (moved - shift).abs() > TOLERANCE => None,
-                _ => Some(moved),
-            };
-            let is_news = gauges.check(lag, &inputs.charges);
-            drop(gauges);
-            if is_news {
-                self.ask(Job::Readings);
-            }
-            if is_news && lag != Some(SignedDuration::ZERO) {
-                self.input_changed();
-            }
-        }
-    }
-
-    /// Goes by a machine that is `lag` behind, and mends what it has dated since the last check.
-    pub(super) fn correct_clock(&self, lag: SignedDuration) {
-        let shift = lag - std::mem::replace(&mut *lock(&self.clock.correction), lag);
-        *lock(&self.clock.compared_at) = Some(Instant::now());
-        self.clock.trust();
-        self.confirm_dates(shift);
-        if !shift.is_zero() {
-            let inbox = self.inbox.clone();
-            std::thread::spawn(move || inbox.judge_again());
-            let way = if lag.is_positive() {
-                "behind"
-            } else {
-                "ahead of"
-            };
-            let seconds = lag.abs().as_secs();
-            let text = format!("its clock is {seconds} s {way} the registry's, which it goes by");
-            self.warn("clock", (!lag.is_zero()).then_some(text));
-            self.input_changed();
-        }
-    }
+    clock.missed = Some(hour);
+    assert_eq!(clock.age(&file, later(first.files + hour)), hour + minute);
 }

@@ -7,12 +7,11 @@ use std::path::{Path, PathBuf};
 use disk::owner_of;
 use protocol::Role;
 
-use super::desk::Desk;
-use super::guard::Job;
-use super::orders::Orders;
-use super::{Station, lock, outputs};
+use super::outputs::{self, Writing};
+use super::record::Orders;
+use super::{Station, lock};
 use crate::archive::owner;
-use crate::{Config, Status};
+use crate::{Alarm, Config, Status};
 
 const STOPPED: &str = "the area has stopped";
 
@@ -37,23 +36,32 @@ pub fn outputs_folder(config: &Config) -> PathBuf {
     (config.outputs.clone()).unwrap_or_else(|| config.state.join("outputs"))
 }
 
+/// Withdraws whatever the files have, and gives the alarm for that. Nothing is booked: to the next start,
+/// this is time that nobody recorded.
+fn withdraw(folder: &Path, cause: &str) -> Option<Alarm> {
+    let hold = outputs::withdrawal(folder)?;
+    let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));
+    Writing::of_hold(hold).carry_out(folder);
+    Some(alarm)
+}
+
 impl Station {
-    /// Withdraws the outputs for good, with an alarm. The process must then end. It blocks.
-    pub fn stop(&self, cause: &str) {
-        let mut steering = lock(&self.steering);
-        steering.is_stopped = true;
-        let desk = &mut steering.desk;
-        *desk = Desk::default();
-        if self.share.as_ref().is_some_and(Share::is_last) {
-            self.withdraw(desk, &format!("{STOPPED}: {cause}"));
+    /// Withdraws the outputs for good, with an alarm. It needs nothing of the state machine, which may
+    /// have crashed. The process must then end. It blocks.
+    pub(crate) fn stop(&self, share: &Share, cause: &str) {
+        *lock(&self.is_stopped) = true;
+        if share.is_last()
+            && let Some(alarm) = withdraw(&self.outputs, cause)
+        {
+            self.running_changed.send_replace(());
+            self.instructed.send_replace(None);
+            self.status.send_modify(|status| status.stop(alarm));
             self.status.borrow().write(&self.config.state).ok();
-            self.attempt(Job::Book);
         }
     }
 }
 
-/// As [`Station::stop`], for an area that has no station. Nothing is booked, so the next start finds
-/// that the files are not as its record says. Another area's folders are left alone.
+/// As [`Station::stop`], for an area that has no station. Another area's folders are left alone.
 pub fn stop_early(config: &Config, cause: &str) {
     let folder = outputs_folder(config);
     let owner = match config.registry.identity.holder() {
@@ -64,18 +72,12 @@ pub fn stop_early(config: &Config, cause: &str) {
     if !is_own(&folder) {
         return;
     }
-    let is_alone = Share::take(&folder).is_ok_and(|it| it.is_last());
-    let Some(hold) = outputs::withdrawal(&folder).filter(|_| is_alone) else {
-        return;
-    };
-    // A file that can't be replaced is removed, which says the same.
-    outputs::write_running(&folder, &[]).ok();
-    hold.write_now(&folder).ok();
-    outputs::finish_day(&folder, hold.draft_day(&folder, "draft")).ok();
-    let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));
-    let mut status = Status::fresh();
-    status.alarm = Some(alarm);
-    if is_own(&config.state) {
+    if Share::take(&folder).is_ok_and(|it| it.is_last())
+        && let Some(alarm) = withdraw(&folder, cause)
+        && is_own(&config.state)
+    {
+        let mut status = Status::fresh();
+        status.stop(alarm);
         status.write(&config.state).ok();
     }
 }

@@ -87,6 +87,13 @@ pub fn pass_over(process: u32) {
 }
 
 impl Board {
+    /// One on which every claim has its turn at once.
+    pub const NONE: Self = Self {
+        slots: &[],
+        cores: 1,
+        lease: LEASE,
+    };
+
     /// The board of this user's areas that may run on the same cores as this one.
     pub fn of_this_machine() -> Self {
         static BOARD: LazyLock<Board> = LazyLock::new(|| {
@@ -236,8 +243,8 @@ impl Claim {
     }
 
     /// Blocks until it is this claim's turn.
-    pub fn await_turn(&mut self, urgency: impl Fn() -> Urgency) {
-        while !self.renew(urgency()) {
+    pub fn await_turn(&mut self, urgency: Urgency) {
+        while !self.renew(urgency) {
             self.nap();
         }
     }

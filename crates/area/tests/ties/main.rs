@@ -260,7 +260,8 @@ async fn reports_that_disagree_withdraw_the_outputs_with_an_alarm_in_the_registr
         "ties.csv",
         format!("time,tie,feeder\n{},t,a", before_noon(1)),
     );
-    rig.view_once(|it| it.status.alarms.is_empty()).await;
+    rig.view_once(|it| it.status.alarms.keys().all(|it| it == "generous"))
+        .await;
     rig.status_once(|it| it.saved.is_some() && it.alarm.is_none())
         .await;
     assert!(is_told());
@@ -291,9 +292,8 @@ async fn switches_that_a_cut_holds_up_all_arrive_even_after_a_restart() {
     let mut rig = Rig::start().await;
     rig.traffic.send_modify(|it| it.is_cut = true);
     for (feeder, minutes) in [("b", 9), ("a", 8), ("b", 7)] {
-        let before = std::fs::read(rig.path("state/switches")).ok();
         rig.report(feeder, before_noon(minutes));
-        until(|| std::fs::read(rig.path("state/switches")).ok() != before).await;
+        until(|| is_journalled(&rig, before_noon(minutes))).await;
     }
     rig.stop_area().await;
     rig.traffic.send_modify(|it| it.is_cut = false);
@@ -350,7 +350,7 @@ async fn a_waiting_switch_of_a_tie_that_has_gone_is_dropped() {
     let admin = rig.client("admin:admin");
     admin.call(ledger::RemoveTie { tie, note }).await.unwrap();
     rig.report("b", before_noon(9));
-    until(|| rig.path("state/switches").exists()).await;
+    until(|| is_journalled(&rig, before_noon(9))).await;
     rig.stop_area().await;
     std::fs::rename(rig.path("ties.csv"), rig.path("ties.saved.csv")).unwrap();
     rig.run_area_with(Vec::new());
@@ -433,4 +433,10 @@ async fn a_revocation_and_release_that_a_cut_hid_cost_no_summary() {
     rig.release_watch();
     rig.traffic.send_modify(|it| it.is_cut = false);
     rig.view_once(is_full).await;
+}
+
+/// Whether the area has saved a switch of that date.
+fn is_journalled(rig: &Rig, at: jiff::Timestamp) -> bool {
+    let journal = std::fs::read(rig.path("state/journal")).unwrap_or_default();
+    String::from_utf8_lossy(&journal).contains(&at.to_string())
 }

@@ -258,7 +258,10 @@ impl Rig {
 
     pub fn run_area(&mut self) {
         let tie = "t".into();
-        self.run_area_with(vec![Tie { tie, branch: 2 }]);
+        self.run_area_with(vec![Tie {
+            tie,
+            branch: 2.into(),
+        }]);
     }
 
     pub fn run_area_with(&mut self, ties: Vec<Tie>) {

@@ -250,6 +250,12 @@ impl Drop for Exchange {
 /// The open gate closes on the old summaries. The areas then start, and must verify that schedule
 /// from the proofs in their old state. The gate after it is on summaries of this build.
 async fn carry_on(stored: Stored) -> Exchange {
+    // The first release made its summaries for chargers that are on plan, so these are read to be.
+    for area in AREAS.iter().filter(|_| stored.history == FIRST.history) {
+        let file = format!("{area}/input/charge.csv");
+        let rows = stored.read(&file) + "2024-06-01T13:00:00Z,cars,0\n";
+        fs::write(stored.path(&file), rows).unwrap();
+    }
     let mut exchange = Exchange::start(stored);
     exchange.assert_whole().await;
     let before = exchange.admin.overview().await.unwrap();
@@ -292,6 +298,21 @@ async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wip
         assert!(started.elapsed() < STUCK, "{:?}", back_up.output());
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
+}
+
+/// Its record has a charger that is never read behind its plan, which its summary overlooked.
+#[tokio::test]
+async fn no_schedule_passes_on_the_leeway_that_the_first_release_had_used_up() {
+    let mut exchange = Exchange::start(Stored::unpack(FIRST));
+    exchange.publish(OPEN_CYCLE).await;
+    exchange.run("area", "east");
+    let overview = exchange.until(|it| it.areas[0].results_owed == 0).await;
+    let result = overview.areas[0].last_report.clone().unwrap().verification;
+    assert_eq!(result.verdict, Verdict::Failed);
+    assert!(
+        result.detail.contains("the energy limit of cars"),
+        "{result:?}"
+    );
 }
 
 /// In the changelog's order: the replicas, then the areas, and only then any new terms.

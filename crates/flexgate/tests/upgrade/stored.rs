@@ -13,7 +13,7 @@ pub struct Release {
     shapes: &'static [u8],
     kinds: &'static [u8],
     /// What that release itself read from the stored exchange: one line a record.
-    history: &'static str,
+    pub history: &'static str,
 }
 
 macro_rules! release {

@@ -73,23 +73,6 @@ impl Client {
             counter: Arc::new(AtomicU64::new(1)),
         })
     }
-
-    /// Whether the area's present incarnation, as `view` has it, began with `token`. It asks by
-    /// repeating that start, which changes nothing either way.
-    pub async fn began_with(&self, view: &AreaView, token: u64) -> Result<bool, Error> {
-        let Some(previous) = view.status.incarnation.checked_sub(1) else {
-            return Ok(false);
-        };
-        let start = Start {
-            area: view.status.area.clone(),
-            previous,
-            token,
-        };
-        match self.call(start).await {
-            Err(error) if error.rule() == Some(Rule::Incarnation) => Ok(false),
-            outcome => outcome.map(|_| true),
-        }
-    }
 }
 
 impl Session {

@@ -3,10 +3,9 @@
 use certificate::{Dispatch, Judge};
 use grid::{Complex, Day};
 
-use super::first::{First, Grade};
-use super::gain::Gain;
-use super::plain::Plain;
 use super::plant::{Plant, at};
+use super::search::first::{First, Grade};
+use super::search::plain::Plain;
 use super::*;
 use crate::status::UNSAFE_BAND;
 
@@ -62,7 +61,7 @@ async fn the_plain_columns_keep_the_limits_across_the_band_if_any_outputs_can() 
         };
         let devices = DEVICES.replace("2,battery,1,0.5,,2,0.5", &format!("3,{shed}"));
         rig.put("devices.csv", &devices);
-        let day = rig.station.study(&setting(0)).study.unwrap().day.day;
+        let day = rig.study(&setting(0)).study.unwrap().day.day;
         match is_fallback {
             true => rig.fall_back(0, p_mw).await.unwrap(),
             false => drop(rig.pass(p_mw).await),
@@ -149,17 +148,30 @@ async fn a_store_that_follows_the_voltage_stays_in_range_wherever_that_stands() 
 #[tokio::test]
 async fn a_summary_leaves_room_for_such_a_store_and_is_proved_again_from_the_archive() {
     let mut plant = Plant::new([0.3; 2], [0.0; 2]);
-    plant.pass_fallback(1.0).await;
-    let (mwh, spread) = (0.0, [0.1, 0.2]);
-    let gains = [("a".into(), Gain { mwh, spread })].into();
-    lock(&plant.rig.station.followed).book(at(0, 0.0), plant.now(), &gains);
+    make_unsure(&mut plant).await;
     let (station, case) = (&plant.rig.station, plant.study());
     let store = &case.day.stores[0];
-    assert_eq!([store.energy_min[0], store.energy_max[0]], [0.1, 1.8]);
+    let [less, more] = case.conditions.spreads["a"];
+    assert!(less > 0.05 && more > 0.05);
+    assert_eq!(
+        [store.energy_min[0], store.energy_max[0]],
+        [less, 2.0 - more]
+    );
     let proof = station.summarise(&case, None).await.unwrap();
     station.archive(2, proof.private).await.unwrap();
     let file = plant.rig.folder.path().join("archive/cycle-2.proof");
     assert_eq!(crate::reprove(&file).unwrap().2, Digest::of(&proof.summary));
+}
+
+/// A stop leaves battery `a` unsure by about 0.1 MWh each way.
+async fn make_unsure(plant: &mut Plant) {
+    plant.pass_fallback(1.0).await;
+    plant.go_to(0, 0.0);
+    plant.run_unwatched(at(0, 2.7));
+    let [a, b] = plant.mwh;
+    let rows = format!("time,id,mwh\n{},a,{a}\n{},b,{b}", at(0, 0.0), plant.now());
+    plant.restart();
+    plant.rig.put("charge.csv", &rows);
 }
 
 /// A day of one period, on these buses and branches.
@@ -227,13 +239,13 @@ async fn the_end_charge_is_reached_by_a_store_that_holds_the_least_that_it_may()
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     let settings = plant.rig.read("area.toml") + "\nbattery_end_charge = 0.6";
     plant.rig.put("area.toml", &settings);
-    plant.pass_fallback(1.0).await;
-    let (mwh, spread) = (0.0, [0.1, 0.2]);
-    let gains = [("a".into(), Gain { mwh, spread })].into();
-    lock(&plant.rig.station.followed).book(at(0, 0.0), plant.now(), &gains);
+    make_unsure(&mut plant).await;
     let day = plant.study().day;
     let at_end = |store: usize| *day.stores[store].energy_min.last().unwrap();
-    assert!((at_end(0) - 1.3).abs() < 1e-9 && (at_end(1) - 1.2).abs() < 1e-9);
+    let less = plant.study().conditions.spreads["a"][0];
+    assert!(
+        less > 0.099 && (at_end(0) - 1.2 - less).abs() < 1e-9 && (at_end(1) - 1.2).abs() < 1e-9
+    );
 }
 
 #[tokio::test]

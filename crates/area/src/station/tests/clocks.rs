@@ -2,43 +2,39 @@
 
 use jiff::SignedDuration;
 
-use super::live::{assert_knows, draining};
+use super::live::{assert_bounds, assert_knows, draining};
 use super::plant::{Plant, at};
 use super::*;
 
 impl Plant {
-    fn set_clock_ahead(&self, minutes: i64) {
-        *lock(&self.clock_error) = SignedDuration::from_mins(minutes);
-    }
-
-    fn compare_clocks(&self) {
-        let error = *lock(&self.clock_error);
-        self.rig.station.correct_clock(-error);
+    /// They go while the area is down, and the batteries idle for half a minute.
+    fn lose_outputs(&mut self) {
+        fs::remove_file(self.rig.folder.path().join("state/outputs/now.csv")).unwrap();
+        self.run_unwatched(self.now() + SignedDuration::from_secs(30));
     }
 
     /// Whatever is booked from here on is not doubted for what came before.
     async fn draining_on_time() -> Self {
         let mut plant = draining([1.0; 2]).await;
         plant.go_to(0, 12.0);
-        plant.compare_clocks();
+        plant.rig.compare_clocks();
         plant.rig.guard();
         plant
     }
 }
 
 #[tokio::test]
-async fn a_withdrawal_that_a_wrong_clock_dated_leaves_the_charge_unknown() {
+async fn a_withdrawal_under_a_wrong_clock_is_dated_once_the_time_is_known() {
     for minutes in [-10, 20, 0] {
         let mut plant = Plant::draining_on_time().await;
-        plant.set_clock_ahead(minutes);
+        plant.set_clock_ahead(minutes.into());
         plant.start();
-        plant.rig.station.steer();
-        std::thread::sleep(course::PATIENCE);
+        plant.wait(PATIENCE);
         plant.go_to(0, 12.5);
         assert!(plant.orders(0).is_empty());
         plant.run_unwatched(at(0, 14.0));
-        plant.compare_clocks();
-        assert_eq!(plant.believed("a").is_some(), minutes == 0, "{minutes}");
+        plant.rig.compare_clocks();
+        assert_knows(&plant);
         plant.read();
         plant.rig.guard();
         assert_knows(&plant);
@@ -46,24 +42,57 @@ async fn a_withdrawal_that_a_wrong_clock_dated_leaves_the_charge_unknown() {
 }
 
 #[tokio::test]
-async fn a_jump_that_ends_a_period_early_leaves_the_charge_unknown() {
-    let mut plant = Plant::draining_on_time().await;
-    plant.set_clock_ahead(20);
-    plant.go_to(0, 12.5);
-    plant.go_to(0, 14.0);
-    plant.compare_clocks();
-    assert_eq!(plant.believed("a"), None);
+async fn a_jump_ends_no_period_until_the_replicas_confirm_it() {
+    for (has_next, minutes) in [(false, 20.0), (true, 5.0), (true, -20.0)] {
+        let mut plant = Plant::draining_on_time().await;
+        if has_next {
+            plant.pass_fallback(1.5).await;
+        }
+        plant.set_clock_ahead(minutes);
+        plant.go_to(0, 12.5);
+        plant.go_to(0, 13.0);
+        assert!(plant.is_scheduled(0) && plant.rig.status().warnings.contains_key("clock"));
+        plant.load.insert(0, 3.0);
+        plant.forecast(-1);
+        assert_eq!(plant.rig.guard(), None);
+        assert!(plant.is_scheduled(0) && plant.loading(0, false) < 0.8);
+        plant.go_to(0, 14.0);
+        plant.rig.compare_clocks();
+        assert_knows(&plant);
+        assert!(plant.study().conditions.spreads.is_empty());
+    }
+}
+
+/// As a virtual machine's is, unseen by its boot clock.
+#[tokio::test]
+async fn a_pause_that_the_replicas_confirm_casts_doubt_only_on_changes_that_it_may_have_misdated() {
+    for has_changed in [false, true] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 1.0);
+        plant.run_unwatched(at(0, 9.0));
+        *lock(&plant.rig.machine.paused) = Duration::from_mins(8);
+        plant.wait(PATIENCE);
+        if has_changed {
+            plant.load.insert(0, 3.5);
+            plant.forecast(-1);
+            plant.rig.guard();
+        }
+        plant.rig.compare_clocks();
+        assert_eq!(plant.rig.guard(), None);
+        assert_bounds(&plant);
+        assert_eq!(plant.study().conditions.spreads.is_empty(), !has_changed);
+    }
 }
 
 #[tokio::test]
 async fn a_start_under_a_wrong_clock_that_is_checked_at_once_costs_nothing() {
     for minutes in [-3, 60] {
         let mut plant = Plant::draining_on_time().await;
-        plant.set_clock_ahead(minutes);
+        plant.set_clock_ahead(minutes.into());
         plant.mwh[0] /= 2.0;
         plant.start();
         plant.read();
-        plant.compare_clocks();
+        plant.rig.compare_clocks();
         plant.study();
         assert_eq!(plant.rig.guard(), None);
         assert_knows(&plant);
@@ -73,11 +102,11 @@ async fn a_start_under_a_wrong_clock_that_is_checked_at_once_costs_nothing() {
 #[tokio::test]
 async fn a_loss_that_a_fast_clock_dated_holds_up_no_reading() {
     let mut plant = Plant::draining_on_time().await;
-    fs::remove_file(plant.rig.folder.path().join("state/outputs/now.csv")).unwrap();
-    plant.set_clock_ahead(60);
+    plant.lose_outputs();
+    plant.set_clock_ahead(60.0);
     plant.start();
-    plant.compare_clocks();
-    assert_eq!(plant.believed("a"), None);
+    plant.rig.compare_clocks();
+    assert_bounds(&plant);
     plant.go_to(0, 13.0);
     plant.read();
     plant.rig.guard();
@@ -88,7 +117,7 @@ async fn a_loss_that_a_fast_clock_dated_holds_up_no_reading() {
 async fn a_reading_that_came_while_it_was_down_is_judged_as_of_then() {
     for (minute, is_known) in [(3.0, true), (11.0, false)] {
         let mut plant = draining([1.0; 2]).await;
-        plant.rig.station.inbox.sync().unwrap();
+        plant.rig.inbox.sync().unwrap();
         // The folder is another, since the last process still watches its own.
         let mut config = plant.rig.station.config.clone();
         config.folder = config.folder.join("moved");
@@ -116,15 +145,11 @@ async fn a_reading_that_came_while_it_was_down_is_judged_as_of_then() {
 fn a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     plant.run_unwatched(at(2, 0.0));
-    plant.set_clock_ahead(-10);
-    plant.compare_clocks();
+    plant.set_clock_ahead(-10.0);
+    plant.rig.compare_clocks();
     let text = format!("time,p_mw,q_mvar\n{},1,0", at(2, 0.1));
     assert_eq!(
-        plant
-            .rig
-            .station
-            .inbox
-            .deliver("meter.csv", text.as_bytes()),
+        plant.rig.inbox.deliver("meter.csv", text.as_bytes()),
         Ok(())
     );
 }
@@ -134,11 +159,11 @@ async fn a_jump_that_is_checked_at_once_casts_no_doubt_on_what_came_before() {
     for is_confirmed in [true, false] {
         let plant = draining([1.0; 2]).await;
         if is_confirmed {
-            plant.compare_clocks();
+            plant.rig.compare_clocks();
         }
-        plant.set_clock_ahead(60);
-        plant.rig.station.note_jump();
-        plant.compare_clocks();
+        plant.set_clock_ahead(60.0);
+        plant.rig.work();
+        plant.rig.compare_clocks();
         assert_knows(&plant);
     }
 }
@@ -149,17 +174,17 @@ async fn a_clock_that_was_over_a_week_ahead_holds_up_no_later_reading() {
         let mut plant = Plant::draining_on_time().await;
         plant.go_to(1, 1.0);
         plant.registry.start = at(2, 0.0);
-        plant.rig.station.attempt(guard::Job::Book);
-        plant.set_clock_ahead(200 * 60);
+        plant.rig.guard();
+        plant.set_clock_ahead(200.0 * 60.0);
         if is_at_start {
             plant.start();
         }
-        plant.rig.station.note_jump();
-        plant.rig.station.note_ties(&plant.registry);
+        plant.rig.work();
+        plant.rig.station.hear(&plant.registry);
         plant.rig.guard();
-        plant.set_clock_ahead(0);
-        plant.rig.station.note_jump();
-        plant.compare_clocks();
+        plant.set_clock_ahead(0.0);
+        plant.rig.work();
+        plant.rig.compare_clocks();
         plant.go_to(1, 2.0);
         plant.read();
         assert_eq!(plant.believed("a"), Some(plant.mwh[0]), "{is_at_start}");
@@ -169,11 +194,13 @@ async fn a_clock_that_was_over_a_week_ahead_holds_up_no_later_reading() {
 /// A clock that drifts has another origin in the end.
 #[tokio::test]
 async fn what_was_confirmed_is_not_doubted_when_the_time_is_corrected_later() {
-    let plant = Plant::draining_on_time().await;
-    plant
-        .rig
-        .station
-        .correct_clock(SignedDuration::from_secs(20));
+    let mut plant = Plant::draining_on_time().await;
+    let drift = SignedDuration::from_secs(20);
+    plant.run_unwatched(plant.now() + drift);
+    *lock(&plant.rig.machine.paused) = drift.unsigned_abs();
+    lock(&plant.rig.machine.time).1 = -drift;
+    plant.rig.compare_clocks();
+    assert!(plant.study().conditions.spreads.is_empty());
     assert_knows(&plant);
 }
 
@@ -181,33 +208,35 @@ async fn what_was_confirmed_is_not_doubted_when_the_time_is_corrected_later() {
 async fn a_clock_that_is_set_right_confirms_nothing_that_it_dated_before() {
     for (minutes, restarts) in [(-10, false), (-10, true), (0, false), (0, true)] {
         let mut plant = Plant::draining_on_time().await;
-        plant.set_clock_ahead(minutes);
+        plant.set_clock_ahead(minutes.into());
         plant.start();
-        plant.rig.station.note_jump();
-        plant.rig.station.steer();
-        std::thread::sleep(course::PATIENCE);
+        plant.rig.work();
+        plant.wait(PATIENCE);
         plant.go_to(0, 12.5);
         assert!(plant.orders(0).is_empty());
-        plant.set_clock_ahead(0);
+        plant.set_clock_ahead(0.0);
         if restarts {
-            assert!(plant.rig.station.attempt(guard::Job::Book));
+            plant.rig.guard();
             plant.start();
         }
-        plant.rig.station.note_jump();
-        plant.compare_clocks();
-        assert_eq!(plant.believed("a").is_some(), minutes == 0, "{restarts}");
+        plant.rig.work();
+        plant.rig.compare_clocks();
+        match restarts {
+            true => assert_bounds(&plant),
+            false => assert_knows(&plant),
+        }
     }
 }
 
 #[tokio::test]
 async fn a_reading_counts_once_the_clock_that_it_came_by_is_set_right() {
     let mut plant = Plant::draining_on_time().await;
-    plant.set_clock_ahead(-3);
+    plant.set_clock_ahead(-3.0);
     plant.mwh[0] /= 2.0;
     plant.start();
     plant.read();
-    plant.set_clock_ahead(0);
-    plant.compare_clocks();
+    plant.set_clock_ahead(0.0);
+    plant.rig.compare_clocks();
     plant.study();
     assert_knows(&plant);
 }
@@ -215,80 +244,51 @@ async fn a_reading_counts_once_the_clock_that_it_came_by_is_set_right() {
 #[test]
 fn a_clock_that_is_set_right_loses_its_correction() {
     let plant = Plant::new([1.0; 2], [0.0; 2]);
-    plant.set_clock_ahead(-10);
-    plant.rig.station.note_jump();
-    plant.compare_clocks();
-    plant.set_clock_ahead(0);
-    plant.rig.station.note_jump();
-    assert_eq!(plant.rig.station.now(), plant.now());
+    plant.set_clock_ahead(-10.0);
+    plant.rig.work();
+    plant.rig.compare_clocks();
+    plant.set_clock_ahead(0.0);
+    plant.rig.work();
+    assert_eq!(plant.rig.station.step(State::time), plant.now());
+    plant.rig.compare_clocks();
+    assert!(plant.rig.status().warnings.is_empty());
 }
 
 #[tokio::test]
 async fn outputs_that_were_lost_are_missed_though_a_slow_clock_says_they_are_yet_to_run() {
     let mut plant = Plant::draining_on_time().await;
-    assert!(plant.rig.station.attempt(guard::Job::Book));
-    fs::remove_file(plant.rig.folder.path().join("state/outputs/now.csv")).unwrap();
-    plant.set_clock_ahead(-13);
+    plant.rig.guard();
+    plant.lose_outputs();
+    plant.set_clock_ahead(-13.0);
     plant.start();
-    plant.compare_clocks();
+    plant.rig.compare_clocks();
     plant.study();
-    assert_eq!(plant.believed("a"), None);
+    assert_bounds(&plant);
 }
 
 #[tokio::test]
 async fn a_loss_that_an_earlier_process_dated_by_a_fast_clock_holds_up_no_reading() {
     let mut plant = Plant::draining_on_time().await;
-    fs::remove_file(plant.rig.folder.path().join("state/outputs/now.csv")).unwrap();
-    plant.set_clock_ahead(60);
+    plant.lose_outputs();
+    plant.set_clock_ahead(60.0);
     plant.start();
     plant.study();
     plant.rig.guard();
-    assert!(plant.rig.station.attempt(guard::Job::Book));
-    plant.set_clock_ahead(0);
+    plant.rig.guard();
+    plant.set_clock_ahead(0.0);
     plant.start();
-    plant.compare_clocks();
-    assert_eq!(plant.believed("a"), None);
+    plant.rig.compare_clocks();
+    assert_bounds(&plant);
     plant.go_to(0, 13.0);
     plant.read();
     plant.rig.guard();
     assert_knows(&plant);
 }
 
-#[tokio::test]
-async fn a_jump_that_ends_a_period_raises_an_alarm_until_it_is_checked_or_the_period_is_over() {
-    for (has_next, is_checked) in [(false, true), (true, true), (true, false)] {
-        let mut plant = Plant::draining_on_time().await;
-        if has_next {
-            plant.pass_fallback(1.5).await;
-        }
-        plant.set_clock_ahead(5);
-        plant.rig.station.note_jump();
-        let alarm = plant.rig.guard().expect("an alarm");
-        assert!(plant.orders(0).is_empty());
-        assert!(alarm.period == at(0, 0.0) && alarm.limit.contains("clock"));
-        match is_checked {
-            true => plant.compare_clocks(),
-            false => plant.go_to(1, 0.1),
-        }
-        plant.read();
-        assert_eq!(plant.rig.guard(), None);
-        assert!(!plant.orders(plant.period()).is_empty());
-    }
-}
-
-#[tokio::test]
-async fn a_jump_that_the_replicas_confirm_raises_none() {
-    let plant = Plant::draining_on_time().await;
-    plant.set_clock_ahead(5);
-    plant.rig.station.note_jump();
-    plant.rig.station.correct_clock(SignedDuration::ZERO);
-    assert_eq!(plant.rig.guard(), None);
-}
-
 #[test]
 fn a_row_that_came_in_the_future_stays_wrong_in_the_next_file() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-    plant.compare_clocks();
+    plant.rig.compare_clocks();
     for (minute, mwh, is_known) in [(-5.0, 1.0, false), (6.0, 1.0, false), (7.0, 0.9, true)] {
         plant.go_to(0, minute);
         let (ahead, now) = (at(0, 5.0), plant.now());
@@ -304,14 +304,14 @@ fn a_reading_that_a_fast_clock_let_in_is_not_believed_after_a_restart() {
     // How fast the clock is before and after the restart, and the reading's date.
     for (before, after, minute) in [(10, 0, 4.0), (10, 10, 4.0), (0, 0, -6.0), (-3, -3, -6.0)] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-        plant.set_clock_ahead(before);
+        plant.set_clock_ahead(before.into());
         plant.mwh[0] /= 2.0;
         plant.start();
         plant.read_as_of(at(0, minute));
         plant.rig.guard();
-        plant.set_clock_ahead(after);
+        plant.set_clock_ahead(after.into());
         plant.start();
-        plant.compare_clocks();
+        plant.rig.compare_clocks();
         let expected = (minute < 0.0).then_some(0.5);
         assert_eq!(plant.believed("a"), expected, "{before} {after}");
     }
@@ -330,24 +330,21 @@ async fn a_clock_that_was_hours_ahead_books_no_clip_that_is_yet_to_come() {
         plant.pass_fallback(1.4).await;
         plant.registry.start = at(2, 0.0);
         plant.go_to(1, 1.0);
-        plant.compare_clocks();
+        plant.rig.compare_clocks();
         let before = plant.believed("vans").unwrap();
-        assert!(plant.rig.station.attempt(guard::Job::Book));
-        plant.set_clock_ahead(6 * 60);
+        plant.rig.guard();
+        plant.set_clock_ahead(6.0 * 60.0);
         if is_at_start {
             plant.start();
         }
-        plant.rig.station.note_jump();
-        plant.rig.station.note_ties(&plant.registry);
+        plant.rig.work();
+        plant.rig.station.hear(&plant.registry);
         plant.rig.guard();
-        plant.set_clock_ahead(0);
-        plant.rig.station.note_jump();
-        plant.compare_clocks();
+        plant.set_clock_ahead(0.0);
+        plant.rig.work();
+        plant.rig.compare_clocks();
         plant.read();
         let after = plant.believed("vans").unwrap();
-        match is_at_start {
-            true => assert!(plant.rig.status().warnings["charge.csv"].contains("vans keeps to")),
-            false => assert!((after - before).abs() < 1e-9, "{before} {after}"),
-        }
+        assert!((after - before).abs() < 1e-9, "{before} {after}");
     }
 }

@@ -5,9 +5,9 @@ use crate::turns::Board;
 
 /// What it makes behind another area that expects to have the only core for `busy`. If `is_early`,
 /// the other keeps the core until a first summary has come.
-async fn summaries(busy: Duration, gate: Option<Timestamp>, is_early: bool) -> Vec<Quality> {
+async fn summaries(busy: Duration, gate: Option<Duration>, is_early: bool) -> Vec<Quality> {
     let (rig, case) = Rig::with_whole_day().await;
-    let mut solver = Solver::new(&rig.station.config);
+    let mut solver = Solver::new(&rig.station.config, true);
     solver.board = Board::in_folder(&rig.folder, 1).patient();
     let mut other = solver.board.claim(busy);
     other.work = busy;
@@ -32,8 +32,7 @@ const BUSY: Duration = Duration::from_secs(10);
 
 #[tokio::test]
 async fn a_queued_area_makes_a_coarse_summary_at_once_if_the_gate_may_be_near() {
-    let soon = protocol::clock::now() + BUSY;
-    for gate in [None, Some(soon)] {
+    for gate in [None, Some(BUSY)] {
         let made = summaries(BUSY, gate, true).await;
         assert_eq!(made, [Quality::Coarse, Quality::Full]);
     }
@@ -41,6 +40,6 @@ async fn a_queued_area_makes_a_coarse_summary_at_once_if_the_gate_may_be_near() 
 
 #[tokio::test]
 async fn it_makes_none_if_the_gate_is_far_off() {
-    let far = protocol::clock::now() + PERIOD;
+    let far = PERIOD.unsigned_abs();
     assert_eq!(summaries(BUSY, Some(far), false).await, [Quality::Full]);
 }

@@ -15,7 +15,7 @@ fn set_load(plant: &mut Plant, period: i32, mw: f64) {
 }
 
 #[tokio::test]
-async fn a_period_that_its_proof_cannot_carry_has_an_alarm_and_never_any_outputs() {
+async fn a_period_that_its_proof_cannot_carry_has_an_alarm_and_no_outputs_that_it_does_not_need() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     let schedule = plant.summary(1.0).await;
     // The batteries can give 3 MW.
@@ -42,7 +42,7 @@ async fn it_has_one_after_its_proof_is_lost_too() {
     assert_eq!(plant.receive(schedule).await, Verdict::Failed);
     fs::remove_dir_all(&plant.rig.station.solver.pages).unwrap();
     plant.restart();
-    assert!(shortfall(&plant).is_some() && plant.orders(0).is_empty());
+    assert!(shortfall(&plant).is_some() && !plant.is_scheduled(0));
 }
 
 #[tokio::test]
@@ -67,4 +67,31 @@ async fn a_failure_in_a_later_period_raises_no_alarm() {
     assert!(shortfall(&plant).is_none() && plant.orders(0).is_empty());
     set_load(&mut plant, 0, 6.0);
     assert!(shortfall(&plant).is_some());
+}
+
+#[tokio::test]
+async fn a_failed_period_gets_outputs_for_as_long_as_it_is_unsafe_without_them() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    set_load(&mut plant, 0, 2.8);
+    let schedule = plant.summary(1.5).await;
+    set_load(&mut plant, 2, 6.0);
+    assert_eq!(plant.receive(schedule).await, Verdict::Failed);
+    for (load, has_outputs) in [(2.8, true), (1.5, false), (2.8, true)] {
+        set_load(&mut plant, 0, load);
+        assert_eq!(shortfall(&plant), None);
+        assert!(plant.loading(0, false) < 1.0 && !plant.is_scheduled(0));
+        assert_eq!(!plant.orders(0).is_empty(), has_outputs);
+        set_load(&mut plant, 2, 1.0);
+    }
+}
+
+#[tokio::test]
+async fn a_period_with_no_schedule_has_an_alarm_while_the_plans_break_a_limit() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let skipped = plant.rig.station.follow(1, &plant.registry, None);
+    plant.rig.drive(skipped).await;
+    for (load, has_alarm) in [(1.0, false), (2.8, true), (1.5, false)] {
+        set_load(&mut plant, 0, load);
+        assert_eq!(plant.rig.guard().is_some(), has_alarm);
+    }
 }

@@ -14,7 +14,21 @@ fn assert_near(found: &[f64], expected: &[f64]) {
 /// What the farm and the battery give together, in each period.
 fn given(rig: &Rig, file: &str) -> Vec<f64> {
     let (farm, shed) = (rig.told(file, "farm"), rig.told(file, "shed"));
-    farm.iter().zip(shed).map(|(a, b)| a + b).collect()
+    farm.iter()
+        .zip(shed.into_iter().chain([0.0]))
+        .map(|(a, b)| a + b)
+        .collect()
+}
+
+#[track_caller]
+fn assert_only_the_safest_stand(rig: &Rig, mw: f64) {
+    assert!(rig.read("state/outputs/now.csv").contains("unscheduled"));
+    assert_near(
+        &[given(rig, "now.csv"), given(rig, "devices.csv")].concat(),
+        &[mw; 2],
+    );
+    let json = rig.read("state/outputs/schedule.json");
+    assert!(json.contains(r#""schedule_id":null"#));
 }
 
 #[tokio::test]
@@ -42,7 +56,7 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     assert!(refusal.contains("other inputs or evidence"), "{refusal}");
 
     rig.restart();
-    assert!(rig.station.has_followed(start()));
+    assert!(rig.station.has_followed(start()).await);
     let input = rig.station.input(&setting(1)).await;
     let next = input.study.unwrap().day;
     assert!((0.95..=1.075).contains(&next.conditions.stores["shed"]));
@@ -62,9 +76,7 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     let cloud = rig.guard().unwrap();
     assert_eq!(cloud.period, start());
     assert!((0.99..=1.51).contains(&cloud.shortfall_mw), "{cloud:?}");
-    assert!(given(&rig, "now.csv").is_empty() && given(&rig, "devices.csv").is_empty());
-    let json = rig.read("state/outputs/schedule.json");
-    assert!(json.contains(r#""schedule_id":null"#));
+    assert_only_the_safest_stand(&rig, 1.5);
     rig.put("profiles.csv", &forecast([1.0; 4]));
     assert_eq!(rig.guard(), None);
     assert_near(&given(&rig, "devices.csv"), &[2.5; 2]);
@@ -75,7 +87,7 @@ async fn a_restart_that_cannot_reach_the_registry_withdraws_the_outputs_until_it
     let mut rig = Rig::with_readings();
     rig.pass(-2.0).await;
     rig.restart();
-    tokio::time::sleep(course::PATIENCE).await;
+    rig.wait(PATIENCE);
     assert_eq!(rig.guard().unwrap().period, start());
     assert!(given(&rig, "now.csv").is_empty() && given(&rig, "devices.csv").is_empty());
     rig.station.input(&setting(1)).await;
@@ -90,9 +102,10 @@ async fn a_pass_from_before_a_restart_is_withdrawn_if_it_no_longer_fits() {
     let basis = Basis::Fallback(FallbackReason::Missing);
     let pass = Pass::Earlier(delivery(0, basis, vec![vec![-2.0, 0.0]; 2]).into());
     rig.put("profiles.csv", &forecast([0.25, 1.0, 1.0, 1.0]));
-    rig.station.follow(1, &setting(0), Some(pass)).await;
+    rig.drive(rig.station.follow(1, &setting(0), Some(pass)))
+        .await;
     assert!((0.99..=1.51).contains(&rig.guard().unwrap().shortfall_mw));
-    assert!(given(&rig, "now.csv").is_empty());
+    assert_only_the_safest_stand(&rig, 1.5);
 }
 
 #[tokio::test]
@@ -152,7 +165,7 @@ async fn a_fallback_is_aimed_again_and_withdrawn_too() {
     rig.station.input(&setting(1)).await;
     rig.put("outages.csv", "id\nshed");
     assert!((0.49..0.51).contains(&rig.guard().unwrap().shortfall_mw));
-    assert!(rig.told("now.csv", "farm").is_empty());
+    assert_only_the_safest_stand(&rig, 1.5);
 }
 
 #[tokio::test]
@@ -205,7 +218,7 @@ fn the_checker_refuses_outputs_that_do_not_hold_a_fallback() {
     let rig = Rig::with_readings();
     rig.put("charge.csv", &CHARGE.replace("1.2", "0.1"));
     rig.put("network.m", &NETWORK.replace(" 0 9 0", " 0 1.6 0"));
-    let day = rig.station.study(&setting(0)).study.unwrap().day.day;
+    let day = rig.study(&setting(0)).study.unwrap().day.day;
     let cause = |farm: f64, shed: f64, p_mw| {
         let outputs = [farm, shed].map(|mw| (mw / day.network.base_mva).into());
         let held = certificate::holds(&day, &outputs, [p_mw, 0.0]);
@@ -223,9 +236,10 @@ fn the_checker_refuses_outputs_that_do_not_hold_a_fallback() {
 async fn an_area_that_stops_withdraws_its_outputs_unless_a_twin_keeps_them() {
     let rig = Rig::with_readings();
     rig.pass(-2.0).await;
+    let share = Share::take(&rig.station.outputs).unwrap();
     stop_early(&rig.station.config, "its port is taken");
     assert_near(&given(&rig, "now.csv"), &[2.5]);
-    rig.station.stop("it is revoked");
+    rig.station.stop(&share, "it is revoked");
     rig.put("profiles.csv", &forecast([0.9; 4]));
     rig.guard();
     assert!(given(&rig, "now.csv").is_empty() && given(&rig, "devices.csv").is_empty());
@@ -236,7 +250,8 @@ async fn an_area_that_stops_withdraws_its_outputs_unless_a_twin_keeps_them() {
 async fn a_command_that_only_looks_keeps_no_outputs_past_a_stop() {
     let rig = Rig::with_readings();
     rig.pass(-1.5).await;
+    let share = Share::take(&rig.station.outputs).unwrap();
     let _looking = Station::glance("a", &rig.station.config, &setting(1)).unwrap();
-    rig.station.stop("it was revoked");
+    rig.station.stop(&share, "it was revoked");
     assert!(rig.told("now.csv", "farm").is_empty());
 }

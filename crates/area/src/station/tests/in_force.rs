@@ -37,13 +37,13 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
     for (name, text, lasts) in bad {
         let mut rig = Rig::with_readings();
         rig.put("outages.csv", "id\nfarm");
-        let (digest, before) = (rig.digest().unwrap(), rig.station.inbox.snapshot());
-        let sent = rig.station.inbox.deliver(name, text.as_bytes());
+        let (digest, before) = (rig.digest().unwrap(), rig.inbox.snapshot());
+        let sent = rig.inbox.deliver(name, text.as_bytes());
         assert!(sent.is_err(), "{name}: {text}");
         rig.put(name, &text);
         for _ in 0..2 {
             assert_eq!(rig.digest().ok(), lasts.then_some(digest), "{name}: {text}");
-            let snapshot = rig.station.inbox.snapshot();
+            let snapshot = rig.inbox.snapshot();
             assert!(snapshot.refused.contains_key(name), "{name}: {text}");
             // Their times too, so that no age is refreshed.
             assert_eq!(snapshot.files, before.files, "{name}: {text}");
@@ -60,7 +60,6 @@ fn a_late_retry_of_a_meter_reading_is_refused_and_a_correction_is_taken() {
         let text = format!("time,p_mw,q_mvar\n{},{p_mw},0", super::plant::at(0, minute));
         let is_taken = plant
             .rig
-            .station
             .inbox
             .deliver("meter.csv", text.as_bytes())
             .is_ok();
@@ -70,7 +69,7 @@ fn a_late_retry_of_a_meter_reading_is_refused_and_a_correction_is_taken() {
         is_taken
     };
     assert!(send(&plant, -5.9, 1.1) && !send(&plant, -20.0, 1.2));
-    plant.rig.station.inbox.sync().unwrap();
+    plant.rig.inbox.sync().unwrap();
     plant.restart();
     assert!(!send(&plant, -20.0, 1.2));
     // A date that is yet to come can't stick, even where cycles are far enough ahead for it to count.
@@ -87,7 +86,6 @@ fn a_reading_for_a_cycle_that_is_ahead_of_the_clock_is_taken_before_the_registry
     let meter = METER.replace("2027", "2061");
     rig.put("meter.csv", &meter);
     let sent = rig
-        .station
         .inbox
         .deliver("meter.csv", meter.replace("11:55", "11:56").as_bytes());
     assert_eq!(sent, Ok(()));
@@ -99,8 +97,8 @@ fn a_forecast_that_came_early_is_taken_when_its_cycle_does() {
     rig.digest().unwrap();
     let later = forecast([0.5; 20]).replace(&format!("{},0.5\n", start()), "");
     rig.put("profiles.csv", &later);
-    assert!(!rig.station.inbox.snapshot().refused.is_empty());
-    let case = rig.station.study(&setting(1)).study.unwrap().day;
+    assert!(!rig.inbox.snapshot().refused.is_empty());
+    let case = rig.study(&setting(1)).study.unwrap().day;
     assert_eq!(case.area.forecast.start, start() + PERIOD);
 }
 
@@ -115,17 +113,15 @@ fn a_list_that_is_misnamed_or_gone_leaves_nothing_to_certify() {
         rig.put("outages.csv", "id");
         let path = |name| rig.folder.path().join(name);
         fs::rename(path(name), path(other)).unwrap();
-        rig.station.inbox.scan();
+        rig.inbox.scan();
         for _ in 0..2 {
             assert!(rig.digest().unwrap_err().starts_with(name));
             rig.restart();
         }
         let mut config = rig.station.config.clone();
         config.state = rig.folder.path().join("new state");
-        let study = Station::open("a", &config)
-            .unwrap()
-            .study(&setting(0))
-            .study;
+        rig.restart_with(&config);
+        let study = rig.study(&setting(0)).study;
         assert_eq!(study.is_err(), is_known_anew);
     }
 }
@@ -136,7 +132,7 @@ fn a_forecast_cannot_lose_the_column_that_the_loads_follow() {
     let with_load = forecast([1.0; 20]).replace('\n', ",1.4\n");
     let send = |column| {
         let text = with_load.replacen("1.4", column, 1);
-        rig.station.inbox.deliver("profiles.csv", text.as_bytes())
+        rig.inbox.deliver("profiles.csv", text.as_bytes())
     };
     assert_eq!(send("load"), Ok(()));
     assert!(send("load_pu").unwrap_err().contains("no column load"));
@@ -148,20 +144,20 @@ fn settings_that_are_sent_may_name_another_network() {
     let before = rig.digest().unwrap();
     rig.put("winter.m", &NETWORK.replace("1 0.5 0", "1 0.7 0"));
     let settings = rig.read("area.toml").replace("network.m", "winter.m");
-    let sent = rig.station.inbox.deliver("area.toml", settings.as_bytes());
+    let sent = rig.inbox.deliver("area.toml", settings.as_bytes());
     assert_eq!(sent, Ok(()));
     assert_ne!(rig.digest().unwrap(), before);
 }
 
 #[test]
 fn the_meter_counts_though_no_forecast_has_ever_been_good() {
-    let rig = Rig::with_readings();
+    let mut rig = Rig::with_readings();
     rig.put("profiles.csv", "time,s");
     let mut config = rig.station.config.clone();
     config.state = rig.folder.path().join("new state");
-    let station = Station::open("a", &config).unwrap();
-    assert!(station.study(&setting(0)).study.is_err());
-    assert_eq!(station.metered(&setting(0)).unwrap().base[0], -1.5);
+    rig.restart_with(&config);
+    assert!(rig.study(&setting(0)).study.is_err());
+    assert_eq!(rig.station.metered(&setting(0)).unwrap().base[0], -1.5);
 }
 
 #[test]
@@ -183,7 +179,7 @@ fn its_own_receipt_for_a_tie_that_is_gone_stops_nothing() {
         "time,tie,feeder\n2027-06-01T11:00:00Z,k,b",
     );
     assert_eq!(rig.digest(), Ok(before));
-    assert!(!rig.station.awaits_switch(&setting(0)));
+    assert!(!rig.station.step(|it| it.awaits_switch(&setting(0))));
 }
 
 #[test]
@@ -195,6 +191,7 @@ fn a_meter_row_that_is_ahead_of_the_clock_hides_no_right_one() {
     plant.rig.put("meter.csv", &text);
     let station = &plant.rig.station;
     assert_eq!(station.metered(&plant.registry).unwrap().base[0], 1.5);
+    plant.rig.guard();
     assert!(station.status.borrow().refused["meter.csv"].contains("in the future"));
 }
 
@@ -209,7 +206,7 @@ fn a_lone_meter_row_that_is_ahead_counts_only_where_the_cycles_are_too() {
         plant.study();
         let text = format!("time,p_mw,q_mvar\n{},0.4,0", at(0, 9.0));
         let station = &plant.rig.station;
-        let outcome = station.inbox.deliver("meter.csv", text.as_bytes());
+        let outcome = plant.rig.inbox.deliver("meter.csv", text.as_bytes());
         assert_eq!(outcome.is_ok(), counts, "{period}: {outcome:?}");
         let p_mw = station.metered(&plant.registry).unwrap().base[0];
         assert_eq!(p_mw == 0.4, counts);
@@ -223,7 +220,7 @@ fn a_late_retry_of_a_meter_reading_is_refused_while_the_cycles_are_held_up_too()
     plant.run_unwatched(at(1, 5.0));
     let send = |minute| {
         let text = format!("time,p_mw,q_mvar\n{},1,0", at(1, minute));
-        (plant.rig.station.inbox).deliver("meter.csv", text.as_bytes())
+        (plant.rig.inbox).deliver("meter.csv", text.as_bytes())
     };
     assert!(send(5.0).is_ok() && send(3.0).is_err());
 }

@@ -12,8 +12,25 @@ pub async fn draining(mwh: [f64; 2]) -> Plant {
     plant
 }
 
-fn given(plant: &Plant, period: i32) -> f64 {
+pub fn given(plant: &Plant, period: i32) -> f64 {
     (100.0 * (plant.told(period, "a") + plant.told(period, "b"))).round() / 100.0
+}
+
+/// The truth is within whatever the area counts on.
+#[track_caller]
+pub fn assert_bounds(plant: &Plant) {
+    let (truth, conditions) = (plant.mwh_at(plant.registry.start), plant.study().conditions);
+    for (id, mwh) in ["a", "b"].into_iter().zip(truth) {
+        let [less, more] = conditions.spreads.get(id).copied().unwrap_or_default();
+        let bounds = conditions
+            .stores
+            .get(id)
+            .map(|it| it - less - 1e-5..it + more + 1e-5);
+        assert!(
+            bounds.as_ref().is_none_or(|it| it.contains(&mwh)),
+            "{id}: {mwh} is not in {bounds:?}"
+        );
+    }
 }
 
 #[track_caller]
@@ -43,7 +60,7 @@ async fn a_change_within_a_period_counts_from_then() {
 #[tokio::test]
 async fn a_battery_that_reads_empty_is_told_to_give_nothing() {
     // The other can give 2 MW.
-    for (load, expected) in [(2.5, 1.0), (3.6, 0.0)] {
+    for (load, expected) in [(2.5, 1.0), (3.6, 2.0)] {
         let mut plant = draining([1.0; 2]).await;
         plant.load.insert(0, load);
         plant.forecast(-1);
@@ -54,10 +71,11 @@ async fn a_battery_that_reads_empty_is_told_to_give_nothing() {
         plant.mwh[1] = 0.0;
         plant.read();
         while plant.told(0, "b") == before {
-            plant.rig.station.steer();
+            plant.rig.work().unwrap();
         }
         assert!(plant.told(0, "b") < 1e-6);
-        assert_eq!(plant.rig.guard().is_some(), expected == 0.0);
+        assert_eq!(plant.rig.guard().is_some(), load == 3.6);
+        assert_eq!(plant.is_scheduled(0), load != 3.6);
         assert!(plant.told(0, "b") < 1e-6 && given(&plant, 0) == expected);
     }
 }
@@ -96,7 +114,7 @@ async fn outputs_that_a_restart_withdraws_are_not_counted() {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 3.0);
     plant.start();
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    plant.wait(Duration::from_secs(3));
     assert!(plant.rig.guard().is_some() && plant.orders(0).is_empty());
     plant.go_to(0, 8.0);
     plant.study();
@@ -163,7 +181,7 @@ async fn a_forecast_that_rolls_on_before_the_verification_costs_nothing() {
         let schedule = plant.summary(1.5).await;
         plant.study();
         plant.forecast(1);
-        assert!(plant.rig.station.inbox.snapshot().refused.is_empty());
+        assert!(plant.rig.inbox.snapshot().refused.is_empty());
         if is_restarted {
             plant.start();
         }
@@ -218,25 +236,14 @@ async fn a_search_that_is_held_up_delays_no_withdrawal_and_causes_none() {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 10.0);
     plant.pass_fallback(1.5).await;
-    // A search needs this to ask for its turn.
-    let held_up = lock(&plant.rig.station.last_case);
-    let wait = || {
-        plant.rig.station.steer();
-        std::thread::sleep(course::PATIENCE);
-        plant.rig.station.steer();
-        [0, 1].map(|it| given(&plant, it))
-    };
+    plant.rig.hold_up_searches();
     let rows = plant.rig.read("profiles.csv");
-    plant
-        .rig
-        .put("profiles.csv", &rows.replace(",1,0", ",1.1,0"));
-    assert_eq!(wait(), [1.0; 2]);
-    plant
-        .rig
-        .put("profiles.csv", &rows.replace(",2.5,0", ",3.5,0"));
-    assert_eq!(wait(), [0.0; 2]);
-    drop(held_up);
-    assert_eq!(plant.rig.guard(), None);
+    for (from, to, expected) in [(",1,0", ",1.1,0", 1.0), (",2.5,0", ",3.5,0", 0.0)] {
+        plant.rig.put("profiles.csv", &rows.replace(from, to));
+        plant.wait(PATIENCE);
+        assert_eq!([0, 1].map(|it| given(&plant, it)), [expected; 2]);
+    }
+    assert_eq!(plant.rig.finish(plant.rig.held_up_searches()), None);
     assert_eq!([0, 1].map(|it| given(&plant, it)), [2.0; 2]);
 }
 
@@ -267,9 +274,16 @@ async fn outputs_whose_orders_are_lost_go_with_an_alarm() {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 10.0);
     plant.pass_fallback(1.5).await;
-    // The last release saved only the newest.
-    let newest = lock(&plant.rig.station.orders).split_off(1);
-    Orders::save(&newest, &plant.rig.station.state).unwrap();
+    // Releases before 0.3.0 saved only the newest.
+    let (mut journal, disk) = (
+        lock(&plant.rig.station.journal),
+        &*plant.rig.station.around.disk,
+    );
+    let (record, _) = journal.load(disk);
+    journal
+        .save(disk, vec![record::Entry::Ended(at(1, 0.0))], &record)
+        .unwrap();
+    drop(journal);
     plant.restart();
     assert_eq!(plant.rig.guard().map(|it| it.period), Some(start()));
     assert_eq!([0, 1].map(|it| given(&plant, it)), [0.0, 1.0]);
@@ -346,14 +360,17 @@ async fn a_dropped_row_is_the_last_that_was_in_force_however_briefly() {
 }
 
 #[tokio::test]
-async fn a_clock_that_jumps_ahead_and_back_costs_no_period() {
-    let mut plant = draining([1.0; 2]).await;
+async fn a_registry_whose_time_jumps_ahead_and_back_costs_no_period() {
+    let mut plant = draining([2.0; 2]).await;
     plant.go_to(0, 10.0);
     plant.pass_fallback(1.0).await;
-    for (minute, expected) in [(20.0, 0.0), (10.0, 1.0)] {
-        *lock(&plant.clock) = at(0, minute);
+    for (minutes, expected) in [(10, 0.0), (0, 1.0)] {
+        lock(&plant.rig.machine.time).0 = at(0, 10.0) + Duration::from_mins(minutes);
+        *lock(&plant.rig.machine.paused) = Duration::from_mins(minutes);
+        plant.rig.compare_clocks();
         assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, expected));
     }
+    assert_bounds(&plant);
 }
 
 #[tokio::test]
@@ -369,41 +386,6 @@ async fn an_old_period_that_a_restored_registry_ends_again_costs_the_running_one
 }
 
 #[tokio::test]
-async fn a_search_for_older_input_holds_up_no_new_one() {
-    let mut plant = draining([1.0; 2]).await;
-    let stuck = std::sync::mpsc::channel();
-    lock(&plant.rig.station.steering).courses[0].wait_for(stuck.1);
-    plant.load.insert(0, 3.5);
-    plant.forecast(-1);
-    let began = Instant::now();
-    while given(&plant, 0) != 2.0 {
-        assert!(began.elapsed() < Duration::from_mins(1));
-        plant.rig.station.steer();
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
-
-#[tokio::test]
-async fn an_alarm_has_its_shortfall_before_a_slow_search_ends() {
-    let mut plant = draining([1.0; 2]).await;
-    let station = plant.rig.station.clone();
-    // A search needs this to ask for its turn.
-    let _held_up = lock(&station.last_case);
-    plant.load.insert(0, 6.0);
-    plant.forecast(-1);
-    station.steer();
-    std::thread::sleep(course::PATIENCE);
-    station.steer();
-    let cause = Alarm {
-        shortfall_mw: 1.5,
-        ..plant.rig.status().alarm.unwrap()
-    };
-    lock(&station.steering).courses[0].warn_of(&cause);
-    station.steer();
-    assert_eq!(plant.rig.status().alarm, Some(cause));
-}
-
-#[tokio::test]
 async fn a_subscriber_that_comes_after_the_running_period_has_gone_is_told_so() {
     use futures::StreamExt;
 
@@ -414,13 +396,13 @@ async fn a_subscriber_that_comes_after_the_running_period_has_gone_is_told_so() 
 }
 
 #[tokio::test]
-async fn a_dropped_row_is_not_applied_to_a_load_that_has_been_restated() {
+async fn a_dropped_row_keeps_its_megawatts_when_its_load_is_restated() {
     for is_down in [false, true] {
         let mut plant = draining([1.0; 2]).await;
         plant.go_to(0, 1.0);
         plant.forecast(1);
         assert_eq!(plant.rig.guard(), None);
-        plant.rig.station.inbox.sync().unwrap();
+        plant.rig.inbox.sync().unwrap();
         let devices = (plant.rig.read("devices.csv")).replace("load,1,", "load,0.5,");
         // The folder is another, since the last process still watches its own.
         let mut config = plant.rig.station.config.clone();
@@ -442,8 +424,9 @@ async fn a_dropped_row_is_not_applied_to_a_load_that_has_been_restated() {
         } else {
             plant.rig.put("devices.csv", &devices);
         }
-        assert!(
-            plant.rig.guard().is_some() && plant.orders(0).is_empty(),
+        assert_eq!(
+            (plant.rig.guard(), given(&plant, 0)),
+            (None, 1.0),
             "{is_down}"
         );
     }
@@ -467,16 +450,17 @@ async fn a_load_may_be_restated_before_its_forecast_or_under_another_id() {
         plant.rig.put("devices.csv", &devices);
         plant.rig.guard();
         if restarts {
-            assert!(plant.rig.station.attempt(guard::Job::Rows));
+            plant.rig.guard();
             plant.restart();
         }
         plant.load = (1..30).map(|it| (it, 2.0)).collect();
         plant.forecast(1);
         let alarm = plant.rig.guard();
-        assert!(
-            alarm.is_some_and(|it| it.limit.contains("no row")) && plant.orders(0).is_empty(),
-            "{id} {is_first} {restarts}"
-        );
+        let is_right = match id {
+            "mill" => alarm.is_none() && given(&plant, 0) == 1.0,
+            _ => alarm.is_some_and(|it| it.limit.contains("no row")) && plant.orders(0).is_empty(),
+        };
+        assert!(is_right, "{id} {is_first} {restarts}");
     }
 }
 
@@ -488,62 +472,4 @@ async fn a_load_that_is_only_renamed_keeps_its_dropped_row() {
     let devices = (plant.rig.read("devices.csv")).replace("mill,2,", "works,2,");
     plant.rig.put("devices.csv", &devices);
     assert_eq!(plant.rig.guard(), None);
-}
-
-/// Gates that are closed early leave a course for each period ahead. A search for one is wasted if an
-/// earlier one then leaves the stores elsewhere, and it goes before every area's summary.
-#[tokio::test]
-async fn many_periods_ahead_are_aimed_again_in_order_and_withdrawn_together() {
-    let mut plant = Plant::new([2.0; 2], [0.0; 2]);
-    for _ in 0..6 {
-        plant.pass_fallback(1.0).await;
-    }
-    let station = plant.rig.station.clone();
-    // A search needs this to ask for its turn.
-    let held_up = lock(&station.last_case);
-    plant.load = (0..6).map(|it| (it, 2.2)).collect();
-    plant.forecast(-1);
-    station.steer();
-    std::thread::sleep(course::PATIENCE);
-    station.steer();
-    assert!((0..6).all(|period| plant.orders(period).is_empty()));
-    let searches = Vec::from_iter(
-        lock(&station.steering)
-            .courses
-            .iter()
-            .map(|it| it.searches()),
-    );
-    assert_eq!(searches[2..], [0; 4]);
-    drop(held_up);
-    assert_eq!(plant.rig.guard(), None);
-    assert!((0..6).all(|period| plant.loading(period, false) < 0.6));
-}
-
-#[tokio::test]
-async fn far_periods_wait_for_a_neighbours_summary_until_the_input_has_settled() {
-    let mut plant = Plant::new([2.0; 2], [0.0; 2]);
-    let board = crate::turns::Board::in_folder(&plant.rig.folder, 1).patient();
-    plant.start();
-    let station = Arc::get_mut(&mut plant.rig.station).unwrap();
-    Arc::get_mut(&mut station.solver).unwrap().board = board;
-    for _ in 0..4 {
-        plant.pass_fallback(1.0).await;
-    }
-    let mut neighbour = board.claim(Duration::ZERO);
-    assert!(neighbour.renew(Urgency::FirstSummary));
-
-    // The plant's clock stands still, so this input stays new.
-    plant.load = (0..4).map(|it| (it, 2.2)).collect();
-    plant.forecast(-1);
-    let began = Instant::now();
-    while given(&plant, 0) != 1.2 || began.elapsed() < course::PATIENCE {
-        assert!(began.elapsed() < Duration::from_mins(1));
-        plant.rig.station.steer();
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    assert!((1..4).all(|period| given(&plant, period) == 0.0));
-    assert!(neighbour.renew(Urgency::FirstSummary));
-
-    plant.go_to(0, -5.9);
-    assert_eq!([0, 1, 2, 3].map(|it| given(&plant, it)), [1.2; 4]);
 }

@@ -81,7 +81,7 @@ async fn what_a_limit_clips_from_a_chargers_plan_stays_owed() {
     );
     rig.put("profiles.csv", &forecast([0.0, 1.0, 1.0, 1.0]));
     rig.fall_back(0, 0.5).await.unwrap();
-    let case = rig.station.study(&setting(1)).study.unwrap().day;
+    let case = rig.study(&setting(1)).study.unwrap().day;
     assert!((case.conditions.stores["vans"] + 0.1).abs() < 1e-6);
 }
 
@@ -97,8 +97,7 @@ async fn a_fallback_that_no_dispatch_can_carry_says_how_far_short_it_is() {
     );
     let rejection = plant
         .rig
-        .station
-        .verify(&plant.registry, &delivery, None)
+        .drive(plant.rig.station.verify(&plant.registry, &delivery, None))
         .await
         .err();
     let detail = rejection.unwrap().verification.detail;

@@ -7,29 +7,38 @@ mod failed;
 mod following;
 mod in_force;
 mod live;
+mod machine;
 mod margins;
+mod networks;
 mod plant;
 mod proofs;
 mod random;
 mod readings;
 mod remembered;
 mod restarts;
+mod searches;
 mod unknown;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use futures::FutureExt;
 use grid::{AreaFiles, PERIOD};
+use jiff::Timestamp;
 use ledger::{Verdict, Verification};
 use protocol::{Connection, Credentials};
-use summary::{Basis, Costs, Digest, FallbackReason, Header, Part, Quality, Schedule};
+use summary::{Basis, Costs, Delivery, Digest, FallbackReason, Header, Part, Quality, Schedule};
 use tempfile::TempDir;
+use tokio::sync::oneshot;
 
-use super::guard::Job;
+use machine::{Machine, Process};
+
+use super::state::PATIENCE;
 use super::*;
 use crate::Alarm;
+use crate::agent::{Input, Pass, Proof, Site};
+use crate::turns::Urgency;
 
 const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
 mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.5 0 0 0 1 1 0 20 1 1.1 0.9];
@@ -70,13 +79,13 @@ fn setting(later: i32) -> Setting {
         reported: None,
         saved: None,
         incarnation: 1,
-        has_alarm: false,
     }
 }
 
 struct Rig {
     folder: TempDir,
-    station: Arc<Station>,
+    machine: Machine,
+    process: Process,
 }
 
 impl Rig {
@@ -97,8 +106,19 @@ impl Rig {
         };
         let mut config = Config::new(folder.path().into(), folder.path().join("state"), registry);
         config.archive = Some(folder.path().join("archive"));
-        let station = Station::open("a", &config).unwrap();
-        Self { folder, station }
+        let time = Arc::new((Timestamp::now(), Default::default()).into());
+        let machine = Machine {
+            time,
+            paused: Arc::default(),
+        };
+        let process = machine.start(&config);
+        let rig = Self {
+            folder,
+            machine,
+            process,
+        };
+        rig.reach();
+        rig
     }
 
     fn with_readings() -> Self {
@@ -123,62 +143,34 @@ impl Rig {
         let draft = self.folder.path().join("draft");
         fs::write(&draft, text).unwrap();
         fs::rename(draft, self.folder.path().join(name)).unwrap();
-        self.station.inbox.scan();
+        self.inbox.scan();
     }
 
     fn digest(&self) -> Result<Digest, String> {
-        self.station.study(&setting(0)).study.map(|it| it.digest)
+        self.study(&setting(0)).study.map(|it| it.digest)
     }
 
     fn read(&self, name: &str) -> String {
         fs::read_to_string(self.folder.path().join(name)).unwrap()
     }
 
+    /// Without what these small files leave open.
     fn status(&self) -> Status {
-        self.station.status.borrow().clone()
+        let mut status = self.station.status.borrow().clone();
+        status
+            .warnings
+            .retain(|_, text| !text.contains("may be generous"));
+        status
     }
 
     fn restart(&mut self) {
-        self.station.inbox.sync().ok();
-        self.station = Station::open("a", &self.station.config).unwrap();
+        self.inbox.sync().ok();
+        self.restart_with(&self.station.config.clone());
     }
 
-    /// What the guard of the outputs does after each change.
-    fn guard(&self) -> Option<Alarm> {
-        let station = &self.station;
-        let is_busy = || {
-            lock(&station.steering)
-                .courses
-                .iter()
-                .any(|it| it.is_searching())
-        };
-        // What one look books, the next takes in.
-        let (mut calm, mut changes) = (0, 0);
-        while calm < 2 {
-            let before = lock(&station.followed).standing.clone();
-            station.steer();
-            changes += usize::from(lock(&station.followed).standing != before);
-            assert!(changes < 10, "the outputs keep changing with no new input");
-            calm = if is_busy() { 0 } else { calm + 1 };
-            std::thread::sleep(Duration::from_millis(u64::from(calm == 0)));
-        }
-        for job in [
-            Job::Day,
-            Job::Book,
-            Job::Record,
-            Job::Readings,
-            Job::Quota,
-            Job::Rows,
-        ] {
-            if station.jobs.due[job as usize]
-                .notified()
-                .now_or_never()
-                .is_some()
-            {
-                station.attempt(job);
-            }
-        }
-        self.status().alarm
+    fn restart_with(&mut self, config: &Config) {
+        self.process = self.machine.start(config);
+        self.reach();
     }
 
     /// Each device's active power in each period that `file` of the outputs has.
@@ -204,7 +196,7 @@ impl Rig {
         let delivery = delivery(0, basis, setpoints);
         let passed = station.verify(&now, &delivery, Some(proof.private.clone()));
         let pass = Pass::Checked(passed.await.unwrap());
-        station.follow(1, &now, Some(pass)).await;
+        self.drive(station.follow(1, &now, Some(pass))).await;
         assert_eq!(self.guard(), None);
         proof
     }
@@ -218,7 +210,8 @@ impl Rig {
             Err(rejection) => (None, Err(rejection.verification)),
         };
         let cycle = delivery.header.cycle;
-        self.station.follow(cycle, &setting(later), pass).await;
+        self.drive(self.station.follow(cycle, &setting(later), pass))
+            .await;
         self.guard();
         result
     }
@@ -257,7 +250,7 @@ fn only_input_that_changes_the_periods_changes_the_study() {
     rig.put("meter.csv", &METER.replace("-1.5", "-1.4"));
     rig.put("charge.csv", "time,id\n");
     assert_eq!(rig.digest(), Ok(first));
-    assert!(rig.station.inbox.snapshot().refused["charge.csv"].contains("mwh"));
+    assert!(rig.inbox.snapshot().refused["charge.csv"].contains("mwh"));
 
     rig.put("outages.csv", "id\nfarm");
     assert_ne!(rig.digest().unwrap(), first);

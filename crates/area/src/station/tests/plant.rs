@@ -20,9 +20,6 @@ const ROWS: i32 = 30;
 
 pub struct Plant {
     pub rig: Rig,
-    pub clock: Arc<Mutex<Timestamp>>,
-    /// How far the area's machine is ahead of that.
-    pub clock_error: Arc<Mutex<SignedDuration>>,
     /// What batteries `a` and `b` really hold.
     pub mwh: [f64; 2],
     /// The most by which the outputs have taken either past empty or full.
@@ -49,8 +46,7 @@ impl Plant {
     pub fn new(mwh: [f64; 2], errors: [f64; 2]) -> Self {
         let mut plant = Self {
             rig: Rig::new(),
-            clock: Arc::new(at(0, -6.0).into()),
-            clock_error: Arc::default(),
+
             mwh,
             overrun: 0.0,
             load: BTreeMap::new(),
@@ -64,6 +60,7 @@ impl Plant {
                 ..setting(0)
             },
         };
+        lock(&plant.rig.machine.time).0 = at(0, -6.0);
         let devices = format!(
             "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,efficiency,profile,limit_profile
             mill,2,load,1,0,,,,,mill,
@@ -81,8 +78,18 @@ impl Plant {
         );
         plant.read();
         // Otherwise the start may find the rig's own farm saved, and take this one for a restatement.
-        plant.rig.station.inbox.sync().unwrap();
-        plant.restart();
+        plant.rig.inbox.sync().unwrap();
+        // No file is delivered again only to keep it young.
+        let mut config = plant.rig.station.config.clone();
+        let [forecast_s, meter_s, charge_s] = [u64::MAX; 3];
+        config.max_age = crate::MaxAge {
+            forecast_s,
+            meter_s,
+            charge_s,
+        };
+        plant.start_with(&config);
+        plant.study();
+        plant.rig.guard();
         plant
     }
 
@@ -101,13 +108,25 @@ impl Plant {
     }
 
     pub fn start_with(&mut self, config: &Config) {
-        let (clock, error) = (self.clock.clone(), self.clock_error.clone());
-        let (steady, booted) = (clock.clone(), at(-1000, 0.0));
-        let machine = Clock::with_uptime(
-            move || *lock(&clock) + *lock(&error),
-            move || lock(&steady).duration_since(booted).unsigned_abs(),
-        );
-        self.rig.station = Station::with_clock("a", config, machine).unwrap();
+        self.rig.process = self.rig.machine.start(config);
+    }
+
+    pub fn set_clock_ahead(&self, minutes: f64) {
+        lock(&self.rig.machine.time).1 = SignedDuration::from_secs_f64(60.0 * minutes);
+    }
+
+    /// Lets the area and the plant run for a moment.
+    pub fn wait(&mut self, time: Duration) -> Option<Alarm> {
+        self.rig.guard();
+        self.run_unwatched(self.now() + time);
+        self.rig.guard()
+    }
+
+    /// Whether a period has outputs that follow its schedule.
+    pub fn is_scheduled(&self, period: i32) -> bool {
+        self.orders(period)
+            .values()
+            .any(|it| it.get("unscheduled") != Some(&1.0))
     }
 
     /// Starts it with tie `k` on branch 2. It has never switched, and `b` is the neighbour.
@@ -115,9 +134,9 @@ impl Plant {
         let mut config = self.rig.station.config.clone();
         config.ties = vec![crate::Tie {
             tie: "k".into(),
-            branch: 2,
+            branch: 2.into(),
         }];
-        self.rig.station.inbox.sync().unwrap();
+        self.rig.inbox.sync().unwrap();
         self.start_with(&config);
         self.registry.feeders = [("k".into(), "a".into())].into();
         let tie = ledger::Tie {
@@ -150,7 +169,7 @@ impl Plant {
     }
 
     pub fn now(&self) -> Timestamp {
-        *lock(&self.clock)
+        lock(&self.rig.machine.time).0
     }
 
     pub fn period(&self) -> i32 {
@@ -262,7 +281,7 @@ impl Plant {
                 .zip(self.mwh)
                 .map(|(wanted, it)| (wanted - it).abs());
             self.overrun = overruns.fold(self.overrun, f64::max);
-            *lock(&self.clock) = next;
+            lock(&self.rig.machine.time).0 = next;
         }
     }
 
@@ -304,8 +323,7 @@ impl Plant {
 
     /// The open cycle's day.
     pub fn study(&self) -> Case {
-        self.rig.station.note_ties(&self.registry);
-        self.rig.station.study(&self.registry).study.unwrap().day
+        self.rig.study(&self.registry).study.unwrap().day
     }
 
     /// What the area takes a battery to hold when the open cycle starts.
@@ -377,11 +395,14 @@ impl Plant {
             start,
             ..self.registry.clone()
         };
-        let outcome = station.verify(&setting, &delivery, private).await;
+        let outcome = self
+            .rig
+            .drive(station.verify(&setting, &delivery, private))
+            .await;
         let verdict =
             (outcome.as_ref().err()).map_or(Verdict::Passed, |it| it.verification.verdict);
-        station
-            .follow(cycle, &setting, outcome.ok().map(Pass::Checked))
+        self.rig
+            .drive(station.follow(cycle, &setting, outcome.ok().map(Pass::Checked)))
             .await;
         self.registry.reported = Some((cycle, start));
         self.rig.guard();

@@ -62,7 +62,7 @@ async fn pages_stay_only_while_a_saved_proof_or_the_process_needs_them() {
     let saved = rig.prove().await;
     let users = rig.station.solver.pages.join("pages-of-mine.txt");
     fs::write(&users, "").unwrap();
-    disk::replace(&rig.station.state, "proofs/1", &saved.private).unwrap();
+    disk::replace(&*rig.station.around.disk, "proofs/1", &saved.private).unwrap();
     for tenths in 1..9 {
         rig.put("profiles.csv", &forecast([f64::from(tenths) / 10.0; 20]));
         rig.prove().await;

@@ -36,6 +36,8 @@ struct Run {
     open: i32,
     /// The periods that passed, since the state was last wiped.
     passed: Vec<i32>,
+    /// Whether the area has been down or wiped since the last reading.
+    has_gap: bool,
 }
 
 impl Run {
@@ -59,6 +61,7 @@ impl Run {
             waiting: None,
             open: 0,
             passed: Vec::new(),
+            has_gap: false,
         }
     }
 
@@ -86,10 +89,14 @@ impl Run {
                 plant.forecast(plant.period() - 1);
                 return false;
             }
-            8..14 => plant.read(),
+            8..14 => {
+                plant.read();
+                self.has_gap = false;
+            }
             14..16 if self.kind != Kind::Narrow => {
                 plant.mwh[random.random_range(0..2)] *= f64::from(random.random_range(0..2)) * 0.8;
                 plant.read();
+                self.has_gap = false;
                 return false;
             }
             16..20 => plant.forecast(self.open),
@@ -99,10 +106,12 @@ impl Run {
                 plant.lose_state();
                 plant.restart();
                 self.passed.clear();
+                self.has_gap = true;
                 return false;
             }
             _ if self.kind == Kind::Plain => {}
             27..29 => {
+                self.has_gap = true;
                 let down = SignedDuration::from_secs(random.random_range(0..480));
                 plant.run_unwatched((plant.now() + down).min(at(self.open, 0.0)));
                 plant.restart();
@@ -121,16 +130,9 @@ impl Run {
         true
     }
 
-    /// The status has one alarm. A failed period's counts only if it stands before this one's own.
     fn is_alarmed(&self, period: i32) -> bool {
-        let Some(alarm) = self.plant.rig.status().alarm else {
-            return false;
-        };
-        let steering = lock(&self.plant.rig.station.steering);
-        let course = |start| steering.courses.iter().find(|it| it.orders.start == start);
-        let own = course(at(period, 0.0)).and_then(|it| it.aim.as_ref()?.shortfall.as_ref());
-        let duty = course(alarm.period).and_then(|it| it.orders.duty());
-        own.is_some() || duty.is_none_or(|it| it == Duty::Follow)
+        let status = self.plant.rig.status();
+        (status.alarm.iter().chain(&status.later_alarms)).any(|it| it.period == at(period, 0.0))
     }
 
     fn check(&self, tally: &mut Tally) -> Result<(), String> {
@@ -170,7 +172,7 @@ impl Run {
                 tally.charges_known += 1;
                 let spread = plant.study().conditions.spreads.get(id).copied();
                 let [less, more] = spread
-                    .filter(|_| self.kind == Kind::Narrow)
+                    .filter(|_| self.kind == Kind::Narrow || self.has_gap)
                     .unwrap_or_default();
                 ensure(
                     (believed - less - 1e-4..believed + more + 1e-4).contains(&mwh),

@@ -70,7 +70,7 @@ async fn one_battery_with_a_bad_reading_stays_idle_and_the_rest_are_certified() 
             "charge.csv",
             &format!("{CHARGE}\n2027-06-01T11:55:00Z,barn,1"),
         );
-        let case = rig.station.study(&setting(0)).study.unwrap().day;
+        let case = rig.study(&setting(0)).study.unwrap().day;
         assert!(case.idle.is_empty() && rig.status().warnings.is_empty());
     }
 }
@@ -78,21 +78,21 @@ async fn one_battery_with_a_bad_reading_stays_idle_and_the_rest_are_certified() 
 #[test]
 fn a_gauge_just_past_full_is_full_and_a_file_in_kwh_is_refused() {
     let rig = larger("2027-06-01T11:55:00Z,barn,2.01");
-    let case = rig.station.study(&setting(0)).study.unwrap().day;
+    let case = rig.study(&setting(0)).study.unwrap().day;
     assert_eq!(case.conditions.stores["barn"], 2.0);
     assert!(rig.status().warnings["charge.csv"].contains("barn is taken to hold 2"));
     rig.put(
         "charge.csv",
         &format!("{CHARGE}e3\n2027-06-01T11:55:00Z,barn,900"),
     );
-    assert!(rig.station.inbox.snapshot().refused["charge.csv"].contains("outside its range"));
+    assert!(rig.inbox.snapshot().refused["charge.csv"].contains("outside its range"));
 }
 
 #[tokio::test]
 async fn the_reading_that_was_expected_changes_nothing() {
     let rig = Rig::with_readings();
     rig.pass(-2.0).await;
-    let digest = || rig.station.study(&setting(1)).study.unwrap().digest;
+    let digest = || rig.study(&setting(1)).study.unwrap().digest;
     let (before, told) = (digest(), rig.read("state/outputs/devices.csv"));
     let mwh = 1.2 - rig.told("now.csv", "shed")[0] / 4.0;
     rig.put(
@@ -114,7 +114,7 @@ async fn a_reading_that_the_proof_covers_needs_no_new_summary() {
         periods: 24,
         ..setting(0)
     };
-    let study = || rig.station.study(&setting).study.unwrap();
+    let study = || rig.study(&setting).study.unwrap();
     let first = study();
     rig.station.summarise(&first.day, None).await.unwrap();
     for (mwh, is_covered) in [("1.199", true), ("1.201", true), ("0.6", false)] {
@@ -129,13 +129,7 @@ fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
     let metered = |rows: &str| {
         rig.put("meter.csv", &format!("time,p_mw,q_mvar\n{rows}"));
         let fallback = rig.station.metered(&setting(0)).map(|it| it.base[0]);
-        let refused = rig
-            .station
-            .inbox
-            .snapshot()
-            .refused
-            .get("meter.csv")
-            .cloned();
+        let refused = rig.inbox.snapshot().refused.get("meter.csv").cloned();
         (fallback, refused.unwrap_or_default())
     };
     let wrong = [
@@ -172,7 +166,7 @@ async fn a_certificate_that_is_near_its_end_is_warned_of() {
     for (days, is_near) in [(90, false), (20, true)] {
         let request = pki::request(keys, &identity).unwrap();
         pki::accept(keys, &authority.sign(&request, &identity, days).unwrap()).unwrap();
-        let station = Station::open("a", &config).unwrap();
+        let station = rig.machine.start(&config).station;
         _ = futures::poll!(std::pin::pin!(station.watch_certificate()));
         assert_eq!(
             station.status.borrow().warnings.contains_key("certificate"),
@@ -197,10 +191,10 @@ fn two_bad_files_do_not_take_a_good_one_with_them() {
     for (name, _) in files {
         fs::rename(aside.path().join(name), folder.join(name)).unwrap();
     }
-    rig.station.inbox.scan();
+    rig.inbox.scan();
     assert_ne!(rig.digest().unwrap(), before);
     for _ in 0..2 {
-        let refused = rig.station.inbox.snapshot().refused.clone();
+        let refused = rig.inbox.snapshot().refused.clone();
         assert_eq!(Vec::from_iter(refused.keys()), ["charge.csv", "meter.csv"]);
         assert!(refused.iter().all(|(name, cause)| cause.starts_with(name)));
         rig.restart();
@@ -209,20 +203,18 @@ fn two_bad_files_do_not_take_a_good_one_with_them() {
 
 #[test]
 fn a_file_stamped_in_the_future_ages_from_its_arrival() {
-    let rig = Rig::with_readings();
+    let mut rig = Rig::with_readings();
     let meter = fs::File::open(rig.folder.path().join("meter.csv")).unwrap();
     let ahead = SystemTime::now() + Duration::from_mins(20);
     meter.set_modified(ahead).unwrap();
     let mut config = rig.station.config.clone();
     config.max_age.meter_s = 1;
     std::thread::sleep(Duration::from_millis(1100));
-    let study = Station::open("a", &config)
-        .unwrap()
-        .study(&setting(0))
-        .study;
+    rig.restart_with(&config);
+    let study = rig.study(&setting(0)).study;
     assert!(study.err().unwrap().contains("meter.csv is older"));
     rig.put("charge.csv", CHARGE);
-    assert!(rig.station.inbox.snapshot().files["meter.csv"].delivered <= SystemTime::now());
+    assert!(rig.inbox.snapshot().files["meter.csv"].delivered <= SystemTime::now());
 }
 
 #[test]
@@ -233,7 +225,7 @@ fn a_charger_that_is_past_its_leeway_or_badly_read_gets_none() {
         "noon,vans,0",
     ] {
         let rig = larger(&format!("2027-06-01T11:55:00Z,barn,1\n{row}"));
-        let case = rig.station.study(&setting(0)).study.unwrap().day;
+        let case = rig.study(&setting(0)).study.unwrap().day;
         // Its plan draws 0.05 MWh in a period.
         let vans = case.day.stores.last().unwrap();
         let least = (vans.energy_min[0] - vans.energy) * case.day.network.base_mva;
@@ -253,7 +245,7 @@ async fn an_end_charge_leaves_room_for_a_gauges_noise() {
         periods: 16,
         ..setting(0)
     };
-    let study = || rig.station.study(&setting).study.unwrap();
+    let study = || rig.study(&setting).study.unwrap();
     let first = study();
     rig.station.summarise(&first.day, None).await.unwrap();
     rig.put("charge.csv", &CHARGE.replace("1.2", "1.197"));
@@ -267,7 +259,7 @@ async fn a_later_forecast_and_a_slight_reading_withdraw_nothing_during_a_run_or_
         periods: 16,
         ..setting(0)
     };
-    let study = || rig.station.study(&setting).study.unwrap();
+    let study = || rig.study(&setting).study.unwrap();
     let first = study();
     let mut run = std::pin::pin!(rig.station.summarise(&first.day, None));
     let held_up = rig.station.solver.hold_up();
@@ -289,7 +281,7 @@ fn a_battery_that_reads_below_its_least_charge_holds_just_that() {
     let rig = Rig::with_readings();
     let devices = "id,bus,kind,p_mw,e_mwh,soc,e_min_mwh\nshed,2,battery,1,2,0.9,1.5";
     rig.put("devices.csv", devices);
-    let case = rig.station.study(&setting(0)).study.unwrap().day;
+    let case = rig.study(&setting(0)).study.unwrap().day;
     assert_eq!(case.conditions.stores["shed"], 1.2);
 }
 
@@ -298,7 +290,7 @@ fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
     let rig = Rig::with_readings();
     for (text, is_refused) in [("Outages\nid\nshed", false), ("farm\nid\nshed", true)] {
         rig.put("outages.csv", text);
-        let refused = &rig.station.inbox.snapshot().refused;
+        let refused = &rig.inbox.snapshot().refused;
         assert_eq!(refused.contains_key("outages.csv"), is_refused, "{text}");
     }
 }
@@ -307,7 +299,7 @@ fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
 async fn summaries_count_against_the_quota_and_wait_when_little_is_left() {
     let rig = Rig::with_readings();
     let (case, ration) = (
-        rig.station.study(&setting(0)).study.unwrap().day,
+        rig.study(&setting(0)).study.unwrap().day,
         &rig.station.solver.ration,
     );
     let must_wait = || lock(ration).wait(start(), None) > Duration::from_mins(1);
@@ -330,7 +322,7 @@ async fn a_restart_remembers_how_much_of_the_quota_is_used() {
     lock(&rig.station.solver.ration).note(start(), ledger::MAX_BYTES_PER_CYCLE);
     lock(&rig.station.solver.ration).note(start(), 0);
     for _ in 0..2 {
-        let case = rig.station.study(&setting(0)).study.unwrap().day;
+        let case = rig.study(&setting(0)).study.unwrap().day;
         rig.station.summarise(&case, None).await.unwrap();
         assert!(lock(&rig.station.solver.ration).wait(start(), None) > Duration::from_mins(1));
         rig.guard();

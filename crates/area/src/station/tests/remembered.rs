@@ -1,8 +1,6 @@
 //! What earlier inputs said, once later ones no longer say it.
 
-use jiff::SignedDuration;
-
-use super::live::draining;
+use super::live::{draining, given};
 use super::plant::{Plant, at};
 use super::*;
 
@@ -20,13 +18,13 @@ impl Plant {
 
     /// The inputs reach the disk, and nothing else does.
     fn kill_and_restart(&mut self) {
-        self.rig.station.inbox.sync().unwrap();
+        self.rig.inbox.sync().unwrap();
         self.restart();
     }
 }
 
 #[tokio::test]
-async fn a_kill_just_after_a_load_is_restated_revives_no_row() {
+async fn a_kill_just_after_a_load_is_restated_keeps_the_megawatts_of_its_row() {
     for is_forecast_first in [true, false] {
         let mut plant = draining([1.0; 2]).await;
         plant.go_to(0, 1.0);
@@ -39,8 +37,9 @@ async fn a_kill_just_after_a_load_is_restated_revives_no_row() {
         plant.kill_and_restart();
         plant.forecast(1);
         let alarm = plant.rig.guard();
-        assert!(
-            alarm.is_some_and(|it| it.limit.contains("no row")) && plant.orders(0).is_empty(),
+        assert_eq!(
+            (alarm, given(&plant, 0)),
+            (None, 1.0),
             "{is_forecast_first}"
         );
     }
@@ -90,31 +89,34 @@ fn a_charger_whose_reading_is_gone_does_not_count_as_never_read() {
         let text = format!("time,id,mwh\n{},vans,-0.25", plant.now());
         plant.rig.put("charge.csv", &text);
         plant.rig.guard();
-        plant.rig.station.inbox.sync().unwrap();
+        plant.rig.inbox.sync().unwrap();
         if cause == "clock set" {
-            *lock(&plant.clock_error) = SignedDuration::from_secs(30);
+            plant.set_clock_ahead(0.5);
             plant.start();
         }
         plant.read();
         plant.rig.guard();
-        plant.rig.station.inbox.sync().unwrap();
+        plant.rig.inbox.sync().unwrap();
         match cause {
             "taken out" => {
                 plant.edit_devices(VANS, "");
                 plant.add_device(VANS);
             }
-            "damage" => fs::write(plant.rig.folder.path().join("state/readings"), [0]).unwrap(),
-            _ => *lock(&plant.clock_error) = SignedDuration::ZERO,
+            "damage" => fs::write(plant.rig.folder.path().join("state/journal"), [0]).unwrap(),
+            _ => plant.set_clock_ahead(0.0),
         }
         for _ in 0..2 {
             plant.rig.guard();
-            plant.rig.station.inbox.sync().unwrap();
+            plant.rig.inbox.sync().unwrap();
             plant.start();
-            plant.rig.station.correct_clock(SignedDuration::ZERO);
+            plant.rig.compare_clocks();
             plant.study();
             let warning = plant.rig.status().warnings.remove("charge.csv");
             assert!(
-                warning.is_some_and(|it| it.contains("vans keeps to its plan")),
+                match cause {
+                    "clock set" => plant.believed("vans") == Some(-0.25),
+                    _ => warning.is_some_and(|it| it.contains("vans keeps to its plan")),
+                },
                 "{cause}"
             );
         }
@@ -127,7 +129,7 @@ fn a_row_that_came_in_the_future_stays_wrong_whatever_comes_between() {
     let wrong = row(5.0, "1.9");
     for between in [String::new(), row(-4.0, ""), row(-4.0, "1"), row(6.0, "1")] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-        plant.rig.station.correct_clock(SignedDuration::ZERO);
+        plant.rig.compare_clocks();
         for (minute, row) in [(-5.0, &wrong), (-4.0, &between), (7.0, &wrong)] {
             plant.go_to(0, minute);
             let text = format!("time,id,mwh\n{},b,1\n{row}", plant.now());
@@ -146,11 +148,11 @@ async fn a_dropped_row_is_not_applied_to_anything_that_has_been_restated() {
     const MILL: &str = "mill,2,load,1,0,,,,,mill,";
     // The edits, and whether the running period's row is lost.
     let cases: [(&[_], _); 5] = [
-        (&[("solar,1,", "solar,2,")], true),
+        (&[("solar,1,", "solar,2,")], false),
         (&[(",mill,", ",sun,")], true),
         (
             &[(MILL, ""), ("farm,", "mill,2,load,0.5,0,,,,,mill,\nfarm,")],
-            true,
+            false,
         ),
         (&[("solar,1,0.3", "solar,1,0.2")], false),
         (&[("farm,", "shop,2,load,0.01,0,,,,,mill,\nfarm,")], false),
@@ -163,6 +165,10 @@ async fn a_dropped_row_is_not_applied_to_anything_that_has_been_restated() {
             plant.edit_devices(from, to);
         }
         let alarm = plant.rig.guard();
+        assert!(
+            is_lost || (1.0..=1.03).contains(&given(&plant, 0)),
+            "{edits:?}"
+        );
         let lacks_row = alarm.is_some_and(|it| it.limit.contains("no row"));
         assert_eq!(
             [lacks_row, plant.orders(0).is_empty()],
@@ -176,13 +182,16 @@ async fn a_dropped_row_is_not_applied_to_anything_that_has_been_restated() {
 fn upgraded_after(last: i32) -> Plant {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     plant.add_device("vans,2,charger,0.4,,,0.25,,,,");
+    plant.run_unwatched(at(0, 0.0));
     let lag = |period| (at(period, 0.0), BTreeMap::from([("vans", -0.1)]));
     let format = disk::Format {
         name: "followed periods",
         version: 1,
     };
     let record = BTreeMap::from([last - 1, last].map(lag));
-    (format.save(&plant.rig.station.state, "followed", &record)).unwrap();
+    let disk = &*plant.rig.station.around.disk;
+    format.save(disk, "followed", &record).unwrap();
+    disk.remove("journal").unwrap();
     plant.kill_and_restart();
     plant
 }
@@ -191,15 +200,44 @@ fn upgraded_after(last: i32) -> Plant {
 fn a_chargers_lag_in_the_first_releases_record_counts() {
     let mut plant = upgraded_after(-2);
     assert_eq!(plant.believed("vans"), Some(-0.2));
-    assert!(plant.rig.station.attempt(Job::Book));
+    plant.rig.guard();
     plant.kill_and_restart();
     assert_eq!(plant.believed("vans"), Some(-0.2));
 }
 
-/// A known issue: `journal/bugs/upgrade-forgives-charger.md`.
 #[test]
-#[should_panic(expected = "its lag is overlooked")]
-fn a_chargers_lag_is_overlooked_in_the_cycle_that_the_first_release_left_open() {
-    let believed = upgraded_after(-1).believed("vans");
-    assert_eq!(believed, Some(-0.2), "its lag is overlooked");
+fn it_counts_in_the_cycle_that_the_first_release_left_open_too() {
+    assert_eq!(upgraded_after(-1).believed("vans"), Some(-0.2));
+}
+
+#[tokio::test]
+async fn a_period_whose_row_is_dropped_keeps_its_outputs_whatever_is_rerated() {
+    // With whether they are safe if the device has really changed.
+    for (from, to, is_safe) in [
+        ("solar,1,", "solar,1.01,", true),
+        ("solar,1,", "solar,4,", true),
+        ("load,1,", "load,1.01,", true),
+        ("load,1,", "load,1.5,", false),
+    ] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        (plant.load, plant.sun) = ([(0, 3.0)].into(), [(0, 0.5)].into());
+        plant.forecast(-1);
+        let schedule = plant.summary(1.5).await;
+        assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+        plant.go_to(0, 2.0);
+        plant.forecast(1);
+        plant.edit_devices(from, to);
+        assert_eq!(
+            [plant.rig.guard().is_none(), plant.is_scheduled(0)],
+            [is_safe; 2],
+            "{to}"
+        );
+        // Nor does a later search count on sun that the old row didn't have.
+        plant.rig.put("outages.csv", "id\na");
+        plant.rig.guard();
+        assert!(
+            !plant.orders(0).is_empty() && plant.loading(0, false) < 0.8,
+            "{to}"
+        );
+    }
 }

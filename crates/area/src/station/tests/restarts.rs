@@ -1,6 +1,7 @@
 //! A restart moves no outputs that are still right.
 
 use super::plant::Plant;
+use super::record::gain;
 use super::*;
 
 /// The batteries hold period 0's exchange. The sun then comes out, which leaves them right, though a
@@ -51,7 +52,7 @@ async fn they_come_back_after_a_start_that_was_slow_to_reach_the_registry() {
     plant.go_to(0, 9.0);
     let before = plant.orders(0);
     plant.start();
-    tokio::time::sleep(course::PATIENCE).await;
+    plant.wait(PATIENCE);
     assert!(plant.rig.guard().is_some() && plant.orders(0).is_empty());
     plant.study();
     assert_eq!((plant.rig.guard(), plant.orders(0)), (None, before));

@@ -2,43 +2,31 @@
 
 use ledger::Spell;
 
-use super::live::{assert_knows, draining};
+use super::live::{assert_bounds, assert_knows, draining};
 use super::plant::{Plant, at};
 use super::*;
 
 #[tokio::test]
-async fn a_lost_or_old_record_leaves_the_charge_unknown_until_the_next_reading() {
+async fn a_lost_or_old_record_leaves_the_charge_unsure_until_the_next_reading() {
     for is_wiped in [true, false] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
         plant.pass_fallback(1.0).await;
         let state = plant.rig.folder.path().join("state");
-        let old = fs::read(state.join("followed")).unwrap();
+        let old = fs::read(state.join("journal")).unwrap();
         plant.go_to(0, 10.0);
         plant.pass_fallback(0.0).await;
         plant.go_to(1, 5.0);
         match is_wiped {
             true => plant.lose_state(),
-            false => fs::write(state.join("followed"), old).unwrap(),
+            false => fs::write(state.join("journal"), old).unwrap(),
         }
         plant.restart();
-        assert_eq!(plant.believed("a"), None);
+        assert_bounds(&plant);
         plant.read();
         plant.rig.guard();
         assert_knows(&plant);
+        assert!(plant.study().conditions.spreads.is_empty());
     }
-}
-
-#[tokio::test]
-async fn a_state_that_is_put_back_within_a_period_is_not_believed() {
-    let mut plant = draining([1.0; 2]).await;
-    let record = plant.rig.folder.path().join("state/followed");
-    plant.go_to(0, 5.0);
-    std::thread::sleep(Duration::from_millis(1100));
-    fs::copy(&record, record.with_extension("old")).unwrap();
-    fs::rename(record.with_extension("old"), &record).unwrap();
-    plant.restart();
-    let can_tell = record.metadata().unwrap().created().is_ok();
-    assert_eq!(plant.believed("a").is_none(), can_tell);
 }
 
 #[tokio::test]
@@ -73,22 +61,6 @@ async fn a_restart_does_not_bring_a_late_retry_into_force() {
 }
 
 #[tokio::test]
-async fn a_state_that_lacks_the_last_summarys_proof_has_been_rolled_back() {
-    for has_proof in [true, false] {
-        let mut plant = draining([1.0; 2]).await;
-        let summary = Digest::of(b"");
-        plant.registry.saved = Some((2, summary));
-        if has_proof {
-            let state = &plant.rig.station.state;
-            disk::replace(state, &proof_path(2, summary), b"").unwrap();
-        }
-        plant.go_to(0, 5.0);
-        plant.restart();
-        assert_eq!(plant.believed("a").is_some(), has_proof);
-    }
-}
-
-#[tokio::test]
 async fn a_slow_time_of_modification_puts_no_reading_in_the_future() {
     let plant = Plant::new([1.0; 2], [0.0; 2]);
     let draft = plant.rig.folder.path().join("slow");
@@ -96,7 +68,7 @@ async fn a_slow_time_of_modification_puts_no_reading_in_the_future() {
     let slow = SystemTime::now() - Duration::from_mins(5);
     fs::File::open(&draft).unwrap().set_modified(slow).unwrap();
     fs::rename(&draft, draft.with_file_name("charge.csv")).unwrap();
-    plant.rig.station.inbox.scan();
+    plant.rig.inbox.scan();
     assert_eq!(plant.believed("a"), Some(0.5));
 }
 
@@ -171,19 +143,6 @@ async fn a_charger_falls_behind_by_what_is_clipped_while_it_has_no_outputs() {
 }
 
 #[tokio::test]
-async fn a_record_that_could_not_be_kept_up_is_not_believed() {
-    let mut plant = draining([1.0; 2]).await;
-    fs::create_dir(plant.rig.folder.path().join("state/followed.draft")).unwrap();
-    for (minute, outages) in [(2.0, "id\nmisspelt"), (5.0, "id"), (6.0, "id")] {
-        plant.go_to(0, minute);
-        plant.rig.put("outages.csv", outages);
-        plant.rig.guard();
-    }
-    plant.restart();
-    assert_eq!(plant.believed("a"), None);
-}
-
-#[tokio::test]
 async fn a_charger_whose_state_is_unknown_keeps_to_its_plan() {
     for p_mw in [0.0, 1.9] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
@@ -194,6 +153,8 @@ async fn a_charger_whose_state_is_unknown_keeps_to_its_plan() {
         plant.pass_fallback(1.0).await;
         plant.go_to(0, 5.0);
         plant.lose_state();
+        // Nothing says for how long it has had results.
+        plant.registry.reported = Some((9, start()));
         plant.restart();
         let schedule = plant.summary(p_mw).await;
         assert_eq!(plant.receive(schedule).await, Verdict::Passed);
@@ -203,111 +164,116 @@ async fn a_charger_whose_state_is_unknown_keeps_to_its_plan() {
 }
 
 #[tokio::test]
-async fn a_state_that_was_rolled_back_recalls_no_dropped_row() {
-    let mut plant = draining([1.0; 2]).await;
-    plant.go_to(0, 1.0);
-    plant.forecast(1);
-    plant.rig.guard();
-    plant.registry.saved = Some((2, Digest::of(b"")));
-    plant.restart();
-    plant.read();
-    assert!(plant.rig.guard().unwrap().limit.contains("no row"));
-}
-
-#[tokio::test]
-async fn a_process_that_ran_elsewhere_since_leaves_the_charge_unknown() {
-    for starts in [1, 2] {
+async fn a_state_that_is_known_to_be_old_recalls_no_dropped_row() {
+    for sign in ["proof", "copy", "unsaved"] {
         let mut plant = draining([1.0; 2]).await;
-        plant.go_to(0, 5.0);
-        plant.registry.incarnation += starts;
+        plant.go_to(0, 1.0);
+        plant.forecast(1);
+        plant.rig.guard();
+        let journal = plant.rig.folder.path().join("state/journal");
+        match sign {
+            "proof" => plant.registry.saved = Some((2, Digest::of(b""))),
+            "copy" if journal.metadata().unwrap().created().is_err() => continue,
+            "copy" => {
+                // A file's time moves in steps of a few milliseconds.
+                std::thread::sleep(Duration::from_millis(20));
+                fs::copy(&journal, journal.with_extension("old")).unwrap();
+                fs::rename(journal.with_extension("old"), &journal).unwrap();
+            }
+            _ => {
+                fs::create_dir(journal.with_extension("draft")).unwrap();
+                plant.restart();
+            }
+        }
         plant.restart();
-        assert_eq!(plant.believed("a").is_some(), starts == 1);
+        plant.read();
+        assert!(
+            plant.rig.guard().unwrap().limit.contains("no row"),
+            "{sign}"
+        );
     }
 }
 
-#[tokio::test]
-async fn a_rollback_that_was_found_is_not_forgotten_at_the_next_start() {
-    let mut plant = draining([1.0; 2]).await;
-    plant.go_to(0, 5.0);
-    // With no outputs to write, nothing else is booked.
-    plant.rig.put("outages.csv", "id\nmisspelt");
-    plant.start();
-    plant.rig.station.steer();
-    std::thread::sleep(course::PATIENCE);
-    plant.rig.guard();
-    plant.registry.incarnation += 1;
-    plant.registry.saved = Some((2, Digest::of(b"")));
-    plant.rig.station.note_ties(&plant.registry);
-    plant.rig.guard();
-    plant.rig.put("outages.csv", "id");
-    plant.registry.incarnation += 1;
-    plant.registry.saved = None;
-    plant.restart();
-    assert_eq!(plant.believed("a"), None);
-}
-
-/// The outputs are withdrawn for five minutes, and no summary is saved. Then the record and the
-/// outputs may go back, in place, to a snapshot from before.
-async fn after_a_pause(is_rolled_back: bool, is_cut_off: bool) -> Plant {
+/// For five minutes the outputs are withdrawn, or give twice as much. Then the journal and the outputs go
+/// back, in place, to a snapshot from before. Nothing shows that, and it is just the same if a process on
+/// another machine wrote them meanwhile.
+async fn rolled_back(is_withdrawn: bool) -> Plant {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 1.0);
-    let names = ["followed", "outputs/now.csv"];
-    let files = names.map(|name| plant.rig.folder.path().join("state").join(name));
-    let outputs = fs::read(&files[1]).unwrap();
-    // A new file would be taken for a copy.
-    let aside = files[0].with_extension("snapshot");
-    fs::hard_link(&files[0], &aside).unwrap();
-    plant.rig.put("outages.csv", "id\nmisspelt");
-    plant.registry.has_alarm = plant.rig.guard().is_some() && !is_cut_off;
-    plant.run_unwatched(at(0, 6.0));
-    plant.rig.put("outages.csv", "id");
-    if is_rolled_back {
-        fs::rename(aside, &files[0]).unwrap();
-        fs::write(&files[1], outputs).unwrap();
+    let files =
+        ["journal", "outputs/now.csv"].map(|it| plant.rig.folder.path().join("state").join(it));
+    let snapshot = files.each_ref().map(|it| fs::read(it).unwrap());
+    for (outages, load) in [
+        (if is_withdrawn { "id\nmisspelt" } else { "id" }, 3.5),
+        ("id", 2.5),
+    ] {
+        plant.rig.put("outages.csv", outages);
+        plant.load.insert(0, load);
+        plant.forecast(-1);
+        plant.rig.guard();
+        plant.go_to(0, 6.0);
     }
-    plant.registry.incarnation += 1;
-    plant.restart();
+    for (file, bytes) in files.iter().zip(snapshot) {
+        fs::write(file, bytes).unwrap();
+    }
     plant
 }
 
 #[tokio::test]
-async fn an_alarm_that_only_the_registry_has_shows_a_rollback() {
-    assert_eq!(after_a_pause(true, false).await.believed("a"), None);
-    assert_knows(&after_a_pause(false, false).await);
-}
-
-/// A known issue: `journal/bugs/silent-rollback-keeps-account.md`.
-#[tokio::test]
-#[should_panic(expected = "it counts outputs that did not stand")]
-async fn a_rollback_over_changes_that_the_registry_never_heard_of_is_missed() {
-    let plant = after_a_pause(true, true).await;
-    let truth = plant.mwh_at(plant.registry.start)[0];
-    assert!(
-        plant
-            .believed("a")
-            .is_none_or(|it| (it - truth).abs() < 1e-5),
-        "it counts outputs that did not stand"
-    );
+async fn a_rollback_that_nothing_shows_leaves_the_truth_within_bounds_at_every_later_start() {
+    for (is_withdrawn, is_cut_off) in [(true, false), (false, false), (false, true)] {
+        let mut plant = rolled_back(is_withdrawn).await;
+        if is_cut_off {
+            plant.start();
+            plant.wait(PATIENCE);
+        }
+        for _ in 0..2 {
+            plant.registry.incarnation += 1;
+            plant.restart();
+            assert_bounds(&plant);
+            assert!(plant.believed("a").is_some() && plant.is_scheduled(0));
+        }
+        assert!(plant.rig.status().warnings["charge.csv"].contains("battery a offers less"));
+    }
 }
 
 #[tokio::test]
-async fn an_alarm_whose_end_the_registry_has_yet_to_hear_of_shows_no_rollback() {
+async fn a_quick_restart_costs_only_its_seconds_however_many_starts_the_registry_has_seen() {
     let mut plant = draining([1.0; 2]).await;
-    plant.go_to(0, 1.0);
-    plant.rig.put("outages.csv", "id\nmisspelt");
-    plant.registry.has_alarm = plant.rig.guard().is_some();
-    let saved = plant.rig.station.next_alarms(&BTreeMap::new()).await;
-    plant.rig.put("outages.csv", "id");
-    assert_eq!(plant.rig.guard(), None);
-    let ended = plant.rig.station.next_alarms(&saved).await;
-    plant.registry.incarnation += 1;
-    assert!(plant.rig.station.attempt(guard::Job::Book));
+    plant.go_to(0, 5.0);
+    let before = plant.orders(0);
+    plant.run_unwatched(at(0, 5.05));
+    plant.registry.incarnation += 3;
     plant.restart();
     assert_knows(&plant);
-    // Once it has heard, an alarm that it has is a new one.
-    let news = plant.rig.station.next_alarms(&ended);
-    assert!(futures::FutureExt::now_or_never(news).is_none());
-    assert!(!lock(&plant.rig.station.followed).has_alarm);
+    assert_eq!(plant.orders(0), before);
+    assert!(plant.study().conditions.spreads["a"].iter().sum::<f64>() < 0.0034);
+}
+
+#[tokio::test]
+async fn a_stop_costs_nothing_while_no_period_can_have_had_outputs() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(1, 0.0);
+    plant.run_unwatched(at(3, 0.0));
+    plant.registry.start = at(4, 0.0);
+    plant.restart();
+    assert_knows(&plant);
+    assert!(plant.study().conditions.spreads.is_empty());
+}
+
+#[tokio::test]
+async fn a_record_that_could_not_be_kept_up_vouches_for_nothing_since() {
+    let mut plant = draining([1.0; 2]).await;
+    fs::create_dir(plant.rig.folder.path().join("state/journal.draft")).unwrap();
+    plant.restart();
+    for (minute, outages) in [(2.0, "id\nmisspelt"), (5.0, "id"), (6.0, "id")] {
+        plant.go_to(0, minute);
+        plant.rig.put("outages.csv", outages);
+        plant.rig.guard();
+    }
+    assert!(plant.rig.status().fault.is_some());
+    plant.restart();
+    assert_bounds(&plant);
 }
 
 #[tokio::test]
@@ -324,8 +290,7 @@ async fn a_charger_that_is_never_read_is_clipped_however_long_the_area_is_down()
         plant.rig.put("devices.csv", &devices);
         plant.rig.put("outages.csv", "id\nfarm");
         plant.pass_fallback(1.4).await;
-        plant.go_to(0, 1.0);
-        assert!(plant.rig.station.attempt(guard::Job::Book));
+        plant.go_to(1, 0.0);
         let before = plant.believed("vans").unwrap();
         plant.run_unwatched(at(27, 5.0));
         plant.registry.start = at(28, 0.0);
@@ -337,7 +302,10 @@ async fn a_charger_that_is_never_read_is_clipped_however_long_the_area_is_down()
             start: at(1, 0.0),
             ..plant.registry.clone()
         };
-        plant.rig.station.follow(2, &skipped, None).await;
+        plant
+            .rig
+            .drive(plant.rig.station.follow(2, &skipped, None))
+            .await;
         plant.rig.guard();
         for _ in 0..2 {
             plant.restart();
@@ -367,32 +335,6 @@ async fn a_first_start_doubts_no_charger_for_want_of_the_running_periods_row() {
 }
 
 #[tokio::test]
-async fn a_start_that_was_never_answered_is_told_from_a_standbys() {
-    for (was_own, lacks_proof) in [(true, false), (false, false), (true, true)] {
-        let mut plant = draining([1.0; 2]).await;
-        plant.go_to(0, 5.0);
-        plant.start();
-        plant.registry.saved = lacks_proof.then_some((2, Digest::of(b"")));
-        plant
-            .rig
-            .station
-            .note_start(&plant.registry, false, 7)
-            .await;
-        // A slow disk may still be at it.
-        assert!(plant.rig.station.attempt(guard::Job::Book));
-        (plant.registry.incarnation, plant.registry.saved) = (2, None);
-        plant.start();
-        let station = &plant.rig.station;
-        let token = station.unanswered_start(&plant.registry);
-        assert_eq!(token, (!lacks_proof).then_some(7));
-        let was_own = was_own && token.is_some();
-        station.note_start(&plant.registry, was_own, 8).await;
-        plant.registry.incarnation = 3;
-        assert_eq!(plant.believed("a").is_some(), was_own);
-    }
-}
-
-#[tokio::test]
 async fn a_charger_that_draws_its_rating_is_on_a_plan_of_more() {
     for has_orders in [false, true] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
@@ -414,4 +356,23 @@ async fn a_charger_that_draws_its_rating_is_on_a_plan_of_more() {
         let off = plant.believed("vans").unwrap() - (drawn - 0.4) / 4.0;
         assert!(off.abs() < 1e-6, "it counts as behind by {off}");
     }
+}
+
+#[tokio::test]
+async fn a_copy_that_has_waited_counts_on_nothing_that_the_active_one_did_meanwhile() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.start();
+    plant
+        .rig
+        .station
+        .stand_by(Some("another copy is active".into()));
+    assert!(plant.wait(PATIENCE).is_some() && plant.orders(0).is_empty());
+    plant.go_to(0, 7.0);
+    plant.mwh[0] -= 0.2;
+    plant.rig.station.stand_by(None);
+    plant.registry.incarnation += 2;
+    plant.study();
+    assert_eq!(plant.rig.guard(), None);
+    assert_bounds(&plant);
 }

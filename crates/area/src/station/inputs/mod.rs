@@ -1,0 +1,381 @@
+//! The files in an area's folder: its model, its forecast and its live readings.
+
+mod arrival;
+pub mod charge;
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::{Arc, Mutex, OnceLock};
+
+use grid::table::{Row, Table};
+use grid::{Area, AreaFiles, Conditions, Error, Reference, Result};
+use inbox::{Absence, Files, Snapshot};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+use tokio::sync::watch;
+
+pub use arrival::{Horizon, Reading};
+use charge::Charges;
+
+use super::clock::Sighting;
+use super::record::Figures;
+use super::state::Event;
+use super::{Clocks, Post, lock};
+use crate::Tie;
+
+pub const FORECAST: &str = AreaFiles::PROFILES;
+pub const METER: &str = "meter.csv";
+pub const CHARGE: &str = "charge.csv";
+pub const SWITCHING: &str = "switching.csv";
+pub const OUTAGES: &str = "outages.csv";
+pub const TIE_SWITCHES: &str = "ties.csv";
+/// What `ties.csv` is renamed to once the registry has its switches.
+pub const SAVED_SWITCHES: &str = "ties.saved.csv";
+pub const AGEING: [&str; 3] = [FORECAST, METER, CHARGE];
+const LIVE: [&str; 6] = [
+    METER,
+    CHARGE,
+    SWITCHING,
+    OUTAGES,
+    TIE_SWITCHES,
+    SAVED_SWITCHES,
+];
+
+/// One set of files that was put in force. It never changes.
+pub type Revision = Arc<Snapshot<Inputs>>;
+
+pub struct Inputs {
+    pub area: Arc<Area>,
+    /// The [`AreaFiles::digest`] of the files that `area` was read from.
+    pub files: Digest,
+    /// That of the forecast's file alone.
+    pub forecast: Digest,
+    pub figures: Figures,
+    pub meter: BTreeMap<Timestamp, [f64; 2]>,
+    pub charges: Arc<Charges>,
+    pub branches: BTreeMap<usize, bool>,
+    /// What `switching.csv` calls those.
+    pub switched: Vec<Reference>,
+    /// The row of each tie's branch.
+    pub ties: BTreeMap<String, usize>,
+    pub outages: BTreeSet<String>,
+    /// What `ties.csv` says, and what its renamed copy does.
+    pub switches: Vec<Switch>,
+    pub receipts: Vec<Switch>,
+    /// Of each file that can grow too old.
+    pub sightings: BTreeMap<&'static str, Sighting>,
+    network_file: String,
+    most_mw: Arc<OnceLock<f64>>,
+}
+
+impl Inputs {
+    /// The most that the area could exchange.
+    fn most_mw(&self) -> f64 {
+        let most = || crate::limits(&self.area).map_or(f64::INFINITY, |it| it.p_mw[1]);
+        *self.most_mw.get_or_init(most)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Switch {
+    pub tie: String,
+    pub at: Timestamp,
+    pub feeder: String,
+    /// Whether it is from the renamed copy.
+    pub is_receipt: bool,
+}
+
+pub struct Reader {
+    /// The area that this process's certificate names.
+    pub(super) area: String,
+    pub(super) ties: Vec<Tie>,
+    pub(super) clocks: Clocks,
+    pub(super) horizon: watch::Receiver<Horizon>,
+    pub(super) post: Post,
+    /// Of the last new file of each name. One that is refused may be taken after the clock has been set.
+    pub(super) sightings: Mutex<BTreeMap<&'static str, Sighting>>,
+}
+
+impl inbox::Reader for Reader {
+    type Value = Inputs;
+
+    fn names(&self, files: &Files) -> Vec<String> {
+        let settings = files.get(AreaFiles::SETTINGS);
+        let network = settings.and_then(|it| AreaFiles::network_file(&it.bytes).ok());
+        let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST];
+        let names = model.into_iter().chain(LIVE).map(String::from);
+        names.chain(network).collect()
+    }
+
+    fn absence(&self, name: &str) -> Absence {
+        match name {
+            METER | CHARGE => Absence::Harmless,
+            TIE_SWITCHES | SAVED_SWITCHES => Absence::Usual,
+            SWITCHING | OUTAGES => Absence::Meaningful,
+            _ => Absence::Mistaken,
+        }
+    }
+
+    fn subject(&self, name: &str) -> &'static [&'static str] {
+        match name {
+            AreaFiles::DEVICES | OUTAGES => &["id"],
+            SWITCHING => &["branch"],
+            _ => &[],
+        }
+    }
+
+    fn is_misnamed(&self, name: &str, other: &str) -> bool {
+        match name {
+            AreaFiles::DEVICES => AreaFiles::may_hold_devices(other),
+            TIE_SWITCHES if self.ties.is_empty() => false,
+            SAVED_SWITCHES => false,
+            _ => inbox::is_alike(name, other),
+        }
+    }
+
+    fn admit(
+        &self,
+        name: &str,
+        inputs: &Inputs,
+        previous: Option<&Inputs>,
+    ) -> std::result::Result<(), String> {
+        let arrivals = self.horizon.borrow().clone().at((self.clocks)());
+        match (name, previous) {
+            (FORECAST, Some(previous)) => arrivals.admit_forecast(inputs, previous),
+            (METER, _) => arrivals.admit_meter(inputs, previous),
+            (TIE_SWITCHES, _) => arrivals.admit_switches(inputs),
+            (_, Some(previous)) if !LIVE.contains(&name) => admit_model(name, inputs, previous),
+            _ => Ok(()),
+        }
+    }
+
+    fn parse(
+        &self,
+        files: &Files,
+        previous: Option<(&Files, &Inputs)>,
+    ) -> std::result::Result<Inputs, String> {
+        self.read(files, previous)
+            .map_err(|error| error.to_string())
+    }
+
+    fn take(&self, revision: &Revision) {
+        self.post.send(Event::Inputs(revision.clone()));
+    }
+}
+
+impl Reader {
+    fn sight(&self, files: &Files, previous: Option<&Inputs>) -> BTreeMap<&'static str, Sighting> {
+        let (clock, mut last) = (self.horizon.borrow().clock, lock(&self.sightings));
+        let sighting = |name| {
+            let delivered = files.get(name)?.delivered;
+            let known = previous.and_then(|it| it.sightings.get(name)).into_iter();
+            let known = known
+                .chain(last.get(name))
+                .find(|it| it.delivered == delivered)
+                .copied();
+            let sighting = known.unwrap_or_else(|| clock.sighting(delivered, (self.clocks)()));
+            last.extend(known.is_none().then_some((name, sighting)));
+            Some((name, sighting))
+        };
+        AGEING.into_iter().filter_map(sighting).collect()
+    }
+
+    fn read(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs> {
+        let before = previous.map(|it| it.1);
+        let sightings = self.sight(files, before);
+        let (area, digest) = model(files, previous)?;
+        if area.settings.id != self.area {
+            let cause = format!(
+                "its id is {}, but the certificate is for {}",
+                area.settings.id, self.area
+            );
+            return Err(Error::new(AreaFiles::SETTINGS, "", cause));
+        }
+        let ties = self
+            .ties
+            .iter()
+            .map(|it| Ok((it.tie.clone(), it.row(&area)?)));
+        let ties = ties.collect::<Result<_>>()?;
+        let switching = keyed(files, SWITCHING, &["branch", "closed"], |row| {
+            branch(row, &area, &ties)
+        })?;
+        let meter = meter(files)?;
+        let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
+        if let Some(file) = files.get(OUTAGES) {
+            Table::parse(OUTAGES, &file.bytes, &["id"])?
+                .check_titles(&[("id", &|it| ids.contains(it))])?;
+        }
+        let outages = keyed(files, OUTAGES, &["id"], |row| {
+            match ids.contains(row.text("id")) {
+                true => Ok((row.text("id").to_owned(), ())),
+                false => Err(row.bad_cell("id", "which is not a device of this area")),
+            }
+        })?;
+        drop(ids);
+        let switches = |name| {
+            keyed(files, name, &["time", "tie", "feeder"], |row| {
+                self.switch(name, row)
+            })
+        };
+        // A power cut can blank the area's own receipt, which says nothing that the registry lacks.
+        let is_blank = |file: &inbox::File| file.bytes.iter().all(|byte| *byte == 0);
+        let mut saved = match files.get(SAVED_SWITCHES).is_some_and(is_blank) {
+            true => BTreeMap::new(),
+            false => switches(SAVED_SWITCHES)?,
+        };
+        saved.retain(|tie, _| self.has_tie(tie));
+        let new = switches(TIE_SWITCHES)?;
+        let same_devices = previous.filter(|it| Arc::ptr_eq(&it.1.area.devices, &area.devices));
+        let charges = match same_devices.filter(|it| is_same(files, it.0, CHARGE)) {
+            Some((_, inputs)) => inputs.charges.clone(),
+            None => Charges::parse(files.get(CHARGE).map(|it| &*it.bytes), &area.devices)?.into(),
+        };
+        let same_model = before.filter(|it| it.files == digest);
+        let forecast = match previous.filter(|it| is_same(files, it.0, FORECAST)) {
+            Some((_, inputs)) => inputs.forecast,
+            None => Digest::of(files.get(FORECAST).map_or(&[], |it| &it.bytes)),
+        };
+        let inputs = Inputs {
+            figures: same_devices
+                .map_or_else(|| Figures::of(&area.devices), |it| it.1.figures.clone()),
+            most_mw: same_model.map(|it| it.most_mw.clone()).unwrap_or_default(),
+            files: digest,
+            network_file: AreaFiles::network_file(&files[AreaFiles::SETTINGS].bytes)?,
+            forecast,
+            meter,
+            charges,
+            sightings,
+            branches: switching.iter().map(|(row, it)| (*row, it.1)).collect(),
+            switched: switching.into_values().map(|it| it.0).collect(),
+            ties,
+            outages: outages.into_keys().collect(),
+            switches: new.into_values().collect(),
+            receipts: saved.into_values().collect(),
+            area,
+        };
+        if !inputs.branches.is_empty() {
+            let mut switched = Conditions::new(inputs.area.forecast.start, 1);
+            switched.branches = inputs.branches.clone();
+            let day = inputs.area.day(&switched);
+            day.map_err(|error| Error::new(SWITCHING, "", error))?;
+        }
+        Ok(inputs)
+    }
+
+    fn has_tie(&self, id: &str) -> bool {
+        self.ties.iter().any(|tie| tie.tie == id)
+    }
+
+    /// The area's own receipt may name a tie that has since been removed.
+    fn switch(&self, file: &str, row: Row) -> Result<(String, Switch)> {
+        if file != SAVED_SWITCHES && !self.has_tie(row.text("tie")) {
+            return Err(row.bad_cell("tie", "which is not in this area's config file"));
+        }
+        let switch = Switch {
+            tie: row.text("tie").into(),
+            at: row.time("time")?,
+            feeder: row.text("feeder").into(),
+            is_receipt: file == SAVED_SWITCHES,
+        };
+        Ok((switch.tie.clone(), switch))
+    }
+}
+
+/// A row of `switching.csv`: the branch's row number, what it is called there, and whether it is closed.
+fn branch(
+    row: Row,
+    area: &Area,
+    ties: &BTreeMap<String, usize>,
+) -> Result<(usize, (Reference, bool))> {
+    let name = Reference::in_cell(row, "branch")?;
+    let branch = area.branches().row(&name).map_err(|it| row.error(it))?;
+    if let Some((tie, _)) = ties.iter().find(|it| *it.1 == branch) {
+        let cause = format!("which is tie {tie} and is switched through {TIE_SWITCHES}");
+        return Err(row.bad_cell("branch", cause));
+    }
+    match row.whole_number("closed")? {
+        closed @ (0 | 1) => Ok((branch, (name, closed == 1))),
+        _ => Err(row.bad_cell("closed", "but must be 1 or 0")),
+    }
+}
+
+/// A new model must keep the last one's limits, and what each outage that still stands meant.
+fn admit_model(name: &str, inputs: &Inputs, previous: &Inputs) -> std::result::Result<(), String> {
+    let (new, old) = (&inputs.area, &previous.area);
+    if name == previous.network_file
+        && let Some(lost) = new.lost_limits(old)
+    {
+        let cure = "If that is meant, give the file another name, in area.toml too";
+        return Err(format!("{name}: {lost}. {cure}"));
+    }
+    let standing = inputs.outages.intersection(&previous.outages);
+    (new.check_devices_kept(old, standing))
+        .map_err(|cause| format!("{name}: in {OUTAGES}, {cause}"))
+}
+
+/// It needs no other file, so the meter counts even while they are bad.
+pub fn meter(files: &Files) -> Result<BTreeMap<Timestamp, [f64; 2]>> {
+    keyed(files, METER, &["time", "p_mw", "q_mvar"], |row| {
+        let exchange = [row.number("p_mw")?, row.number("q_mvar")?];
+        Ok((row.time("time")?, exchange))
+    })
+}
+
+pub fn area_files(files: &Files) -> Result<AreaFiles> {
+    let bytes = |name: &str| files.get(name).map(|file| file.bytes.to_vec());
+    let required = |name: &str| bytes(name).ok_or_else(|| Error::new(name, "", "it is missing"));
+    let settings = required(AreaFiles::SETTINGS)?;
+    Ok(AreaFiles {
+        network: required(&AreaFiles::network_file(&settings)?)?,
+        devices: bytes(AreaFiles::DEVICES),
+        profiles: required(FORECAST)?,
+        settings,
+    })
+}
+
+/// The area and its files' digest. It parses only what has changed.
+fn model(files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<(Arc<Area>, Digest)> {
+    let kept = previous.filter(|(before, _)| {
+        let mut names = files.keys().chain(before.keys());
+        names
+            .all(|name| name == FORECAST || LIVE.contains(&&**name) || is_same(files, before, name))
+    });
+    if let Some((_, inputs)) = kept.filter(|(before, _)| is_same(files, before, FORECAST)) {
+        return Ok((inputs.area.clone(), inputs.files));
+    }
+    let model = area_files(files)?;
+    let area = match kept {
+        Some((_, inputs)) => inputs.area.with_profiles(&model.profiles)?,
+        None => Area::parse(&model)?,
+    };
+    Ok((area.into(), Digest(model.digest())))
+}
+
+fn is_same(files: &Files, before: &Files, name: &str) -> bool {
+    match (files.get(name), before.get(name)) {
+        (Some(now), Some(before)) => {
+            Arc::ptr_eq(&now.bytes, &before.bytes) || now.bytes == before.bytes
+        }
+        (now, before) => now == before,
+    }
+}
+
+/// Reads an optional table in which no two rows may be about the same thing.
+fn keyed<K: Ord, V>(
+    files: &Files,
+    name: &str,
+    columns: &[&str],
+    read: impl Fn(Row) -> Result<(K, V)>,
+) -> Result<BTreeMap<K, V>> {
+    let mut values = BTreeMap::new();
+    if let Some(file) = files.get(name) {
+        for row in Table::parse(name, &file.bytes, columns)?.rows() {
+            let (key, value) = read(row)?;
+            if values.insert(key, value).is_some() {
+                return Err(row.error("it repeats an earlier row"));
+            }
+        }
+    }
+    Ok(values)
+}

@@ -1,0 +1,186 @@
+//! Keeps the state machine stepping, and does what it orders. Each job runs on its own, so that a slow
+//! disk or a long day holds up no withdrawal.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::Client;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::clock::Answers;
+use super::inputs::{SAVED_SWITCHES, Switch, TIE_SWITCHES};
+use super::state::{Event, Job, TICK};
+use super::{Jobs, Station, lock};
+use crate::status::CUT_OFF;
+use crate::turns::{Claim, Urgency};
+
+/// How long a replica gets to tell the time, and how often it is asked while all is well.
+const ANSWER: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_mins(1);
+
+impl Station {
+    pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
+        let ask_time = Notify::new();
+        tokio::select! {
+            biased;
+            never = self.keep_stepping() => never,
+            never = self.do_jobs(jobs, client, &ask_time) => never,
+            never = self.keep_time(client, &ask_time) => never,
+            never = self.watch_certificate() => never,
+            never = self.write_status() => never,
+        }
+    }
+
+    async fn keep_stepping(self: &Arc<Self>) -> Infallible {
+        let mut wake = self.wake.subscribe();
+        loop {
+            let left = wake.borrow_and_update().saturating_sub(self.now().steady);
+            tokio::select! {
+                biased;
+                () = self.post.1.notified() => {}
+                () = sleep(left) => {}
+                _ = wake.changed() => continue,
+            }
+            self.blocking(|station| station.step(|_| ())).await;
+        }
+    }
+
+    async fn do_jobs(
+        self: &Arc<Self>,
+        mut jobs: Jobs,
+        client: &Client,
+        ask_time: &Notify,
+    ) -> Infallible {
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(job) = jobs.0.recv() => running.push(async move {
+                    match job {
+                        Job::AskTime => ask_time.notify_one(),
+                        Job::Switch(switch) => self.send_switch(client, switch).await,
+                        job => self.blocking(|station| station.work(job)).await,
+                    }
+                }),
+                Some(()) = running.next() => {}
+            }
+        }
+    }
+
+    /// Does a job that needs no registry. It blocks.
+    pub(super) fn work(&self, job: Job) {
+        match job {
+            Job::Search(number, urgency, search) => {
+                let _turn = self.await_turn(urgency);
+                let found = search.run(|cause| self.post.send(Event::Cause(number, cause)));
+                self.post.send(Event::Found(number, found.into()));
+            }
+            Job::Write(writing) => {
+                let is_stopped = lock(&self.is_stopped);
+                if !*is_stopped {
+                    let written = writing.carry_out(&self.outputs);
+                    self.running_changed
+                        .send_if_modified(|()| written.running.is_some());
+                    if written.day == Some(Ok(())) {
+                        self.instructed.send_replace(None);
+                    }
+                    self.post.send(Event::Written(written, self.now().steady));
+                }
+            }
+            Job::Draft(urgency, output) => {
+                let _turn = self.await_turn(urgency);
+                let drafts = output.draft_day(&self.outputs, "long-draft");
+                self.post.send(Event::Drafted(
+                    drafts.map(Box::new).map_err(|it| it.to_string()),
+                ));
+            }
+            Job::Save(entries, record) => {
+                let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
+                self.post
+                    .send(Event::Saved(saved.map_err(|it| it.to_string())));
+            }
+            Job::Receipt => {
+                let [from, to] =
+                    [TIE_SWITCHES, SAVED_SWITCHES].map(|it| self.config.folder.join(it));
+                fs::rename(from, to).ok();
+            }
+            Job::JudgeAgain => self.folder.clone().reconsider(),
+            Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
+        }
+    }
+
+    /// It blocks. The turn lasts until the claim is dropped, or lapses.
+    pub(super) fn await_turn(&self, urgency: Urgency) -> Claim {
+        // Work that queues among summaries gets no head start on them.
+        let case = self
+            .studied
+            .borrow()
+            .clone()
+            .filter(|_| urgency != Urgency::FirstSummary);
+        let takes = case.map(|it| self.solver.effort(&it.0).time_left());
+        let mut claim = self.solver.board.claim(takes.unwrap_or_default());
+        claim.await_turn(urgency);
+        claim
+    }
+
+    async fn send_switch(self: &Arc<Self>, client: &Client, switch: Switch) {
+        // Its sender may have synced nothing, and a blank file would stop the area.
+        let sync =
+            |station: &Self| File::open(station.config.folder.join(TIE_SWITCHES))?.sync_all();
+        self.blocking(sync).await.ok();
+        let send = async {
+            client
+                .switch(&self.area, &switch.tie, &switch.feeder, Some(switch.at))
+                .await?;
+            Ok(client.view(&self.area).await?.ties_revision)
+        };
+        self.post.send(Event::Switched(send.await));
+    }
+
+    async fn keep_time(&self, client: &Client, asked: &Notify) -> Infallible {
+        if self.config.trial {
+            return std::future::pending().await;
+        }
+        loop {
+            let pause = match self.ask_time(client).await {
+                true => ASK_EVERY,
+                false => TICK,
+            };
+            _ = timeout(pause, asked.notified()).await;
+        }
+    }
+
+    /// Returns whether most replicas agree and one serves. It then waits for no silent one.
+    async fn ask_time(&self, client: &Client) -> bool {
+        let mut pings = FuturesUnordered::from_iter(client.pings(ANSWER));
+        let mut answers = Answers {
+            asked: self.now(),
+            times: Vec::new(),
+            replicas: pings.len(),
+            is_served: false,
+        };
+        let mut is_agreed = false;
+        while !(is_agreed && answers.is_served)
+            && let Some((_, answer)) = pings.next().await
+        {
+            answers.is_served |= answer.as_ref().is_ok_and(|it| it.serving);
+            answers.times.extend(answer.map(|it| it.now));
+            if !is_agreed && (answers.lag().is_some() || pings.is_empty()) {
+                is_agreed = answers.lag().is_some();
+                self.post.send(Event::Time(answers.clone()));
+            }
+        }
+        // An area with nothing to send would not notice otherwise.
+        let cause = match answers.times.is_empty() {
+            true => "no replica answers it",
+            false => "no replica that answers it is serving",
+        };
+        self.warn(CUT_OFF, (!answers.is_served).then(|| cause.into()));
+        is_agreed && answers.is_served
+    }
+}

@@ -1,0 +1,56 @@
+//! The one way in which output files are replaced or removed.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use super::{Draft, NOW, Output, RUNNING, finish_day, write_running};
+
+pub struct Writing {
+    /// One for each period, in order. The last is for `now.csv`.
+    pub outputs: Vec<Arc<Output>>,
+    /// Whether `running.csv` and `now.csv` must change. One that has gone is written anyway.
+    pub changes: [bool; 2],
+    pub day: Option<DayFiles>,
+}
+
+pub enum DayFiles {
+    /// Of the newest output's first period alone.
+    First,
+    Drafted(Box<[Draft; 2]>),
+}
+
+/// How each part went. `None` is one that was left as it was.
+pub struct Written {
+    pub running: Option<Result<(), String>>,
+    pub now: Option<Result<(), String>>,
+    pub day: Option<Result<(), String>>,
+}
+
+impl Writing {
+    /// Leaves only a hold.
+    pub fn of_hold(hold: Output) -> Self {
+        Self {
+            outputs: vec![hold.into()],
+            changes: [true; 2],
+            day: Some(DayFiles::First),
+        }
+    }
+
+    /// A file that can't be replaced is removed, which means hold too. It blocks.
+    pub fn carry_out(self, folder: &Path) -> Written {
+        let (newest, earlier) = self.outputs.split_last().expect("there is one");
+        let has_gone = |name| !folder.join(name).exists();
+        let running = (self.changes[0] || !earlier.is_empty() && has_gone(RUNNING))
+            .then(|| write_running(folder, earlier));
+        let now = (self.changes[1] || has_gone(NOW)).then(|| newest.write_now(folder));
+        let drafts = |day| match day {
+            DayFiles::First => newest.first_alone().draft_day(folder, "draft"),
+            DayFiles::Drafted(drafts) => Ok(*drafts),
+        };
+        let day = self.day.filter(|_| !matches!(now, Some(Err(_))));
+        let day = day.map(|it| finish_day(folder, drafts(it)));
+        let [running, now, day] =
+            [running, now, day].map(|it| Some(it?.map_err(|it| it.to_string())));
+        Written { running, now, day }
+    }
+}

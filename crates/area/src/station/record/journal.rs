@@ -1,0 +1,116 @@
+//! The record on disk: one log of entries, which is written afresh at a start and once it has grown.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use disk::{Disk, Format, Log};
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Record, earlier};
+use crate::archive::PAGES;
+
+const FILE: &str = "journal";
+/// Its name once it could not be kept up. A rename needs no room.
+const BEHIND: &str = "journal.behind";
+const FORMAT: Format = Format {
+    name: "area journal",
+    version: 1,
+};
+/// It is written afresh once it has doubled, and grown by this much.
+const GROWTH_BYTES: u64 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Line {
+    Entry(Entry),
+    /// When the file system says that this file was made. A copy was made later.
+    Made(Option<SystemTime>),
+}
+
+pub struct Journal {
+    folder: PathBuf,
+    outputs: PathBuf,
+    /// With the length that it began with.
+    log: Option<(Log, u64)>,
+}
+
+fn lines(entries: Vec<Entry>) -> Vec<Line> {
+    entries.into_iter().map(Line::Entry).collect()
+}
+
+impl Journal {
+    pub fn in_folder(state: &Path, outputs: &Path) -> Self {
+        Self {
+            folder: state.into(),
+            outputs: outputs.into(),
+            log: None,
+        }
+    }
+
+    fn made(&self) -> Option<SystemTime> {
+        self.folder.join(FILE).metadata().ok()?.created().ok()
+    }
+
+    /// The record, and whether anything shows that there has been a newer one.
+    pub fn load(&self, disk: &dyn Disk) -> (Record, bool) {
+        let mut record = Record::default();
+        let exists = |name: &&str| disk.exists(name).unwrap_or(true);
+        let (entries, is_behind, is_damaged) = match [FILE, BEHIND].into_iter().find(exists) {
+            None => (
+                earlier::entries(disk, &self.folder, &self.outputs),
+                false,
+                false,
+            ),
+            Some(name) => {
+                let lines = Log::read(disk, name, FORMAT);
+                let is_damaged = lines.is_err() || Log::has_gap(disk, name).unwrap_or(true);
+                let (mut entries, mut is_behind) = (Vec::new(), name == BEHIND || is_damaged);
+                for line in lines.unwrap_or_default() {
+                    match line {
+                        Line::Entry(entry) => entries.push(entry),
+                        Line::Made(made) => is_behind |= made != self.made(),
+                    }
+                }
+                (entries, is_behind, is_damaged)
+            }
+        };
+        entries.into_iter().for_each(|it| record.apply(it));
+        if is_damaged {
+            tracing::warn!("the journal is damaged, and only the part before that is used");
+            record.gauges = record.gauges.after_loss().into();
+        }
+        let pages = self.folder.join(PAGES);
+        for orders in &mut record.orders {
+            *orders = orders.opened(&pages).into();
+        }
+        (record, is_behind)
+    }
+
+    /// Adds the `entries` that have led to `record`. It blocks.
+    pub fn save(
+        &mut self,
+        disk: &dyn Disk,
+        entries: Vec<Entry>,
+        record: &Record,
+    ) -> io::Result<()> {
+        // To lose a heartbeat only makes the next start's gap longer.
+        let is_heartbeat = entries.iter().all(|it| matches!(it, Entry::Until(_)));
+        if let Some((mut log, first)) = self.log.take()
+            && log.length() < 2 * first + GROWTH_BYTES
+            && log.append_unsynced(disk, &lines(entries)).is_ok()
+            && (is_heartbeat || disk.sync(FILE).is_ok())
+        {
+            self.log = Some((log, first));
+            return Ok(());
+        }
+        let mut log = Log::create(disk, FILE, FORMAT, &lines(record.entries()), 0)
+            .inspect_err(|_| drop(disk.rename(FILE, BEHIND)))?;
+        log.append_unsynced(disk, &[Line::Made(self.made())])?;
+        for name in earlier::FILES.into_iter().chain([BEHIND]) {
+            disk.remove(name).ok();
+        }
+        let length = log.length();
+        self.log = Some((log, length));
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! All that an area remembers over a restart, besides its inputs and its proofs.
+//!
+//! It changes only by [`Entry`], so whoever applies the same entries has the same record. No entry
+//! names a path or uses the machine's own clocks, so that may be another machine.
+
+mod account;
+mod earlier;
+pub mod gain;
+mod gauges;
+mod journal;
+mod orders;
+mod recall;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+
+pub use account::Account;
+use gain::Gains;
+pub use gauges::{CLOCK_ERROR, Gauges};
+pub use journal::Journal;
+pub use orders::{Duty, Orders, Schedule};
+pub use recall::{Figures, Model, Recall};
+
+use super::inputs::Switch;
+use super::outputs::Told;
+
+/// By who refers to a branch, and how: the element that it has always meant.
+pub type Pins = BTreeMap<(String, String), grid::Identity>;
+
+#[derive(Clone)]
+pub struct Record {
+    /// The incarnation of the last process that kept it and reached the registry, or 0.
+    pub writer: u64,
+    /// It has every change of outputs until then. `None` if an earlier release, which kept no such
+    /// time, would have believed it.
+    pub until: Option<Timestamp>,
+    /// Oldest first. A gate closes ahead of its period, so the orders before the newest run on.
+    pub orders: Vec<Arc<Orders>>,
+    /// The rows that stand for each live period.
+    pub told: BTreeMap<Timestamp, Arc<Told>>,
+    pub account: Account,
+    pub gauges: Arc<Gauges>,
+    pub recall: Recall,
+    /// Those that the registry has yet to take, in order.
+    pub switches: Vec<Switch>,
+    pub pins: Pins,
+    /// A cycle's start, and how many bytes of its quota are used.
+    pub quota: (Timestamp, u64),
+}
+
+/// Variants are stored by their place, so a new one goes last.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Entry {
+    Writer(u64),
+    Until(Option<Timestamp>),
+    /// They replace any for their period or a later one.
+    Orders(Arc<Orders>),
+    /// Drops the orders and rows of earlier periods.
+    Ended(Timestamp),
+    Told(Timestamp, Option<Arc<Told>>),
+    /// For the rest of the period that begins at `start`.
+    Booked {
+        start: Timestamp,
+        from: Timestamp,
+        gains: Arc<Gains>,
+    },
+    Gaps(Vec<Range<Timestamp>>),
+    /// Sums up the periods and gaps that had ended by then.
+    Summed(Timestamp),
+    /// What that has come to.
+    LongAgo(Arc<Gains>, SignedDuration),
+    Gauges(Arc<Gauges>),
+    Figures(Figures),
+    Sheets(Vec<Arc<recall::Sheet>>),
+    Switches(Vec<Switch>),
+    Pins(Pins),
+    Quota(Timestamp, u64),
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self {
+            writer: 0,
+            until: Some(Timestamp::MIN),
+            orders: Vec::new(),
+            told: BTreeMap::new(),
+            account: Account::default(),
+            gauges: Arc::default(),
+            recall: Recall::default(),
+            switches: Vec::new(),
+            pins: Pins::new(),
+            quota: Default::default(),
+        }
+    }
+}
+
+impl Record {
+    pub fn apply(&mut self, entry: Entry) {
+        match entry {
+            Entry::Writer(incarnation) => self.writer = incarnation,
+            Entry::Until(time) => self.until = time,
+            Entry::Orders(orders) => {
+                self.orders.retain(|it| it.runs_on_beside(&orders));
+                self.orders.push(orders);
+            }
+            Entry::Ended(start) => {
+                self.orders.retain(|it| it.start >= start);
+                self.told = self.told.split_off(&start);
+            }
+            Entry::Told(start, Some(rows)) => drop(self.told.insert(start, rows)),
+            Entry::Told(start, None) => drop(self.told.remove(&start)),
+            Entry::Booked { start, from, gains } => self.account.book(start, from, gains),
+            Entry::Gaps(gaps) => self.account.gaps = gaps,
+            Entry::Summed(time) => self.account.sum_up(time),
+            Entry::LongAgo(gains, gaps) => self.account.long_ago = (gains, gaps),
+            Entry::Gauges(gauges) => self.gauges = gauges,
+            Entry::Figures(figures) => self.recall.add_figures(figures),
+            Entry::Sheets(sheets) => self.recall.set_sheets(sheets),
+            Entry::Switches(switches) => self.switches = switches,
+            Entry::Pins(pins) => self.pins = pins,
+            Entry::Quota(start, used) => self.quota = (start, used),
+        }
+    }
+
+    /// The fewest entries that make it. Its time goes last, so that a part of them vouches for nothing.
+    pub fn entries(&self) -> Vec<Entry> {
+        let mut entries = vec![
+            Entry::Writer(self.writer),
+            Entry::Pins(self.pins.clone()),
+            Entry::Switches(self.switches.clone()),
+            Entry::Quota(self.quota.0, self.quota.1),
+            Entry::Gauges(self.gauges.clone()),
+        ];
+        entries.extend(self.orders.iter().cloned().map(Entry::Orders));
+        let told = self.told.iter();
+        entries.extend(told.map(|(start, rows)| Entry::Told(*start, Some(rows.clone()))));
+        entries.extend(self.account.entries().chain(self.recall.entries()));
+        entries.push(Entry::Until(self.until));
+        entries
+    }
+}
+
+/// The start of the period that runs at `time`, where some period starts at `other`.
+pub fn period_at(time: Timestamp, other: Timestamp) -> Timestamp {
+    let past = time
+        .duration_since(other)
+        .as_nanos()
+        .rem_euclid(grid::PERIOD.as_nanos());
+    time - SignedDuration::from_nanos(past as i64)
+}

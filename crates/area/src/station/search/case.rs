@@ -1,0 +1,106 @@
+//! The day that is certified, verified or followed, with what it was made from.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use grid::{Area, Conditions, Day, Kind};
+use summary::Digest;
+
+use crate::station::inputs::Revision;
+use crate::station::record::Model;
+use crate::station::record::gain::SAME_MWH;
+
+#[derive(Clone)]
+pub struct Case {
+    pub revision: Revision,
+    pub area: Arc<Area>,
+    /// As in [`Model::restated`].
+    pub restated: Option<Arc<Area>>,
+    pub conditions: Arc<Conditions>,
+    pub day: Arc<Day>,
+    /// The batteries that are on, but left out of the day because their charge is unknown.
+    pub idle: Vec<String>,
+    /// The stores that have a state, but are not in the day.
+    pub off: Arc<BTreeSet<String>>,
+    pub digest: Digest,
+}
+
+impl Case {
+    /// Without the batteries whose charge is `unknown`. It gives `like` again if nothing has changed.
+    pub fn new(
+        revision: &Revision,
+        Model { area, restated }: Model,
+        mut conditions: Conditions,
+        unknown: BTreeSet<String>,
+        like: Option<&Self>,
+    ) -> Result<Self, String> {
+        let with_unknown = (!unknown.is_empty()).then(|| Conditions {
+            periods: 1,
+            ..conditions.clone()
+        });
+        conditions.out_of_service.extend(unknown.iter().cloned());
+        if let Some(case) = like.filter(|it| it.is_like(revision, &conditions)) {
+            return Ok(case.clone());
+        }
+        let day = |conditions: &Conditions| area.day(conditions).map_err(|it| it.to_string());
+        let mut idle = Vec::new();
+        if let Some(conditions) = with_unknown {
+            let batteries = day(&conditions)?
+                .devices
+                .into_iter()
+                .filter(|it| it.kind == Kind::Battery);
+            idle.extend(batteries.map(|it| it.id).filter(|id| unknown.contains(id)));
+        }
+        let day = day(&conditions)?;
+        let on = HashSet::<_>::from_iter(day.stores.iter().map(|it| &day.devices[it.device].id));
+        let off = conditions.stores.keys().filter(|id| !on.contains(id));
+        Ok(Self {
+            revision: revision.clone(),
+            area,
+            restated,
+            off: Arc::new(off.cloned().collect()),
+            conditions: conditions.into(),
+            idle,
+            digest: Digest(day.digest()),
+            day: day.into(),
+        })
+    }
+
+    /// Whether the same outputs suit both.
+    pub fn is_same(&self, other: &Self) -> bool {
+        let (own, others) = (&self.conditions.stores, &other.conditions.stores);
+        // A state past a store's range is not in the digest.
+        let is_near = |(own, other): (&f64, &f64)| (own - other).abs() <= SAME_MWH;
+        let is_plain = self.restated.is_none() && other.restated.is_none();
+        (self.digest, &self.idle) == (other.digest, &other.idle)
+            && (is_plain || Arc::ptr_eq(&self.revision, &other.revision))
+            && own.values().zip(others.values()).all(is_near)
+            && self.has_spreads_of(&other.conditions)
+    }
+
+    fn has_spreads_of(&self, other: &Conditions) -> bool {
+        let (own, other) = (&self.conditions.spreads, &other.spreads);
+        let mut pairs = own.values().flatten().zip(other.values().flatten());
+        own.keys().eq(other.keys()) && pairs.all(|(own, other)| (own - other).abs() <= SAME_MWH)
+    }
+
+    /// Whether it has the periods, the switching and the outages of `other`.
+    pub fn has_network_of(&self, other: &Conditions) -> bool {
+        let own = &*self.conditions;
+        (own.start, own.periods) == (other.start, other.periods)
+            && (&own.branches, &own.out_of_service) == (&other.branches, &other.out_of_service)
+    }
+
+    /// Stores that are off, behind a tie that a neighbour feeds, may hold anything.
+    fn is_like(&self, revision: &Revision, other: &Conditions) -> bool {
+        let own = &self.conditions.stores;
+        let is_same = |((id, own), (other_id, other)): ((&String, &f64), (&String, &f64))| {
+            id == other_id && ((own - other).abs() <= SAME_MWH || self.off.contains(id))
+        };
+        matches!((&self.revision.value, &revision.value), (Ok(a), Ok(b)) if (a.files, &a.outages) == (b.files, &b.outages))
+            && self.has_network_of(other)
+            && self.has_spreads_of(other)
+            && own.len() == other.stores.len()
+            && own.iter().zip(&other.stores).all(is_same)
+    }
+}

@@ -1,0 +1,286 @@
+//! From a schedule, and the newest input, to what the devices can be told. All of it is pure, and slow.
+
+mod case;
+pub mod first;
+pub mod plain;
+mod rest;
+mod verify;
+
+use std::sync::Arc;
+
+use certificate::{ALLOWED_MISS, Dispatch, Failure, Judge};
+use dispatcher::Carried;
+use grid::{Complex, Day, Store};
+
+pub use case::Case;
+pub use first::First;
+use first::{Grade, Unheld};
+pub use rest::Rest;
+pub use verify::{Checked, verify};
+
+use super::outputs::{Output, Told};
+use super::record::{Duty, Orders, Schedule};
+use crate::Alarm;
+
+/// Ends an alarm whose period has `unscheduled` outputs.
+const SAFEST_STAND: &str = ". The safest outputs stand in their place";
+const RESTATED: &str =
+    "a device's figures have changed, and profiles.csv has no row for that period";
+
+/// What the devices are told, for one state of the input.
+#[derive(Clone)]
+pub struct Decision {
+    /// `None` if it doesn't rest on the input.
+    pub case: Option<Case>,
+    pub first: Option<First>,
+    pub output: Arc<Output>,
+    /// The first period that can't be carried.
+    pub shortfall: Option<Alarm>,
+    /// Whether later periods have yet to be tried.
+    pub is_partial: bool,
+}
+
+/// What a search found: the first period's outputs, any later ones, and why they end.
+#[derive(Default)]
+struct Found {
+    first: Option<First>,
+    later: Vec<Vec<Complex>>,
+    failure: Option<Failure>,
+}
+
+impl Found {
+    /// For a period with no pass. Only a first period that can't be carried calls for an alarm.
+    fn failed(first: Option<First>, failure: Option<Failure>) -> Self {
+        Self {
+            first: first.map(First::unscheduled),
+            later: Vec::new(),
+            failure: failure.filter(|it| it.period == 0),
+        }
+    }
+
+    fn end_after_first(&mut self, cause: &str) {
+        self.later.clear();
+        self.failure = Some(Failure {
+            period: 1,
+            limit: cause.into(),
+            shortfall_mw: 0.0,
+        });
+    }
+}
+
+impl Decision {
+    pub fn hold(orders: &Orders, shortfall: Option<Alarm>) -> Self {
+        Self {
+            case: None,
+            first: None,
+            output: Output::hold(orders.cycle, orders.start).into(),
+            shortfall,
+            is_partial: false,
+        }
+    }
+
+    /// It only stands in until there is an answer.
+    pub fn stopgap(orders: &Orders, alarm: Option<Alarm>) -> Self {
+        let mut hold = Self::hold(orders, alarm);
+        Arc::make_mut(&mut hold.output).gains = None;
+        hold
+    }
+
+    pub fn is_stopgap(&self) -> bool {
+        self.output.gains.is_none()
+    }
+
+    fn new(orders: &Orders, case: Case, found: Found) -> Self {
+        let alarm = found
+            .failure
+            .map(|it| Alarm::of(orders.cycle, &case.day, &it));
+        let mut decision = Self::hold(orders, alarm);
+        if let (Some(schedule), Some(first)) = (&orders.schedule, &found.first) {
+            let mut output =
+                Output::giving(orders.cycle, (&case.day, &case.idle), first, found.later);
+            if first.grade == Grade::Scheduled {
+                output.name(schedule);
+            }
+            decision.output = output.into();
+        }
+        (decision.case, decision.first) = (Some(case), found.first);
+        decision
+    }
+
+    pub fn answers(&self, case: &Case) -> bool {
+        self.case.as_ref().is_some_and(|own| own.is_same(case))
+    }
+
+    /// Its first outputs, if they are for the devices of `case`.
+    pub fn first_for(&self, case: &Case) -> Option<&First> {
+        let own = self.case.as_ref()?;
+        let [ids, others] = [own, case].map(|it| it.day.devices.iter().map(|it| &it.id));
+        (self.first.as_ref()).filter(|_| ids.eq(others) && own.idle == case.idle)
+    }
+}
+
+/// The first period of what a proof carried, apart from the others.
+fn split(mut carried: Carried) -> (Option<Dispatch>, Found) {
+    let first = (!carried.outputs.is_empty()).then(|| Dispatch {
+        middle: carried.outputs.remove(0),
+        ends: carried.ends,
+    });
+    let found = Found {
+        first: None,
+        later: carried.outputs,
+        failure: carried.failure,
+    };
+    (first, found)
+}
+
+/// A limit that the devices break if they are told nothing, and the forecast comes true.
+fn breach_on_plan(day: &Day) -> Option<Failure> {
+    let mut outputs = day.period(0).plan;
+    for (output, device) in outputs.iter_mut().zip(&day.devices) {
+        if device.kind == grid::Kind::Battery {
+            output.re = 0.0_f64.clamp(device.p_min, device.p_max);
+        }
+    }
+    // A battery that idles may miss its end charge, which harms no equipment.
+    let day = first::pinned(&day.first_period(), &outputs);
+    Judge::on_forecast(&day).keeps(&outputs.into()).err()
+}
+
+pub struct Search {
+    pub orders: Arc<Orders>,
+    pub rest: Rest,
+    /// Whether to go on past the first period.
+    pub is_whole: bool,
+    /// These stay if none are better or, if they `must_stay`, whenever they are right.
+    pub standing: Option<First>,
+    pub must_stay: bool,
+    /// What an earlier process left, which counts as standing if nothing else does.
+    pub inherited: Option<Arc<Told>>,
+}
+
+impl Search {
+    /// If the proof can't carry the first period, `warn` hears why before the slow search for other outputs.
+    pub fn run(mut self, warn: impl FnOnce(Alarm)) -> Decision {
+        let (orders, day) = (self.orders.clone(), self.rest.day(None));
+        self.standing = self.standing.or_else(|| self.inherited.as_ref()?.on(&day));
+        let mut found = match &orders.schedule {
+            Some(schedule) => {
+                self.carry(&day, schedule, |it| warn(Alarm::of(orders.cycle, &day, it)))
+            }
+            None => {
+                let mut breach = breach_on_plan(&day);
+                breach
+                    .iter_mut()
+                    .for_each(|it| it.limit += ", with every device left to its plan");
+                Found::failed(None, breach)
+            }
+        };
+        if let Some(restated) = self.rest.restated() {
+            doubt_figures(&mut found, &restated.day(None));
+        }
+        let is_partial = !self.is_whole && orders.has_later_periods() && found.failure.is_none();
+        Decision {
+            is_partial,
+            ..Decision::new(&orders, self.rest.case, found)
+        }
+    }
+
+    fn carry(&self, day: &Day, schedule: &Schedule, warn: impl FnOnce(&Failure)) -> Found {
+        let carried = schedule
+            .evidence
+            .as_ref()
+            .map(|evidence| match self.is_whole {
+                true => dispatcher::verify_while(day, evidence, &schedule.setpoints),
+                false => dispatcher::verify_first(day, evidence, &schedule.setpoints),
+            });
+        if schedule.duty == Duty::Watch && breach_on_plan(day).is_none() {
+            let exchange = [0, 1].map(|it| schedule.setpoints[0][it]);
+            let without_proof = || Some(*First::hold(day, exchange, None).err()?.failure);
+            return Found::failed(None, carried.map_or_else(without_proof, |it| it.failure));
+        }
+        let carried = carried.unwrap_or_default();
+        if let Some(failure) = carried.failure.as_ref().filter(|it| it.period == 0) {
+            warn(failure);
+        }
+        let mut found = self.first_period(day, schedule, carried);
+        found.first = found.first.map(|it| it.with_plain(day, self.must_stay));
+        match schedule.duty {
+            Duty::Follow => found,
+            _ => Found::failed(found.first, found.failure),
+        }
+    }
+
+    fn first_period(&self, day: &Day, schedule: &Schedule, carried: Carried) -> Found {
+        let exchange = [0, 1].map(|it| schedule.setpoints[0][it]);
+        let (blend, mut found) = split(carried);
+        let again = || self.standing.as_ref()?.again(day, exchange);
+        if let Some(blend) = blend.as_ref().filter(|_| self.must_stay || !self.is_whole)
+            && let Some(first) = again()
+        {
+            let apart = |it: &Store| {
+                (blend.middle[it.device].re - first.dispatch.middle[it.device].re).abs()
+            };
+            let apart = day.stores.iter().map(apart).sum::<f64>() * day.network.base_mva;
+            if self.is_whole && apart > ALLOWED_MISS {
+                found.end_after_first("the first period leaves the stores elsewhere");
+            }
+            found.first = Some(first);
+            return found;
+        }
+        let cause = match blend.clone().map(|it| First::of_blend(day, it, exchange)) {
+            Some(Ok(first)) => {
+                found.first = Some(first);
+                return found;
+            }
+            Some(Err(cause)) => Some(cause),
+            None => found.failure,
+        };
+
+        // The proof's own dispatches are not the only way to make an exchange.
+        let (first, failure) = match again().map_or_else(|| First::hold(day, exchange, blend), Ok) {
+            Ok(first) => (Some(first), cause.map(|it| Failure { period: 1, ..it })),
+            Err(Unheld { failure, safest }) => {
+                let mut failure = cause.filter(|it| it.shortfall_mw > 0.0).unwrap_or(*failure);
+                failure.period = 0;
+                let safest = safest.map(|new| {
+                    let is_as_good = |old: &&First| {
+                        old.grade == new.grade
+                            && old.miss(exchange) <= new.miss(exchange) + ALLOWED_MISS
+                            && old.suits(day)
+                    };
+                    failure.limit += SAFEST_STAND;
+                    self.standing
+                        .as_ref()
+                        .filter(is_as_good)
+                        .cloned()
+                        .unwrap_or(new)
+                });
+                (safest, Some(failure))
+            }
+        };
+        Found {
+            first,
+            later: Vec::new(),
+            failure,
+        }
+    }
+}
+
+/// Nothing says whether devices were only restated or have really changed. The outputs are for the former,
+/// and promise nothing unless they keep the limits on the `restated` day too.
+fn doubt_figures(found: &mut Found, restated: &Day) {
+    let Some(first) = &found.first else { return };
+    if found.failure.as_ref().is_some_and(|it| it.period == 0) {
+        return;
+    }
+    match first.breach(restated) {
+        Some(mut failure) => {
+            failure.limit = format!(
+                "{RESTATED}, so it may break {}{SAFEST_STAND}",
+                failure.limit
+            );
+            *found = Found::failed(found.first.take(), Some(failure));
+        }
+        None => found.end_after_first(RESTATED),
+    }
+}

@@ -1,0 +1,127 @@
+//! Checking a schedule against the input as it is now.
+
+use certificate::{ALLOWED_MISS, Evidence, Failure};
+use ledger::Verdict;
+
+use super::first::{First, Grade, Unheld};
+use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, breach_on_plan, split};
+use crate::agent::Rejection;
+use crate::station::record::{Duty, Orders, gain};
+
+/// Orders, with the outputs that their verification found, unless those need another search.
+pub type Checked = (Orders, Option<Decision>);
+
+/// Judges `orders` that would be followed if they passed. A schedule that fails leaves some too.
+pub fn verify(rest: &Rest, mut orders: Orders) -> (Option<Checked>, Option<Rejection>) {
+    let (case, day) = (&rest.case, rest.day(None));
+    let schedule = orders.schedule.as_mut().expect("it was delivered");
+    let (evidence, setpoints) = (&schedule.evidence, &schedule.setpoints);
+    let unverifiable = |why: &dyn ToString| (None, Some(Rejection::unverifiable(why.to_string())));
+    if case.restated.is_some() {
+        return unverifiable(&RESTATED);
+    }
+    if evidence.is_some()
+        && let Err(short) = case.area.forecast.rows(orders.start, setpoints.len())
+    {
+        return unverifiable(&short);
+    }
+
+    let exchange = [setpoints[0][0], setpoints[0][1]];
+    let failed = |failure: &Failure| {
+        let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
+        let mut detail = match shortfall > 0.0 {
+            true => format!("{failure} (from {time}, {shortfall:.3} MW short)"),
+            false => format!("{failure} (from {time})"),
+        };
+        if !case.idle.is_empty() {
+            detail += ", with a battery idle since its charge is unknown";
+        }
+        Rejection::new(Verdict::Failed, detail)
+    };
+    let (first, later) = match evidence {
+        None => (First::hold(&day, exchange, None), Vec::new()),
+        Some(evidence) => {
+            let (blend, found) = split(dispatcher::verify_while(&day, evidence, setpoints));
+            match (blend, found.failure) {
+                (Some(blend), None) => {
+                    let first = First::of_blend(&day, blend.clone(), exchange).map_err(|failure| {
+                        match First::hold(&day, exchange, Some(blend)) {
+                            // These leave the stores elsewhere than the later periods need them.
+                            Ok(held) => Unheld {
+                                failure: failure.into(),
+                                safest: Some(held.unscheduled()),
+                            },
+                            Err(unheld) => unheld,
+                        }
+                    });
+                    (
+                        first.and_then(|it| in_time(rest, evidence, setpoints, it)),
+                        found.later,
+                    )
+                }
+                (_, Some(failure)) if evidence.is_intact() => {
+                    let rejection = failed(&failure);
+                    schedule.duty = Duty::Watch;
+                    let found = Found::failed(None, Some(failure));
+                    let needs_none = breach_on_plan(&day).is_none();
+                    let decision = needs_none.then(|| Decision::new(&orders, case.clone(), found));
+                    return (Some((orders, decision)), Some(rejection));
+                }
+                _ => return unverifiable(&"its private files are damaged"),
+            }
+        }
+    };
+
+    let (found, rejection) = match first {
+        Ok(first) => {
+            let found = Found {
+                first: Some(first.with_plain(&day, false)),
+                later,
+                failure: None,
+            };
+            (found, None)
+        }
+        Err(Unheld {
+            mut failure,
+            safest,
+        }) => {
+            let mut rejection = failed(&failure);
+            let safe = safest.as_ref().filter(|it| it.grade == Grade::Safest);
+            let nearest = safe.filter(|_| evidence.is_none());
+            rejection.verification.nearest_safe = nearest.map(|it| [it.made.re, it.made.im]);
+            // If they make the exchange with room for the errors, only later periods fall short.
+            let is_made = safe.is_some_and(|it| it.miss(exchange) <= ALLOWED_MISS);
+            failure.limit.extend(safest.as_ref().map(|_| SAFEST_STAND));
+            let first = safest.map(|it| it.with_plain(&day, false));
+            (schedule.duty, schedule.evidence) = (Duty::Approach, None);
+            schedule.index.clear();
+            (
+                Found::failed(first, (!is_made).then_some(*failure)),
+                Some(rejection),
+            )
+        }
+    };
+    let decision = Decision::new(&orders, case.clone(), found);
+    (Some((orders, Some(decision))), rejection)
+}
+
+/// In a period that has begun, `first` moves the stores only for the time that is left. The later
+/// periods must still be carried.
+fn in_time(
+    rest: &Rest,
+    evidence: &Evidence,
+    setpoints: &[Vec<f64>],
+    first: First,
+) -> Result<First, Unheld> {
+    if rest.passed.is_none() {
+        return Ok(first);
+    }
+    let gains = gain::of_outputs(&rest.case.day, &first.dispatch.middle);
+    match dispatcher::verify(&rest.day(Some(&gains)), evidence, setpoints) {
+        Ok(_) => Ok(first),
+        Err(failure) => Err(Unheld {
+            failure: failure.into(),
+            safest: Some(first.unscheduled()),
+        }),
+    }
+}

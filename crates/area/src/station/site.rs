@@ -1,0 +1,311 @@
+//! The station as its agent sees it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use certificate::Evidence;
+use grid::Doubt;
+use jiff::Timestamp;
+use ledger::Fallback;
+use serde_bytes::ByteBuf;
+use summary::{Delivery, Digest};
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
+
+use super::inputs::CHARGE;
+use super::record::{Duty, Orders};
+use super::search::{self, Case, Checked};
+use super::state::{Event, State};
+use super::{Station, lock};
+use crate::agent::{
+    Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study, proof_path,
+};
+use crate::archive::Private;
+use crate::status::GENEROUS;
+use crate::turns::Urgency;
+
+/// How long a verification waits for the outputs of the periods before its own.
+const CATCHING_UP: Duration = Duration::from_secs(10);
+/// How soon a wait notices what only time has changed.
+const POLL: Duration = Duration::from_millis(200);
+
+impl Station {
+    /// A trial that is dated today looks live to the agent.
+    fn own(&self, setting: &Setting) -> Setting {
+        Setting {
+            is_live: setting.is_live && !self.config.trial,
+            ..setting.clone()
+        }
+    }
+
+    /// It blocks.
+    pub(super) fn hear(&self, setting: &Setting) {
+        let proof = setting
+            .saved
+            .map(|(cycle, summary)| proof_path(cycle, summary));
+        let lacks_proof = proof.is_some_and(|it| self.around.disk.exists(&it).is_ok_and(|it| !it));
+        let (setting, before) = (setting.clone().into(), self.horizon.borrow().clone());
+        self.post
+            .0
+            .send(Event::Heard {
+                setting,
+                lacks_proof,
+            })
+            .ok();
+        if self.step(|_| *self.horizon.borrow() != before) {
+            self.folder.clone().reconsider();
+        }
+    }
+
+    /// Returns once the state machine can answer for that setting.
+    async fn turn_to(self: &Arc<Self>, setting: &Setting) -> Setting {
+        let setting = self.own(setting);
+        let heard = setting.clone();
+        self.blocking(move |station| station.hear(&heard)).await;
+        self.until(State::is_ready).await;
+        setting
+    }
+
+    async fn ask<T: Send + 'static>(
+        self: &Arc<Self>,
+        question: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> T {
+        self.blocking(|station| station.step(question)).await
+    }
+
+    async fn until(self: &Arc<Self>, holds: impl Fn(&State) -> bool + Copy + Send + 'static) {
+        let mut stepped = self.stepped.subscribe();
+        while !self.ask(holds).await {
+            _ = timeout(POLL, stepped.changed()).await;
+        }
+    }
+
+    /// The input to certify from. It blocks.
+    pub(super) fn study(&self, setting: &Setting) -> Input<Case> {
+        let like = self.studied.borrow().clone().map(|it| it.0);
+        let (revision, case) =
+            self.step(|state| (state.revision(), state.study(setting, like.as_ref())));
+        let study = case.map(|(case, remarks)| {
+            self.warn(CHARGE, remarks);
+            if like.is_none_or(|it| !Arc::ptr_eq(&it.day, &case.day)) {
+                self.warn_of_doubts(&case);
+            }
+            self.studied
+                .send_replace(Some((case.clone(), setting.gate)));
+            let day = self.solver.covering(&case).unwrap_or(case);
+            let terms = crate::terms(&day.area);
+            let digest = Digest::of(format!("{} {terms:?}", day.digest).as_bytes());
+            Study { digest, terms, day }
+        });
+        let files = Files {
+            model: (revision.value.as_ref()).map_or(Digest::of(&[]), |inputs| inputs.files),
+            readings: revision.files.get(CHARGE).map(|it| Digest::of(&it.bytes)),
+        };
+        Input { files, study }
+    }
+
+    fn warn_of_doubts(&self, case: &Case) {
+        let doubts = case.area.doubts(&case.conditions).unwrap_or_default();
+        // The registry knows these from the terms, which it lets in only if it is told to.
+        let is_term = |it: &Doubt| matches!(it, Doubt::NoBand | Doubt::NoForecastError);
+        for (topic, of_terms) in [(GENEROUS, false), ("terms", true)] {
+            let texts = doubts.iter().filter(|it| is_term(&it.0) == of_terms);
+            let text = Vec::from_iter(texts.map(|it| it.1.to_string())).join("; ");
+            self.warn(
+                topic,
+                (!text.is_empty()).then(|| format!("its sets may be generous: {text}")),
+            );
+        }
+    }
+
+    /// It blocks.
+    fn check(
+        &self,
+        setting: &Setting,
+        delivery: Delivery,
+        private: Option<Vec<u8>>,
+    ) -> Result<Checked, Rejection> {
+        let unpack = |bytes: Vec<u8>| {
+            let index = Private::decode("the proof", &bytes)?.evidence;
+            anyhow::Ok((
+                Evidence::from_bytes(&index, Some(&self.solver.pages))?,
+                index,
+            ))
+        };
+        let proof = private.map(unpack).transpose();
+        let (evidence, index) = proof
+            .map_err(|it| Rejection::unverifiable(format!("{it:#}")))?
+            .unzip();
+        let mut orders = Orders::of(
+            delivery,
+            index.unwrap_or_default(),
+            Duty::Follow,
+            setting.is_live,
+        );
+        orders.schedule.as_mut().expect("it was delivered").evidence = evidence;
+
+        // A file dropped a moment ago is part of the input as it is now.
+        self.folder.clone().take_in();
+        let like = self.studied.borrow().clone().map(|it| it.0);
+        let rest = self.step(|state| {
+            let case = state.case_to_follow(setting, like.as_ref());
+            case.map(|it| state.rest_of(it, setting.is_live))
+        });
+        match search::verify(&rest.map_err(Rejection::unverifiable)?, orders) {
+            (checked, None) => Ok(checked.expect("a pass has outputs")),
+            (checked, Some(rejection)) => {
+                checked
+                    .into_iter()
+                    .for_each(|it| self.post.send(Event::Failed(it.into())));
+                Err(rejection)
+            }
+        }
+    }
+}
+
+impl Site for Arc<Station> {
+    type Day = Case;
+    type Checked = Checked;
+
+    fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    fn stand_by(&self, cause: Option<String>) {
+        self.post.send(Event::StandBy(cause));
+    }
+
+    async fn input(&self, setting: &Setting) -> Input<Case> {
+        let setting = self.turn_to(setting).await;
+        self.blocking(move |station| station.study(&setting)).await
+    }
+
+    async fn summarise(
+        &self,
+        case: &Case,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> Result<Proof, String> {
+        let time = self.horizon.borrow().clock.time(self.now());
+        let gate = self.studied.borrow().as_ref().and_then(|it| it.1);
+        let to_gate = gate.and_then(|it| it.duration_since(time).try_into().ok());
+        let proof = self.solver.summarise(case.clone(), to_gate, coarse).await;
+        if let Some((start, used)) = lock(&self.solver.ration).to_save() {
+            self.post.send(Event::Quota(start, used));
+        }
+        // Which readings are covered has changed with it.
+        self.changes.send_replace(());
+        proof
+    }
+
+    fn progress(&self, files: Files, progress: Progress) {
+        let (saved, uncertified) = match progress {
+            Progress::Working => (None, None),
+            Progress::Saved(saved) => (Some(saved), None),
+            Progress::Uncertified(cause) => (None, Some(cause)),
+        };
+        self.status.send_modify(|status| {
+            (status.files, status.saved, status.uncertified) =
+                (Some(files.model), saved, uncertified);
+            status.readings = files.readings;
+        });
+    }
+
+    async fn verify(
+        &self,
+        setting: &Setting,
+        delivery: &Delivery,
+        private: Option<Vec<u8>>,
+    ) -> Result<Checked, Rejection> {
+        let (setting, delivery) = (self.turn_to(setting).await, delivery.clone());
+        if setting.is_live {
+            self.blocking(|station| station.folder.clone().take_in())
+                .await;
+            let (start, basis) = (setting.start, self.ask(State::basis).await);
+            _ = timeout(
+                CATCHING_UP,
+                self.until(move |it| it.has_caught_up(start, basis)),
+            )
+            .await;
+        }
+        self.blocking(move |station| {
+            let _turn = station.await_turn(Urgency::Verification);
+            station.check(&setting, delivery, private)
+        })
+        .await
+    }
+
+    async fn follow(&self, cycle: u64, setting: &Setting, pass: Option<Pass<Checked>>) {
+        let Setting { start, is_live, .. } = self.turn_to(setting).await;
+        let decided = match pass {
+            Some(Pass::Checked(checked)) => checked,
+            Some(Pass::Earlier(delivery)) => (
+                Orders::of(*delivery, ByteBuf::new(), Duty::Follow, is_live),
+                None,
+            ),
+            None => (Orders::hold(cycle, start, is_live), None),
+        };
+        self.post.send(Event::Decided(decided.into()));
+        // The next cycle's stores start from there.
+        self.until(State::has_carried_out).await;
+        self.blocking(|station| {
+            station.folder.clone().reconsider();
+            // The next cycle's work must not slow the others' verification.
+            station.await_turn(Urgency::Errand);
+        })
+        .await;
+    }
+
+    fn has_archive(&self) -> bool {
+        self.config.archive.is_some()
+    }
+
+    async fn archive(&self, cycle: u64, private: Vec<u8>) -> std::io::Result<()> {
+        self.blocking(move |station| {
+            let (area, pages) = (&station.area, &station.solver.pages);
+            (station.config.archive.iter())
+                .try_for_each(|folder| crate::archive::keep(folder, area, cycle, &private, pages))
+        })
+        .await
+    }
+
+    fn proofs_removed(&self) {
+        self.solver.tidy();
+    }
+
+    fn fault(&self, what: &'static str, cause: Option<String>) {
+        self.status
+            .send_if_modified(|status| status.set_unsaved(what, cause));
+    }
+
+    async fn has_followed(&self, start: Timestamp) -> bool {
+        self.ask(move |state| state.has_followed(start)).await
+    }
+
+    async fn lacks_orders(&self, setting: &Setting, start: Timestamp) -> bool {
+        self.turn_to(setting).await;
+        self.ask(move |state| state.lacks_orders(start)).await
+    }
+
+    async fn next_alarms(&self, saved: &BTreeMap<String, String>) -> BTreeMap<String, String> {
+        let mut status = self.status.subscribe();
+        let news = status.wait_for(|it| it.alarms() != *saved).await;
+        news.expect("the station holds the sender").alarms()
+    }
+
+    async fn awaits_switch(&self, setting: &Setting) -> bool {
+        let setting = setting.clone();
+        self.ask(move |state| state.awaits_switch(&setting)).await
+    }
+
+    async fn fallback(&self, setting: &Setting) -> Option<Fallback> {
+        let setting = self.own(setting);
+        self.blocking(move |station| station.metered(&setting))
+            .await
+    }
+
+    fn fallback_refused(&self, cause: Option<String>) {
+        self.post
+            .send(Event::Unused(crate::status::FALLBACK, cause));
+    }
+}

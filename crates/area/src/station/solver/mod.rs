@@ -1,0 +1,317 @@
+//! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
+
+mod cover;
+mod effort;
+mod pace;
+mod pages;
+mod ration;
+
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use certificate::{Certified, Evidence};
+use summariser::{Error, Run, Settings, WarmStart};
+use tokio::sync::oneshot;
+
+use cover::Cover;
+use effort::Effort;
+use pace::{Outlook, Pace, SHORT_RUN};
+use pages::{Damaged, Pages};
+use ration::Ration;
+
+use super::search::Case;
+use super::{inputs, lock};
+use crate::Config;
+use crate::agent::Proof;
+use crate::archive::{self, Origin, PAGES, Private};
+use crate::turns::Board;
+
+/// Input is restless if it has come this soon after the last, twice running. It has settled once
+/// it has stood this long.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// A full summary may take half of the time to the gate, and at least and at most this long. If it
+/// looks like taking longer, a coarse one is made. A gate that can't be foreseen may close at once.
+const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
+/// How often that is judged again while it runs.
+const LOOK: Duration = Duration::from_millis(200);
+
+pub struct Solver {
+    /// The folder that evidence is spooled to.
+    pub pages: PathBuf,
+    pub board: Board,
+    pub packs: Pages,
+    /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
+    coarse: Mutex<Option<Evidence>>,
+    cover: Mutex<Option<Cover>>,
+    pub(super) ration: Mutex<Ration>,
+    settings: Settings,
+    threads: Option<usize>,
+    gate_waits: bool,
+    has_threads: bool,
+    archives: bool,
+    /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
+    warm: Mutex<WarmStart>,
+    /// When the last two runs began.
+    began: Mutex<[Option<Instant>; 2]>,
+    /// What a period took in the last long run.
+    per_period: Mutex<Option<Duration>>,
+}
+
+impl Solver {
+    pub fn new(config: &Config, has_threads: bool) -> Self {
+        let mut settings = Settings::default();
+        settings.threads = config.threads();
+        settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
+        Self {
+            pages: config.state.join(PAGES),
+            board: if has_threads {
+                Board::of_this_machine()
+            } else {
+                Board::NONE
+            },
+            has_threads,
+            packs: Pages::new(&config.state),
+            coarse: Mutex::default(),
+            cover: Mutex::default(),
+            ration: Mutex::default(),
+            settings,
+            threads: config.threads.map(|_| config.threads()),
+            gate_waits: config.gate_waits,
+            archives: config.archive.is_some(),
+            warm: Mutex::default(),
+            began: Mutex::default(),
+            per_period: Mutex::default(),
+        }
+    }
+
+    pub fn effort(&self, case: &Case) -> Effort {
+        Effort::expected(&case.day, *lock(&self.per_period))
+    }
+
+    fn allowed(&self, left: Option<Duration>) -> Duration {
+        match self.gate_waits {
+            true => ALLOWED[1],
+            false => left.map_or(ALLOWED[0], |it: Duration| {
+                (it / 2).clamp(ALLOWED[0], ALLOWED[1])
+            }),
+        }
+    }
+
+    /// As [`crate::agent::Site::summarise`], with the time until the gate, if that is known.
+    pub async fn summarise(
+        self: &Arc<Self>,
+        case: Case,
+        to_gate: Option<Duration>,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> Result<Proof, String> {
+        let wait = lock(&self.ration).wait(case.day.start, to_gate);
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        if !self.has_threads {
+            let full =
+                summariser::summarise(&case.day, &self.settings, &mut lock(&self.warm), &|_, _| {
+                    ControlFlow::Continue(())
+                });
+            let proof = full
+                .map_err(Into::into)
+                .and_then(|it| self.pack(&it, &case));
+            return proof.map_err(|error| format!("{error:#}"));
+        }
+        let outlook = Outlook {
+            restless_until: self.note_new_run(),
+            allowed: coarse
+                .as_ref()
+                .map(|_| self.allowed(to_gate.and_then(|it| it.checked_sub(wait)))),
+            threads: self.threads,
+        };
+        let (solver, effort) = (self.clone(), self.effort(&case));
+        let (sender, receiver) = oneshot::channel();
+        *lock(&self.cover) = Some(Cover::new(&case));
+        *lock(&self.coarse) = None;
+        std::thread::spawn(move || {
+            crate::os::work_in_background();
+            let is_abandoned = || sender.is_closed();
+            let attempt = |coarse| {
+                let claim = solver.board.claim(effort.time_left());
+                let pace = Pace::new(claim, effort, outlook, &is_abandoned);
+                let full = solver.solve(&case, &pace, coarse)?;
+                // Waiting for the disk takes no turn.
+                drop(pace);
+                ensure!(!is_abandoned(), Error::Cancelled);
+                Ok((solver.pack(&full, &case)?, full))
+            };
+            let outcome = attempt(coarse).or_else(|error| match error.is::<Damaged>() {
+                true => {
+                    tracing::warn!("{error}, so every period is proved again");
+                    *lock(&solver.warm) = WarmStart::default();
+                    attempt(None)
+                }
+                false => Err(error),
+            });
+            let outcome = outcome.map(|(proof, full)| (proof, full, case));
+            sender.send(outcome).ok();
+        });
+        let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
+        let outcome = receiver.await.unwrap_or_else(crashed);
+        let mut cover = lock(&self.cover);
+        cover.take_if(|_| outcome.is_err());
+        let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
+        *cover = Some(Cover::proved(&case, full));
+        Ok(proof)
+    }
+
+    /// Removes the pages that nothing needs, in the background.
+    pub fn tidy(self: &Arc<Self>) {
+        let solver = self.clone();
+        if self.has_threads {
+            tokio::task::spawn_blocking(move || solver.packs.remove_unused());
+        }
+    }
+
+    /// The case of the last run, if its summary answers this one too. It blocks.
+    pub fn covering(&self, case: &Case) -> Option<Case> {
+        let mut cover = lock(&self.cover);
+        let cover = cover.as_mut()?;
+        cover.covers(case).then(|| cover.case.clone())
+    }
+
+    /// Returns the instant from which its input counts as settled.
+    fn note_new_run(&self) -> Instant {
+        let (mut began, now) = (lock(&self.began), Instant::now());
+        let runs = [began[0], began[1], Some(now)];
+        *began = [runs[1], runs[2]];
+        match runs {
+            [Some(first), Some(second), _] if (second - first).max(now - second) < SETTLING => {
+                now + SETTLING
+            }
+            _ => now,
+        }
+    }
+
+    fn solve(
+        &self,
+        case: &Case,
+        pace: &Pace,
+        mut coarse: Option<oneshot::Sender<Proof>>,
+    ) -> anyhow::Result<Certified> {
+        let mut warm = lock(&self.warm);
+        self.packs.remove_unused();
+        pace.set_up();
+        pace.await_turn()?;
+        let spool = self.packs.spool();
+        let run = Run::resuming(&case.day, spool.clone(), pace, &mut warm)?;
+        let full = run.begin_full(&self.settings, &mut warm);
+        let is_long = full.open_periods() > SHORT_RUN;
+        pace.open(full.open_periods());
+        coarse.take_if(|_| !is_long);
+        if pace.is_late() {
+            self.send_coarse(&run, case, pace, &mut coarse);
+        }
+        let full = std::thread::scope(|scope| {
+            let (running, ended) = mpsc::channel::<()>();
+            let (run, coarse) = (&run, &mut coarse);
+            if coarse.is_some() {
+                scope.spawn(move || {
+                    while ended.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
+                        if pace.is_late() {
+                            return self.send_coarse(run, case, pace, coarse);
+                        }
+                    }
+                });
+            }
+            let full = full.finish().inspect(|_| pace.end());
+            drop(running);
+            full
+        });
+        if is_long && full.is_ok() {
+            *lock(&self.per_period) = Some(lock(&pace.effort).per_period());
+        }
+        // A failure stops its run, but a coarse summary may still be found.
+        if coarse.is_some() && full.as_ref().is_err_and(|it| *it != Error::Cancelled) {
+            drop(run);
+            self.send_coarse(
+                &Run::resuming(&case.day, spool, pace, &mut warm)?,
+                case,
+                pace,
+                &mut coarse,
+            );
+        }
+        Ok(full?)
+    }
+
+    /// Does nothing without a sender, and keeps it if the run is stopped.
+    fn send_coarse(
+        &self,
+        run: &Run,
+        case: &Case,
+        pace: &Pace,
+        sender: &mut Option<oneshot::Sender<Proof>>,
+    ) {
+        let Some(taken) = sender.take() else { return };
+        let coarse = pace.coarsely(|| run.coarse());
+        if matches!(coarse, Err(Error::Cancelled)) {
+            *sender = Some(taken);
+            return;
+        }
+        let mut cover = lock(&self.cover);
+        let own = cover.as_mut().filter(|it| it.case.digest == case.digest);
+        if own
+            .zip(coarse.as_ref().ok())
+            .is_some_and(|(own, coarse)| !own.take_coarse(coarse))
+        {
+            return;
+        }
+        drop(cover);
+        *lock(&self.coarse) = coarse.as_ref().ok().map(|it| it.evidence().clone());
+        match coarse
+            .map_err(Into::into)
+            .and_then(|it| self.pack(&it, case))
+        {
+            Ok(proof) => drop(taken.send(proof)),
+            Err(error) => tracing::warn!(%error, "there is no coarse summary"),
+        }
+    }
+
+    fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {
+        let evidence = certified.evidence().to_index()?;
+        self.packs.secure(certified.evidence())?;
+        let inputs = case.revision.value.clone().map_err(anyhow::Error::msg)?;
+        let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
+        let summary = certified.encoded().naming(proof);
+        lock(&self.ration).note(case.day.start, summary.len() as u64);
+        let origin = self.archives.then(|| {
+            anyhow::Ok(Origin {
+                files: inputs::area_files(&case.revision.files)?,
+                conditions: (*case.conditions).clone(),
+                summary: summary.clone().into(),
+            })
+        });
+        let private = Private {
+            evidence: evidence.into(),
+            origin: origin.transpose()?,
+        };
+        let private = private.encode()?;
+        Ok(Proof { summary, private })
+    }
+}
+
+#[cfg(test)]
+impl Solver {
+    /// Makes a run that is started now wait long.
+    pub fn hold_up(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let (solver, (locked, is_locked)) = (self.clone(), mpsc::channel());
+        let holder = tokio::task::spawn_blocking(move || {
+            let _warm = lock(&solver.warm);
+            locked.send(()).unwrap();
+            std::thread::sleep(3 * ALLOWED[0]);
+        });
+        is_locked.recv().unwrap();
+        async { holder.await.unwrap() }
+    }
+}

@@ -1,0 +1,224 @@
+//! Brings the output files up to the decisions, and knows what they have meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+
+use super::{Job, PATIENCE, State};
+use crate::station::outputs::{DayFiles, Draft, Output, Told, Writing, Written};
+use crate::station::record::Entry;
+use crate::station::record::gain::Gains;
+use crate::turns::Urgency;
+
+/// An output, and whether the day's files have more than its first period.
+type Day = (Arc<Output>, bool);
+
+/// What a writing will leave.
+struct UnderWay {
+    outputs: Vec<Arc<Output>>,
+    day: Option<Day>,
+    /// As in [`Writing::changes`].
+    changes: [bool; 2],
+}
+
+/// `None` is a file that this process has not written, or could not.
+#[derive(Default)]
+pub struct Desk {
+    running: Option<Vec<Arc<Output>>>,
+    pub now: Option<Arc<Output>>,
+    day: Option<Day>,
+    /// The outputs of the last writing that has ended, whether or not it failed.
+    tried: Vec<Arc<Output>>,
+    writing: Option<UnderWay>,
+    /// The whole day that is being drafted and, once it has been, its drafts.
+    draft: Option<(Arc<Output>, Option<DayFiles>)>,
+    /// Since when the day's files may have been wrong.
+    doubt: Option<Duration>,
+    /// Why the last writing failed, and why the last draft did.
+    pub failures: [Option<String>; 2],
+}
+
+fn is_like(own: &Arc<Output>, other: &Arc<Output>) -> bool {
+    Arc::ptr_eq(own, other) || own.starts_like(other)
+}
+
+impl Desk {
+    /// Those of the outputs that the files have for a period.
+    pub fn gains(&self, start: Timestamp) -> Option<Arc<Gains>> {
+        let mut all = self.running.iter().flatten().chain(&self.now);
+        all.find(|it| it.start == start && !it.outputs.is_empty())?
+            .gains
+            .clone()
+    }
+
+    pub fn has_tried(&self, output: &Arc<Output>) -> bool {
+        self.tried.iter().any(|it| Arc::ptr_eq(it, output))
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.writing
+            .as_ref()
+            .is_some_and(|it| it.changes.contains(&true))
+    }
+
+    pub fn has_day(&self, output: &Arc<Output>) -> bool {
+        let is_whole = |(day, is_whole): &Day| {
+            Arc::ptr_eq(day, output) && (*is_whole || day.outputs.len() <= 1)
+        };
+        self.day.as_ref().is_some_and(is_whole)
+    }
+
+    /// The newest output, if the day's files have gone for want of room.
+    pub fn unwritten(&self) -> Option<&Arc<Output>> {
+        let has_failed = self.failures.iter().any(Option::is_some);
+        self.tried
+            .last()
+            .filter(|_| has_failed && self.day.is_none())
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.doubt.map(|it| it + PATIENCE)
+    }
+
+    pub fn take_drafts(&mut self, drafts: Result<Box<[Draft; 2]>, String>) {
+        self.failures[1] = drafts.as_ref().err().cloned();
+        let drafted = self.draft.take().zip(drafts.ok());
+        self.draft = drafted.map(|(draft, files)| (draft.0, Some(DayFiles::Drafted(files))));
+    }
+}
+
+impl State {
+    /// After a failure it tries again at each tick, or for other outputs.
+    pub(super) fn write(&mut self, is_tick: bool) {
+        let outputs = self
+            .decisions()
+            .map(|it| it.iter().map(|it| it.output.clone()).collect());
+        if let Some(outputs) = outputs.filter(|_| self.desk.writing.is_none()) {
+            self.write_outputs(outputs, is_tick);
+        }
+        if self.is_ready() && !self.desk.is_changing() {
+            self.start_searches();
+        }
+    }
+
+    fn write_outputs(&mut self, outputs: Vec<Arc<Output>>, is_tick: bool) {
+        let is_live = self.record.orders.last().is_some_and(|it| it.is_live);
+        let (desk, now) = (&mut self.desk, self.now.steady);
+        let (newest, earlier) = outputs.split_last().expect("there is a decision");
+        let is_news =
+            desk.tried.len() != outputs.len() || !outputs.iter().all(|it| desk.has_tried(it));
+        let may_try = desk
+            .failures
+            .each_ref()
+            .map(|it| it.is_none() || is_tick || is_news);
+        if !may_try[0] {
+            return;
+        }
+        let has_running = |own: &Vec<_>| {
+            own.len() == earlier.len() && own.iter().zip(earlier).all(|(a, b)| is_like(a, b))
+        };
+        let changes = [
+            !desk.running.as_ref().is_some_and(has_running),
+            !desk.now.as_ref().is_some_and(|it| is_like(it, newest)),
+        ];
+
+        let drafted = desk.draft.take_if(|it| it.1.is_some());
+        let mut day = drafted
+            .filter(|it| Arc::ptr_eq(&it.0, newest))
+            .and_then(|it| it.1);
+        let mut draft = None;
+        if desk.has_day(newest) {
+            desk.doubt = None;
+        } else if day.is_none() {
+            // A trial's last day stays true. New orders can wait for other areas' results.
+            let is_same_cycle = desk
+                .day
+                .as_ref()
+                .is_some_and(|it| it.0.cycle == newest.cycle);
+            let is_cut = desk
+                .day
+                .as_ref()
+                .is_some_and(|it| Arc::ptr_eq(&it.0, newest));
+            let is_inherited = desk.day.is_none() && !self.steering.found.is_empty();
+            let may_be_wrong =
+                !is_cut && (is_same_cycle || is_inherited || is_live && desk.day.is_some());
+            desk.doubt = may_be_wrong.then(|| desk.doubt.unwrap_or(now));
+            let is_late = desk.deadline().is_some_and(|it| now >= it)
+                || desk.failures[1].is_some() && !is_cut;
+            day = (newest.outputs.len() <= 1 || is_late).then_some(DayFiles::First);
+            if newest.outputs.len() <= 1 {
+                desk.failures[1] = None;
+            } else if desk.draft.is_none() && may_try[1] {
+                desk.draft = Some((newest.clone(), None));
+                let urgency = if is_same_cycle {
+                    Urgency::Verification
+                } else {
+                    Urgency::Errand
+                };
+                draft = Some(Job::Draft(urgency, newest.clone()));
+            }
+        }
+
+        // Each tick also finds a file that somebody has removed.
+        if is_news || changes.contains(&true) || day.is_some() || is_tick && is_live {
+            let after = day
+                .as_ref()
+                .map(|it| (newest.clone(), matches!(it, DayFiles::Drafted(_))));
+            desk.writing = Some(UnderWay {
+                outputs: outputs.clone(),
+                day: after,
+                changes,
+            });
+            self.order(Job::Write(Writing {
+                outputs,
+                changes,
+                day,
+            }));
+        }
+        draft.into_iter().for_each(|it| self.order(it));
+    }
+
+    pub(super) fn take_written(&mut self, written: Written, at: Duration) {
+        let desk = &mut self.desk;
+        let UnderWay {
+            outputs,
+            day,
+            changes,
+        } = desk.writing.take().expect("it was ordered");
+        let (newest, earlier) = outputs.split_last().expect("there was a decision");
+        let stands = |part: &Option<Result<(), String>>| !matches!(part, Some(Err(_)));
+        desk.running = stands(&written.running).then(|| earlier.to_vec());
+        desk.now = stands(&written.now).then(|| newest.clone());
+        if written.day.is_some() {
+            (desk.day, desk.doubt) = (day.filter(|_| stands(&written.day)), None);
+        } else if desk.now.is_none() || written.now.is_some() && !changes[1] {
+            desk.day = None;
+        }
+        let is_news = written.running.is_some()
+            || written.now.is_some()
+            || !outputs.iter().all(|it| desk.has_tried(it));
+        desk.failures[0] = [written.running, written.now, written.day]
+            .into_iter()
+            .find_map(|it| it?.err());
+        desk.tried = outputs;
+        if is_news {
+            self.booking.note_written(at);
+            self.book(at);
+            self.note_rows();
+        }
+    }
+
+    fn note_rows(&mut self) {
+        for orders in self.record.orders.clone().iter().filter(|it| it.is_live) {
+            let mut standing = self.desk.running.iter().flatten().chain(&self.desk.now);
+            let rows = standing
+                .find(|it| it.start == orders.start)
+                .and_then(|it| Told::by(it));
+            let rows = rows.map(Arc::new);
+            if rows.as_ref() != self.record.told.get(&orders.start) {
+                self.note(Entry::Told(orders.start, rows));
+            }
+        }
+    }
+}

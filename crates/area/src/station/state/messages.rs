@@ -1,0 +1,75 @@
+//! What goes into the state machine, and what comes out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+
+use super::Report;
+use crate::Alarm;
+use crate::agent::Setting;
+use crate::station::clock::Answers;
+use crate::station::inputs::{Horizon, Revision, Switch};
+use crate::station::outputs::{Draft, Output, Writing, Written};
+use crate::station::record::{Entry, Record};
+use crate::station::search::{Checked, Decision, Search};
+use crate::turns::Urgency;
+
+pub enum Event {
+    /// Every revision comes, however briefly it was in force.
+    Inputs(Revision),
+    /// The agent is at work on this cycle. The state may lack the proof of the last summary that it saved.
+    Heard {
+        setting: Box<Setting>,
+        lacks_proof: bool,
+    },
+    /// This cycle is open, though an earlier one may have yet to be verified, with its own forecast.
+    Opened(Box<Setting>),
+    StandBy(Option<String>),
+    Time(Answers),
+    /// A verification failed, and its result is about to be sent.
+    Failed(Box<Checked>),
+    /// The registry has a pass for these, or else they are a hold.
+    Decided(Box<Checked>),
+    /// Why the proof's outputs won't do, which a search knows long before its answer.
+    Cause(u64, Alarm),
+    Found(u64, Box<Decision>),
+    /// With when that was, by the boot clock.
+    Written(Written, Duration),
+    Drafted(Result<Box<[Draft; 2]>, String>),
+    Saved(Result<(), String>),
+    /// With the revision of the ties that has the switch.
+    Switched(Result<u64, protocol::Error>),
+    /// Why a file that could be read is not acted on.
+    Unused(&'static str, Option<String>),
+    Quota(Timestamp, u64),
+}
+
+pub enum Command {
+    /// Step again by then, on the boot clock.
+    Wake(Duration),
+    /// The agent's questions may have other answers.
+    Changed,
+    /// Judge files by this from now on, and those that were refused again.
+    Horizon(Horizon),
+    Report(Report),
+    Do(Job),
+}
+
+/// Work that takes time. Only searches overlap with others of their kind.
+pub enum Job {
+    /// Ends in [`Event::Found`], with this number.
+    Search(u64, Urgency, Box<Search>),
+    /// Ends in [`Event::Written`].
+    Write(Writing),
+    /// A whole day may be megabytes, so it is drafted apart. Ends in [`Event::Drafted`].
+    Draft(Urgency, Arc<Output>),
+    /// The entries, and the record that they lead to. Ends in [`Event::Saved`].
+    Save(Vec<Entry>, Box<Record>),
+    /// Ends in [`Event::Switched`].
+    Switch(Switch),
+    /// Renames `ties.csv`.
+    Receipt,
+    AskTime,
+    JudgeAgain,
+}

@@ -1,0 +1,356 @@
+//! Every decision of a station, as a pure state machine: [`State::step`] takes events and the time, and
+//! gives commands. It reads no clock, touches no file and starts no thread.
+//!
+//! An event only changes what is known. The same few stages then bring everything else up to date, so
+//! no outcome depends on which event came.
+
+mod booking;
+mod course;
+mod desk;
+mod messages;
+mod pins;
+mod report;
+mod steering;
+mod stores;
+mod study;
+mod switches;
+mod time;
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use grid::PERIOD;
+use jiff::Timestamp;
+
+pub use course::PATIENCE;
+pub use messages::{Command, Event, Job};
+pub use report::Report;
+
+use super::clock::Now;
+use super::inputs::{AGEING, FORECAST, Horizon, Revision};
+use super::outputs::{Output, Told};
+use super::record::{Entry, Recall, Record};
+use super::search::Checked;
+use crate::Config;
+use crate::agent::Setting;
+
+/// How often ages are checked, a failed write or call is tried again, and the record notes the time.
+pub const TICK: Duration = Duration::from_secs(1);
+
+/// What a process finds.
+pub struct Start {
+    pub record: Record,
+    /// Whether anything shows that there has been a newer record.
+    pub is_behind: bool,
+    /// The rows in the output files, and the hold that would withdraw those files.
+    pub told: BTreeMap<Timestamp, Told>,
+    pub withdrawal: Option<Output>,
+    /// The inputs that were saved, and then those in the folder.
+    pub revisions: Vec<Revision>,
+}
+
+pub struct State {
+    config: Config,
+    now: Now,
+    commands: Vec<Command>,
+    /// Rises whenever a case might come out differently.
+    basis: u64,
+    /// When the first such change came that the courses have yet to see.
+    changed_at: Option<Duration>,
+    /// The basis that the agent was last told of.
+    announced: u64,
+    next_tick: Duration,
+
+    revision: Revision,
+    /// When the devices' figures last changed.
+    restated_at: Duration,
+    are_fresh: [bool; 3],
+    horizon: Horizon,
+    /// What the registry said last.
+    heard: Option<Setting>,
+    /// Why another copy of the area is active.
+    standby: Option<String>,
+
+    record: Record,
+    saving: Saving,
+    timing: time::Timing,
+    booking: booking::Booking,
+    readings: stores::Readings,
+    steering: steering::Steering,
+    /// The verification that failed last, until its result is acknowledged.
+    failed: Option<Checked>,
+    desk: desk::Desk,
+    switching: switches::Switching,
+    /// Why each file that the inbox accepted is still not acted on.
+    unused: BTreeMap<&'static str, String>,
+    report: Report,
+}
+
+/// How far the journal is behind the record.
+#[derive(Default)]
+struct Saving {
+    waiting: Vec<Entry>,
+    /// How many entries there have been, and how many of those are saved.
+    noted: u64,
+    saved: u64,
+    /// How many will be, once the save that is under way has ended.
+    under_way: Option<u64>,
+    failure: Option<String>,
+}
+
+impl State {
+    pub fn new(config: &Config, start: Start, now: Now) -> Self {
+        let told =
+            BTreeMap::from_iter(start.told.into_iter().map(|(start, it)| (start, it.into())));
+        let mut state = Self {
+            config: config.clone(),
+            now,
+            commands: Vec::new(),
+            basis: 1,
+            changed_at: None,
+            announced: 0,
+            next_tick: now.steady,
+            revision: start.revisions.first().expect("an inbox has one").clone(),
+            restated_at: now.steady,
+            are_fresh: [true; 3],
+            horizon: Horizon::default(),
+            heard: None,
+            standby: None,
+            saving: Saving::default(),
+            timing: time::Timing::default(),
+            booking: booking::Booking::new(now.steady, told == start.record.told),
+            readings: stores::Readings::of(&start.record),
+            steering: steering::Steering::new(&start.record, told, start.withdrawal, now.steady),
+            failed: None,
+            desk: desk::Desk::default(),
+            switching: switches::Switching::of(&start.record),
+            unused: BTreeMap::new(),
+            report: Report::default(),
+            record: start.record,
+        };
+        let edited = state.edited_ties();
+        for revision in start.revisions {
+            // Such a tie is meant for the folder's network, and not for the one that was saved.
+            state.unpin(&edited);
+            state.take_inputs(revision, true);
+        }
+        if start.is_behind {
+            state.forget_rows();
+        }
+        state
+    }
+
+    /// It must be called again by the time that the last [`Command::Wake`] gives.
+    pub fn step(&mut self, events: impl IntoIterator<Item = Event>, now: Now) -> Vec<Command> {
+        let (horizon, is_tick) = (self.horizon.clone(), now.steady >= self.next_tick);
+        self.now = now;
+        if is_tick {
+            self.next_tick = now.steady + TICK;
+        }
+        self.watch_clock();
+        for event in events {
+            self.apply(event);
+        }
+        if is_tick && self.timing.deadline().is_some() {
+            self.order(Job::AskTime);
+        }
+        let are_fresh = AGEING.map(|name| self.check_age(name).is_ok());
+        if std::mem::replace(&mut self.are_fresh, are_fresh) != are_fresh {
+            self.change();
+        }
+        if is_tick && self.have_figures_just_stood() {
+            self.keep_rows();
+        }
+
+        self.book(now.steady);
+        self.steer();
+        self.heartbeat(is_tick);
+        self.write(is_tick);
+        self.pass_on_switches(is_tick);
+        self.save(is_tick);
+        self.report();
+
+        if std::mem::replace(&mut self.announced, self.basis) != self.basis {
+            self.commands.push(Command::Changed);
+        }
+        if self.horizon != horizon {
+            self.commands.push(Command::Horizon(self.horizon.clone()));
+            self.order(Job::JudgeAgain);
+        }
+        let due = self
+            .steering
+            .deadlines()
+            .chain(self.desk.deadline())
+            .chain(self.timing.deadline());
+        let due = due
+            .filter(|it| *it > now.steady)
+            .fold(self.next_tick, Duration::min);
+        self.commands.push(Command::Wake(due));
+        take(&mut self.commands)
+    }
+
+    fn apply(&mut self, event: Event) {
+        match event {
+            Event::Inputs(revision) => self.take_inputs(revision, false),
+            Event::Heard {
+                setting,
+                lacks_proof,
+            } => self.hear(*setting, lacks_proof),
+            Event::Opened(setting) if self.horizon.cycle.is_none() => self.horizon.note(&setting),
+            Event::Opened(_) => {}
+            Event::StandBy(cause) if cause != self.standby => {
+                self.standby = cause;
+                self.change();
+            }
+            Event::StandBy(_) => {}
+            Event::Time(answers) => self.take_time(&answers),
+            Event::Failed(checked) => self.failed = Some(*checked),
+            Event::Decided(checked) => self.take_orders(*checked),
+            Event::Cause(search, alarm) => self.steering.take_cause(search, &alarm),
+            Event::Found(search, decision) => self.steering.take_answer(search, *decision),
+            Event::Written(written, at) => self.take_written(written, at),
+            Event::Drafted(drafts) => self.desk.take_drafts(drafts),
+            Event::Saved(outcome) => {
+                let saved = self.saving.under_way.take().filter(|_| outcome.is_ok());
+                self.saving.saved = saved.unwrap_or(self.saving.saved);
+                self.saving.failure = outcome.err();
+            }
+            Event::Switched(outcome) => self.take_switched(outcome),
+            Event::Unused(file, Some(cause)) => drop(self.unused.insert(file, cause)),
+            Event::Unused(file, None) => drop(self.unused.remove(file)),
+            Event::Quota(start, used) => self.note(Entry::Quota(start, used)),
+        }
+    }
+
+    fn take_inputs(&mut self, revision: Revision, is_at_start: bool) {
+        let before = std::mem::replace(&mut self.revision, revision)
+            .value
+            .clone();
+        if let Ok(inputs) = self.revision.value.clone() {
+            let before = before.ok().filter(|_| !is_at_start);
+            let before = before.as_deref();
+            if before.is_none_or(|it| it.figures.digest != inputs.figures.digest) {
+                self.restated_at = self.now.steady;
+            }
+            if before.is_none_or(|it| it.files != inputs.files) {
+                self.keep_rows();
+            }
+            if before.is_none_or(|it| !Arc::ptr_eq(&it.charges, &inputs.charges)) {
+                self.take_charges(&inputs, is_at_start);
+            }
+            self.check_pins(&inputs);
+            self.take_switches(&inputs);
+        }
+        self.change();
+    }
+
+    fn hear(&mut self, setting: Setting, lacks_proof: bool) {
+        if self.heard.as_ref() == Some(&setting) {
+            return;
+        }
+        self.horizon.note(&setting);
+        for (id, tie) in &setting.ties {
+            if self
+                .readings
+                .noticed
+                .get(id)
+                .is_none_or(|it| it.0 != tie.revision)
+            {
+                self.readings
+                    .noticed
+                    .insert(id.clone(), (tie.revision, self.now.steady));
+            }
+        }
+        let before = self.heard.replace(setting.clone());
+        if before.is_none() && setting.is_live && lacks_proof {
+            self.forget_rows();
+        }
+        if self.record.writer != setting.incarnation {
+            // Releases before 0.3.0 noted no writer.
+            let has_run_elsewhere = self.record.writer + 1 < setting.incarnation
+                && (self.record.writer > 0 || self.record.until.is_some());
+            if self.record.until.is_none() && (lacks_proof || has_run_elsewhere) {
+                self.note(Entry::Until(Some(Timestamp::MIN)));
+            }
+            if has_run_elsewhere {
+                self.booking.took_over = Some(self.now.steady);
+            }
+            self.note(Entry::Writer(setting.incarnation));
+        }
+        if before.is_none_or(|it| {
+            (it.start, it.is_live, it.ties) != (setting.start, setting.is_live, setting.ties)
+        }) {
+            self.keep_rows();
+            self.watch_clock();
+            self.change();
+        }
+    }
+
+    fn have_figures_just_stood(&self) -> bool {
+        let stood = self.now.steady - self.restated_at;
+        stood >= PERIOD.unsigned_abs()
+            && self
+                .revision
+                .value
+                .iter()
+                .any(|it| !self.record.recall.is_for(it))
+    }
+
+    fn keep_rows(&mut self) {
+        let Ok(inputs) = &self.revision.value else {
+            return;
+        };
+        let have_stood = self.now.steady - self.restated_at >= PERIOD.unsigned_abs();
+        let start = self.heard.as_ref().map(|it| it.start);
+        for entry in self.record.recall.keep(inputs, start, have_stood) {
+            self.note(entry);
+        }
+    }
+
+    fn forget_rows(&mut self) {
+        let inputs = self.revision.value.as_deref().ok();
+        self.note(Recall::forget(
+            inputs.filter(|_| self.revision.refused.contains_key(FORECAST)),
+        ));
+        self.keep_rows();
+    }
+
+    fn change(&mut self) {
+        self.basis += 1;
+        self.changed_at.get_or_insert(self.now.steady);
+    }
+
+    fn order(&mut self, job: Job) {
+        self.commands.push(Command::Do(job));
+    }
+
+    /// The only way in which the record changes.
+    fn note(&mut self, entry: Entry) {
+        self.record.apply(entry.clone());
+        self.saving.waiting.push(entry);
+        self.saving.noted += 1;
+    }
+
+    /// Nothing waits for it, so a slow disk holds up no withdrawal.
+    fn save(&mut self, is_tick: bool) {
+        let saving = &mut self.saving;
+        if saving.saved < saving.noted
+            && saving.under_way.is_none()
+            && (is_tick || saving.failure.is_none())
+        {
+            saving.under_way = Some(saving.noted);
+            let job = Job::Save(take(&mut saving.waiting), self.record.clone().into());
+            self.order(job);
+        }
+    }
+
+    pub fn basis(&self) -> u64 {
+        self.basis
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.revision.clone()
+    }
+}

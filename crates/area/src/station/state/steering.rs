@@ -1,0 +1,301 @@
+//! Keeps a course for each period that is yet to end, and decides whose search goes first. Whatever can't
+//! be carried is withdrawn. The results in the registry stand.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use grid::PERIOD;
+use jiff::{SignedDuration, Timestamp};
+
+use super::course::{Course, PATIENCE};
+use super::{Job, State};
+use crate::Alarm;
+use crate::agent::Setting;
+use crate::station::outputs::{Output, Told};
+use crate::station::record::{Entry, Orders, Record};
+use crate::station::search::{Checked, Decision};
+use crate::turns::Urgency;
+
+/// How long orders outlast their period, in case the registry's time is set back.
+const KEPT_FOR: SignedDuration = SignedDuration::from_mins(30);
+
+const RESTARTED: &str = "the area has restarted, and has yet to verify them again";
+const ORPHANED: &str = "the area has restarted, and has no record of their schedule";
+const SLOW: &str = "new input is taking long to verify";
+
+pub struct Steering {
+    /// One for each of the record's orders.
+    courses: Vec<Course>,
+    /// How many of them have ended and left the files.
+    over: usize,
+    searches: u64,
+    /// The periods that had outputs at the start.
+    pub found: Vec<Timestamp>,
+    /// While there are no orders: the hold that withdraws what the files have, and when it is due.
+    unguarded: Option<(Decision, Duration)>,
+}
+
+impl Steering {
+    pub fn new(
+        record: &Record,
+        told: BTreeMap<Timestamp, Arc<Told>>,
+        withdrawal: Option<Output>,
+        now: Duration,
+    ) -> Self {
+        let course = |orders: &Arc<Orders>| {
+            let rows = told.get(&orders.start).or(record.told.get(&orders.start));
+            Course::new(orders.clone(), None, rows.cloned(), now)
+        };
+        let stopgap = |hold: Output| {
+            let orders = Orders::hold(hold.cycle, hold.start, false);
+            (
+                Decision::stopgap(&orders, Some(orders.alarm(RESTARTED))),
+                now + PATIENCE,
+            )
+        };
+        Self {
+            courses: record.orders.iter().map(course).collect(),
+            over: 0,
+            searches: 0,
+            found: told.into_keys().collect(),
+            unguarded: withdrawal.filter(|_| record.orders.is_empty()).map(stopgap),
+        }
+    }
+
+    /// Those that the files have, in order.
+    pub fn current(&self) -> &[Course] {
+        &self.courses[self.over..]
+    }
+
+    pub fn deadlines(&self) -> impl Iterator<Item = Duration> {
+        let unguarded = self.unguarded.as_ref().map(|it| it.1);
+        self.current()
+            .iter()
+            .flat_map(Course::deadlines)
+            .chain(unguarded)
+    }
+
+    pub fn take_cause(&mut self, search: u64, cause: &Alarm) {
+        self.courses
+            .iter_mut()
+            .for_each(|it| it.take_cause(search, cause));
+    }
+
+    pub fn take_answer(&mut self, search: u64, answer: Decision) {
+        if let Some(place) = self.courses.iter().position(|it| it.has_search(search)) {
+            let is_newest = place + 1 == self.courses.len();
+            self.courses[place].take_answer(search, answer, is_newest);
+        }
+    }
+}
+
+impl State {
+    pub(super) fn take_orders(&mut self, decided: Checked) {
+        let failed = self
+            .failed
+            .take()
+            .filter(|it| it.0.cycle == decided.0.cycle);
+        let (orders, offer) = failed
+            .filter(|_| decided.0.schedule.is_none())
+            .unwrap_or(decided);
+        if let Some(heard) = self.heard.clone() {
+            let start = orders.start + PERIOD;
+            self.horizon.note(&Setting { start, ..heard });
+        }
+        // A registry that has been restored goes through old periods again.
+        if orders.has_ended(self.time())
+            && self.record.orders.iter().any(|it| it.start > orders.start)
+        {
+            return;
+        }
+        let (orders, steering) = (Arc::new(orders), &mut self.steering);
+        steering
+            .courses
+            .retain(|it| it.orders.runs_on_beside(&orders));
+        (steering.over, steering.unguarded) = (steering.over.min(steering.courses.len()), None);
+        steering
+            .courses
+            .push(Course::new(orders.clone(), offer, None, self.now.steady));
+        self.note(Entry::Orders(orders));
+    }
+
+    pub(super) fn steer(&mut self) {
+        let (mut courses, now) = (take(&mut self.steering.courses), self.now.steady);
+        if self.is_ready() {
+            let (time, earlier) = (self.time(), courses.len().saturating_sub(1));
+            let ended_by =
+                |time| courses[..earlier].partition_point(|it| it.orders.has_ended(time));
+            let (gone, over) = (ended_by(time - KEPT_FOR), ended_by(time));
+            if gone > 0 {
+                courses.drain(..gone);
+                self.note(Entry::Ended(courses[0].orders.start));
+            }
+            self.steering.over = over - gone;
+            let since = self.changed_at.take().unwrap_or(now);
+            courses.iter_mut().for_each(|it| self.review(it, since));
+        }
+        // The files have several periods, so an earlier process's stand until all can be replaced.
+        if courses.iter().any(|it| it.is_overdue(now)) {
+            let cause = if self.heard.is_some() {
+                SLOW
+            } else {
+                RESTARTED
+            };
+            for course in courses
+                .iter_mut()
+                .filter(|it| it.is_overdue(now) || it.decision.is_none())
+            {
+                course.give_up(self.standby.as_deref().unwrap_or(cause));
+            }
+        }
+        courses.iter_mut().for_each(|it| it.cut_stale(now));
+        self.steering.courses = courses;
+    }
+
+    fn review(&self, course: &mut Course, since: Duration) {
+        let (orders, heard) = (
+            course.orders.clone(),
+            self.heard.as_ref().expect("it is ready"),
+        );
+        if orders.has_ended(self.time()) || orders.schedule.is_none() && !orders.is_live {
+            return course.hold(None, 0);
+        }
+        if course.reviewed == self.basis && !course.has_offer() {
+            return;
+        }
+        let setting = Setting {
+            start: orders.start,
+            periods: orders.schedule.as_ref().map_or(1, |it| it.setpoints.len()),
+            is_live: orders.is_live,
+            ..heard.clone()
+        };
+        match self.case_to_follow(&setting, course.case.as_ref()) {
+            Ok(case) => course.review(&self.rest_of(case, orders.is_live), self.basis, since),
+            Err(cause) => course.hold(orders.has_passed().then(|| orders.alarm(cause)), self.basis),
+        }
+    }
+
+    /// Whether their period is the running one or the next.
+    fn is_near(&self, orders: &Orders) -> bool {
+        !orders.is_live || orders.start <= self.time() + PERIOD
+    }
+
+    /// Call once the files have every decision, since each moves the stores of the periods after it.
+    ///
+    /// Only a near period that lacks right outputs goes before summaries. Other searches queue among them,
+    /// one at a time, so that no stream of input can keep an area on these cores from its summary.
+    pub(super) fn start_searches(&mut self) {
+        let mut courses = take(&mut self.steering.courses);
+        let (count, mut is_queued) = (
+            courses.len(),
+            courses.iter().any(Course::has_leisurely_search),
+        );
+        for (place, course) in courses.iter_mut().enumerate() {
+            let is_newest = place + 1 == count;
+            let Some(case) = course.case.clone().filter(|_| course.is_wanting(is_newest)) else {
+                continue;
+            };
+            let is_urgent = course.is_pressing() && self.is_near(&course.orders);
+            if is_urgent || !std::mem::replace(&mut is_queued, true) {
+                let (rest, number) = (
+                    self.rest_of(case, course.orders.is_live),
+                    self.steering.searches,
+                );
+                if let Some(search) =
+                    course.search(rest, number, is_urgent, is_newest, self.now.steady)
+                {
+                    let urgency = if is_urgent {
+                        Urgency::Verification
+                    } else {
+                        Urgency::FirstSummary
+                    };
+                    self.steering.searches += 1;
+                    self.order(Job::Search(number, urgency, search.into()));
+                }
+            }
+        }
+        self.steering.courses = courses;
+    }
+
+    /// What the files should have, once that is known for every period.
+    pub(super) fn decisions(&self) -> Option<Vec<&Decision>> {
+        match (self.steering.current(), &self.steering.unguarded) {
+            (_, Some((hold, due))) => (self.now.steady >= *due).then(|| vec![hold]),
+            ([], _) => None,
+            (courses, _) => courses.iter().map(|it| it.decision.as_ref()).collect(),
+        }
+    }
+
+    /// One for each period whose outputs are not as they should be, in order. Only a first period is
+    /// followed. The next schedule replaces the rest, so they raise none.
+    pub(super) fn alarms(&self) -> Vec<Alarm> {
+        let courses = self.steering.current();
+        let Some(first) = courses.first().map(|it| &it.orders) else {
+            return self
+                .decisions()
+                .iter()
+                .flatten()
+                .filter_map(|it| it.shortfall.clone())
+                .collect();
+        };
+        let is_missed = |start: &&Timestamp| {
+            first.is_live && self.time() < **start + PERIOD && **start < first.start
+        };
+        let orphaned = self
+            .steering
+            .found
+            .iter()
+            .filter(is_missed)
+            .map(|&period| Alarm {
+                period,
+                ..first.alarm(ORPHANED)
+            });
+        let own = |it: &Course| {
+            it.shortfall()
+                .filter(|alarm| alarm.period == it.orders.start)
+                .cloned()
+        };
+        orphaned.chain(courses.iter().filter_map(own)).collect()
+    }
+
+    /// Whether the near periods before `start` have had their answer to the input of `basis`, and that is
+    /// booked. A schedule's stores start where those leave them.
+    pub fn has_caught_up(&self, start: Timestamp, basis: u64) -> bool {
+        let is_behind = |it: &Course| {
+            let is_earlier =
+                it.orders.is_live && it.orders.start < start && self.is_near(&it.orders);
+            let is_booked = || {
+                it.decision
+                    .as_ref()
+                    .is_some_and(|it| self.desk.has_tried(&it.output))
+            };
+            is_earlier
+                && it.orders.schedule.is_some()
+                && it.case.is_some()
+                && (it.answered < basis || !is_booked())
+        };
+        self.is_ready()
+            && !self.desk.is_changing()
+            && !self.steering.current().iter().any(is_behind)
+    }
+
+    /// Whether the files have had their turn at the newest orders, and that is booked.
+    pub fn has_carried_out(&self) -> bool {
+        let newest = self.decisions().and_then(|it| it.last().copied());
+        self.is_ready() && newest.is_some_and(|it| self.desk.has_tried(&it.output))
+    }
+
+    pub fn has_followed(&self, start: Timestamp) -> bool {
+        self.record
+            .orders
+            .last()
+            .is_some_and(|it| it.start == start)
+    }
+
+    pub fn lacks_orders(&self, start: Timestamp) -> bool {
+        let is_due = !self.config.trial && self.time() < start + PERIOD;
+        is_due && self.record.orders.iter().all(|it| it.start != start)
+    }
+}

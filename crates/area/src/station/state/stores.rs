@@ -1,0 +1,231 @@
+//! What each store holds, as an interval. A battery that may hold anything stays idle, and such a charger
+//! keeps to its plan, so that nothing rests on it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use grid::{Conditions, Device, Kind, PERIOD};
+use jiff::Timestamp;
+
+use super::State;
+use crate::agent::Setting;
+use crate::station::inputs::charge::{Charges, LONGEST_PROJECTION, in_future};
+use crate::station::inputs::{CHARGE, Inputs};
+use crate::station::record::gain::Gain;
+use crate::station::record::{Entry, Gauges, Record};
+
+/// A store is named once its state is unsure by this share of its range.
+const UNSURE: f64 = 0.1;
+/// How many files can wait for the time to be known.
+const MOST_UNDATED: usize = 64;
+
+pub struct Readings {
+    /// Each file that came while the time was in doubt, and when that was by the boot clock.
+    undated: Vec<(Arc<Charges>, Duration, Duration)>,
+    /// The record's, after those.
+    gauges: Arc<Gauges>,
+    /// Each tie's revision, and when this process first heard of it.
+    pub noticed: BTreeMap<String, (u64, Duration)>,
+}
+
+impl Readings {
+    pub fn of(record: &Record) -> Self {
+        Self {
+            undated: Vec::new(),
+            gauges: record.gauges.clone(),
+            noticed: BTreeMap::new(),
+        }
+    }
+}
+
+/// What is amiss with the stores, in order of id.
+#[derive(Default)]
+pub struct Amiss<'a> {
+    /// Each battery whose charge is unknown, with the cause.
+    pub unknown: BTreeMap<&'a String, String>,
+    pub remarks: Vec<(&'a Device, String)>,
+}
+
+impl State {
+    /// Only its own stamp says when a file came while the area was down.
+    pub(super) fn take_charges(&mut self, inputs: &Inputs, is_at_start: bool) {
+        let sighting = inputs.sightings.get(CHARGE);
+        let waited = sighting.filter(|_| is_at_start).map(|it| it.first_age());
+        let seen = sighting.map_or(self.now.steady, |it| it.at.steady);
+        let undated = &mut self.readings.undated;
+        undated.drain(..undated.len().saturating_sub(MOST_UNDATED));
+        undated.push((inputs.charges.clone(), seen, waited.unwrap_or_default()));
+        self.date_readings();
+    }
+
+    /// A row's date is judged by when its file came. That is recorded only once the time is sure.
+    pub(super) fn date_readings(&mut self) {
+        if self.readings.undated.is_empty() || !self.horizon.clock.is_set() {
+            return;
+        }
+        let (mut gauges, now) = (
+            Gauges::clone(&self.record.gauges),
+            self.horizon.clock.latest(self.now),
+        );
+        for (charges, seen, waited) in &self.readings.undated {
+            gauges.take(
+                charges,
+                now - self.now.steady.saturating_sub(*seen) - *waited,
+                now,
+            );
+        }
+        self.readings.gauges = gauges.into();
+        self.change();
+        if self.horizon.clock.is_sure(self.now) {
+            self.readings.undated.clear();
+            if !self.config.trial && self.readings.gauges != self.record.gauges {
+                self.note(Entry::Gauges(self.readings.gauges.clone()));
+            }
+        }
+    }
+
+    /// Gives `conditions` each store's state and spread at their start.
+    ///
+    /// A charger that is never read is as far from its plan as this area has told it to go.
+    pub(super) fn charge<'a>(
+        &self,
+        inputs: &'a Inputs,
+        setting: &Setting,
+        conditions: &mut Conditions,
+    ) -> Amiss<'a> {
+        let (start, is_fresh) = (conditions.start, self.check_age(CHARGE).is_ok());
+        let gauges = setting.is_live.then_some(&*self.readings.gauges);
+        let switched = gauges.map(|_| self.switched(inputs, setting, &conditions.branches));
+        let mut amiss = Amiss::default();
+        for (store, row) in inputs.charges.rows() {
+            let id = &store.id;
+            let reading = match (row.filter(|_| is_fresh), gauges) {
+                (None, _) => Err(format!("{CHARGE} has no recent reading for it")),
+                (Some(Ok(row)), Some(gauges)) => gauges.judge(id, *row),
+                // A day is verified again until the next has begun, so a reading may be from its second period.
+                (Some(Ok(row)), None) if row.0 > start + PERIOD * 2 => Err(in_future(row.0)),
+                (Some(row), _) => row.clone(),
+            };
+            let switched = switched.as_ref().and_then(|it| it.get(id).copied());
+            let carry = |time, mwh| {
+                self.carry_forward(store, (time, mwh), setting.is_live, switched, start)
+            };
+            let mut state = reading.and_then(|(time, mwh)| carry(Some(time), mwh));
+            if let (Err(cause), Kind::Charger) = (state.clone(), store.kind) {
+                let is_counted = row.is_none() && gauges.is_none_or(|it| it.was_never_read(id));
+                match gauges
+                    .and_then(|it| it.newest(id))
+                    .map(|(time, mwh)| carry(Some(time), mwh))
+                {
+                    Some(Ok(last)) => {
+                        let remark = format!("keeps its last good reading: {cause}");
+                        amiss.remarks.extend(row.map(|_| (store, remark)));
+                        state = Ok(last);
+                    }
+                    None if is_counted => state = carry(None, store.energy),
+                    _ => {}
+                }
+            }
+            match state {
+                Ok(Gain { mwh, spread }) => {
+                    conditions.stores.insert(id.clone(), mwh);
+                    (conditions.spreads).extend((spread != [0.0; 2]).then(|| (id.clone(), spread)));
+                    if spread[0] + spread[1] > UNSURE * (store.energy_max - store.energy_min) {
+                        let remark = "offers less until it is read, since its state is unsure";
+                        amiss.remarks.push((store, remark.into()));
+                    }
+                }
+                Err(cause) if store.kind == Kind::Charger => {
+                    conditions.stores.insert(id.clone(), Conditions::UNKNOWN);
+                    amiss
+                        .remarks
+                        .push((store, format!("keeps to its plan: {cause}")));
+                }
+                Err(cause) => drop(amiss.unknown.insert(id, cause)),
+            }
+        }
+        amiss
+    }
+
+    /// From a reading, or from before the whole account, to `start`.
+    fn carry_forward(
+        &self,
+        store: &Device,
+        (read_at, mwh): (Option<Timestamp>, f64),
+        is_live: bool,
+        switched: Option<Timestamp>,
+        start: Timestamp,
+    ) -> Result<Gain, String> {
+        let account = &self.record.account;
+        let (mut state, spread) = (
+            account.gain(&store.id, read_at, start),
+            account.doubt(store, read_at, start),
+        );
+        state = state + Gain { mwh, spread };
+        let is_anywhere =
+            state.mwh - spread[0] < store.energy_min && state.mwh + spread[1] > store.energy_max;
+        let cause = if read_at.is_some_and(|it| start.duration_since(it) > LONGEST_PROJECTION) {
+            "over 2 hours before the first period"
+        } else if !is_live {
+            return Ok(state.mwh.into());
+        } else if read_at < switched {
+            // The neighbour's orders are unknown.
+            "and its tie has switched since"
+        } else if is_anywhere {
+            "and nothing recorded what it was told since"
+        } else {
+            return Ok(state);
+        };
+        let when = read_at.map_or("never read".into(), |time| format!("read at {time}"));
+        Err(format!("it was {when}, {cause}"))
+    }
+
+    /// When each device behind a tie that has switched last changed its feeder.
+    fn switched(
+        &self,
+        inputs: &Inputs,
+        setting: &Setting,
+        present: &BTreeMap<usize, bool>,
+    ) -> HashMap<String, Timestamp> {
+        let mut apart = present.clone();
+        apart.extend(inputs.ties.values().map(|row| (*row, false)));
+        let mut switched = HashMap::new();
+        for (tie, &row) in &inputs.ties {
+            let Some(time) = self.last_switch(tie, setting) else {
+                continue;
+            };
+            // The section may have been switched within, or lie behind or beside another tie.
+            for states in [&BTreeMap::new(), present, &apart] {
+                for id in inputs
+                    .area
+                    .devices_behind_with(row, states)
+                    .unwrap_or_default()
+                {
+                    let last = switched.entry(id).or_insert(time);
+                    *last = time.max(*last);
+                }
+            }
+        }
+        switched
+    }
+
+    /// An administrator's order dates only the spell that it begins, and not always that.
+    fn last_switch(&self, id: &str, setting: &Setting) -> Option<Timestamp> {
+        let tie = setting.ties.get(id)?;
+        let is_undated = matches!(&tie.spells[..], [_, .., last] if last.since.is_none());
+        let noticed = || {
+            self.time_at(
+                self.readings
+                    .noticed
+                    .get(id)
+                    .map_or(self.now.steady, |it| it.1),
+            )
+        };
+        let dates = tie.spells.iter().filter_map(|it| it.since);
+        let dates = dates
+            .chain([tie.switched_at])
+            .chain(is_undated.then(noticed));
+        dates.max().filter(|it| *it > Timestamp::UNIX_EPOCH)
+    }
+}

@@ -1,0 +1,155 @@
+//! Passes the switches in `ties.csv` on to the registry.
+//!
+//! A switch is an event, so it waits in the record, whatever file comes after it. The registry
+//! knows a report that it has had before, so the file does no harm where it can't be moved.
+//! Elsewhere it is renamed and still watched, so a writer that has it open loses nothing.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use jiff::Timestamp;
+use protocol::Error;
+
+use super::{Job, State};
+use crate::agent::Setting;
+use crate::station::inputs::{Inputs, Switch, TIE_SWITCHES};
+use crate::station::record::{Entry, Record};
+
+/// How long the file is left for a writer that adds a row at a time.
+const LEFT_FOR: Duration = Duration::from_secs(2);
+/// How many of one tie's switches can wait. The last ones say who feeds it.
+const MOST_WAITING: usize = 8;
+
+#[derive(Default)]
+pub struct Switching {
+    /// By tie, the last that joined the queue. A row that repeats it is no new switch.
+    last: BTreeMap<String, (Timestamp, String)>,
+    /// What the renamed file said last.
+    receipts: Vec<Switch>,
+    /// The stamp of `ties.csv`, and when it may be renamed, unless it has been.
+    file: Option<(SystemTime, Option<Duration>)>,
+    sending: Option<Switch>,
+    /// By tie, why its first was not taken, and whether it waits for the next tick.
+    refused: BTreeMap<String, (String, bool)>,
+    /// A view of the ties from before this revision lacks one that was.
+    revision: u64,
+}
+
+impl Switching {
+    pub fn of(record: &Record) -> Self {
+        let last = |it: &Switch| (it.tie.clone(), (it.at, it.feeder.clone()));
+        Self {
+            last: record.switches.iter().map(last).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn refusal(&self) -> Option<String> {
+        (self.refused.values().next()).map(|it| format!("{TIE_SWITCHES}: {}", it.0))
+    }
+}
+
+impl State {
+    pub(super) fn take_switches(&mut self, inputs: &Inputs) {
+        let (own, mut queue) = (&mut self.switching, self.record.switches.clone());
+        let before = std::mem::replace(&mut own.receipts, inputs.receipts.clone());
+        let is_news = |it: &&Switch| {
+            !before.contains(it) && inputs.switches.iter().all(|new| new.tie != it.tie)
+        };
+        for switch in inputs
+            .receipts
+            .iter()
+            .filter(is_news)
+            .chain(&inputs.switches)
+        {
+            let row = (switch.at, switch.feeder.clone());
+            if own.last.insert(switch.tie.clone(), row.clone()) != Some(row) {
+                let places =
+                    Vec::from_iter((0..queue.len()).filter(|&it| queue[it].tie == switch.tie));
+                if places.len() >= MOST_WAITING {
+                    // The first may be on its way.
+                    queue.remove(places[1]);
+                }
+                queue.push(switch.clone());
+            }
+        }
+        let stamp = self.revision.files.get(TIE_SWITCHES).map(|it| it.delivered);
+        if stamp != own.file.map(|it| it.0) {
+            own.file = stamp.map(|it| (it, Some(self.now.steady + LEFT_FOR)));
+        }
+        if queue != self.record.switches {
+            self.note(Entry::Switches(queue));
+        }
+    }
+
+    /// Each tie's switches go in order. One that is refused holds up no other tie.
+    pub(super) fn pass_on_switches(&mut self, is_tick: bool) {
+        let (own, queue) = (&mut self.switching, &self.record.switches);
+        own.refused.values_mut().for_each(|it| it.1 &= !is_tick);
+        let due = queue
+            .iter()
+            .filter(|it| own.refused.get(&it.tie).is_none_or(|it| !it.1));
+        let next = due.min_by_key(|it| own.refused.contains_key(&it.tie));
+        if let Some(switch) = next.filter(|_| own.sending.is_none()).cloned() {
+            own.sending = Some(switch.clone());
+            return self.order(Job::Switch(switch));
+        }
+        let is_whole = self.revision.value.iter().any(|it| !it.switches.is_empty())
+            && !self.revision.refused.contains_key(TIE_SWITCHES);
+        if let Some((_, due)) = own.file.as_mut().filter(|_| is_whole && queue.is_empty())
+            && due.take_if(|it| self.now.steady >= *it).is_some()
+        {
+            self.order(Job::Receipt);
+        }
+    }
+
+    pub(super) fn take_switched(&mut self, outcome: Result<u64, Error>) {
+        let (own, mut queue) = (&mut self.switching, self.record.switches.clone());
+        let switch = own.sending.take().expect("it was ordered");
+        queue.remove(queue.iter().position(|it| *it == switch).expect("it waits"));
+        // The plant has since reported another, or the tie is gone.
+        let in_file = self
+            .revision
+            .value
+            .as_ref()
+            .map_or(&[][..], |it| &it.switches);
+        let mut later = queue.iter().filter(|it| !it.is_receipt).chain(in_file);
+        let is_void = !in_file.contains(&switch) && later.any(|it| it.tie == switch.tie)
+            || self.config.ties.iter().all(|it| it.tie != switch.tie);
+        match outcome {
+            Ok(revision) => own.revision = revision,
+            Err(error)
+                if is_void && (error.rule().is_some() || matches!(error, Error::NotFound(_))) =>
+            {
+                tracing::warn!(%error, "a switch that no longer matters was refused");
+            }
+            Err(error) => return drop(own.refused.insert(switch.tie, (error.to_string(), true))),
+        }
+        own.refused.remove(&switch.tie);
+        self.note(Entry::Switches(queue));
+        self.change();
+    }
+
+    /// Whether the plant has reported a switch that `setting` lacks.
+    pub fn awaits_switch(&self, setting: &Setting) -> bool {
+        let Ok(inputs) = &self.revision.value else {
+            return false;
+        };
+        let is_known = |switch: &Switch| {
+            let tie = setting.ties.get(&switch.tie);
+            tie.is_some_and(|it| {
+                it.has_report(&inputs.area.settings.id, &switch.feeder, Some(switch.at))
+            })
+        };
+        setting.ties_revision < self.switching.revision
+            || !self.record.switches.iter().all(is_known)
+    }
+
+    /// Whether `setting` has the feeders that the plant has.
+    pub(super) fn check_switches(&self, setting: &Setting) -> Result<(), String> {
+        if self.awaits_switch(setting) {
+            return Err(format!("the switches in {TIE_SWITCHES} are not yet saved"));
+        }
+        setting.dispute.clone().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,142 @@
+//! A machine on which nothing happens unless a test makes it: no time passes, and no job is done.
+
+use jiff::SignedDuration;
+
+use super::*;
+
+pub struct Machine {
+    /// The true time, and how far the machine's clock is ahead of that.
+    pub time: Arc<Mutex<(Timestamp, SignedDuration)>>,
+    /// How much of that its boot clock has missed.
+    pub paused: Arc<Mutex<Duration>>,
+}
+
+pub struct Process {
+    pub station: Arc<Station>,
+    pub inbox: Arc<Inbox<Reader>>,
+    jobs: Mutex<Jobs>,
+    /// While searches are held up, those that have been ordered.
+    held_up: Mutex<Option<Vec<Job>>>,
+}
+
+impl Machine {
+    pub fn start(&self, config: &Config) -> Process {
+        let (time, paused) = (self.time.clone(), self.paused.clone());
+        let clocks = move || {
+            let (time, error) = *lock(&time);
+            Now {
+                steady: time.as_duration().unsigned_abs() - *lock(&paused),
+                wall: time + error,
+                files: SystemTime::now(),
+            }
+        };
+        let around = Surroundings {
+            clocks: Arc::new(clocks),
+            ..Surroundings::real(config).unwrap()
+        };
+        let open = |reader| Inbox::open(&config.folder, &config.state, reader);
+        let (station, jobs, inbox) = Station::new("a", config, around, open);
+        Process {
+            station,
+            inbox,
+            jobs: jobs.into(),
+            held_up: Mutex::default(),
+        }
+    }
+}
+
+impl std::ops::Deref for Rig {
+    type Target = Process;
+
+    fn deref(&self) -> &Process {
+        &self.process
+    }
+}
+
+impl Rig {
+    /// The replicas tell the true time.
+    pub fn compare_clocks(&self) {
+        let time = lock(&self.machine.time).0;
+        self.station.post.send(Event::Time(clock::Answers {
+            times: vec![time],
+            replicas: 1,
+            ..clock::Answers::of_nobody(self.station.now())
+        }));
+        self.station.step(|_| ());
+    }
+
+    /// A process that reaches the registry has been told the time.
+    pub fn reach(&self) {
+        if !self.station.horizon.borrow().clock.is_set() {
+            self.compare_clocks();
+        }
+    }
+
+    pub fn study(&self, setting: &Setting) -> Input<Case> {
+        self.reach();
+        self.station.hear(setting);
+        self.station.study(setting)
+    }
+
+    /// Steps once, and does the jobs so far. Returns how many of them changed outputs, if there were any.
+    pub fn work(&self) -> Option<usize> {
+        self.station.step(|_| ());
+        let mut changes = None;
+        while let Ok(job) = lock(&self.jobs).0.try_recv() {
+            let is_change = matches!(&job, Job::Write(it) if it.changes.contains(&true));
+            *changes.get_or_insert(0) += usize::from(is_change);
+            match (job, &mut *lock(&self.held_up)) {
+                (Job::AskTime | Job::Switch(_), _) => {}
+                (job @ Job::Search(..), Some(held_up)) => held_up.push(job),
+                (job, _) => self.station.work(job),
+            }
+        }
+        changes
+    }
+
+    /// Works until nothing is left to do.
+    pub fn guard(&self) -> Option<Alarm> {
+        let mut changes = 0;
+        for (round, more) in std::iter::from_fn(|| self.work()).enumerate() {
+            changes += more;
+            assert!(
+                changes < 10 && round < 200,
+                "it keeps working with no new input"
+            );
+        }
+        self.status().alarm
+    }
+
+    /// Works until a call of the agent's has returned.
+    pub async fn drive<T>(&self, call: impl Future<Output = T>) -> T {
+        self.reach();
+        let mut call = std::pin::pin!(call);
+        loop {
+            match tokio::time::timeout(Duration::from_millis(1), &mut call).await {
+                Ok(done) => return done,
+                Err(_) => drop(self.guard()),
+            }
+        }
+    }
+
+    /// With no plant to run meanwhile.
+    pub fn wait(&self, time: Duration) -> Option<Alarm> {
+        self.guard();
+        lock(&self.machine.time).0 += time;
+        self.guard()
+    }
+
+    pub fn hold_up_searches(&self) {
+        *lock(&self.held_up) = Some(Vec::new());
+    }
+
+    /// Later ones are done as usual.
+    pub fn held_up_searches(&self) -> Vec<Job> {
+        lock(&self.held_up).take().unwrap()
+    }
+
+    pub fn finish(&self, jobs: impl IntoIterator<Item = Job>) -> Option<Alarm> {
+        jobs.into_iter().for_each(|job| self.station.work(job));
+        self.guard()
+    }
+}

@@ -1,0 +1,147 @@
+//! Which searches are ordered, in which order, and what waits for them.
+
+use super::live::{draining, given};
+use super::plant::Plant;
+use super::*;
+
+/// Each one's period, urgency, and whether it is for the whole day.
+fn kinds(jobs: &[Job]) -> Vec<(u64, Urgency, bool)> {
+    let kind = |job: &Job| match job {
+        Job::Search(_, urgency, search) => (search.orders.cycle - 1, *urgency, search.is_whole),
+        _ => unreachable!(),
+    };
+    jobs.iter().map(kind).collect()
+}
+
+#[tokio::test]
+async fn wrong_outputs_are_replaced_without_waiting_for_the_rest_of_the_day() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.summary(0.5).await;
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+    plant.rig.hold_up_searches();
+    plant.load = (0..4).map(|it| (it, 1.01)).collect();
+    plant.forecast(-1);
+    plant.rig.guard();
+    let first = plant.rig.held_up_searches();
+    assert_eq!(kinds(&first), [(0, Urgency::Verification, false)]);
+
+    plant.rig.hold_up_searches();
+    plant.rig.finish(first);
+    assert_eq!((plant.wait(10 * PATIENCE), given(&plant, 0)), (None, 0.51));
+    assert_eq!(plant.rig.told("devices.csv", "a").len(), 1);
+    let rest = plant.rig.held_up_searches();
+    assert_eq!(kinds(&rest), [(0, Urgency::FirstSummary, true)]);
+    plant.rig.finish(rest);
+    assert_eq!(plant.rig.told("devices.csv", "a").len(), 4);
+}
+
+#[tokio::test]
+async fn later_periods_that_go_unchecked_are_cut_off_until_they_have_been() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.summary(0.5).await;
+    plant.receive(schedule).await;
+    plant.rig.hold_up_searches();
+    plant.load.insert(2, 1.01);
+    plant.forecast(-1);
+    assert_eq!((plant.wait(PATIENCE), given(&plant, 0)), (None, 0.5));
+    assert_eq!(plant.rig.told("devices.csv", "a").len(), 1);
+    plant.rig.finish(plant.rig.held_up_searches());
+    assert_eq!(plant.rig.told("devices.csv", "a").len(), 4);
+}
+
+#[tokio::test]
+async fn a_search_for_older_input_holds_up_no_new_one() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.rig.hold_up_searches();
+    plant.load.insert(0, 3.0);
+    plant.forecast(-1);
+    plant.rig.guard();
+    assert_eq!(plant.rig.held_up_searches().len(), 1);
+    plant.load.insert(0, 3.5);
+    plant.forecast(-1);
+    assert_eq!(
+        (plant.wait(Duration::from_secs(1)), given(&plant, 0)),
+        (None, 2.0)
+    );
+}
+
+#[tokio::test]
+async fn an_alarm_has_its_shortfall_before_a_slow_search_ends() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.summary(1.0).await;
+    plant.receive(schedule).await;
+    plant.rig.hold_up_searches();
+    plant.load.insert(0, 6.0);
+    plant.forecast(-1);
+    assert_eq!(plant.wait(PATIENCE).unwrap().shortfall_mw, 0.0);
+    for job in plant.rig.held_up_searches() {
+        if let Job::Search(number, _, search) = job {
+            search.run(|cause| plant.rig.station.post.send(Event::Cause(number, cause)));
+        }
+    }
+    assert!(plant.rig.guard().unwrap().shortfall_mw > 1.5);
+}
+
+/// Gates that are closed early leave a course for each period ahead. The load then changes in all.
+async fn six_periods_made_wrong() -> Plant {
+    let mut plant = Plant::new([2.0; 2], [0.0; 2]);
+    for _ in 0..6 {
+        plant.pass_fallback(1.0).await;
+    }
+    plant.rig.hold_up_searches();
+    plant.load = (0..6).map(|it| (it, 2.2)).collect();
+    plant.forecast(-1);
+    plant.rig.guard();
+    plant
+}
+
+#[tokio::test]
+async fn far_periods_are_withdrawn_together_and_searched_for_one_at_a_time_among_the_summaries() {
+    let mut plant = six_periods_made_wrong().await;
+    plant.wait(PATIENCE);
+    assert!((0..6).all(|period| plant.orders(period).is_empty()));
+    assert_eq!(plant.rig.status().later_alarms.len(), 5);
+    let searches = plant.rig.held_up_searches();
+    assert_eq!(
+        kinds(&searches),
+        [
+            (0, Urgency::Verification, false),
+            (1, Urgency::FirstSummary, false)
+        ]
+    );
+    assert_eq!(plant.rig.finish(searches), None);
+    assert!((0..6).all(|period| given(&plant, period) == 1.2));
+}
+
+#[tokio::test]
+async fn a_result_and_the_next_summary_wait_for_no_far_period() {
+    let mut plant = six_periods_made_wrong().await;
+    let near = plant.rig.held_up_searches().into_iter().take(1);
+    plant.rig.hold_up_searches();
+    plant.rig.finish(near);
+    let start = plant.registry.start;
+    assert!(
+        plant
+            .rig
+            .station
+            .step(|it| it.has_caught_up(start, it.basis()))
+    );
+    plant.pass_fallback(1.0).await;
+}
+
+#[tokio::test]
+async fn nor_do_they_wait_for_input_that_came_after_the_schedule() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.rig.hold_up_searches();
+    plant.load.insert(0, 3.0);
+    plant.forecast(-1);
+    plant.rig.guard();
+    let (start, basis) = (plant.registry.start, plant.rig.station.step(State::basis));
+    assert!(!plant.rig.station.step(|it| it.has_caught_up(start, basis)));
+    plant.load.insert(0, 3.5);
+    plant.forecast(-1);
+    let older = plant.rig.held_up_searches();
+    plant.rig.hold_up_searches();
+    plant.rig.finish(older);
+    assert!(plant.rig.station.step(|it| it.has_caught_up(start, basis)));
+}

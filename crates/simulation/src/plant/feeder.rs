@@ -1,0 +1,120 @@
+//! A mill and two batteries behind one line. They do only what the output files say, and none of their
+//! arithmetic is the area's.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use grid::Complex;
+use jiff::Timestamp;
+use summary::PERIOD;
+
+pub const SETTINGS: &str = "id = 'a4'\noperator = 'operator'\nnetwork = 'network.m'
+interface_voltage_pu = [0.99, 1.01]";
+pub const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 1;
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9];
+mpc.gen = [1 0 0 99 -99 1 1 1 99 -99];
+mpc.branch = [1 2 0.001 0.002 0 2 0 0 0 0 1 -360 360];";
+pub const DEVICES: &str = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile
+mill,2,load,1,0,,,,mill
+a,2,battery,2,0.3,0.4,0.5,0.9,
+b,2,battery,1,0.3,0.4,0.5,0.9,";
+const BATTERIES: [&str; 2] = ["a", "b"];
+const CAPACITY_MWH: f64 = 0.4;
+const EFFICIENCY: f64 = 0.9;
+const RATING: f64 = 2.0;
+/// It sees each change of outputs a little late, and a run has many.
+const LATENESS_MWH: f64 = 1e-3;
+
+pub fn start_of(period: i32) -> Timestamp {
+    Timestamp::UNIX_EPOCH + PERIOD * period
+}
+
+pub struct Feeder {
+    pub outputs: PathBuf,
+    pub time: Timestamp,
+    pub mwh: [f64; 2],
+    /// By period. The mill draws 1 MW in any other.
+    pub loads: BTreeMap<i32, f64>,
+}
+
+/// One period's rows.
+pub struct Told {
+    outputs: [Complex; 2],
+    pub is_scheduled: bool,
+}
+
+impl Feeder {
+    pub fn period(&self) -> i32 {
+        self.time.as_duration().div_duration_f64(PERIOD) as i32
+    }
+
+    pub fn load(&self, period: i32) -> f64 {
+        self.loads.get(&period).copied().unwrap_or(1.0)
+    }
+
+    pub fn told(&self, period: i32) -> Option<Told> {
+        let read = |name| std::fs::read_to_string(self.outputs.join(name)).unwrap_or_default();
+        let (text, time) = (read("running.csv") + &read("now.csv"), start_of(period));
+        let row = |id| {
+            let row = text
+                .lines()
+                .find_map(|it| it.strip_prefix(&format!("{time},{id},")))?;
+            row.split(',')
+                .map(|it| it.parse().ok())
+                .collect::<Option<Vec<f64>>>()
+        };
+        let rows = [row(BATTERIES[0])?, row(BATTERIES[1])?];
+        Some(Told {
+            // The other columns come in pairs.
+            is_scheduled: rows[0].len() % 2 == 0 || rows[0].last() == Some(&0.0),
+            outputs: rows.map(|it| Complex::new(it[0], it[1])),
+        })
+    }
+
+    /// What the batteries would hold at `time`, if the files stayed as they are and they had no limits.
+    fn mwh_at(&self, time: Timestamp) -> [f64; 2] {
+        let mut mwh = self.mwh;
+        for period in (self.period()..).take_while(|it| start_of(*it) < time) {
+            let span =
+                (time.min(start_of(period + 1))).duration_since(self.time.max(start_of(period)));
+            for (mwh, output) in mwh
+                .iter_mut()
+                .zip(self.told(period).iter().flat_map(|it| it.outputs))
+            {
+                let drain = (output.re / EFFICIENCY).max(output.re * EFFICIENCY);
+                *mwh -= drain * span.as_secs_f64() / 3600.0;
+            }
+        }
+        mwh
+    }
+
+    pub fn run_until(&mut self, time: Timestamp) {
+        self.mwh = self.mwh_at(time).map(|it| it.clamp(0.0, CAPACITY_MWH));
+        self.time = time;
+    }
+
+    /// The line's current under a period's outputs, at one voltage of the interface.
+    fn current(&self, period: i32, told: &Told, voltage: f64) -> Complex {
+        let drawn = self.load(period) - told.outputs[0] - told.outputs[1];
+        let step = |far: Complex, _| voltage - Complex::new(0.001, 0.002) * (drawn / far).conj();
+        (drawn / (0..20).fold(Complex::ONE, step)).conj()
+    }
+
+    /// The exchange that a period's outputs make, or the limit that they break.
+    pub fn judge(&self, period: i32, told: &Told) -> Result<Complex, String> {
+        let loading = self.current(period, told, 0.99).norm() / RATING;
+        if loading > 1.0 + 1e-5 {
+            return Err(format!("period {period} loads the line to {loading}"));
+        }
+        let mwh = self.mwh_at(start_of(period + 1));
+        if !mwh
+            .iter()
+            .all(|it| (-LATENESS_MWH..CAPACITY_MWH + LATENESS_MWH).contains(it))
+        {
+            return Err(format!(
+                "period {period} takes the batteries to {mwh:?} MWh"
+            ));
+        }
+        Ok(self.current(period, told, 1.0).conj())
+    }
+}

@@ -1,0 +1,153 @@
+//! The machine that a real station runs on: its clocks, and an input folder that needs no disk or thread.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use area::Config;
+use area::station::{Folder, Now, Reader, Revision, Station, Surroundings};
+use disk::Disk;
+use inbox::{File, Files, Reader as _, Snapshot};
+use jiff::{SignedDuration, Timestamp};
+use protocol::{Client, Error};
+
+use crate::network::SharedNetwork;
+
+/// It outlives the area's process.
+#[derive(Clone)]
+pub struct Host {
+    config: Arc<Config>,
+    network: SharedNetwork,
+    machine: Arc<Mutex<Machine>>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    /// Time that has passed for everyone, with no process running.
+    pub skipped: Duration,
+    pub clock_error: SignedDuration,
+    folder: Files,
+    /// The station's copy of the files in force, which shares the fate of its disk.
+    pub saved: Files,
+    inbox: Option<Arc<Inbox>>,
+}
+
+struct Inbox {
+    host: Host,
+    reader: Reader,
+    revision: Mutex<Revision>,
+}
+
+impl Inbox {
+    fn accept(&self, files: &Files) {
+        let mut revision = self.revision.lock().expect("a simulated task panicked");
+        let new = inbox::accept(&self.reader, files, &revision);
+        if (&new.files, &new.refused) != (&revision.files, &revision.refused) {
+            *revision = new.into();
+            self.host.machine().saved = revision.files.clone();
+            self.reader.take(&revision);
+        }
+    }
+}
+
+impl Folder for Inbox {
+    fn take_in(self: Arc<Self>) {
+        let files = self.host.machine().folder.clone();
+        self.accept(&files);
+    }
+
+    fn reconsider(self: Arc<Self>) {
+        self.take_in();
+    }
+}
+
+/// Ends the watch on the folder when its process dies.
+struct Watch<'a>(&'a Host);
+
+impl Drop for Watch<'_> {
+    fn drop(&mut self) {
+        self.0.machine().inbox = None;
+    }
+}
+
+impl Host {
+    pub fn new(config: Config, network: SharedNetwork) -> Self {
+        Self {
+            config: config.into(),
+            network,
+            machine: Arc::default(),
+        }
+    }
+
+    pub fn machine(&self) -> MutexGuard<'_, Machine> {
+        self.machine.lock().expect("a simulated task panicked")
+    }
+
+    /// The true time.
+    pub fn time(&self) -> Timestamp {
+        Timestamp::UNIX_EPOCH + self.network.lock().now + self.machine().skipped
+    }
+
+    fn now(&self) -> Now {
+        let time = self.time();
+        let wall = time + self.machine().clock_error;
+        Now {
+            steady: time.as_duration().unsigned_abs(),
+            wall,
+            // Only differences count, and a slow clock must not take it before the epoch.
+            files: std::time::UNIX_EPOCH
+                + (wall + Duration::from_hours(24))
+                    .as_duration()
+                    .unsigned_abs(),
+        }
+    }
+
+    pub fn deliver(&self, name: &str, text: &str) {
+        let file = File {
+            bytes: text.as_bytes().into(),
+            delivered: self.now().files,
+        };
+        self.machine().folder.insert(name.into(), file);
+        let inbox = self.machine().inbox.clone();
+        inbox.into_iter().for_each(Folder::take_in);
+    }
+
+    pub async fn run(
+        &self,
+        area: &str,
+        client: &Client,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Infallible, Error> {
+        let host = self.clone();
+        let around = Surroundings {
+            clocks: Arc::new(move || host.now()),
+            disk: disk.clone(),
+            has_threads: false,
+        };
+        let (station, jobs, inbox) = Station::new(area, &self.config, around, |it| self.open(it));
+        self.machine().inbox = Some(inbox);
+        let _watch = Watch(self);
+        tokio::select! {
+            biased;
+            never = station.run(jobs, client) => match never {},
+            stop = area::agent::run(area, client, disk, &station, false) => stop,
+        }
+    }
+
+    fn open(&self, reader: Reader) -> Arc<Inbox> {
+        let unread = Snapshot {
+            files: Files::new(),
+            value: Err("it has not been read".into()),
+            refused: Default::default(),
+        };
+        let inbox = Arc::new(Inbox {
+            host: self.clone(),
+            reader,
+            revision: Mutex::new(unread.into()),
+        });
+        let saved = self.machine().saved.clone();
+        inbox.accept(&saved);
+        inbox.clone().take_in();
+        inbox
+    }
+}

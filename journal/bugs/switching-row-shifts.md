@@ -1,0 +1,10 @@
+# switching-row-shifts
+
+State: fixed. Rank 1.
+
+- **Found by:** a model tester, on the real programs of 0.3.0.
+- **How it showed:** One more line in the network made `switching.csv` open another breaker, and a cable carried 170%. A tie's `branch` moved likewise (`tie-row-shifts`): 131%.
+- **Cause:** Both kept only a row number.
+- **Fix:** Both take names. The journal pins each reference to the element that it first meant, and the area has no summary or outputs while one means another. Delivering the same row again doesn't move the pin, since a feed may repeat itself.
+- **Cost:** A network that changes while `state` is lost has no pin to be checked against. Names are safe then too.
+- **Test:** `crates/area/src/station/tests/networks.rs`.
