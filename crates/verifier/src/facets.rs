@@ -149,3 +149,106 @@ fn dot(one: Complex, other: Complex) -> Interval {
 fn cross(one: Complex, other: Complex) -> Interval {
     Interval::of(one.re) * other.im - Interval::of(one.im) * other.re
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::numbers::{Disc, Region};
+    use crate::physics::ByTerm;
+    use crate::{Skeleton, Witness};
+
+    const POLES: usize = 4;
+
+    /// The greatest bound, to within 1e-6, at which some facets are confirmed.
+    fn widest(is_confirmed: impl Fn(f64) -> bool) -> f64 {
+        let mut range = [-4.0, 4.0];
+        while range[1] - range[0] > 1e-6 {
+            let middle = 0.5 * (range[0] + range[1]);
+            range[usize::from(!is_confirmed(middle))] = middle;
+        }
+        range[0]
+    }
+
+    #[test]
+    fn tighter_bounds_never_cause_a_refusal() {
+        let witness = Witness {
+            outputs: Default::default(),
+            energy_use: 0.0,
+            nudge_mva: Complex::ZERO,
+        };
+        let cells = Cells {
+            witnesses: vec![witness; 6 + POLES],
+            triangles: (1..5).map(|k| [0, k, k + 1]).collect(),
+            poles: (6..6 + POLES).collect(),
+        };
+        let (edges, sixth) = (Skeleton::new(&cells).unwrap().edges, |k: f64| {
+            Complex::cis(k * PI / 3.0)
+        });
+        for seed in 0..200 {
+            let random = &mut ChaCha8Rng::seed_from_u64(seed);
+            let mut near =
+                |most: f64| sixth(random.random_range(0.0..6.0)) * random.random_range(0.0..most);
+            let mut points = Vec::from_iter((0..6).map(|k| sixth(k.into())));
+            points.extend((0..POLES).map(|_| near(1.0)));
+            let exactly = |flow: Complex| Region::from(Disc::of(flow));
+            let sag = |&[j, k]: &[usize; 2]| {
+                let size = (points[j] - points[k]).norm_sqr();
+                let own = exactly((0.1 + near(0.1)) * size).widened(0.05 * size);
+                ([j, k], [vec![own], vec![own]])
+            };
+            let none = BTreeMap::from_iter((0..points.len()).map(|k| (k, vec![Region::default()])));
+            let loose = Exchange {
+                base_mva: 1.0,
+                states: points
+                    .iter()
+                    .map(|it| vec![[exactly(-it.conj()); 2]])
+                    .enumerate()
+                    .collect(),
+                terms: ByTerm {
+                    edges: edges.keys().map(sag).collect(),
+                    misfits: none[&0].clone(),
+                    vertices: none.clone(),
+                    errors: none,
+                },
+                drifts: Vec::new(),
+            };
+            // Each pole is about level with each facet, so that blends of several bind.
+            let normals = Vec::from_iter((0..6).map(|k| sixth(f64::from(k) + 0.5)));
+            let mut level = |n: Complex, pole: Complex| 0.85 + near(0.1).re - (n.conj() * pole).re;
+            let alphas = normals
+                .iter()
+                .map(|&n| Vec::from_iter(points[6..].iter().map(|&it| level(n, it))));
+            let alphas = Vec::from_iter(alphas);
+            let is_confirmed = |exchange: &Exchange, bound: f64| {
+                let facet = |k: usize| Facet {
+                    normal: normals[k],
+                    sigma: 0.0,
+                    alpha: &alphas[k],
+                    bound,
+                };
+                confirm(&Vec::from_iter((0..6).map(facet)), &cells, exchange).is_ok()
+            };
+            let bound = widest(|bound| is_confirmed(&loose, bound));
+            assert!((0.4..0.8661).contains(&bound), "seed {seed}: {bound}");
+            for most in [1e-12, 1e-6, 0.5] {
+                let terms = loose.terms.map(|own| {
+                    let step = near(most) * own[0].radius;
+                    vec![Disc::new(own[0].centre + step, own[0].radius - step.norm()).into()]
+                });
+                assert!(
+                    is_confirmed(
+                        &Exchange {
+                            terms,
+                            ..loose.clone()
+                        },
+                        bound
+                    ),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}

@@ -25,7 +25,6 @@ mod quadratic;
 mod refused;
 mod skeleton;
 
-use rayon::prelude::*;
 use summary::columns::Layout;
 
 pub use claim::{Cells, Claim, Witness};
@@ -43,30 +42,8 @@ const ROUNDING_MVA: f64 = 2e-6;
 /// Each one doubles the faces of a cell.
 const MOST_POLES: usize = 12;
 
-/// Confirms a whole day, on rayon's threads.
-///
-/// `cells` gives a period's evidence, or `None` if that is lost. `progress` is called once for each
-/// period that is confirmed.
-pub fn verify(
-    claim: &Claim,
-    cells: impl Fn(usize) -> Option<Cells> + Sync,
-    progress: impl Fn() + Sync,
-) -> Result<(), Refused> {
-    let verifier = Verifier::new(claim)?;
-    let confirm = |period: usize| {
-        let cause = Cause::Unreadable;
-        verifier.period(
-            period,
-            &cells(period).ok_or(Refused::Period { period, cause })?,
-        )?;
-        progress();
-        Ok(())
-    };
-    let verdicts = (0..claim.day.periods).into_par_iter().map(confirm);
-    verdicts.find_first(Result::is_err).unwrap_or(Ok(()))
-}
-
-/// What a claim's periods share. The claim holds once every one of them is confirmed.
+/// What a claim's periods share. The claim holds once every one of them is confirmed, in any order
+/// and on any thread.
 pub struct Verifier<'a> {
     claim: &'a Claim<'a>,
     layout: Layout,

@@ -15,8 +15,6 @@ pub enum Refused {
 /// What is wrong with one period.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Cause {
-    #[error("its evidence is lost or damaged")]
-    Unreadable,
     #[error("{0}")]
     Malformed(&'static str),
     #[error("a witness takes device {0} past its limits")]

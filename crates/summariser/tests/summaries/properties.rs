@@ -9,7 +9,7 @@ use summary::Quality;
 
 use crate::feeder::{self, PERIODS};
 use crate::judge::{assert_safe, full, slice};
-use crate::stored::check;
+use crate::stored::check_both;
 
 #[test]
 fn random_areas_carry_every_series_on_the_edge_of_their_sets() {
@@ -30,7 +30,7 @@ fn random_areas_carry_every_series_on_the_edge_of_their_sets() {
             Ok(certified) => {
                 assert_safe(&day, &certified, 6);
                 let (summary, evidence) = certified.into_parts();
-                check(&day, summary, evidence).unwrap();
+                check_both(&day, summary, evidence).unwrap();
                 certified_areas += 1;
             }
             Err(Error::Infeasible { .. }) => {}

@@ -16,6 +16,9 @@ use super::tube::{Tube, Width};
 use crate::network::Network;
 use crate::numbers::{Disc, Gain, Interval, Region, abs, up};
 
+/// More than the share that a state's figure has lost to rounding, and that its products with a deviation will.
+const LOST: f64 = 8.0 * f64::EPSILON;
+
 /// One row, over some states.
 #[derive(Clone, Copy)]
 pub struct Ranges {
@@ -47,7 +50,10 @@ struct RowGains {
 
 #[derive(Default)]
 struct MeshGains {
-    /// 1/ν*.
+    /// Each state's u* and i/w. The true u* and a are within `slips` of one mean of these.
+    each: Vec<[Complex; 2]>,
+    slips: [f64; 2],
+    /// 1/ν*, a and u′.
     turn: Gain,
     a: Gain,
     u: Gain,
@@ -122,7 +128,7 @@ impl Gains {
         along * *scale + Interval::within(up(blur * y_f.size())) - y_w * *eta
     }
 
-    /// The y_i of a mesh's bus.
+    /// The y_i of a mesh's bus. With m for (y_e - u′ y_w)*, and any guess c, it is c + (y_G - c - u* c - a m)/ν*.
     #[inline]
     pub fn current(
         &self,
@@ -131,9 +137,19 @@ impl Gains {
         y_e: Disc,
         y_w: Interval,
     ) -> Region {
-        let MeshGains { turn, a, u } = self.meshes[mesh][place];
-        let moved = Region::segment(u, y_w).disc() - y_e;
-        (y_g + Region::from(moved.conj()).times(a)).times(turn)
+        let MeshGains {
+            each,
+            slips,
+            turn,
+            a,
+            u,
+        } = &self.meshes[mesh][place];
+        let m = (y_e - Region::segment(*u, y_w).disc()).conj();
+        let c = (y_g.centre - a.disc.centre * m.centre) * turn.disc.centre;
+        // The two products are a change of loss, and partly cancel in each state.
+        let unsure = slips[0] * abs(c) + slips[1] * abs(m.centre) + a.size * m.radius;
+        let lost = hull(each, |[u, a]| -(u * c + a * m.centre)).widened(unsure);
+        (y_g + Disc::of(-c).into() + lost).times(*turn) + Disc::of(c).into()
     }
 }
 
@@ -142,11 +158,10 @@ impl RowGains {
     fn new(ranges: &Ranges, [from, to]: [Width; 2]) -> Self {
         let (w, over_floor) = (ranges.w.low, ranges.over_floor(to.w));
         let flow = ranges.epsilon * w + from.f;
-        // What each u has lost, and what its product with y_F will.
-        let rounding = 8.0 * f64::EPSILON * flow;
+
         Self {
             scale: Interval::of(2.0 * w) / (to.w + w),
-            blur: up((from.f + to.f + rounding) * over_floor),
+            blur: up((from.f + to.f + LOST * flow) * over_floor),
             eta: Interval::new(
                 0.0,
                 up(flow * flow * ranges.over_floor(from.w) * over_floor),
@@ -162,37 +177,53 @@ impl MeshGains {
         (each_u, each_a): (&[Complex], &[Disc]),
         [from, to]: [Width; 2],
     ) -> Self {
-        // What each u has lost, and what its product with a direction will.
-        let rounding = 8.0 * f64::EPSILON * ranges.epsilon;
-        let u = hull(each_u, |u| u).widened(rounding);
-        let a = hull(each_a, |a| a.centre).widened(span(each_a, |a| a.radius).high);
-        let slip = ranges.slip(u.size, from.f, from.w);
-        let nu = u.disc.widened(slip) + 1.0;
+        let u = Gain {
+            disc: hull(each_u, |u| u).disc(),
+            size: ranges.epsilon,
+        };
+        let a = Gain {
+            disc: hull(each_a, |a| a.centre).disc(),
+            size: up(span(each_a, |a| a.centre.norm_sqr()).high.sqrt()),
+        };
+        let of_u = |to: Width| up(ranges.slip(u.size, to.f, to.w) + LOST * u.size);
+        let lost = span(each_a, |a| a.radius).high + LOST * a.size;
+        let slips = [
+            of_u(from),
+            up(ranges.slip(a.size + lost, to.i, from.w) + lost),
+        ];
+        let nu = u.disc.widened(slips[0]) + 1.0;
         // |ν| is at least its part along any direction.
         let direction = nu.centre.conj() / up(abs(nu.centre));
-        let along = span(each_u, |u| (u * direction).re) + direction.re;
+        let nearest = span(each_u, |u| (u * direction).re) + direction.re - slips[0];
         Self {
+            each: each_u
+                .iter()
+                .zip(each_a)
+                .map(|(u, a)| [u.conj(), a.centre])
+                .collect(),
+            slips,
             turn: Gain {
                 disc: nu.conj().inverse(),
-                size: (Interval::of(1.0) / (along - rounding - slip)).high,
+                size: (Interval::of(1.0) / nearest).high,
             },
-            a: a.widened(ranges.slip(a.size, to.i, from.w)),
-            u: u.widened(ranges.slip(u.size, to.f, to.w)),
+            a: a.widened(slips[1]),
+            u: u.widened(of_u(to)),
         }
     }
 }
 
 /// Holds every mean of one point of each state.
-fn hull<T: Copy>(states: &[T], point: impl Fn(T) -> Complex) -> Gain {
-    let (re, im) = (
-        span(states, |it| point(it).re),
-        span(states, |it| point(it).im),
-    );
-    let centre = 0.5 * Complex::new(re.low + re.high, im.low + im.high);
-    let reach = |from: Complex| up(span(states, |it| (point(it) - from).norm_sqr()).high.sqrt());
-    Gain {
-        disc: Disc::new(centre, reach(centre)),
-        size: reach(Complex::ZERO),
+#[inline]
+fn hull<T: Copy>(states: &[T], point: impl Fn(T) -> Complex) -> Region {
+    let re = Disc::from(span(states, |it| point(it).re));
+    let im = Disc::from(span(states, |it| point(it).im));
+    let centre = Complex::new(re.centre.re, im.centre.re);
+    Region {
+        centre,
+        radius: up(span(states, |it| (point(it) - centre).norm_sqr())
+            .high
+            .sqrt()),
+        half_widths: [re.radius, im.radius],
     }
 }
 
