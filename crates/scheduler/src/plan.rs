@@ -245,7 +245,11 @@ mod tests {
             mpc.gencost = [2 0 0 2 20 0];"
         );
         std::fs::write(folder.path().join("transmission.m"), case).unwrap();
-        std::fs::write(folder.path().join("interfaces.csv"), "area,bus\na,2\nb,1\n").unwrap();
+        std::fs::write(
+            folder.path().join("interfaces.csv"),
+            "area,bus\na,2\nb,1\nc,2\n",
+        )
+        .unwrap();
         let (inputs, digest) = (Inputs::read(folder.path()).unwrap(), Digest::of(b"a"));
         let set = AreaSet::prepare(&[summary]).remove(0).unwrap();
         let sets = Sets::from([(digest, Ok(Arc::new(set)))]);
@@ -274,6 +278,35 @@ mod tests {
             areas: [("a".into(), area)].into(),
         };
         (inputs, frozen, sets)
+    }
+
+    #[test]
+    fn a_supply_range_is_kept_or_its_breach_is_named_and_never_costs_the_schedule() {
+        // The bus itself may be from 0.95 to 1.05.
+        for (ranges, is_kept) in [
+            ([[1.02, 1.03], [0.9, 1.1]], true),
+            ([[1.025, 1.025], [0.9, 1.1]], true),
+            ([[1.08, 1.1], [0.9, 1.1]], false),
+            ([[0.96, 0.98], [1.02, 1.04]], false),
+        ] {
+            let (inputs, mut frozen, sets) = congested_by(-100.0);
+            frozen.areas.insert("c".into(), frozen.areas["a"].clone());
+            for (area, range) in frozen.areas.values_mut().zip(ranges) {
+                area.terms.supply_voltage_pu = Some(range);
+            }
+            let plan = plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| {
+                Haste::None
+            })
+            .unwrap();
+            let (voltage, [low, high]) = (plan.outcome.periods[0].voltages[1].norm(), ranges[0]);
+            assert!(
+                !is_kept || (low - 1e-6..high + 1e-6).contains(&voltage),
+                "{voltage}"
+            );
+            assert_eq!(plan.unusable, [""; 0], "{ranges:?}");
+            let alarms = schedule(&inputs, &frozen, plan.parts, &plan.outcome).alarms();
+            assert_eq!(alarms.is_empty(), is_kept, "{ranges:?}: {alarms:?}");
+        }
     }
 
     #[test]

@@ -115,7 +115,7 @@ fn the_verdict_shows_a_schedule_that_violates_the_grid() {
     );
     let listed = rig.json("out/report.json")["grid_violations"][0].to_string();
     assert!(
-        listed.contains("cycle 1: its schedule violates"),
+        listed.contains("cycle 1: its schedule") && listed.contains("overloads the grid by"),
         "{listed}"
     );
 }

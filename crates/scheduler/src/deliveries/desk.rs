@@ -96,28 +96,26 @@ impl Desk {
     }
 
     pub fn learn(&self, shared: Arc<Shared>) {
-        let (mut state, now) = (self.state(), self.now());
+        let (mut state, at) = (self.state(), SystemTime::now());
+        let seen = &mut state.receipts.seen;
+        for (name, &InputFile { dated, .. }) in &shared.version.files {
+            if seen.get(name).is_none_or(|it| it.dated != dated) {
+                seen.insert(name.clone(), Sighting { dated, at });
+            }
+        }
+        state.shared = shared;
+        self.changed.send_replace(());
+    }
+
+    /// Dates every receipt, and notes those that the registry has.
+    pub fn settle(&self) {
+        let (state, now) = (&mut *self.state(), self.now());
         let before = state.receipts.clone();
         for (name, receipt) in &mut state.receipts.own {
             receipt.fix_date(now);
-            receipt.settle(name, &shared.version, now);
+            receipt.settle(name, &state.shared.version, now);
         }
-        for (name, &InputFile { dated, .. }) in &shared.version.files {
-            if state
-                .receipts
-                .seen
-                .get(name)
-                .is_none_or(|it| it.dated != dated)
-            {
-                state
-                    .receipts
-                    .seen
-                    .insert(name.clone(), Sighting { dated, at: now.1 });
-            }
-        }
-        let is_new = !Arc::ptr_eq(&state.shared, &shared) || state.receipts != before;
-        state.shared = shared;
-        self.changed.send_if_modified(|()| is_new);
+        self.changed.send_if_modified(|()| state.receipts != before);
         self.settled.notify_all();
     }
 }

@@ -15,6 +15,7 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use disk::{Format, RealDisk};
 use inbox::{Files, Inbox, Snapshot};
+use jiff::Timestamp;
 use ledger::Rule;
 use protocol::Client;
 use protocol::calls::FileChange;
@@ -25,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use crate::Inputs;
 use crate::alarms::{Alarm, Alarms};
 use crate::gate::RETRY_PAUSE;
-use crate::inputs::InputReader;
+use crate::inputs::{CASE, InputReader, OUTAGES};
 use crate::time::Time;
 pub use desk::{Desk, Shared};
 use desk::{Receipts, undated};
@@ -87,7 +88,7 @@ impl Deliveries {
         // Files that make no set by themselves can be judged only beside the registry's.
         let (own, now) = (deliveries.desk().state().clone(), deliveries.desk().now());
         if own.proposal(now).0.value.is_err() {
-            _ = timeout(START_PATIENCE, deliveries.settle()).await;
+            _ = timeout(START_PATIENCE, deliveries.refresh()).await;
         }
         match &deliveries.inbox.snapshot().value {
             Err(cause) if deliveries.shared().inputs().is_err() => {
@@ -157,26 +158,28 @@ impl Deliveries {
         }
     }
 
+    /// Reads the registry's newest version.
+    async fn refresh(&self) -> anyhow::Result<Arc<Shared>> {
+        let (version, known) = (self.client.inputs().await?, self.shared());
+        if known.version == version {
+            return Ok(known);
+        }
+        let (shared, inbox) = (self.fetch(version, known).await?, self.inbox.clone());
+        self.desk().learn(shared.clone());
+        // A file that was refused may fit these.
+        _ = timeout(DISK_PATIENCE, spawn_blocking(move || inbox.judge_again())).await;
+        Ok(shared)
+    }
+
     /// Returns once the registry has every file that is due and fits.
     async fn settle(&self) -> anyhow::Result<Arc<Shared>> {
         let mut has_waited = self.turn.lock().await;
         loop {
-            let version = self.client.inputs().await?;
+            let shared = self.refresh().await?;
             if !std::mem::replace(&mut *has_waited, true) {
                 _ = timeout(TIME_PATIENCE, self.time.now()).await;
             }
-            let (known, inbox) = (self.shared(), self.inbox.clone());
-            let is_new = known.version != version;
-            let shared = if is_new {
-                self.fetch(version, known).await?
-            } else {
-                known
-            };
-            self.desk().learn(shared.clone());
-            if is_new {
-                // A file that was refused may fit these.
-                _ = timeout(DISK_PATIENCE, spawn_blocking(move || inbox.judge_again())).await;
-            }
+            self.desk().settle();
             let changes = self.due().await?;
             if changes.is_empty() {
                 return Ok(shared);
@@ -199,6 +202,11 @@ impl Deliveries {
         if let Err(cause) = &set.value {
             set.refused = (dates.keys().map(|name| (name.clone(), cause.clone()))).collect();
         }
+        if let (Some(&dated), None, Ok(inputs)) = (dates.get(OUTAGES), dates.get(CASE), &set.value)
+            && let Some(cause) = self.moved_since(dated, inputs, &set.files).await?
+        {
+            set.refused.insert(OUTAGES.into(), cause);
+        }
         dates.retain(|name, _| !set.refused.contains_key(name));
         self.desk().state().misfits = set.refused;
         let change = |(name, dated)| {
@@ -206,6 +214,31 @@ impl Deliveries {
             (name, FileChange { content, dated })
         };
         Ok(dates.into_iter().map(change).collect())
+    }
+
+    /// Outages that came out of touch were written for the case of their own time. Says how a later
+    /// case has moved them, if one has.
+    async fn moved_since(
+        &self,
+        dated: Timestamp,
+        inputs: &Inputs,
+        files: &Files,
+    ) -> anyhow::Result<Option<String>> {
+        let shared = self.shared();
+        let mut version = shared.version.clone();
+        while let Some(case) = version
+            .files
+            .get(CASE)
+            .filter(|it| it.dated > dated && it.version > 1)
+        {
+            version = self.client.inputs_at(case.version - 1).await?;
+        }
+        if version == shared.version {
+            return Ok(None);
+        }
+        let then = self.fetch(version, shared).await?.inputs().ok();
+        let list = files.get(OUTAGES).zip(then);
+        Ok(list.and_then(|(file, then)| inputs.check_meant_for(&then, &file.bytes).err()))
     }
 
     /// Fetches and reads only what differs from the `known`.

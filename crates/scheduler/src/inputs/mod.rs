@@ -19,10 +19,10 @@ use optimiser::{Bus, Outlook, Transmission};
 use outages::{Catalogue, Outage};
 pub(crate) use reader::InputReader;
 
-const CASE: &str = "transmission.m";
+pub(crate) const CASE: &str = "transmission.m";
 const INTERFACES: &str = "interfaces.csv";
 const PROFILES: &str = "profiles.csv";
-const OUTAGES: &str = "outages.csv";
+pub(crate) const OUTAGES: &str = "outages.csv";
 const LOAD: &str = "load";
 
 pub struct Inputs {
@@ -70,6 +70,19 @@ impl Inputs {
             }
         };
         Ok((0..periods).map(outlook).collect())
+    }
+
+    /// Refuses unless its `list` of outages names the same elements in the case of `then`.
+    pub(crate) fn check_meant_for(&self, then: &Self, list: &[u8]) -> Result<(), String> {
+        let Ok(meant) = outages::parse(list, &then.catalogue) else {
+            return Ok(());
+        };
+        let (then, now) = (
+            (&meant[..], &*then.catalogue),
+            (&self.outages[..], &*self.catalogue),
+        );
+        outages::check_kept(then, now, Timestamp::MIN)
+            .map_err(|cause| format!("{OUTAGES}: it came before the {CASE} in force: {cause}"))
     }
 
     fn loads(&self, start: Timestamp, periods: usize) -> grid::Result<Option<&[f64]>> {

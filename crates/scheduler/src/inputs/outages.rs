@@ -7,7 +7,7 @@ use grid::table::{Row, Table};
 use grid::{Elements, Reference};
 use jiff::Timestamp;
 
-use super::{CASE, OUTAGES};
+use super::OUTAGES;
 
 const PARTS: [(&str, Part); 3] = [
     ("branch", Part::Branches),
@@ -81,9 +81,7 @@ pub fn check_kept(
         if let Some(Err(cause)) = listed().find(|it| it.reference == old.reference).map(check)
             && !is_renumbered()
         {
-            return Err(format!(
-                "{CASE}: it would move an outage: {cause}, with another row or name in {OUTAGES}"
-            ));
+            return Err(cause);
         }
     }
     Ok(())

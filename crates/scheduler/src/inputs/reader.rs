@@ -42,7 +42,11 @@ impl InputReader {
             ));
         }
         let [before, now] = [before, inputs].map(|it| (&it.outages[..], &*it.catalogue));
-        outages::check_kept(before, now, self.start)
+        outages::check_kept(before, now, self.start).map_err(|cause| {
+            format!(
+                "{CASE}: it would move an outage: {cause}, with another row or name in {OUTAGES}"
+            )
+        })
     }
 
     /// Each way in which these inputs may give a schedule that looks better than it is, or none.

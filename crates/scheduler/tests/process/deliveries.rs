@@ -93,3 +93,30 @@ async fn a_new_machines_copy_of_an_unknown_folder_raises_an_alarm_and_undoes_not
     let inputs = admin.watch_inputs(inputs.version).await.unwrap();
     assert_eq!(inputs.files[OUTAGES].digest, None);
 }
+
+#[tokio::test]
+async fn outages_that_came_before_a_case_that_moves_their_rows_are_refused() {
+    let (rig, health) = (Rig::new().await, free_address());
+    rig.scheduler("one", |config| config.metrics = Some(health));
+    let admin = rig.client("admin:admin");
+    let first = admin.watch_inputs(0).await.unwrap().version;
+    let text = rig.text("transmission.m").await;
+    let mut case = grid::matpower::Case::parse("", text.as_bytes()).unwrap();
+    case.generators.rotate_left(1);
+    // Its date stands in for a cut that kept the outages from the registry until now.
+    let change = protocol::calls::FileChange {
+        content: Some(case.to_text("turned").into()),
+        dated: jiff::Timestamp::now() + std::time::Duration::from_hours(1),
+    };
+    let changes = [("transmission.m".into(), change)].into();
+    admin.deliver_inputs(first, changes).await.unwrap();
+    fs::write(rig.path("draft"), outage(1)).unwrap();
+    fs::rename(rig.path("draft"), rig.path(OUTAGES)).unwrap();
+    eventually(async || {
+        assert!(!admin.inputs().await.unwrap().files.contains_key(OUTAGES));
+        let said = http(health, "GET /health", "", "").await;
+        said.contains("it came before the transmission.m")
+            .then_some(())
+    })
+    .await;
+}
