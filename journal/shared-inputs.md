@@ -48,6 +48,7 @@ put its old file after the other's newer one. Only what was known when the file 
 | A new case loses ratings or voltage limits | Refused. A case that never had most of them has a lasting alarm, as several of MATPOWER's own would otherwise be unusable |
 | A new case moves an outage's row | Refused. Following the element was rejected: a sender who delivers the renumbered list first would have it moved twice |
 | Outages wait at a cut-off scheduler while the other gets a new case | They are read against the case of their own date too, and refused if a row has moved |
+| The grid can't keep an area's supply voltage | If so in the first period, the area is on fallback. At first there was only the voltage alarm, and an area passed with its transformer at 102% |
 | An unusable summary's cause, a failed solve, a short forecast, unwritten outputs, no replica, no time | Alarms |
 
 Alarms travel on the heartbeat and stay out of the log. They end with their scheduler, and one that flaps costs no entries.

@@ -256,6 +256,23 @@ def test_a_schedulers_refused_file_is_an_alarm_and_no_schedule_uses_it(cluster, 
         assert (used / "interfaces.csv").read_text() == text
 
 
+def test_a_warning_of_a_generous_set_is_an_alarm(cluster, page):
+    devices = cluster.root / "cluster/area-a004/input/devices.csv"
+    text = devices.read_text()
+    rows = list(csv.DictReader(text.splitlines()))
+    with devices.with_name(".new").open("w", newline="") as file:
+        writer = csv.DictWriter(file, rows[0])
+        writer.writeheader()
+        for row in rows:
+            writer.writerow(row | {it: "1" for it in row if "efficiency" in it and row[it]})
+    devices.with_name(".new").replace(devices)
+    alarm = page.get_by_text(re.compile("⚠ a004: its sets may be generous.*with no losses"))
+    expect(alarm).to_be_visible()
+    devices.with_name(".new").write_text(text)
+    devices.with_name(".new").replace(devices)
+    expect(alarm).to_be_hidden()
+
+
 def test_explain_asks_the_cluster_beside_a_folder_of_the_areas_name(cluster):
     areas = cluster.root.parent / "fleet/areas"
     assert "on fallback in cycle" in cluster.run("explain", "a004", cwd=areas)

@@ -1,5 +1,7 @@
 //! From what the gate froze to a schedule.
 
+use std::collections::BTreeMap;
+
 use ledger::{Frozen, FrozenArea};
 use optimiser::{
     Area, AreaSet, Ending, Haste, Hurry, Leads, Offer, Outcome, Prices, Violations, optimise_from,
@@ -13,6 +15,7 @@ use crate::{Inputs, listings};
 
 /// With more of the grid's own schedule than this, the areas' might not fit in a message.
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
+const ROUNDING_PU: f64 = 1e-4;
 
 /// What is left of a solve that found no balanced schedule.
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +106,11 @@ fn plan_by(
             );
         }
         if spoilers.is_empty() {
+            let cause = "the grid can't keep the supply voltage that it is proved for";
+            let unsupplied = unsupplied(inputs, &areas, &outcome).into_iter();
+            spoilers.extend(unsupplied.map(|at| (connected[at], cause)));
+        }
+        if spoilers.is_empty() {
             for (index, setpoints) in connected.into_iter().zip(setpoints) {
                 parts[index].setpoints = setpoints;
             }
@@ -125,6 +133,31 @@ fn fault(area: &FrozenArea, setpoints: &[Vec<f64>]) -> Option<&'static str> {
         return Some("it reaches past its connection's limits");
     }
     AreaSet::is_endless(setpoints).then_some("one of its columns has no end")
+}
+
+/// The flexible areas whose live bus is outside their supply in the first period. Later periods are
+/// scheduled again before anyone follows them, and may need these areas' help.
+fn unsupplied(inputs: &Inputs, areas: &[Area], outcome: &Outcome) -> Vec<usize> {
+    if outcome.violations.is_none() {
+        return Vec::new();
+    }
+    let buses = inputs
+        .grid
+        .case()
+        .buses
+        .iter()
+        .zip(&outcome.periods[0].voltages);
+    let voltages = buses.filter_map(|(bus, it)| Some((inputs.grid.bus(bus.id)?, it.norm())));
+    let voltages = BTreeMap::from_iter(voltages);
+    let is_outside = |area: &Area| {
+        let voltage = voltages[&area.bus];
+        let excess =
+            (area.supply_pu).map_or(0.0, |[low, high]| (low - voltage).max(voltage - high));
+        matches!(area.offer, Offer::Flexible { .. }) && voltage > 0.0 && excess > ROUNDING_PU
+    };
+    (0..areas.len())
+        .filter(|&at| is_outside(&areas[at]))
+        .collect()
 }
 
 /// The schedule as the registry can take it, if it can't as it is.
@@ -303,7 +336,10 @@ mod tests {
                 !is_kept || (low - 1e-6..high + 1e-6).contains(&voltage),
                 "{voltage}"
             );
-            assert_eq!(plan.unusable, [""; 0], "{ranges:?}");
+            for (part, [low, high]) in plan.parts.iter().zip(ranges) {
+                let is_within = (low - ROUNDING_PU..high + ROUNDING_PU).contains(&voltage);
+                assert_eq!(part.basis.version().is_some(), is_within, "{ranges:?}");
+            }
             let alarms = schedule(&inputs, &frozen, plan.parts, &plan.outcome).alarms();
             assert_eq!(alarms.is_empty(), is_kept, "{ranges:?}: {alarms:?}");
         }
