@@ -14,7 +14,7 @@ pub fn terms(area: &Area) -> Terms {
     Terms {
         price_per_mwh: area.settings.price_per_mwh,
         price_per_mvarh: area.settings.price_per_mvarh,
-        supply_voltage_pu: area.settings.supply_voltage,
+        supply_voltage_pu: Some(area.supply()),
         interface_voltage_pu: area.settings.band,
         forecast_error: area.settings.forecast_error.map(|error| ForecastError {
             load: error.load,
@@ -167,4 +167,20 @@ mpc.branch = [1 2 0.001 0.001 0 9 0 0 0 0 1 -360 360; 2 3 0.001 0.001 0 9 0 0 0 
             [100.0, 100.0, 200.0]
         );
     }
+}
+
+#[test]
+fn an_area_on_a_transmission_bus_asks_for_its_band_as_its_supply() {
+    let network = "mpc.version = '2'; mpc.baseMVA = 10;
+mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 1 0 0 0 1 1 0 110 1 1.1 0.9];
+mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.branch = [1 2 0.001 0.001 0 9 0 0 0 0 1 -360 360];";
+    let settings = "id = 'a'\noperator = 'o'\nnetwork = 'network.m'";
+    let area = Area::parse(&grid::AreaFiles {
+        settings: format!("{settings}\ninterface_voltage_pu = [1.01, 1.04]").into(),
+        network: network.into(),
+        devices: None,
+        profiles: "time\n2027-06-01T12:00:00Z\n".into(),
+    });
+    assert_eq!(terms(&area.unwrap()).supply_voltage_pu, Some([1.01, 1.04]));
 }

@@ -175,13 +175,18 @@ impl Ledger {
             let limits = Limits::UNSTATED;
             format!("its enrolment states no limits, so it is held to {limits}: enrol it again")
         });
+        let is_vague =
+            |last: &Version| self.settings.live && last.terms.supply_voltage_pu.is_none();
+        let vague = (area.last_version.as_ref().is_some_and(is_vague)).then(|| {
+            "it states no supply_voltage_pu, so a schedule may set a voltage for which it has no proof".into()
+        });
         let (exchange, limits) = (self.true_exchange(id), area.terms.limits);
         let what = "its fallback is cut down: with its tie sections it is";
         let clamped = limits.and_then(|it| it.require(what, exchange).err());
         let presence = self.presence(id);
         let silence = (presence.silent_since).map(|since| format!("{SILENT}, as of {since:.0}"));
         let findings = silence.into_iter().chain(refusals.cloned());
-        let findings = findings.chain(disputes).chain(unstated);
+        let findings = findings.chain(disputes).chain(unstated).chain(vague);
         AreaStatus {
             area: id.to_owned(),
             operator: area.operator.clone(),

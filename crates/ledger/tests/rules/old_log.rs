@@ -1,15 +1,26 @@
-//! Entries from log versions 3 and 4 keep their outcomes, and what they left can be put right.
+//! Entries from log versions 3 to 5 keep their outcomes, and what they left can be put right.
 
 use crate::commands::*;
 use flexgate_ledger::*;
 use summary::Digest;
 
-/// `log-4.bin` has 1,200 random entries, the digest of the outcomes and records that `0e0760a` made of
-/// them, and its snapshots after 600 and after all.
+/// As `0e0760a` made them.
 #[test]
 fn a_log_of_version_4_replays_to_the_same_records_from_any_snapshot() {
+    assert_replays(include_bytes!("log-4.bin"));
+}
+
+/// As `59979ae` made them.
+#[test]
+fn a_log_of_version_5_replays_to_the_same_records_from_any_snapshot() {
+    assert_replays(include_bytes!("log-5.bin"));
+}
+
+/// The file has 1,200 random entries, the digest of the outcomes and records that a release made of
+/// them, and its snapshots after 600 and after all.
+fn assert_replays(file: &[u8]) {
     let (entries, digest, middle, end): (Vec<Entry>, Digest, &[u8], &[u8]) =
-        postcard::from_bytes(include_bytes!("log-4.bin")).unwrap();
+        postcard::from_bytes(file).unwrap();
     let replay = |mut ledger: Ledger, entries: &[Entry]| {
         let mut records = Vec::new();
         let outcomes = entries

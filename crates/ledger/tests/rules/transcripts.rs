@@ -30,6 +30,7 @@ transcripts! {
     promise_8_inputs,
     silence,
     claims,
+    supply,
     news_of_a_switch,
     shared_dates,
     late_writes_and_twins,
@@ -109,6 +110,7 @@ impl<'a> Words<'a> {
         Terms {
             price_per_mwh: self.get("price", 0.0),
             supply_voltage_pu: given("low").map(|low| [low, self.get("high", 1.1)]),
+            interface_voltage_pu: given("band").map(|low| [low, low + 0.02]),
             limits: given("mva").map(Limits::either_way),
             ..Terms::default()
         }
@@ -151,6 +153,7 @@ impl Player {
             ["switched", tie] => self.ledger.tie(tie).unwrap().switched_at.to_string(),
             ["owed", area] => format!("{:?}", view(area).owed),
             ["awaited", area] => view(area).status.is_awaited().to_string(),
+            ["supply", area] => format!("{:?}", view(area).status.terms.supply_voltage_pu),
             ["standby", area] => view(area).status.has_standby.to_string(),
             ["inputs"] => {
                 let files = self
