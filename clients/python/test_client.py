@@ -242,3 +242,11 @@ def test_it_leaves_a_replica_whose_certificate_is_revoked(cluster, tmp_path, mon
     forged = x509.load_der_x509_crl(signed[:-1] + bytes([signed[-1] ^ 1]))
     assert channels.revoked_by(forged.public_bytes(Encoding.PEM).decode()) == []
     assert channels.revoked_by("not a notice") == []
+
+
+def test_it_reads_the_inputs_that_a_schedule_names_and_an_area_may_not(admin, cluster):
+    version = admin.overview().last_ended.schedule.inputs
+    assert b"a001" in admin.inputs(version)["interfaces.csv"]
+    with Client(cluster / "area-a001/config.toml") as area, pytest.raises(RegistryError) as denied:
+        area.inputs()
+    assert denied.value.failure.WhichOneof("kind") == "denied"

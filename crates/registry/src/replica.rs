@@ -302,7 +302,7 @@ impl Replica {
     pub async fn history(
         &self,
         shelf: Shelf,
-        cycles: RangeInclusive<u64>,
+        cycles: &[RangeInclusive<u64>],
         limit: usize,
         keep: impl Fn(&Record) -> bool,
     ) -> Result<Vec<Record>, Unavailable> {

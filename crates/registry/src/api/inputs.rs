@@ -42,7 +42,15 @@ impl Visit<'_> {
         if !(1..newest.version).contains(&version) {
             return Err(none());
         }
-        let found = self.list(Shelf::Inputs, Span::newest(1), |record| match record {
+        let span = Span {
+            before: Some(version + 1),
+            ..Span::newest(1)
+        };
+        let span = self.narrow(Shelf::Inputs, None, span, |record| match record {
+            Record::Inputs { inputs, .. } => Some(&inputs.version),
+            _ => None,
+        });
+        let found = self.list(Shelf::Inputs, None, span.await?, |record| match record {
             Record::Inputs { inputs, .. } if inputs.version == version => Some(inputs),
             _ => None,
         });

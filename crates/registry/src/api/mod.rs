@@ -5,6 +5,7 @@ mod access;
 mod claims;
 mod inputs;
 mod limits;
+mod lists;
 mod reads;
 mod revocation;
 mod schedulers;

@@ -1,25 +1,21 @@
 //! Reads of the ledger, the archive and summaries.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use ledger::{AreaView, Frozen, Ledger, Overview, Record, Rule, Shelf};
 use protocol::calls::{
-    Cycles, Events, Fetch, ListCycles, ListEvents, ListReports, ListRevocations, ListVersions,
-    MAX_FETCH, MAX_LISTED, Payloads, Ping, ReadFrozen, Reports, Revocations, Versions, Watch,
-    WatchFleet, With,
+    Fetch, ListRevocations, MAX_FETCH, Payloads, Ping, ReadFrozen, Revocations, Watch, WatchFleet,
+    With,
 };
 use protocol::{Error, Health, Role, Span};
 use summary::{Schedule, Summary};
 use tokio::time::{Instant, timeout};
 
 use super::Visit;
-use super::limits::Use;
 use crate::Missing;
 use crate::consensus::Topic;
 
-const CHARGE_EVERY: usize = 1000;
 const MAX_WAIT: Duration = Duration::from_mins(1);
 
 impl Visit<'_> {
@@ -149,10 +145,15 @@ impl Visit<'_> {
             Err(refusal) if refusal.rule == Rule::Cycle => refusal,
             Err(refusal) => return Err(refusal.into()),
         };
-        let found = self.list(Shelf::Frozen, Span::cycles(cycle, cycle), |it| match it {
-            Record::Frozen(frozen) => Some(frozen),
-            _ => None,
-        });
+        let found = self.list(
+            Shelf::Frozen,
+            None,
+            Span::cycles(cycle, cycle),
+            |it| match it {
+                Record::Frozen(frozen) => Some(frozen),
+                _ => None,
+            },
+        );
         found.await?.pop().ok_or(refusal.into())
     }
 
@@ -176,113 +177,6 @@ impl Visit<'_> {
         }
         Ok(Payloads { payloads })
     }
-
-    pub async fn list_cycles(self, call: ListCycles) -> Result<Cycles, Error> {
-        self.check_in().await?;
-        let Some(wanted) = call.schedule_id else {
-            let page = self.page(Shelf::Ended, call.span, |record| match record {
-                Record::Ended(ended) => Some(ended),
-                _ => None,
-            });
-            return page.await.map(|(items, more)| Cycles { items, more });
-        };
-        check_limit(call.span)?;
-        // Only one cycle has it, so the search can stop there.
-        let (span, more) = (
-            Span {
-                limit: 1,
-                ..call.span
-            },
-            false,
-        );
-        let items = self.list(Shelf::Ended, span, |record| match record {
-            Record::Ended(ended) if ended.schedule.as_ref()?.id == wanted => Some(ended),
-            _ => None,
-        });
-        items.await.map(|items| Cycles { items, more })
-    }
-
-    pub async fn list_versions(self, call: ListVersions) -> Result<Versions, Error> {
-        self.read(|it| self.check_reads(it, &call.area)).await?;
-        let page = self.page(Shelf::Versions, call.span, |record| match record {
-            Record::Version { area, version } if *area == call.area => {
-                call.span.admits(version.number).then_some(version)
-            }
-            _ => None,
-        });
-        page.await.map(|(items, more)| Versions { items, more })
-    }
-
-    pub async fn list_reports(self, call: ListReports) -> Result<Reports, Error> {
-        let areas = self.read(|ledger| match call.area {
-            Some(area) => self.check_reads(ledger, &area).map(|()| vec![area]),
-            None => {
-                let readable = ledger.area_ids().filter(|id| self.may_read(ledger, id));
-                Ok(readable.cloned().collect())
-            }
-        });
-        let areas = areas.await?;
-        let page = self.page(Shelf::Reports, call.span, |record| match record {
-            Record::Report(report) if areas.binary_search(&report.area).is_ok() => Some(report),
-            _ => None,
-        });
-        page.await.map(|(items, more)| Reports { items, more })
-    }
-
-    pub async fn list_events(self, call: ListEvents) -> Result<Events, Error> {
-        let area = call.area.as_ref();
-        self.read(|ledger| area.map_or(Ok(()), |area| self.check_reads(ledger, area)))
-            .await?;
-        let page = self.page(Shelf::Events, call.span, |record| match record {
-            Record::Event(event) if event.area.is_none() || event.area == call.area => {
-                call.span.admits(event.revision).then_some(event)
-            }
-            _ => None,
-        });
-        page.await.map(|(items, more)| Events { items, more })
-    }
-
-    /// A list, and whether it leaves out older matches.
-    async fn page<T: Clone>(
-        self,
-        shelf: Shelf,
-        span: Span,
-        pick: impl Fn(&Record) -> Option<&T>,
-    ) -> Result<(Vec<T>, bool), Error> {
-        check_limit(span)?;
-        let limit = span.limit + 1;
-        let mut items = self.list(shelf, Span { limit, ..span }, pick).await?;
-        let more = items.len() == limit as usize;
-        items.drain(..usize::from(more));
-        Ok((items, more))
-    }
-
-    /// What `pick` finds in the newest records of a shelf.
-    pub async fn list<T: Clone>(
-        self,
-        shelf: Shelf,
-        span: Span,
-        pick: impl Fn(&Record) -> Option<&T>,
-    ) -> Result<Vec<T>, Error> {
-        let cycles = span.first_cycle..=span.last_cycle.unwrap_or(u64::MAX);
-        // Charged as it goes, since the caller may abandon a search of years.
-        let searched = AtomicUsize::new(1);
-        let wanted = |record: &Record| {
-            if searched.fetch_add(1, Relaxed).is_multiple_of(CHARGE_EVERY) {
-                self.charge(Use::RecordsSearched(CHARGE_EVERY));
-            }
-            pick(record).is_some()
-        };
-        let records = self
-            .replica
-            .history(shelf, cycles, span.limit as usize, wanted);
-        Ok(records.await?.iter().filter_map(&pick).cloned().collect())
-    }
-}
-
-fn check_limit(span: Span) -> Result<(), Error> {
-    let wrong = || Error::Invalid(format!("limit must be 1 to {MAX_LISTED}"));
-    ((1..=MAX_LISTED).contains(&span.limit).then_some(())).ok_or_else(wrong)
 }
 
 fn not_begun() -> Error {

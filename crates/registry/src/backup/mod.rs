@@ -196,7 +196,7 @@ fn newest_event(
             std::future::ready(page.unwrap_or_else(|| Err(std::io::Error::other(lost()))))
         };
         let top = replayed.state.archive.top(Shelf::Events, keep);
-        let search = archive::search(read, top, &(0..=u64::MAX), 1, keep).now_or_never();
+        let search = archive::search(read, top, &[0..=u64::MAX], 1, keep).now_or_never();
         found = search.context("no read waits")??.pop();
     }
     Ok(match found {

@@ -30,13 +30,14 @@ impl Fetcher {
         &self,
         machine: &Machine,
         shelf: Shelf,
-        cycles: RangeInclusive<u64>,
+        cycles: &[RangeInclusive<u64>],
         limit: usize,
         keep: impl Fn(&Record) -> bool,
     ) -> io::Result<Vec<Record>> {
-        let keep = |record: &Record| cycles.contains(&record.cycle()) && keep(record);
+        let keep =
+            |record: &Record| cycles.iter().any(|it| it.contains(&record.cycle())) && keep(record);
         let top = machine.applied().state.archive.top(shelf, keep);
-        archive::search(|digest| self.page(digest), top, &cycles, limit, keep).await
+        archive::search(|digest| self.page(digest), top, cycles, limit, keep).await
     }
 
     pub(super) async fn page(&self, digest: Digest) -> io::Result<Page> {

@@ -40,8 +40,8 @@ async fn accepted_by(
 ) -> io::Result<Option<BTreeSet<Digest>>> {
     let mut records = Vec::new();
     for shelf in [Shelf::Ended, Shelf::Versions] {
-        let cycles = destination.cycle..=destination.cycle;
-        let found = fetcher.history(machine, shelf, cycles, usize::MAX, |_| true);
+        let cycles = [destination.cycle..=destination.cycle];
+        let found = fetcher.history(machine, shelf, &cycles, usize::MAX, |_| true);
         records.extend(found.await?);
     }
     let has_ended = matches!(

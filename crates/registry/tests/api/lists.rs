@@ -42,3 +42,21 @@ async fn versions_page_back_within_a_cycle() {
         assert_eq!((found, page.more), (numbers.into(), more));
     }
 }
+
+#[tokio::test]
+async fn a_page_ends_just_before_any_revision_of_any_cycle() {
+    let exchange = Exchange::new().await;
+    let scheduler = exchange.client("scheduler:1");
+    for cycle in 1..12 {
+        close_and_publish(&scheduler, cycle).await;
+    }
+    let all = scheduler.timeline(None, Span::ALL).await.unwrap();
+    for (index, event) in all.iter().enumerate() {
+        let span = Span {
+            before: Some(event.revision),
+            ..Span::newest(2)
+        };
+        let page = scheduler.timeline(None, span).await.unwrap();
+        assert_eq!(page, all[index.saturating_sub(2)..index]);
+    }
+}

@@ -4,15 +4,21 @@
 //! page. Links to pages stay there until they fill a page of links, and so on, so the state grows
 //! only with the logarithm of the history. Pages are stored and repaired like any other payload.
 
+mod index;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use disk::Format;
-use ledger::Record;
+use ledger::{Ledger, Record};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
+
+use index::Index;
 
 const FORMAT: Format = Format {
     name: "archive page",
@@ -22,9 +28,10 @@ const FORMAT: Format = Format {
 /// A page of links holds one for each this many bytes that a page of records may take.
 const BYTES_PER_LINK: usize = 2048;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Archive {
     shelves: BTreeMap<ledger::Shelf, Shelf>,
+    pub index: Index,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -81,8 +88,19 @@ impl Page {
 }
 
 impl Archive {
+    /// Before log version 6 it had no index.
+    pub fn decode(bytes: &[u8], ledger: &Ledger) -> postcard::Result<Self> {
+        let (shelves, rest) = postcard::take_from_bytes(bytes)?;
+        let index = match rest {
+            [] => Index::assumed(ledger),
+            rest => postcard::from_bytes(rest)?,
+        };
+        Ok(Self { shelves, index })
+    }
+
     /// Adds a record. Returns the pages that it filled, each before the page that links to it.
     pub fn push(&mut self, record: Record, page_bytes: usize) -> io::Result<Vec<Bytes>> {
+        self.index.add(&record);
         let shelf = self.shelves.entry(record.shelf()).or_default();
         shelf.recent_bytes += postcard::to_stdvec(&record)
             .map_err(io::Error::other)?
@@ -150,12 +168,15 @@ impl Shelf {
 pub async fn search<F: Future<Output = io::Result<Page>>>(
     read: impl Fn(Digest) -> F,
     top: Page,
-    cycles: &RangeInclusive<u64>,
+    cycles: &[RangeInclusive<u64>],
     limit: usize,
     keep: impl Fn(&Record) -> bool,
 ) -> io::Result<Vec<Record>> {
-    let overlaps =
-        |link: &Link| link.cycles.start() <= cycles.end() && cycles.start() <= link.cycles.end();
+    let overlaps = |link: &Link| {
+        cycles
+            .iter()
+            .any(|it| link.cycles.start() <= it.end() && it.start() <= link.cycles.end())
+    };
     let (mut found, mut unread, mut page) = (Vec::new(), Vec::new(), top);
     loop {
         let wanted = page.records.into_iter().rev().filter(&keep);
