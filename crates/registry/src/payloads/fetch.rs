@@ -23,14 +23,18 @@ use crate::store::{Holding, Payload, Purpose, Store};
 
 /// How long one replica is given to supply a payload before the next is asked as well.
 pub const PATIENCE: Duration = Duration::from_millis(100);
+/// How long a catch-up waits for a slow disk. To give up would only start the same read again.
+pub(super) const GRACE: Duration = Duration::from_mins(1);
 /// An answer takes no further payloads once it has this many bytes.
 const ANSWER_BYTES: usize = 2 << 20;
 
-/// The answer is what the replica has of each of the first few.
+/// The answer is what the replica has of each of the first few. It comes with its grace.
 #[derive(Serialize, Deserialize)]
-pub struct Fetch(Vec<Digest>);
+pub struct Fetch(Vec<Digest>, #[serde(skip)] Duration);
 call!(Fetch -> Vec<Holding>, Bulk, 5, fn reply_bytes(&self) -> usize {
     MAX_SUMMARY_BYTES
+}, fn grace(&self) -> Duration {
+    self.1
 });
 
 #[derive(Debug, thiserror::Error)]
@@ -85,7 +89,8 @@ impl Fetcher {
     /// A gate may be waiting, so if this disk is slow the other replicas are asked as well.
     pub async fn look_up(&self, digest: Digest) -> Result<Bytes, Missing> {
         let wanted = [digest];
-        let elsewhere = sleep(PATIENCE).then(|()| self.fetch_some(&wanted, PATIENCE));
+        let elsewhere =
+            sleep(PATIENCE).then(|()| self.fetch_some(&wanted, PATIENCE, Duration::ZERO));
         tokio::select! {
             biased;
             found = self.find(digest, |own| matches!(own, Holding::Damaged)) => found,
@@ -93,7 +98,7 @@ impl Fetcher {
         }
     }
 
-    pub async fn answer(&self, Fetch(digests): Fetch) -> io::Result<Vec<Holding>> {
+    pub async fn answer(&self, Fetch(digests, _): Fetch) -> io::Result<Vec<Holding>> {
         // Read first, since recovery may end while the disk is being searched.
         let recovered_from = self.recovered_from.load(SeqCst);
         let mut holdings = self.store.holdings(digests, ANSWER_BYTES).await?;
@@ -107,7 +112,7 @@ impl Fetcher {
     }
 
     async fn find(&self, digest: Digest, saves: fn(&Holding) -> bool) -> Result<Bytes, Missing> {
-        let own = self.answer(Fetch(vec![digest])).await.ok();
+        let own = self.answer(Fetch(vec![digest], Duration::ZERO)).await.ok();
         let own = match own.and_then(|mut it| it.pop()) {
             Some(Holding::Intact(bytes)) => return Ok(bytes),
             own => own.unwrap_or(Holding::Damaged),
@@ -123,7 +128,7 @@ impl Fetcher {
     }
 
     async fn fetch_one(&self, digest: Digest) -> Result<Payload, Missing> {
-        match self.fetch_some(&[digest], PATIENCE).await {
+        match self.fetch_some(&[digest], PATIENCE, Duration::ZERO).await {
             Ok(mut found) => Ok(found.remove(0)),
             Err(denials) => Err(self
                 .judge(&[digest], denials, &self.voters())
@@ -144,12 +149,18 @@ impl Fetcher {
         &self,
         digests: &[Digest],
         patience: Duration,
+        grace: Duration,
     ) -> Result<Vec<Payload>, Denials> {
         let mut others = self.peers.others();
         let first = usize::from(digests[0].0[0]) % others.len().max(1);
         others.rotate_left(first);
         others.sort_by_key(|&id| (!self.peers.is_in_touch(id), self.peers.load(id)));
-        let ask = async |id| (id, self.peers.call(id, Fetch(digests.to_vec())).await);
+        let ask = async |id| {
+            (
+                id,
+                self.peers.call(id, Fetch(digests.to_vec(), grace)).await,
+            )
+        };
         let (mut others, mut calls) = (others.into_iter().map(ask), FuturesUnordered::new());
         let mut never_had = BTreeMap::new();
         loop {
@@ -181,7 +192,7 @@ impl Fetcher {
         Denials(mut never_had): Denials,
         voters: &[BTreeSet<ReplicaId>],
     ) -> Vec<Missing> {
-        if let Ok(own) = self.answer(Fetch(digests.to_vec())).await {
+        if let Ok(own) = self.answer(Fetch(digests.to_vec(), Duration::ZERO)).await {
             never_had.insert(self.me, denied(&own));
         }
         let judge = |(index, &digest): (usize, &Digest)| match are_enough(voters, |id| {

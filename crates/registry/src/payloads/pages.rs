@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Record, Shelf};
 use summary::Digest;
 
+use super::fetch::GRACE;
 use super::{Fetcher, Missing};
 use crate::archive::{self, Archive, Page};
 use crate::consensus::Machine;
@@ -77,7 +78,7 @@ impl Fetcher {
     ) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(async move {
             while !wanted.is_empty() {
-                let pages = match self.fetch_some(&wanted, PATIENCE).await {
+                let pages = match self.fetch_some(&wanted, PATIENCE, GRACE).await {
                     Ok(pages) => pages,
                     Err(denials) => {
                         let mut missing = self.judge(&wanted, denials, voters).await.into_iter();

@@ -14,7 +14,7 @@ use summary::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::fetch::PATIENCE;
+use super::fetch::{GRACE, PATIENCE};
 use super::{Fetcher, Missing, Spreader};
 use crate::store::{Inventory, Purpose};
 
@@ -240,7 +240,7 @@ impl Stocktake {
         // On a slow link, asking two replicas for the same bytes would only slow it further.
         let (patience, began) = (3 * (self.state().pace + PATIENCE), Instant::now());
         let asked = &wanted[..wanted.len().min(self.state().stride)];
-        let fetched = self.fetcher.fetch_some(asked, patience).await;
+        let fetched = self.fetcher.fetch_some(asked, patience, GRACE).await;
         let stride = match began.elapsed() < BRISK {
             true => 2 * self.state().stride,
             false => self.state().stride / 2,

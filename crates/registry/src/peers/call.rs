@@ -29,17 +29,22 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync {
     fn reply_bytes(&self) -> usize {
         0
     }
+
+    /// How much longer the answer may take, while the replica goes on answering other calls.
+    fn grace(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Makes a type a call: its name, its reply, its lane, its timeout in seconds, and any methods.
 macro_rules! call {
-    ($name:ident -> $reply:ty, $lane:ident, $seconds:literal $(, $method:item)?) => {
+    ($name:ident -> $reply:ty, $lane:ident, $seconds:literal $(, $method:item)*) => {
         impl $crate::peers::Call for $name {
             type Reply = $reply;
             const METHOD: &'static str = concat!("/flexgate.peer.v6/", stringify!($name));
             const LANE: $crate::peers::Lane = $crate::peers::Lane::$lane;
             const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($seconds);
-            $($method)?
+            $($method)*
         }
     };
 }

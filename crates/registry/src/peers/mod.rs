@@ -370,7 +370,15 @@ impl Peers {
             body.len() + envelope.call.reply_bytes(),
         );
         let limit = C::TIMEOUT + Duration::from_secs_f64(load.total as f64 / BYTES_A_SECOND);
-        let answer = match timeout(limit, lane.call(address, C::METHOD, body)).await {
+        let mut call = lane.call(address, C::METHOD, body);
+        let mut answer = timeout(limit, &mut call).await;
+        for _ in 0..envelope.call.grace().as_secs() {
+            if answer.is_ok() || !self.is_in_touch(to) {
+                break;
+            }
+            answer = timeout(Duration::from_secs(1), &mut call).await;
+        }
+        let answer = match answer {
             Ok(answer) => answer.map_err(|error| match error {
                 Error::Unavailable(cause) => io::Error::new(io::ErrorKind::NotConnected, cause),
                 other => io::Error::other(other),
