@@ -48,7 +48,7 @@ impl Notes {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// How many of the seven promises have evidence against them.
+    /// How many of the eight promises have evidence against them.
     pub promises_broken: usize,
     pub violations: Vec<String>,
     #[serde(flatten)]
@@ -224,7 +224,7 @@ impl fmt::Display for Report {
             )?;
         }
         match self.promises_broken {
-            0 => write!(f, "All seven promises held."),
+            0 => write!(f, "All eight promises held."),
             broken => write!(f, "Promises broken: {broken} of 7."),
         }?;
         match (self.grid_violations.len(), self.cycles.len()) {

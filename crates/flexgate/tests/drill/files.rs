@@ -11,7 +11,7 @@ fn with_no_arguments_a_small_fleet_runs_and_prints_its_result() {
         printed.contains("8 full, 0 coarse, 0 on fallback"),
         "{printed}"
     );
-    assert!(printed.ends_with("All seven promises held.\n"), "{printed}");
+    assert!(printed.ends_with("All eight promises held.\n"), "{printed}");
 }
 
 #[test]

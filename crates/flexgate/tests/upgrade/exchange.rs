@@ -353,7 +353,10 @@ async fn a_backup_with_two_old_logs_restores_and_takes_a_later_one() {
     let stored = Stored::unpack(THIRD);
     restore_all(&stored);
     let mut exchange = carry_on(stored).await;
+    let way_back = || fs::read(exchange.stored.path("backup/backup-1.log")).unwrap();
+    let before = way_back();
     (exchange.stored).succeed("admin back-up registry-1/state backup");
+    assert!(way_back() == before);
     exchange.stop();
     restore_all(&exchange.stored);
     exchange.run_replicas();

@@ -108,3 +108,48 @@ fn names_are_short_and_printable() {
     }
     assert_eq!(check_name("<b>=Nørth & 1</b>"), Ok(()));
 }
+
+#[test]
+fn a_live_summary_that_states_no_supply_is_an_alarm() {
+    let mut ledger = begun(Settings {
+        live: true,
+        ..Settings::default()
+    });
+    let terms = Terms {
+        interface_voltage_pu: Some([1.0, 1.02]),
+        forecast_error: Some(ForecastError {
+            load: 0.0,
+            solar: 0.0,
+        }),
+        limits: Some(Limits::UNSTATED),
+        ..Terms::default()
+    };
+    let [area, operator] = ["a", "op"].map(String::from);
+    let start = Start {
+        area: area.clone(),
+        previous: 0,
+        token: 1,
+    };
+    let enrol = Enrol {
+        area,
+        operator,
+        terms: terms.clone(),
+        fallback: Fallback::default(),
+    };
+    apply(&mut ledger, Command::Enrol(enrol, 0)).unwrap();
+    apply(&mut ledger, Command::Start(start)).unwrap();
+    for (counter, supply_voltage_pu, alarms) in [(1, None, 1), (2, Some([0.95, 1.05]), 0)] {
+        let stamp = Stamp {
+            area: "a".into(),
+            incarnation: 1,
+            counter,
+        };
+        let mut version = version(counter, 1, [].into());
+        version.terms = Terms {
+            supply_voltage_pu,
+            ..terms
+        };
+        apply(&mut ledger, submit(stamp, version)).unwrap();
+        assert_eq!(ledger.view("a").unwrap().status.troubles().count(), alarms);
+    }
+}
