@@ -31,6 +31,6 @@ Heartbeats moved the simulation's timing, and a scenario with disks that take up
 | --- | --- |
 | `59979ae` | 4 of 12 |
 | Fetches sized in bytes, so that small payloads share a call (`alternatives/fetch-by-bytes.patch`) | 7 of 24 |
-| **A fetch waits a further minute while its replica answers other calls** | VARIANTS |
+| **A fetch waits a further minute while its replica answers other calls** | 0 of 24 |
 
 The first fix was a guess. A trace then showed each fetch timing out after 21 s, and its read starting over.

@@ -37,4 +37,5 @@ The ledger checks the token, and the leader's finding is in the entry, tied to o
 A planned handover can pass the token to the standby, and needs no new command.
 
 8 s is four heartbeats: one lost with a replica, one while the area finds another, and slack. With a round of the roll and the claimant's pause, a takeover comes within 11 s.
+With real processes, once each: a restart took 0.07 s, a start on a wiped disk 8.1 s, and a paused area of 0.3.0 was found silent after 60.1 s.
 A copy that is cut off doesn't learn that it was displaced, and its outputs stand until it does.
