@@ -235,9 +235,9 @@ fn a_violation_that_there_was_no_time_to_relieve_is_unproven() {
 
 #[test]
 fn the_cost_does_not_jump_with_the_solve_that_found_the_least_violation() {
-    // A weak line takes a share of the flow. Below a fiftieth or so, its relief costs more than
+    // A weak line takes a share of the flow. If that is small enough, its relief costs more than
     // the ordinary penalty, and only a strict solve pays for that.
-    let [cheap, dear] = [0.03, 0.3].map(|reactance| {
+    let [cheap, dear] = [0.03, 0.8].map(|reactance| {
         let mut fleet = pair(0.0, &[1.0]);
         let share = 1e-3 / (1e-3 + reactance);
         fleet.case.branches.push(Branch {

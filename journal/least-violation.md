@@ -1,0 +1,76 @@
+# Least violation first, on national grids
+
+## The problem
+
+A violation had to be proved unavoidable before it was published, by a ladder of up to ten solves at rising penalties. So [3 kW](bugs/slight-overload-unproven.md) could put
+the fleet on fallback, [6,470 buses](bugs/national-grid-no-schedule.md) got no schedule, and [the cost](bugs/cost-jumps-with-penalties.md) depended on the rung.
+
+## The design
+
+One ordinary solve, one strict one, and the best balanced schedule is published with what is proved of it. [The manual](../docs/internals/optimiser.md#violations) has the rules.
+
+Variants ran on 524 of the tests' seeded days: with troubles, with rarer equipment, weak meshes and surpluses. Counts are of days with 3% more or less violation than the ladder's,
+and of the rest, with 0.5% more or less real cost. Each row changes only what it names, from the first.
+
+| variant | violation: more, less | real cost: more, less | unproven | kept |
+| --- | --- | --- | --- | --- |
+| Penalties 1,000 times higher, raised in place | 0, 3 | 13, 18 | 7 | |
+| 30 times | 2, 2 | 3, 18 | 6 | no: it leaves dear relief unbought |
+| Costs lowered, in place of most of that rise | 1, 3 | 12, 17 | 4 | no: on 6,470 buses it lost proofs |
+| Each violating period from flat | 1, 4 | 13, 18 | 10 | yes, for large grids' sake |
+| Local damping | 2, 7 | 13, 24 | 7 | yes |
+| All that was kept, but the second start in place | 4, 4 | 6, 25 | 4 | |
+| The same on 1,000 other seeds, and the surpluses twice | 0, 15 | 13, 57 | 13 | |
+
+- Raising the penalties in place was the first guess. On 6,470 buses it crawled for 300 steps, since the least violation is far from the cheapest one, and the barrier was already low.
+  It is kept for where the flat start ends worse.
+- Minimising the violation alone, and then the cost within shifted limits, was not built. It is a third solve, on a set with next to no inside. The strict solve
+  instead measures what it may leave unproven against the real cost. Without that, 19 days were dearer, not 15.
+- Stores can move a shortage between periods. That passed for a gain, and a strict schedule 48% dearer replaced the first. The day's violation must fall too.
+- The ladder's 200 steps for a surplus gained one proof in 524, and are gone.
+- Least violation is dear. In one night period on 6,470 buses, 1,000 times the penalties left 1% less of them than 100 times did, for 9% more cost.
+
+## Convergence
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| Damp each branch by its own concavity, and no period for good | With the next two, the table below | yes |
+| Lower the damping by 2 and raise it by 4, not 5 and 8 | Eight congested periods of 9,241 buses: 171 factorings each, from 220 | yes |
+| Raise it after a short step | Three night periods of 6,470: 1,309 factorings, from 2,086 | yes |
+| A period with penalty prices starts at 100 times the barrier | 3,800 areas on 6,470, eight periods: 27 steps, from 70 with 58% proven. At 10 times, 44 | yes |
+| It starts from the nearest lawful period instead | 70 steps, with 98%. Where the violation is real, 111 steps from 90 | no |
+
+Whole days of 380 small areas on PGLib's grids, on four cores of a busy machine, so seconds can double. Easy days peak at 90% of the case's load, and congested ones are its `api` cases.
+*Now* hurries after 30 s, as a scheduler does. The last four were not used for tuning.
+
+| buses | before: steps, s, savings proven | now |
+| --- | --- | --- |
+| Generated; 1,354 and 2,869, easy and congested; 6,470 congested | 23 to 28 steps, 99.98% | The same steps and costs |
+| 6,470 easy | No schedule | 88, 64 s. A proven 0.004 pu is left |
+| 9,241 easy | 70, 83 s, 29% | 29, 31 s, 99.8% |
+| 9,241 congested | 70, 86 s, 97.7% | 12, 32 s, 28%. Unhurried: 59, 91 s, 98.6% |
+| 9,241, small angles | Not run | 29, 55 s, lawful |
+| 2,848 | 26, 6 s, 99.98% | 26, 5 s, 99.99% |
+| 3,012 | 28, 8 s, 99.98% | 31, 12 s, 99.94% |
+| 4,917 | 47, 21 s, 99.4% | 59, 31 s, 99.2% |
+| 6,515 | None in 75 s | 85, 54 s. A proven 0.009 pu is left |
+
+So two lawful days take more steps to the same cost, and **congested 9,241 is hardly mended**. Half of its work is the periods on plan.
+The drill on 6,470 buses passes with all 387 processes on those four cores, by an `unproven` schedule after 137 s.
+
+## Searching before the gate
+
+A further solve in every open cycle would cost every healthy fleet. So only a search that was cut short goes on, after publishing. Its ends serve the next cycle, which shares 95 periods.
+They are not shared with the other scheduler.
+
+## Leads settled
+
+| lead | found |
+| --- | --- |
+| The bound is far under the cost where prices are negative | True, and it is still a bound. It gives up all that losses could earn within its reach. On 6,470 buses with a violation it is below zero, and says nothing. `ending` doesn't rest on that part |
+| The cost at the edge of a violation is far from its neighbours' | Rounding was charged at the stricter penalties. Mended |
+| A wide surplus may outlast the deadline on few cores | It did. A day of 1,354 buses with 1.8 GW too much had no schedule after 130 s on two cores. It now has a proven one in 49 s |
+
+## Left
+
+One of the 2,600 days of `so_do_thousands_more`, seed 1829, ends `unproven`, where the ladder had a proof, and that ignored test fails on it. An island lacks 37 kW, and the barrier falls before its price has reached the penalty.
