@@ -9,9 +9,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | At an upgrade, `pass_on_override` may pick an empty replica that hears two names, and so refuses | Reading |
 | | A hung `identity` disk may keep an empty replica out, since `Former::save` waits for it | Reading |
 | | A wiped replica that lists only departed ones asks whether the cluster is formed, which misleads | Seen |
-| Scheduler | On days with a surplus or negative prices, `cost_lower_bound` was 4 to 22% under the cost | Seen |
-| | The stated cost at [the edge of a violation](bugs/slight-overload-unproven.md) can be far from its neighbours' | Seen |
-| | A wide surplus on a large grid may outlast the deadline on few cores | 146 s on two, with no haste |
 | Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
 | | Mended outputs of later periods pass a power flow, but have no proved room for forecast error | Reading |
 | | An area with no flexible device has a standing alarm in the console, for an error of 2.3 kVA | Seen |
