@@ -42,7 +42,7 @@ put its old file after the other's newer one. Only what was known when the file 
 
 | what | now |
 | --- | --- |
-| `interfaces.csv` loses an enrolled area | Refused, so the area keeps its bus |
+| `interfaces.csv` loses an enrolled area | Refused, so the area keeps its bus. An empty list is taken, with every alarm below: older scripts showed that a sender who uses `PUT` has no other way to renumber buses |
 | An area is enrolled before it is listed | On fallback, and its exchange is reported as unserved. Publishing nothing would let one enrolment stop 380 areas, and no bus can be guessed |
 | A listed area is not enrolled | An alarm, since its load is in no flow |
 | A new case loses ratings or voltage limits | Refused. A case that never had most of them has a lasting alarm, as several of MATPOWER's own would otherwise be unusable |

@@ -28,7 +28,10 @@ impl InputReader {
         let is_lost = |area: &&String| {
             inputs.bus(area).is_none() && self.areas.as_ref().is_none_or(|it| it.contains(*area))
         };
-        if let Some(lost) = some_of(before.interfaces.keys().filter(is_lost)) {
+        // A sender of one file at a time empties the list on the way to a case with other buses.
+        if let Some(lost) = some_of(before.interfaces.keys().filter(is_lost))
+            && !inputs.interfaces.is_empty()
+        {
             return Err(format!(
                 "{INTERFACES}: it has no row for {lost}. An area needs one until it is retired"
             ));

@@ -130,6 +130,7 @@ fn a_new_set_keeps_every_rating_and_every_enrolled_area() {
     let before = files(&[TO_TWO, TO_THREE], "a,2\nretired,3", "");
     let rated = |mva| files(&[TO_TWO, &TO_THREE.replace("90", mva)], "a,3", "");
     assert!(follow(&before, &rated("120")).is_ok());
+    assert!(follow(&before, &files(&[TO_TWO, TO_THREE], "", "")).is_ok());
     let cause = follow(&before, &rated("0")).unwrap_err();
     assert!(cause.contains("lost their ratings: bus:1-3"), "{cause}");
     let cause = follow(&before, &files(&[TO_TWO, TO_THREE], "a0,2", "")).unwrap_err();
