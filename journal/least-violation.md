@@ -47,6 +47,7 @@ Whole days of 380 small areas on PGLib's grids, on four cores of a busy machine,
 | --- | --- | --- |
 | Generated; 1,354 and 2,869, easy and congested; 6,470 congested | 23 to 28 steps, 99.98% | The same steps and costs |
 | 6,470 easy | No schedule | 88, 64 s. A proven 0.004 pu is left |
+| The same with 3,800 areas, unhurried | Not run | 30, 28 s, 99.97% |
 | 9,241 easy | 70, 83 s, 29% | 29, 31 s, 99.8% |
 | 9,241 congested | 70, 86 s, 97.7% | 12, 32 s, 28%. Unhurried: 59, 91 s, 98.6% |
 | 9,241, small angles | Not run | 29, 55 s, lawful |
@@ -74,3 +75,4 @@ They are not shared with the other scheduler.
 ## Left
 
 One of the 2,600 days of `so_do_thousands_more`, seed 1829, ends `unproven`, where the ladder had a proof, and that ignored test fails on it. An island lacks 37 kW, and the barrier falls before its price has reached the penalty.
+Raising the barrier again, to the penalty that the bound had shown, changed nothing.
