@@ -1,4 +1,4 @@
-"""The first seven promises. Each check yields what breaks it in every order that the record allows."""
+"""Promises 1 to 7. Each check yields what breaks it in every order that the record allows."""
 
 import math
 from collections import Counter
