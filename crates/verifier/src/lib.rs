@@ -32,6 +32,7 @@ use energy::{Energy, Role};
 use network::Network;
 use numbers::{Interval, abs, most, up};
 use physics::{Blends, Exchange};
+pub use quadratic::is_positive;
 pub use refused::{Cause, Refused};
 use skeleton::Skeleton;
 

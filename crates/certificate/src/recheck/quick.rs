@@ -90,7 +90,7 @@ impl Quick<'_> {
                 });
                 afresh.ok().filter(|it| agrees(it, sheet))
             })?;
-        proven.triangulation().supports(&facets).ok()?;
+        proven.triangulation().supports_stored(&facets).ok()?;
         self.checker.keeps_exchange(&proven, &facets).then_some(())
     }
 }

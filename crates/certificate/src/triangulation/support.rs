@@ -28,7 +28,7 @@ impl Triangulation {
         &'a self,
         cell: &Cell,
         (facet, view): (&Facet, &OnceCell<PoleView<'a>>),
-        is_wall: bool,
+        (is_wall, is_thorough): (bool, bool),
     ) -> bool {
         let (slope, least) = facet.slope_and_least(is_wall);
         let spare = self.height(cell, facet.normal, slope) - least;
@@ -41,11 +41,39 @@ impl Triangulation {
             && spare >= 0.0
             && (self.poles.is_empty()
                 || poles_clear(view(), spare)
-                || poles_clear(&self.pole_view(facet.normal, false), 0.0))
+                || poles_clear(&self.pole_view(facet.normal, false), 0.0)
+                || (is_thorough && self.clears_exactly(cell, facet, is_wall)))
+    }
+
+    /// The same by the verifier's test, which is slower but chooses no places for the poles. So tighter
+    /// bounds never fail it.
+    fn clears_exactly(&self, cell: &Cell, facet: &Facet, is_wall: bool) -> bool {
+        let ((slope, least), normal) = (facet.slope_and_least(is_wall), facet.normal);
+        // Its own corners come first, and then the poles.
+        let own = 3 - usize::from(cell.corners[1] == cell.corners[2]);
+        let height = |k: usize| match k.checked_sub(own) {
+            None => self.corner_height(cell.corners[k], normal, slope) - least,
+            Some(pole) => {
+                self.corner_height(self.poles[pole], normal, 0.0) + facet.poles[pole] - facet.bound
+            }
+        };
+        let edge = |j: usize, k: usize| match (j.min(k), j.max(k)) {
+            (j, k) if k < own => cell.sides[3 - j - k],
+            (j, k) if j < own => self.to_poles(cell.corners[j])[k - own],
+            (j, k) => self.to_poles(self.poles[k - own])[j - own],
+        };
+        let all = Vec::from_iter(0..own + self.poles.len());
+        verifier::is_positive(&all, height, |j, k| {
+            -edge(j, k).sag(normal, normal.l1_norm())
+        })
     }
 
     /// Finds the first of some facets that a cell clears. Nearly all fail at a corner, which a table shows.
-    fn finder(&self, facets: &[Facet], is_wall: bool) -> impl Fn(&Cell) -> Option<Facet> {
+    fn finder(
+        &self,
+        facets: &[Facet],
+        test @ (is_wall, _): (bool, bool),
+    ) -> impl Fn(&Cell) -> Option<Facet> {
         let tests = facets.iter().map(|it| it.slope_and_least(is_wall));
         let (slopes, leasts): (Vec<f64>, Vec<f64>) = tests.unzip();
         let planes = facets.iter().map(|facet| facet.normal).zip(slopes);
@@ -55,22 +83,31 @@ impl Triangulation {
             let rows = (cell.corners).map(|k| &heights[usize::from(k) * facets.len()..]);
             let after = |&last: &usize| first_hopeful(rows, &leasts, last + 1);
             let hopeful = successors(first_hopeful(rows, &leasts, 0), after);
-            let mut cleared =
-                hopeful.filter(|&k| self.clears(cell, (&facets[k], &views[k]), is_wall));
+            let mut cleared = hopeful.filter(|&k| self.clears(cell, (&facets[k], &views[k]), test));
             cleared.next().map(|k| facets[k])
         }
     }
 
     /// Checks the three conditions.
     pub fn supports(&self, facets: &[Facet]) -> Result<(), &'static str> {
+        self.meets_conditions(facets, false)
+    }
+
+    /// The same for facets that were drawn against another proof's bounds.
+    pub(crate) fn supports_stored(&self, facets: &[Facet]) -> Result<(), &'static str> {
+        self.supports(facets)
+            .or_else(|_| self.meets_conditions(facets, true))
+    }
+
+    fn meets_conditions(&self, facets: &[Facet], is_thorough: bool) -> Result<(), &'static str> {
         let floors = [facets, &[Facet::GROUND]].concat();
-        let floor_of = self.finder(&floors, false);
+        let floor_of = self.finder(&floors, (false, is_thorough));
         if !self.cells().all(|cell| floor_of(&cell).is_some()) {
             return Err("its facets allow less energy use than a witness needs");
         }
         let mut walls = facets.to_vec();
         walls.retain(|facet| facet.normal != Complex::ZERO);
-        let (boundary, wall_of) = (self.boundary(), self.finder(&walls, true));
+        let (boundary, wall_of) = (self.boundary(), self.finder(&walls, (true, is_thorough)));
         let mut leaving = vec![None; self.corners.len()];
         let mut normals = Vec::new();
         for edge in &boundary {
@@ -113,6 +150,9 @@ fn first_hopeful([a, b, c]: [&[f64]; 3], leasts: &[f64], first: usize) -> Option
 
 #[cfg(test)]
 mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
     use super::*;
     use crate::{Corner, Edge, MOST_POLES};
 
@@ -146,13 +186,61 @@ mod tests {
                 bound,
             };
             let facets = [(1.0, 1.0), (-1.0, 1.0), (-1.0, -1.0), (1.0, -1.0)].map(facet);
-            pyramid().supports(&facets).is_ok()
+            let verdict = pyramid().supports(&facets);
+            assert_eq!(verdict.is_ok(), pyramid().supports_stored(&facets).is_ok());
+            verdict.is_ok()
         };
         assert!(supports(1.0, 0.1, -0.01));
         assert!(!supports(1.02, 0.1, -0.01), "it passes the boundary");
         assert!(!supports(0.9, 0.2, 0.01), "it passes the centre");
         assert!(!supports(1.0, 0.035, -0.01), "it ignores the poles' sag");
         assert!(!supports(-1.0, 0.1, -0.01), "it is widest at no energy use");
+    }
+
+    /// One triangle and three poles, with these heights along P and these sags between them.
+    fn lone_cell(heights: &[f64], sag: impl Fn(usize, usize) -> f64) -> Triangulation {
+        let edge = |j: usize, k: usize| Edge::new((-sag(j.min(k), j.max(k))).into(), 0.0);
+        let corner = |&height: &f64| Corner {
+            exchange: [height.into(); 2],
+            ..Corner::default()
+        };
+        Triangulation {
+            corners: heights.iter().map(corner).collect(),
+            triangles: vec![[0, 1, 2]],
+            sides: vec![[edge(1, 2), edge(2, 0), edge(0, 1)]],
+            poles: vec![3, 4, 5],
+            swings: Vec::new(),
+            to_poles: (0..18).map(|at| edge(at / 3, 3 + at % 3)).collect(),
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_stored_facet_is_cleared_under_any_tighter_bounds_and_none_is_that_cuts_a_blend(
+            heights in vec(0.0..1.0, 6),
+            sags in vec(0.0..4.0, 36),
+            kept in vec(prop_oneof![Just(1.0), 0.0..1.0], 36),
+            weights in vec(0.001..1.0, 6),
+        ) {
+            let then = lone_cell(&heights, |j, k| sags[6 * j + k]);
+            let (cell, normal) = (then.cells().next().unwrap(), Complex::ONE);
+            let bound = then.height(&cell, normal, 0.0) - 1e-6;
+            let lowered = then.pole_view(normal, true).heights(&cell, 0.0);
+            let facet = Facet { normal, slope: 0.0, poles: lowered.map(|it| (bound - it + 1e-6).max(-1e9)), bound };
+
+            let sag = |j: usize, k: usize| sags[6 * j + k] * kept[6 * j + k];
+            let now = lone_cell(&heights, sag);
+            let clears = |facet: &Facet| now.clears(&now.cells().next().unwrap(), (facet, &OnceCell::new()), (false, true));
+            prop_assert!(clears(&facet));
+
+            let weight = |k: usize| weights[k] / weights.iter().sum::<f64>();
+            let own = |k: usize| {
+                let sagged: f64 = (0..k).map(|j| weight(j) * sag(j, k)).sum();
+                weight(k) * (heights[k] + k.checked_sub(3).map_or(0.0, |it| facet.poles[it]) - sagged)
+            };
+            let cutting = Facet { bound: (0..6).map(own).sum::<f64>() + 1e-6, ..facet };
+            prop_assert!(!clears(&cutting));
+        }
     }
 
     #[test]
