@@ -1,30 +1,21 @@
-//! What an area keeps to itself, and its stored form.
+//! What an area keeps to itself.
 
+mod file;
 mod fourth;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use grid::{AreaFiles, Basis, Day, Edition, StoredDay};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use summary::Digest;
 
 use crate::outer::Hint;
 use crate::packed::Packed;
-use crate::spool::{Blob, Saved};
+use crate::spool::Blob;
 use crate::{Frame, Patterns, Rejected, Spool, Triangulation};
 
-const MAGIC: &[u8; 4] = b"FGEV";
-/// The version that is written.
-const VERSION: u8 = 7;
-/// The earlier ones hold no day, so each needs the meaning that its release gave to an area's files.
-const EDITIONS: [(u8, Edition); 3] = [
-    (4, Edition::First),
-    (5, Edition::Second),
-    (6, Edition::Third),
-];
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.
@@ -51,9 +42,6 @@ enum Kept {
     /// The parts of a [`StoredDay`].
     Day([Blob; 2]),
 }
-
-/// Each version adds to what follows: 5 the patterns, 6 the firm periods and the play, and 7 the day.
-type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -242,86 +230,4 @@ impl Evidence {
     pub fn intact_pages(&self) -> impl Iterator<Item = (&str, u64, Vec<u8>)> {
         self.blobs().filter_map(Blob::placed)
     }
-
-    /// The whole of it.
-    pub fn to_bytes(&self) -> Result<Vec<u8>, Rejected> {
-        self.encode(Blob::copied)
-    }
-
-    /// Like [`Self::to_bytes`], but leaves the pages in [`Self::files`], for the caller to remove.
-    pub fn to_index(&self) -> Result<Vec<u8>, Rejected> {
-        self.encode(Blob::referred_to)
-    }
-
-    /// A header with the format's version, the body, and a checksum of both.
-    fn encode(&self, save: fn(&Blob) -> Option<Saved>) -> Result<Vec<u8>, Rejected> {
-        let pages: Option<_> = self.pages.iter().map(save).collect();
-        let stored: Stored = (self.summary, self.devices.clone(), pages.ok_or(DAMAGED)?);
-        let header = |version: u8| [&MAGIC[..], &[version]].concat();
-        let (patterns, firm, play) = (
-            self.patterns.clone().unwrap_or_default(),
-            &self.firm,
-            &self.play,
-        );
-        let bytes = match &self.day {
-            Kept::Edition(Edition::First) => postcard::to_extend(&stored, header(4)),
-            Kept::Edition(Edition::Second) => postcard::to_extend(&(stored, patterns), header(5)),
-            Kept::Edition(_) => postcard::to_extend(&(stored, patterns, firm, play), header(6)),
-            Kept::Day(parts) => {
-                let [wiring, cycle] = parts.each_ref().map(|it| save(it).ok_or(DAMAGED));
-                let day = ([wiring?, cycle?], self.files);
-                postcard::to_extend(&(stored, patterns, firm, play, day), header(VERSION))
-            }
-        };
-        let mut bytes = bytes.expect("a vector accepts any bytes");
-        bytes.extend(Digest::of(&bytes).0);
-        Ok(bytes)
-    }
-
-    /// Reads either form. An index needs the `folder` that its pages were spooled to.
-    pub fn from_bytes(bytes: &[u8], folder: Option<&Path>) -> Result<Self, Rejected> {
-        let Some([version, body @ ..]) = bytes.strip_prefix(MAGIC) else {
-            return Err(Rejected::Unreadable("it is another kind of file"));
-        };
-        let (version, mut rest) = (*version, body);
-        let edition = EDITIONS.iter().find(|it| it.0 == version);
-        if edition.is_none() && version != VERSION {
-            return Err(Rejected::Unreadable("it needs another version of flexgate"));
-        }
-        let is_whole = |(content, checksum): (&[u8], &_)| Digest::of(content).0 == *checksum;
-        if !bytes.split_last_chunk().is_some_and(is_whole) {
-            return Err(DAMAGED);
-        }
-        let open = |saved: Saved| saved.open(folder).map_err(Rejected::Unreadable);
-        let (summary, devices, pages): Stored = take(&mut rest)?;
-        let pages = pages.into_iter().map(open).collect::<Result<_, _>>()?;
-        let patterns = (version >= 5).then(|| take(&mut rest)).transpose()?;
-        let (firm, play) = (version >= 6)
-            .then(|| take(&mut rest))
-            .transpose()?
-            .unwrap_or_default();
-        let (day, files) = match edition {
-            Some(&(_, edition)) => (Kept::Edition(edition), None),
-            None => {
-                let ([wiring, cycle], files): ([Saved; 2], _) = take(&mut rest)?;
-                (Kept::Day([open(wiring)?, open(cycle)?]), files)
-            }
-        };
-        Ok(Self {
-            day,
-            files,
-            summary,
-            devices,
-            patterns,
-            firm,
-            play,
-            pages,
-        })
-    }
-}
-
-fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Rejected> {
-    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| DAMAGED)?;
-    *bytes = rest;
-    Ok(value)
 }

@@ -39,6 +39,29 @@ fn an_old_summary_that_todays_reading_makes_unsafe_checks_but_is_not_dispatched(
     );
 }
 
+#[rstest]
+fn a_summary_of_files_that_now_mean_more_holds_for_its_own_day_and_says_so(
+    #[values("saved-tap", "controller")] area: &str,
+) {
+    let stored = Stored::passed_over();
+    let (is_proved, said) = stored.run(&format!("check {area} --summary {area}/summarized"));
+    assert!(
+        is_proved && said.contains("summarize the area again"),
+        "{said}"
+    );
+}
+
+/// With a newer reading of the files it may warn. But what a stored day means must never change.
+#[test]
+fn a_stored_day_still_has_the_power_flows_that_were_proved() {
+    let stored = Stored::with_days();
+    for area in stored.areas() {
+        stored.succeed(&format!(
+            "check {area} --summary {area}/summarized --verifier-only"
+        ));
+    }
+}
+
 /// There a fresh proof has least to spare over the old one.
 #[rstest]
 fn old_summaries_of_street_grids_are_proved_again(

@@ -60,6 +60,17 @@ impl Stored {
         Self::of(release.kinds, "")
     }
 
+    /// Two pandapower grids with the third release's `summarized`. It passed over the `saved-tap` of
+    /// one, and the `controller` of the other.
+    pub fn passed_over() -> Self {
+        Self::of(include_bytes!("59979ae/passed-over.tar.xz"), "")
+    }
+
+    /// Some of the third release's kinds, in evidence 7 as it was first written.
+    pub fn with_days() -> Self {
+        Self::of(include_bytes!("evidence-7.tar.xz"), "")
+    }
+
     /// Small random areas whose summaries by the first release are tighter than a later prover's, each
     /// named for where. `roofs` is one with fixed generation. Each has its `summarized` too.
     pub fn close_calls() -> Self {
