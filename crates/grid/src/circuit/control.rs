@@ -23,12 +23,14 @@ pub(crate) struct Controller {
 }
 
 /// A voltage that taps are set to hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Hold {
     /// The least and the most, if the file says.
     pub voltages: Option<[f64; 2]>,
     /// Where, if the file says.
     pub node: Option<usize>,
+    /// Whatever else decides when its controller acts. Of two that differ, one does the tapping.
+    pub tuning: String,
 }
 
 /// What the file shows of whether a tap changer moves.
@@ -71,15 +73,17 @@ impl Circuit {
                 problems.add(Error::new(&self.file, &controller.place, cause));
                 loose.push(id.as_str());
             }
-            for &(at, hold) in &controller.holds {
-                let link = &mut self.links[at];
+            for (at, hold) in &controller.holds {
+                let link = &mut self.links[*at];
                 match (&link.drive, acts) {
-                    (Drive::Controlled(other), true) if link.hold != hold => {
+                    (Drive::Controlled(other), true) if link.hold != *hold => {
                         let cause = format!("its controllers {other} and {id} disagree");
                         problems.add(Error::new(&self.file, &link.branch.name, cause));
                     }
                     (Drive::Controlled(_), _) => {}
-                    (_, true) => (link.drive, link.hold) = (Drive::Controlled(id.clone()), hold),
+                    (_, true) => {
+                        (link.drive, link.hold) = (Drive::Controlled(id.clone()), hold.clone())
+                    }
                     (_, false) => {
                         let state = if is_locked {
                             "locked"
@@ -135,14 +139,15 @@ impl Circuit {
                 problems.add(Error::new(&self.file, &link.branch.name, &tap.cause));
             }
             let mover = match link.drive {
-                _ if !link.changes_taps(0) || stated.binary_search(at).is_ok() => continue,
+                _ if !link.changes_taps(0) => continue,
                 Drive::Controlled(_) => "a controller moves its taps",
+                _ if stated.binary_search(at).is_ok() => continue,
                 Drive::Marked => "autoTap says that a controller moves its taps",
                 Drive::Presumed if has_band => "its taps can move under load",
                 Drive::Presumed | Drive::Still(_) => continue,
             };
             let cause = format!(
-                "{mover}, which is modelled only where tap changers alone feed an area that states its band"
+                "{mover}, which is modelled only in a regulated substation, whose tap changers alone feed an area that states its band"
             );
             problems.add(Error::new(&self.file, &link.branch.name, cause));
             loose.push(link.lock());

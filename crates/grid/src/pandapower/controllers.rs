@@ -9,6 +9,8 @@ use crate::table::whole;
 use crate::{Result, limits};
 
 const TAP_CONTROLLERS: [&str; 2] = ["DiscreteTapControl", "ContinuousTapControl"];
+/// pandapower's default `tol`, which only ends its iteration. A larger one is a dead band.
+const SOLVER_TOLERANCE: f64 = 1e-3;
 
 /// What a saved Python object wraps.
 pub(super) fn inside(value: &Value) -> &Value {
@@ -113,6 +115,12 @@ impl Reader {
         };
         let voltages = names.map(|it| items(&saved[it]));
         let indices = items(first(["element_index", "tid"]).unwrap_or(&Value::Null));
+        // A discrete controller has a `tol` too, which it never uses.
+        let tolerance = inside(&saved["tol"]).as_f64();
+        let tolerance = tolerance.filter(|&it| it > SOLVER_TOLERANCE && !has("vm_lower_pu"));
+        let tolerance = tolerance.unwrap_or(0.0).min(0.5);
+        let numbers = |value| Vec::from_iter(items(value).iter().filter_map(Value::as_f64));
+        let tuning = [row.cell("level"), &saved["hunting_limit"]].map(numbers);
         let mut holds = Vec::new();
         for (at, index) in indices.iter().enumerate() {
             let voltage =
@@ -127,8 +135,12 @@ impl Reader {
             let own = self.ends.range((et, index, 0)..=(et, index, usize::MAX));
             if let Some(link) = own.map(|(_, &(link, _))| link).min() {
                 let node = self.terminal(link, saved["side"].as_str().unwrap_or_default());
-                let voltages = Some([low, high]);
-                holds.push((link, Hold { voltages, node }));
+                let hold = Hold {
+                    voltages: Some([low / (1.0 + tolerance), high / (1.0 - tolerance)]),
+                    node,
+                    tuning: format!("{tuning:?}"),
+                };
+                holds.push((link, hold));
             }
         }
         Ok(Some(holds))

@@ -100,11 +100,36 @@ fn a_substation_is_not_taken_to_regulate_against_its_file() {
         for stated in ["", "regulated_substation = true"] {
             is_newly_refused(&banded(&net).setting(stated), &[words]);
         }
-        let fixed = banded(&net).setting("regulated_substation = false");
+        let fixed = "regulated_substation = false\nlocked = [\"trafo:0\", \"trafo:1\"]";
+        let fixed = banded(&net).setting(fixed);
         assert_eq!(fixed.area().supply(), fixed.day().band);
     }
     (banded(&both).setting("locked = [\"trafo:1\"]")).is_refused(&["trafo 1", "locked"]);
     banded(&holding(both, &[1], 1.035)).is_refused(&["trafo 1", "disagree"]);
+}
+
+#[test]
+fn fixed_taps_need_their_controller_locked() {
+    let fixed =
+        || banded(&holding(town(), &[0, 1], 1.03)).setting("regulated_substation = false\n");
+    let lock = "locked = [\"ContinuousTapControl:0\"]";
+    is_newly_refused(&fixed(), &[lock]);
+    fixed().setting(lock).day();
+}
+
+#[test]
+fn a_controllers_tolerance_and_level_count() {
+    let with = |net: Net, index: u64, tol: f64, level: u64| {
+        let saved = json!({"element": "trafo", "element_index": index, "side": "lv", "vm_set_pu": 1.03, "tol": tol});
+        let mut cells = object("ContinuousTapControl", saved);
+        cells["level"] = level.into();
+        net.with("controller", cells)
+    };
+    let pair = |tol, level| banded(&coupled(with(with(town(), 0, 1e-3, 0), 1, tol, level)));
+    pair(1e-6, 0).day();
+    is_newly_refused(&pair(1e-3, 1), &["run apart"]);
+    is_newly_refused(&pair(0.008, 0), &["run apart"]);
+    is_newly_refused(&pair(0.02, 0), &["interface_voltage_pu"]);
 }
 
 #[test]

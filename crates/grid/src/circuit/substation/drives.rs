@@ -52,11 +52,12 @@ impl Scene<'_> {
     pub(super) fn check_in_step(&self, bank: &[&Feed]) -> Result<()> {
         let links = || bank.iter().map(|it| self.first_link(it));
         let mut set = links().filter(|it| it.hold.voltages.is_some());
+        let setting = |it: &Link| (it.hold.voltages, it.hold.tuning.clone());
         if let Some(first) = set.next()
-            && let Some(other) = set.find(|it| it.hold.voltages != first.hold.voltages)
+            && let Some(other) = set.find(|it| setting(it) != setting(first))
         {
             let cause = format!(
-                "its controller is set to another voltage than that of {}, so their taps run apart",
+                "its controller differs from that of {} in its voltages, class, level or tolerance, so their taps run apart",
                 first.branch.name
             );
             return Err(self.not_regulated(&other.branch.name, &cause));

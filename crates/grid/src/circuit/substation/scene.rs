@@ -223,8 +223,8 @@ impl<'a> Scene<'a> {
     }
 
     pub(super) fn not_regulated(&self, place: &str, cause: &str) -> Error {
-        let advice = "With regulated_substation = false in area.toml, the taps stay as saved and \
-                      the band is the high side's";
+        let advice = "If its taps really stay as saved, say so in area.toml: regulated_substation = false. \
+                      The band is then the high side's";
         let cause = format!("{cause}, which isn't modelled in a regulated substation. {advice}");
         Error::new(&self.circuit.file, place, cause)
     }
