@@ -2,6 +2,7 @@
 
 Each list here names expressions and what replaces them. One copy of the crate holds them all, and
 an environment variable switches one on. Give some words to run only the mutants that have one.
+With --verifier first, it runs that crate's lists and tests.
 """
 
 import json
@@ -17,6 +18,12 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 COPY = ROOT / "target" / "mutants"
+IS_VERIFIER = sys.argv[1:2] == ["--verifier"]
+CRATE, FOLDER, TESTS = (
+    ("verifier", "", ["claims"])
+    if IS_VERIFIER
+    else ("certificate", "physics", ["physics", "exclusion", "shapes", "split"])
+)
 JOBS = 4
 SWITCH = """
 fn mutant(number: usize) -> bool {
@@ -32,9 +39,9 @@ def plant(mutants: list[tuple[str, list[str]]]) -> None:
     shutil.copytree(ROOT / "crates", COPY / "crates", dirs_exist_ok=True)
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / name, COPY)
-    source = COPY / "crates" / "certificate" / "src"
+    source = COPY / "crates" / CRATE / "src"
     for number, (name, (file, sound, unsound)) in enumerate(mutants):
-        path = source / "physics" / file
+        path = source / FOLDER / file
         # The formatter may break a line anywhere, and end a list with a comma.
         tokens = (re.escape(token) for token in re.findall(r"\w+|\S", sound))
         found = re.search(r"\s*,?\s*".join(tokens), text := path.read_text())
@@ -48,15 +55,15 @@ def plant(mutants: list[tuple[str, list[str]]]) -> None:
 
 def build() -> list[tuple[str, str]]:
     """Each test of the proof, with its program. The sharpest come first."""
-    command = "cargo test -p flexgate-certificate --lib --test physics --test exclusion"
-    command += " --test shapes --test split --no-run --message-format json-render-diagnostics"
+    command = f"cargo test -p flexgate-{CRATE} --lib --test {' --test '.join(TESTS)}"
+    command += " --no-run --message-format json-render-diagnostics"
     built = subprocess.run(command.split(), cwd=COPY, stdout=subprocess.PIPE, check=True)
     programs = [json.loads(line).get("executable") for line in built.stdout.splitlines()]
     tests = []
     for program in filter(None, programs):
         listed = subprocess.check_output([program, "--list"], text=True)
         names = re.findall(r"^(\S+): test$", listed, re.MULTILINE)
-        tests += [(program, it) for it in names if "::" not in it or it.startswith("physics")]
+        tests += [(program, it) for it in names if "::" not in it or it.startswith(FOLDER)]
     return sorted(tests, key=lambda it: ("::" not in it[1], it[1].count("::"), it[1]))
 
 
@@ -70,11 +77,12 @@ def first_failure(tests: list[tuple[str, str]], mutant: int | None) -> str | Non
 
 
 def main() -> None:
-    lists = [tomllib.loads(path.read_text()) for path in sorted(HERE.glob("*.toml"))]
+    paths = sorted((ROOT / "crates" / CRATE / "mutants").glob("*.toml"))
+    lists = [tomllib.loads(path.read_text()) for path in paths]
     mutants = [mutant for own in lists for mutant in own.items()]
     plant(mutants)
     tests = build()
-    words = sys.argv[1:] or [""]
+    words = sys.argv[1 + IS_VERIFIER :] or [""]
     chosen = [it for it, (name, _) in enumerate(mutants) if any(word in name for word in words)]
     survivors = 0
     with ThreadPoolExecutor(JOBS) as pool:

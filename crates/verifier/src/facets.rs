@@ -232,7 +232,13 @@ mod tests {
                 confirm(&Vec::from_iter((0..6).map(facet)), &cells, exchange).is_ok()
             };
             let bound = widest(|bound| is_confirmed(&loose, bound));
-            assert!((0.4..0.8661).contains(&bound), "seed {seed}: {bound}");
+            // The middle of a side of the hexagon must clear its own facet.
+            let middle =
+                |k: usize| (PI / 6.0).cos() + 0.25 * loose.edge([k, k + 1], normals[k]).high;
+            assert!(
+                bound > 0.4 && (0..5).all(|k| bound < middle(k)),
+                "seed {seed}: {bound}"
+            );
             for most in [1e-12, 1e-6, 0.5] {
                 let terms = loose.terms.map(|own| {
                     let step = near(most) * own[0].radius;

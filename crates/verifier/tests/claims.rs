@@ -159,6 +159,7 @@ fn enlarged_facets_are_refused() {
             |it| it.rows[2][4] -= 0.002,
             |it| it.rows[3][5] = -0.1,
             |it| it.rows[3][2] = 1.0,
+            |it| it.cells.witnesses[0].nudge_mva.re = 0.0008 + *it.tolerance_mva.insert(0.001),
             |it| it.cells.witnesses[2].outputs[1][0] *= 0.49,
         ],
     );
@@ -268,4 +269,11 @@ fn a_limit_on_the_exchange_needs_room_for_the_tolerance_and_the_drift() {
                 .contains("greatest exchange")
         );
     }
+    // A pole may reach further than any corner.
+    let further = |it: &mut Draft| {
+        (it.cells.witnesses[5].nudge_mva.re, it.tolerance_mva) = (0.1, Some(0.1));
+        it.rows[..4].iter_mut().for_each(|row| row[3] *= 1.1);
+        it.day.exchange.ranges[0][1] = 2.19;
+    };
+    assert_refused("greatest exchange", &[further]);
 }
