@@ -210,14 +210,14 @@ mod tests {
                 terms: ByTerm {
                     edges: edges.keys().map(sag).collect(),
                     misfits: none[&0].clone(),
-                    vertices: none.clone(),
-                    errors: none,
+                    vertices: none,
+                    errors: BTreeMap::new(),
                 },
                 drifts: Vec::new(),
             };
             // Each pole is about level with each facet, so that blends of several bind.
             let normals = Vec::from_iter((0..6).map(|k| sixth(f64::from(k) + 0.5)));
-            let mut level = |n: Complex, pole: Complex| 0.85 + near(0.1).re - (n.conj() * pole).re;
+            let mut level = |n: Complex, pole: Complex| 1.0 + near(0.1).re - (n.conj() * pole).re;
             let alphas = normals
                 .iter()
                 .map(|&n| Vec::from_iter(points[6..].iter().map(|&it| level(n, it))));

@@ -31,7 +31,7 @@ pub use claim::{Cells, Claim, Witness};
 use energy::{Energy, Role};
 use network::Network;
 use numbers::{Interval, abs, most, up};
-use physics::{Blends, Exchange};
+use physics::{Blends, Effort, Exchange};
 pub use quadratic::is_positive;
 pub use refused::{Cause, Refused};
 use skeleton::Skeleton;
@@ -77,13 +77,13 @@ impl<'a> Verifier<'a> {
 
     /// Confirms one period of the day.
     pub fn period(&self, period: usize, cells: &Cells) -> Result<(), Refused> {
-        let confirmed =
-            (self.blends(period, cells)).and_then(|exchange| self.set(period, cells, &exchange));
+        let attempt = |effort| self.set(period, cells, &self.blends(period, cells, effort)?);
+        let confirmed = attempt(Effort::Usual).or_else(|_| attempt(Effort::Utmost));
         confirmed.map_err(|cause| Refused::Period { period, cause })
     }
 
     /// Confirms that every blend is safe.
-    fn blends(&self, index: usize, cells: &Cells) -> Result<Exchange, Cause> {
+    fn blends(&self, index: usize, cells: &Cells, effort: Effort) -> Result<Exchange, Cause> {
         let (day, skeleton) = (self.claim.day, Skeleton::new(cells)?);
         if cells.poles.len() != self.layout.poles {
             return Err(Cause::Malformed("it has other poles than its summary"));
@@ -105,7 +105,8 @@ impl<'a> Verifier<'a> {
             devices::fit((day, &self.energy), period, role, &mut witnesses[k].outputs)?;
         }
         let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
-        Blends::new((day, &self.network), period, &skeleton, &witnesses)?.confirm(needs_drift)
+        Blends::new((day, &self.network), period, &skeleton, &witnesses)?
+            .confirm(needs_drift, effort)
     }
 
     /// Confirms that the blends make the whole set, and that it is within the limits on the exchange.

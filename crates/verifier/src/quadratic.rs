@@ -72,13 +72,19 @@ fn solve(mut rows: Vec<Vec<f64>>) -> Vec<f64> {
     rows.iter().map(|row| row[count]).collect()
 }
 
-/// At least the most of (1 - t) low + t high + 4t(1 - t) middle, across the band.
-pub fn peak([low, high]: [Interval; 2], middle: Interval) -> f64 {
+/// The ends of a line that is above (1 - t) low + t high + 4t(1 - t) middle, across the band.
+pub fn cover([low, high]: [Interval; 2], middle: Interval) -> [f64; 2] {
     // The curve is below its tangent at any t. The one at its top is level.
     let bulge = 4.0 * max(middle.high, f64::MIN_POSITIVE);
     let t = (0.5 + 0.5 * (high.high - low.high) / bulge).clamp(0.0, 1.0);
     let tangent = |own: Interval, end: f64| (own + (Interval::of(t) - end).squared() * bulge).high;
-    max(tangent(low, 0.0), tangent(high, 1.0))
+    [tangent(low, 0.0), tangent(high, 1.0)]
+}
+
+/// At least the most of that curve.
+pub fn peak(ends: [Interval; 2], middle: Interval) -> f64 {
+    let [low, high] = cover(ends, middle);
+    max(low, high)
 }
 
 #[cfg(test)]

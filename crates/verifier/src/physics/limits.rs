@@ -9,8 +9,8 @@ use super::tube::Tube;
 use super::{Blends, ByTerm};
 use crate::network::{Network, RatedFlow, Rating};
 use crate::numbers::{Disc, Interval, Region, max, most, up};
-use crate::quadratic::{is_positive, peak};
-use crate::skeleton::Star;
+use crate::quadratic::{cover, is_positive};
+use crate::skeleton::{Skeleton, Star};
 
 /// The limits that some state of the tube may break.
 pub struct Watched<'a> {
@@ -110,8 +110,9 @@ impl<'a> Blends<'a> {
         let g = |k: usize, _: &Star| {
             let own =
                 |end: usize| -self.network.squares[bus][side] + self.states[&k][end].squares[bus];
-            let excess = |end: usize| outwards(side, own(end)) + added.errors[&k] + added.misfits;
-            peak([0, 1].map(excess), added.vertices[&k])
+            let [loads, plants] = added.errors[&k];
+            let excess = |end: usize| outwards(side, own(end)) + loads + plants + added.misfits;
+            cover([0, 1].map(excess), added.vertices[&k])
         };
         self.is_negative(g, |edge, _, end| added.edges[&edge][end].high)
     }
@@ -122,11 +123,11 @@ impl<'a> Blends<'a> {
     /// Forecast error and the misfits have the witnesses' own weights. So their centre joins each A_k, and the rest
     /// is its *doubt*. At each end of the band |A|² is Σλ_k |A_k|² - Σλ_jλ_k |ΔA|², and it is convex in t. The edges'
     /// weights sum to less than ½, so the square of their part of y is at most half the weighted sum of their squares.
-    fn keeps_current(&self, rating: &Rating, y: &ByTerm<(Region, Interval)>) -> bool {
+    pub fn keeps_current(&self, rating: &Rating, y: &ByTerm<(Region, Interval)>) -> bool {
         let mut flows = vec![[Disc::ZERO; 2]; self.witnesses.len()];
         let mut doubts = vec![Region::default(); self.witnesses.len()];
         for (&k, ends) in &self.states {
-            doubts[k] = y.errors[&k].0 + y.misfits.0;
+            doubts[k] = y.errors[&k][0].0 + y.errors[&k][1].0 + y.misfits.0;
             let centre = std::mem::take(&mut doubts[k].centre);
             let own = |end: usize| self.network.rated(rating, &ends[end].f, &ends[end].squares);
             flows[k] = [0, 1].map(|end| own(end) + centre);
@@ -147,11 +148,12 @@ impl<'a> Blends<'a> {
         );
         let g = |k: usize, star: &Star| {
             let (size, own) = (doubts[k].size(), y.vertices[&k]);
+            let y_w = y.errors[&k][0].1 + y.errors[&k][1].1 + y.misfits.1;
             let excess = |end: usize| {
-                let w = y.errors[&k].1 + y.misfits.1 + self.states[&k][end].squares[rating.frame];
+                let w = y_w + self.states[&k][end].squares[rating.frame];
                 flows[k][end].norm_sqr() - w + along(flows[k][end], doubts[k]) + up(size * size)
             };
-            peak(
+            cover(
                 [0, 1].map(excess),
                 added(star, own, 2.0 * size + own.0.size()),
             )
@@ -168,27 +170,31 @@ impl<'a> Blends<'a> {
         self.is_negative(g, c)
     }
 
-    /// Whether Σλ_k g_k + Σλ_jλ_k c_jk is negative in every cell, with each c at its worse end of the band.
+    /// Whether Σλ_k g_k + Σλ_jλ_k c_jk is negative in every cell. It is linear in t, so the band's ends decide.
     fn is_negative(
         &self,
-        g: impl Fn(usize, &Star) -> f64,
+        g: impl Fn(usize, &Star) -> [f64; 2],
         c: impl Fn([usize; 2], &Star, usize) -> f64,
     ) -> bool {
-        let skeleton = self.skeleton;
-        let g = BTreeMap::from_iter(skeleton.vertices.iter().map(|(&k, star)| (k, g(k, star))));
-        let worse = |(&edge, star)| (edge, max(c(edge, star, 0), c(edge, star, 1)));
-        let c = BTreeMap::from_iter(skeleton.edges.iter().map(worse));
-        // Most limits have no entry of the wrong sign, in any cell.
-        let is_plain =
-            |([j, k], &c): (&[usize; 2], &f64)| (Interval::of(g[j]) + g[k] + c).high < 0.0;
-        let doubtful = Vec::from_iter(c.iter().filter(|&it| !is_plain(it)).map(|it| it.0));
-        let is_doubtful = |cell: &&Vec<usize>| {
-            doubtful
-                .iter()
-                .any(|it| it.iter().all(|k| cell.contains(k)))
-        };
-        g.values().all(|&g| g < 0.0)
-            && (skeleton.cells.iter().filter(is_doubtful))
-                .all(|cell| is_positive(cell, |k| -g[&k], |j, k| -c[&[j, k]]))
+        let Skeleton {
+            cells,
+            vertices,
+            edges,
+        } = self.skeleton;
+        (0..2).all(|end| {
+            let g = BTreeMap::from_iter(vertices.iter().map(|(&k, star)| (k, g(k, star)[end])));
+            let c = BTreeMap::from_iter(edges.iter().map(|(&it, star)| (it, c(it, star, end))));
+            // Most limits have no entry of the wrong sign, in any cell.
+            let is_plain =
+                |edge @ [j, k]: &[usize; 2]| (Interval::of(g[j]) + g[k] + c[edge]).high < 0.0;
+            let doubtful = Vec::from_iter(c.keys().filter(|it| !is_plain(it)));
+            let holds = |cell: &Vec<usize>| {
+                !doubtful
+                    .iter()
+                    .any(|it| it.iter().all(|k| cell.contains(k)))
+                    || is_positive(cell, |k| -g[&k], |j, k| -c[&[j, k]])
+            };
+            g.values().all(|&g| g < 0.0) && cells.iter().all(holds)
+        })
     }
 }

@@ -25,7 +25,8 @@ pub use exchange::Exchange;
 use gains::Gains;
 use limits::{Effect, Watched};
 use state::{Misfits, State};
-use sweep::{Deviation, Unit};
+pub use sweep::Effort;
+use sweep::{Deviation, Sweeper};
 use terms::Term;
 use tube::Tube;
 
@@ -49,7 +50,7 @@ pub struct Blends<'a> {
 pub struct ByTerm<T> {
     pub edges: BTreeMap<[usize; 2], [T; 2]>,
     pub vertices: BTreeMap<usize, T>,
-    pub errors: BTreeMap<usize, T>,
+    pub errors: BTreeMap<usize, [T; 2]>,
     pub misfits: T,
 }
 
@@ -62,7 +63,11 @@ impl<T> ByTerm<T> {
                 .map(|(&edge, it)| (edge, it.each_ref().map(&mut of)))
                 .collect(),
             vertices: self.vertices.iter().map(|(&k, it)| (k, of(it))).collect(),
-            errors: self.errors.iter().map(|(&k, it)| (k, of(it))).collect(),
+            errors: self
+                .errors
+                .iter()
+                .map(|(&k, it)| (k, it.each_ref().map(&mut of)))
+                .collect(),
             misfits: of(&self.misfits),
         }
     }
@@ -111,8 +116,8 @@ impl<'a> Blends<'a> {
     }
 
     /// Confirms every limit of the network.
-    pub fn confirm(&self, needs_drift: bool) -> Result<Exchange, Cause> {
-        let (tube, unit, watched, effects) = self.enclose()?;
+    pub fn confirm(&self, needs_drift: bool, effort: Effort) -> Result<Exchange, Cause> {
+        let (tube, sweeper, watched, effects) = self.enclose(effort)?;
         if let Some(limit) = self.broken(&watched, &effects) {
             return Err(Cause::Limit(self.day.network.describe(limit)));
         }
@@ -122,7 +127,7 @@ impl<'a> Blends<'a> {
         };
         let states = self.states.iter().map(|(&k, ends)| (k, drawn(ends)));
         let drifting = self.skeleton.vertices.iter().filter(|_| needs_drift);
-        let drifts = drifting.map(|(&k, star)| self.drift(k, star, (&tube, &unit)));
+        let drifts = drifting.map(|(&k, star)| self.drift(k, star, (&tube, &sweeper)));
         Ok(Exchange {
             base_mva: self.day.network.base_mva,
             states: states.collect(),
@@ -132,16 +137,20 @@ impl<'a> Blends<'a> {
     }
 
     /// Widens the tube from nothing, until it holds the deviations that its own gains give.
-    fn enclose(&self) -> Result<(Tube, Unit, Watched<'a>, ByTerm<Effect>), Cause> {
+    fn enclose(
+        &self,
+        effort: Effort,
+    ) -> Result<(Tube, Sweeper<'a>, Watched<'a>, ByTerm<Effect>), Cause> {
         let mut tube = Tube::none(self.network.len());
         for _ in 0..MOST_TUBES {
             let between = self.gains(self.states.keys(), [&tube; 2]);
-            let unit = Unit::new(self.network, &between).ok_or(Cause::NearCollapse)?;
+            let sweeper =
+                Sweeper::new(self.network, &between, effort).ok_or(Cause::NearCollapse)?;
             let watched = self.watched(&tube);
             let (effects, reached) =
-                self.follow((&tube, &unit), |y| watched.effect(self.network, &y));
+                self.follow((&tube, &sweeper), |y| watched.effect(self.network, &y));
             if tube.holds(&reached) {
-                return Ok((tube, unit, watched, effects));
+                return Ok((tube, sweeper, watched, effects));
             }
             tube = reached.grown();
         }
@@ -151,19 +160,17 @@ impl<'a> Blends<'a> {
     /// What is `kept` of each term's deviation, and how far all of them together can take a state from its blend.
     fn follow<T>(
         &self,
-        (tube, unit): (&Tube, &Unit),
+        (tube, sweeper): (&Tube, &Sweeper),
         kept: impl Fn(Deviation) -> T,
     ) -> (ByTerm<T>, Tube) {
-        let (network, blend) = (self.network, &Tube::none(self.network.len()));
-        let follow = |gains: &Gains, term: Term| {
-            Deviation::of(network, (gains, unit), &term, Deviation::none(network))
-        };
+        let blend = &Tube::none(self.network.len());
+        let follow = |gains: &Gains, term: Term| sweeper.deviation(gains, &term, None);
         let keep = |y: Deviation, reached: &mut Tube| {
             reached.include(&y);
             kept(y)
         };
-        let [mut by_misfits, mut by_vertices, mut by_errors, mut by_edges] =
-            [blend; 4].map(Tube::clone);
+        let [mut by_misfits, mut by_vertices, mut by_edges] = [blend; 3].map(Tube::clone);
+        let [mut by_loads, mut by_plants] = [blend; 2].map(Tube::clone);
         let gains = self.gains(self.states.keys(), [blend, tube]);
         let mut found = ByTerm {
             misfits: keep(follow(&gains, self.misfit_term()), &mut by_misfits),
@@ -179,31 +186,30 @@ impl<'a> Blends<'a> {
             for (&k, _) in vertices.iter().filter(|it| it.1 == star) {
                 let y = follow(&gains, self.vertex_term(k, &gains.ranges));
                 found.vertices.insert(k, keep(y, &mut by_vertices));
-                let y = follow(&gains, self.error_term(k));
-                found.errors.insert(k, keep(y, &mut by_errors));
+                let [loads, plants] = self.error_terms(k).map(|term| follow(&gains, term));
+                let both = [keep(loads, &mut by_loads), keep(plants, &mut by_plants)];
+                found.errors.insert(k, both);
             }
             for (&edge, _) in edges.iter().filter(|it| it.1 == star) {
                 let [low, high] = self.edge_terms(edge, &gains.ranges);
                 let low = follow(&gains, low);
-                let high = Deviation::of(network, (&gains, unit), &high, low.clone());
+                let high = sweeper.deviation(&gains, &high, Some(&low));
                 let ends = [low, high].map(|y| keep(y, &mut by_edges));
                 found.edges.insert(edge, ends);
             }
         }
         // The edges' weights sum to less than ½, and those of each other kind to at most 1.
+        let by_errors = by_loads.plus(1.0, &by_plants);
         let reached = by_misfits.plus(1.0, &by_vertices).plus(1.0, &by_errors);
         (found, reached.plus(0.5, &by_edges))
     }
 
     /// A blend's solutions with and without forecast error are two states of the tube.
-    fn drift(&self, k: usize, star: &Star, (tube, unit): (&Tube, &Unit)) -> Vec<Region> {
-        let (gains, start) = (self.gains(star, [tube; 2]), Deviation::none(self.network));
-        let y = Deviation::of(self.network, (&gains, unit), &self.error_term(k), start);
-        self.network
-            .busbars
-            .iter()
-            .map(|&busbar| y.f[busbar])
-            .collect()
+    fn drift(&self, k: usize, star: &Star, (tube, sweeper): (&Tube, &Sweeper)) -> Vec<Region> {
+        let gains = self.gains(star, [tube; 2]);
+        let [loads, plants] = (self.error_terms(k)).map(|it| sweeper.deviation(&gains, &it, None));
+        let busbars = self.network.busbars.iter();
+        busbars.map(|&it| loads.f[it] + plants.f[it]).collect()
     }
 
     fn gains<'b>(&self, star: impl IntoIterator<Item = &'b usize>, tubes: [&Tube; 2]) -> Gains {

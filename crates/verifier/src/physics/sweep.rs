@@ -11,8 +11,14 @@ use crate::network::{Bound, Network, Part, RatedFlow, Rating};
 use crate::numbers::{Disc, Gain, Interval, Region, max, most, up};
 
 const MOST_SWEEPS: usize = 100;
-/// Sweeps stop once one moves the deviation by this share of its size. The unit bounds the rest.
-const SETTLED: f64 = 0.01;
+
+/// Either is sound.
+#[derive(Clone, Copy)]
+pub enum Effort {
+    Usual,
+    /// Takes up to ten times as long, and confirms what was proved with next to no slack.
+    Utmost,
+}
 
 /// Lists are by bus.
 #[derive(Clone)]
@@ -27,67 +33,58 @@ pub struct Deviation {
     unsure: Vec<Vec<f64>>,
 }
 
-/// What a sweep with no term makes of a box U round 0, which holds that with ½ to spare at every y_w and y_e.
-///
-/// So sweeps contract. And if one takes a box B to within δ of itself, it takes B + 2δU into itself.
-pub struct Unit(Deviation);
+/// Finds deviations under any gains whose true values are within those that it was made with.
+pub struct Sweeper<'a> {
+    network: &'a Network,
+    effort: Effort,
+    /// What a sweep with no term makes of a box U round 0, which holds that with ½ to spare at every y_w and y_e.
+    /// So sweeps contract. And if one takes a box B to within δ of itself, it takes B + 2δU into itself.
+    unit: Deviation,
+}
 
-impl Unit {
-    /// It serves all gains whose true values are within these. `None` if sweeps may not contract.
-    pub fn new(network: &Network, gains: &Gains) -> Option<Self> {
-        let (term, mut last) = (
-            Term::none(network.len(), Bound::Exact),
-            Deviation::none(network),
-        );
+impl<'a> Sweeper<'a> {
+    /// `None` if sweeps may not contract.
+    pub fn new(network: &'a Network, gains: &Gains, effort: Effort) -> Option<Self> {
+        let sizes = |y: &Deviation, more: f64| {
+            let disc = |it: &Region| Disc::new(Complex::ZERO, up(it.size() + more)).into();
+            let interval = |it: &Interval| Interval::within(up(it.size() + more));
+            Deviation {
+                w: y.w.iter().map(interval).collect(),
+                f: y.f.iter().map(disc).collect(),
+                ..Deviation::none(network)
+            }
+        };
+        let (term, mut unit) = (Term::none(network.len()), Deviation::none(network));
         for _ in 0..MOST_SWEEPS {
-            let sizes = |y: &Deviation, more: f64| {
-                let disc = |it: &Region| Disc::new(Complex::ZERO, up(it.size() + more)).into();
-                Deviation {
-                    w: y.w
-                        .iter()
-                        .map(|it| Interval::within(up(it.size() + more)))
-                        .collect(),
-                    f: y.f.iter().map(disc).collect(),
-                    ..Deviation::none(network)
-                }
-            };
-            let given = sizes(&last, 1.0);
-            last = sweep(network, gains, &term, &given);
-            if sizes(&last, 0.5).beyond(network, &given) <= 0.0 {
-                return Some(Self(last));
+            let given = sizes(&unit, 1.0);
+            unit = sweep(network, (gains, Bound::Exact), &term, &given);
+            if sizes(&unit, 0.5).beyond(network, &given) <= 0.0 {
+                return Some(Self {
+                    network,
+                    effort,
+                    unit,
+                });
             }
         }
         None
     }
-}
 
-impl Deviation {
-    pub fn none(network: &Network) -> Self {
-        Self {
-            w: vec![Interval::ZERO; network.len()],
-            f: vec![Region::default(); network.len()],
-            i: vec![0.0; network.len()],
-            unsure: network
-                .meshes
-                .iter()
-                .map(|it| vec![0.0; it.buses.len()])
-                .collect(),
-        }
-    }
-
-    /// A term's deviation. It holds the fixed point whatever the sweeps start from, and however few there are.
-    pub fn of(
-        network: &Network,
-        (gains, Unit(unit)): (&Gains, &Unit),
-        term: &Term,
-        start: Self,
-    ) -> Self {
-        let (mut y, mut delta) = (start, 0.0);
+    /// It holds the fixed point whatever the sweeps `start` from, and however few there are. They stop once one
+    /// moves it by a small share of its size, and the unit bounds the rest.
+    pub fn deviation(&self, gains: &Gains, term: &Term, start: Option<&Deviation>) -> Deviation {
+        let Self { network, unit, .. } = self;
+        let (share, bound) = match self.effort {
+            Effort::Usual if term.is_wide => (1e-3, Bound::Exact),
+            Effort::Usual => (1e-2, Bound::Sparse),
+            Effort::Utmost => (1e-5, Bound::Exact),
+        };
+        let mut y = start.cloned().unwrap_or_else(|| Deviation::none(network));
+        let mut delta = 0.0;
         for _ in 0..MOST_SWEEPS {
-            let next = sweep(network, gains, term, &y);
+            let next = sweep(network, (gains, bound), term, &y);
             let last = std::mem::replace(&mut y, next);
             delta = y.beyond(network, &last);
-            let enough = SETTLED * most(y.w.iter().map(|it| it.size()));
+            let enough = share * most(y.w.iter().map(|it| it.size()));
             if delta.is_nan() || (delta <= enough && last.beyond(network, &y) <= enough) {
                 break;
             }
@@ -98,15 +95,23 @@ impl Deviation {
             y.f[bus] = y.f[bus].widened(rest(unit.f[bus].size()));
             y.i[bus] = up(y.i[bus] + rest(unit.i[bus]));
         }
-        for (own, &unit) in y
-            .unsure
-            .iter_mut()
-            .flatten()
-            .zip(unit.unsure.iter().flatten())
-        {
+        let of_unit = unit.unsure.iter().flatten();
+        for (own, &unit) in y.unsure.iter_mut().flatten().zip(of_unit) {
             *own = up(*own + rest(unit));
         }
         y
+    }
+}
+
+impl Deviation {
+    fn none(network: &Network) -> Self {
+        let unsure = network.meshes.iter().map(|it| vec![0.0; it.buses.len()]);
+        Self {
+            w: vec![Interval::ZERO; network.len()],
+            f: vec![Region::default(); network.len()],
+            i: vec![0.0; network.len()],
+            unsure: unsure.collect(),
+        }
     }
 
     /// The deviation of a rating's flow + β w.
@@ -138,7 +143,12 @@ impl Deviation {
     }
 }
 
-fn sweep(network: &Network, gains: &Gains, term: &Term, given: &Deviation) -> Deviation {
+fn sweep(
+    network: &Network,
+    (gains, bound): (&Gains, Bound),
+    term: &Term,
+    given: &Deviation,
+) -> Deviation {
     // Going up, each w is only its bus's own step, and a mesh's f is y_G until the mesh is reached.
     let mut y = Deviation::none(network);
     for bus in 0..network.len() {
@@ -180,7 +190,7 @@ fn sweep(network: &Network, gains: &Gains, term: &Term, given: &Deviation) -> De
                     (currents[place], y.i[bus]) = (y_i.disc(), y_i.size());
                 }
                 let y_e;
-                (y_e, y.unsure[index]) = mesh.respond(&currents, term.bound);
+                (y_e, y.unsure[index]) = mesh.respond(&currents, bound);
                 for (place, bus) in mesh.others() {
                     y.f[bus] = y_e[place].into();
                     y.w[bus] = y.w[bus] + y_e[place].re() * 2.0 + loss(bus, y.f[bus]);

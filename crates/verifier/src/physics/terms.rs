@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | an edge's, at each end of the band | λ_j λ_k (1 - t), and λ_j λ_k t |
 //! | a vertex's | τ λ_k |
-//! | a witness's forecast error | λ_k |
+//! | a witness's forecast error, of the loads and of the plants | λ_k |
 //! | the misfits | 1 |
 
 use grid::Complex;
@@ -14,7 +14,6 @@ use grid::Complex;
 use super::Blends;
 use super::gains::Ranges;
 use super::state::State;
-use crate::network::Bound;
 use crate::numbers::{Disc, Interval, Region, max, min, up};
 
 /// What joins the equations, for each bus.
@@ -26,14 +25,14 @@ pub struct Term {
     pub flows: Vec<Region>,
     /// What it adds to the step of the squared voltage.
     pub steps: Vec<Interval>,
-    /// What its radii go through in a mesh.
-    pub bound: Bound,
+    /// Whether most of it is radius, so that a loose bound on |Z| would count in full.
+    pub is_wide: bool,
 }
 
 impl Term {
-    pub fn none(buses: usize, bound: Bound) -> Self {
+    pub fn none(buses: usize) -> Self {
         Self {
-            bound,
+            is_wide: false,
             variances: vec![Interval::ZERO; buses],
             flows: vec![Region::default(); buses],
             steps: vec![Interval::ZERO; buses],
@@ -65,7 +64,7 @@ impl Meshed {
 impl Blends<'_> {
     pub fn edge_terms(&self, [j, k]: [usize; 2], ranges: &[Ranges]) -> [Term; 2] {
         let (one, other) = (&self.states[&j], &self.states[&k]);
-        let mut terms = [(); 2].map(|()| Term::none(ranges.len(), Bound::Sparse));
+        let mut terms = [(); 2].map(|()| Term::none(ranges.len()));
         for (bus, ranges) in ranges.iter().enumerate() {
             let variances = [0, 1].map(|end| {
                 let w = Interval::of(one[end].w[bus]).hull(other[end].w[bus].into());
@@ -91,7 +90,7 @@ impl Blends<'_> {
     }
 
     pub fn vertex_term(&self, k: usize, ranges: &[Ranges]) -> Term {
-        let ([low, high], mut term) = (&self.states[&k], Term::none(ranges.len(), Bound::Sparse));
+        let ([low, high], mut term) = (&self.states[&k], Term::none(ranges.len()));
         for (bus, ranges) in ranges.iter().enumerate() {
             let spread = high.w[bus] * (high.u(bus) - low.u(bus)).norm_sqr().high;
             let most = up(0.25 * (1.0 + ranges.rho()) * spread / min(ranges.swings.low, 1.0));
@@ -109,29 +108,30 @@ impl Blends<'_> {
         term
     }
 
+    /// Of the loads, and of the plants. One region round a disc plus a segment would be looser than both.
+    ///
     /// What a plant may lack is convex in what it is asked, so a blend lacks at most the blend of these.
-    pub fn error_term(&self, k: usize) -> Term {
+    pub fn error_terms(&self, k: usize) -> [Term; 2] {
         let [low, high] = &self.witnesses[k].outputs;
         let shortfall = (self.day).shortfall_within(self.index, |it| max(low[it].re, high[it].re));
-        let is_certain = self.day.forecast_error == Default::default();
-        let mut term = Term::none(
-            self.network.len(),
-            if is_certain {
-                Bound::Sparse
-            } else {
-                Bound::Exact
-            },
-        );
-        for (bus, lack) in shortfall.into_iter().enumerate() {
-            let radius = self.period.uncertainty.get(bus).copied().unwrap_or(0.0);
-            let error = Region::segment(-Disc::ONE, Interval::new(0.0, lack)).widened(radius);
-            term.flows[bus] = error.times(self.network.twists[bus]);
-        }
-        term
+        let term = |sizes: &[f64], shape: fn(f64) -> Region| {
+            let mut term = Term::none(self.network.len());
+            for (bus, &size) in sizes.iter().enumerate() {
+                term.flows[bus] = shape(size).times(self.network.twists[bus]);
+                term.is_wide |= size > 0.0;
+            }
+            term
+        };
+        let disc = |radius| Disc::new(Complex::ZERO, radius).into();
+        let segment = |lack| Region::segment(-Disc::ONE, Interval::new(0.0, lack));
+        [
+            term(&self.period.uncertainty, disc),
+            term(&shortfall, segment),
+        ]
     }
 
     pub fn misfit_term(&self) -> Term {
-        let mut term = Term::none(self.network.len(), Bound::Sparse);
+        let mut term = Term::none(self.network.len());
         for (bus, &[balance, step]) in self.misfits.iter().enumerate() {
             term.flows[bus] = Disc::new(Complex::ZERO, balance).into();
             term.steps[bus] = Interval::within(step);

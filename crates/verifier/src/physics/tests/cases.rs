@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use synthetic::{AreaKind, AreaSpec};
 
 use crate::network::Network;
-use crate::physics::Blends;
+use crate::physics::{Blends, Effort};
 use crate::skeleton::Skeleton;
 use crate::{Cause, Cells, Witness};
 
@@ -16,6 +16,7 @@ pub struct Case {
     pub day: Day,
     pub period: Period,
     pub cells: Cells,
+    pub effort: Effort,
 }
 
 /// Weights, a share of the band, and a forecast error.
@@ -61,7 +62,16 @@ impl Case {
             triangles: (1..=5).map(|k| [0, k, k % 5 + 1]).collect(),
             poles: (6..random.random_range(6..=8)).collect(),
         };
-        (Self { day, period, cells }, random)
+        let effort = [Effort::Usual, Effort::Utmost][usize::from(seed % 7 == 3)];
+        (
+            Self {
+                day,
+                period,
+                cells,
+                effort,
+            },
+            random,
+        )
     }
 
     pub fn with_blends<T>(

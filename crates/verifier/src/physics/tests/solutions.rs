@@ -15,7 +15,12 @@ impl Blend {
     pub fn weigh<'a, T>(&self, terms: &'a ByTerm<T>) -> Vec<(f64, &'a T)> {
         let (weights, t) = (&self.weights, self.t);
         let mut parts = vec![(1.0, &terms.misfits)];
-        parts.extend(terms.errors.iter().map(|(&k, it)| (weights[k], it)));
+        parts.extend(
+            terms
+                .errors
+                .iter()
+                .flat_map(|(&k, both)| both.each_ref().map(|it| (weights[k], it))),
+        );
         parts.extend(
             terms
                 .vertices
@@ -53,8 +58,8 @@ fn each_voltage_and_current_is_within_its_deviations_and_the_tube() {
     let confirmed = (0..300).filter(|&seed| {
         let (case, mut random) = Case::new(seed);
         let verdict = case.with_blends(|blends| {
-            let (network, (tube, unit, ..)) = (blends.network, blends.enclose()?);
-            let (deviations, _) = blends.follow((&tube, &unit), |y| y);
+            let (network, (tube, sweeper, ..)) = (blends.network, blends.enclose(case.effort)?);
+            let (deviations, _) = blends.follow((&tube, &sweeper), |y| y);
             for blend in (0..40).map(|_| case.blend(&mut random)) {
                 let (voltages, parts) = (case.solve(&blend).voltages, blend.weigh(&deviations));
                 let scaled = |bus: usize| match voltages.get(bus) {
@@ -111,7 +116,7 @@ fn the_exchange_and_its_drift_are_within_their_bounds_at_any_voltage_of_each_bus
     let (mut used, mut allowed) = (0.0, 0.0);
     for seed in 0..300 {
         let (case, mut random) = Case::new(seed);
-        let Ok(exchange) = case.with_blends(|it| it.confirm(true)) else {
+        let Ok(exchange) = case.with_blends(|it| it.confirm(true, case.effort)) else {
             continue;
         };
         for _ in 0..20 {

@@ -9,7 +9,7 @@ use super::cases::Case;
 use crate::network::{Bound, Network};
 use crate::numbers::{Disc, Interval, Region};
 use crate::physics::state::State;
-use crate::physics::sweep::{Deviation, Unit};
+use crate::physics::sweep::Sweeper;
 use crate::physics::terms::Term;
 use crate::physics::tube::{Tube, Width};
 use crate::physics::{Blends, ByTerm};
@@ -54,7 +54,7 @@ fn what_a_blend_misses_is_within_the_sum_of_its_terms() {
                 .map(|(&k, star)| (k, blends.vertex_term(k, &ranges(star))))
                 .collect(),
             errors: Default::default(),
-            misfits: Term::none(buses, Bound::Sparse),
+            misfits: Term::none(buses),
         };
         for blend in (0..60).map(|_| case.blend(random)) {
             let parts = blend.weigh(&terms);
@@ -197,13 +197,8 @@ fn the_misfits_reach_from_a_poor_state_to_the_true_one() {
             i: 0.02,
         };
         let gains = blends.gains(&[0], [&Tube::none(f.len()), &Tube(vec![width; f.len()])]);
-        if let Some(unit) = Unit::new(network, &gains) {
-            let y = Deviation::of(
-                network,
-                (&gains, &unit),
-                &blends.misfit_term(),
-                Deviation::none(network),
-            );
+        if let Some(sweeper) = Sweeper::new(network, &gains, case.effort) {
+            let y = sweeper.deviation(&gains, &blends.misfit_term(), None);
             for bus in 0..f.len() {
                 assert!(
                     spans(y.w[bus], exact.squares[bus] - squares[bus])
@@ -214,4 +209,64 @@ fn the_misfits_reach_from_a_poor_state_to_the_true_one() {
         }
     }
     assert!(reached > 100);
+}
+
+#[test]
+fn a_star_has_every_witness_of_a_blend_in_which_its_term_has_weight() {
+    let (case, mut random) = Case::new(8);
+    let skeleton = crate::Skeleton::new(&case.cells).unwrap();
+    for blend in (0..200).map(|_| case.blend(&mut random)) {
+        let used = crate::skeleton::Star::from_iter((0..8).filter(|&k| blend.weights[k] > 0.0));
+        for &k in &used {
+            assert!(skeleton.vertices[&k].is_superset(&used));
+            assert!(
+                used.range(..k)
+                    .all(|&j| skeleton.edges[&[j, k]].is_superset(&used))
+            );
+        }
+    }
+}
+
+/// The deviations are made up, and as large as the limit lets them be.
+#[test]
+fn a_confirmed_current_holds_for_any_sum_of_its_deviations() {
+    with_each_case(|case, blends, random| {
+        let (rating, skeleton) = (&blends.network.ratings[0], blends.skeleton);
+        let (none, of_edges) = (Disc::ZERO, random.random_range(-2.0..2.0_f64).max(0.0));
+        // Each witness is level with the others, but its error is more or less doubtful.
+        let mut error = |&k: &usize| {
+            let radius = random.random_range(0.0..1.0_f64).powi(3);
+            let centre = Complex::from_polar(1.0 - radius, random.random_range(0.0..0.1));
+            (k, [Disc::new(centre, radius), none])
+        };
+        let terms = ByTerm {
+            errors: skeleton.vertices.keys().map(&mut error).collect(),
+            edges: (skeleton
+                .edges
+                .keys()
+                .map(|&it| (it, [Disc::of(Complex::I * of_edges); 2])))
+            .collect(),
+            vertices: skeleton.vertices.keys().map(|&k| (k, none)).collect(),
+            misfits: none,
+        };
+        let mut scales = [0.0, 2.0];
+        for _ in 0..12 {
+            let middle = 0.5 * (scales[0] + scales[1]);
+            let scaled = terms.map(|&it| ((it * middle).into(), Interval::ZERO));
+            scales[usize::from(!blends.keeps_current(rating, &scaled))] = middle;
+        }
+        assert!(scales[0] > 0.3);
+        for blend in (0..60).map(|_| case.blend(random)) {
+            let own = blend.mean(blends, |it| {
+                blends.network.rated(rating, &it.f, &it.squares).centre
+            });
+            let y: Disc = blend
+                .weigh(&terms)
+                .iter()
+                .map(|&(weight, &it)| it * weight)
+                .sum();
+            let w = blend.mean(blends, |it| it.squares[rating.frame].into()).re;
+            assert!((y * scales[0] + own).size().powi(2) <= w, "{blend:?}");
+        }
+    });
 }
