@@ -68,6 +68,7 @@ We wanted to move only its search out of `certificate`. But the first pass finds
 
 It needs no edition either. A disputed facet gets every bound that we have, and their common part decides. As a trial we made the careful pass stop early on meshes and wide bands.
 Of 22 such summaries, 17 were still confirmed. The other five were within 0.002 to 0.7 MVA, and would have been rejected before.
+Aiming at a disputed facet from both ends of a wide band confirmed two more, and left at most 0.05 MVA.
 
 ## Dispatch
 

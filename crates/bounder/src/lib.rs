@@ -179,8 +179,9 @@ impl<'a> Bounder<'a> {
                     || aims::is_worth_more([&before, &hull], &outline)
             });
         }
-        if !disputed.is_empty() {
-            let aims = aims::towards(hints, disputed.iter().copied());
+        for pass in (0..=usize::from(is_wide)).filter(|_| !disputed.is_empty()) {
+            let mut aims = aims::towards(hints, disputed.iter().copied());
+            aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
             self.refine(&problem, &aims, |curves| {
                 hull = polygon::cut(hull.clone(), curves);

@@ -13,8 +13,8 @@ use certificate::{Evidence, Hints, Record, Rejected, is_first_provers};
 use first_prover::outer as first;
 use grid::{Complex, Day, Period};
 use rayon::prelude::*;
-use summary::Summary;
 use summary::polygon::{Polygon, dot};
+use summary::{Facets, Summary};
 
 /// Processors round the bounds differently, by less than this.
 const SLACK_MVA: f64 = 1e-4;
@@ -62,7 +62,7 @@ pub fn check_outer(day: &Day, summary: &Summary, evidence: &Evidence) -> Result<
         curbed: [CHARGE_NOISE, 0.0].map(|noise| curbed(day, noise)),
     };
     let lack = |(index, claimed): (usize, &summary::Period)| {
-        let of_facets = bounders.lack(index, &record.hints(index)?, &sides(claimed));
+        let of_facets = bounders.lack(index, &record.hints(index)?, &sides(&claimed.outer));
         let of_error = Some(errors[index] - claimed.error_mva).filter(|&it| it > SLACK_MVA);
         Ok(of_facets.max(of_error.unwrap_or(0.0)))
     };
@@ -78,12 +78,12 @@ pub fn check_outer(day: &Day, summary: &Summary, evidence: &Evidence) -> Result<
 /// A unit normal, and a bound along it in MVA.
 type Side = (Complex, f64);
 
-fn sides(claimed: &summary::Period) -> Vec<Side> {
+fn sides(claimed: &Facets) -> Vec<Side> {
     let side = |(row, bound): (&[f64], f64)| {
         let normal = Complex::new(row[0], row[1]);
         (normal / normal.norm(), bound / normal.norm())
     };
-    claimed.outer.iter().map(side).collect()
+    claimed.iter().map(side).collect()
 }
 
 /// The normals of the `claimed` sides that cut more than their slack off a hull, with how much they cut.
@@ -182,8 +182,13 @@ fn first_polygon(
 }
 
 #[test]
-fn a_facet_may_cut_off_its_slack_and_no_more() {
+fn a_facet_may_cut_off_its_slack_and_no_more_however_it_is_scaled() {
     let hull = Polygon(vec![Complex::new(100.0, 0.0), Complex::new(90.0, 5.0)]);
-    let may_cut = |mva: f64| disputed(&[(Complex::ONE, 100.0 - mva)], &hull).is_empty();
-    assert!(may_cut(1.09e-3) && !may_cut(1.11e-3) && !may_cut(f64::NAN));
+    for scale in [1e-6, 1.0, 1e6] {
+        let may_cut = |mva: f64| {
+            let facet = Facets::from_values(2, vec![scale, 0.0, scale * (100.0 - mva)]);
+            disputed(&sides(&facet), &hull).is_empty()
+        };
+        assert!(may_cut(1.09e-3) && !may_cut(1.11e-3) && !may_cut(f64::NAN));
+    }
 }
