@@ -95,7 +95,7 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
 
 
 def may_be_unscheduled(folder: Path, output: Json, part: Json, input_changed: bool) -> bool:
-    """They follow a failed fallback, a lack of room for a stated error, unsafe plans, or new input."""
+    """They follow a failed fallback, a lack of room for error, unsafe plans, or new input."""
     if part["result"] == "failed" and part["version"] is None:
         return True
     log = (folder.parent / "log").read_text().splitlines()

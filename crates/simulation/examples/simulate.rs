@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use flexgate_simulation::{
-    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_orders,
+    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_plant,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -25,6 +25,9 @@ struct Args {
     /// Deliver the schedulers' inputs as well
     #[arg(long, conflicts_with_all = ["bad_input", "orders"])]
     deliveries: bool,
+    /// Run a real station and its plant instead
+    #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries"])]
+    plant: bool,
 }
 
 fn main() -> ExitCode {
@@ -34,11 +37,13 @@ fn main() -> ExitCode {
         bad_input,
         orders,
         deliveries,
+        plant,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
         _ if deliveries => simulate_deliveries,
+        _ if plant => |seed| simulate_plant(seed).0,
         _ => simulate,
     };
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());

@@ -46,10 +46,9 @@ fn a_plant_that_obeys_the_station_stays_within_its_limits() {
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
         followed
     };
-    let seeds = std::env::var("PLANT_SEEDS").map_or(32, |it| it.parse().unwrap());
-    let followed: usize = (0..seeds).into_par_iter().map(run).sum();
+    let followed: usize = (0..32).into_par_iter().map(run).sum();
     // A station that gave no outputs would be safe too.
-    assert!(followed as u64 > 2 * seeds, "{followed}");
+    assert!(followed > 64, "{followed}");
 }
 
 #[test]

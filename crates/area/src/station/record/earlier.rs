@@ -194,3 +194,48 @@ pub fn digest_of_scales(area: &Area) -> Digest {
 fn digest_of(scales: &BTreeMap<String, Digest>) -> Digest {
     Digest::of(&postcard::to_stdvec(scales).expect("it is plain data"))
 }
+
+/// A live area of 0.3.0 left these at 09:41, with outputs for 09:30 and 09:45, and a forecast from 09:45.
+#[test]
+fn a_live_state_of_the_third_release_is_read_whole() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/third-release");
+    let at = |time| format!("2027-01-08T{time}Z").parse::<Timestamp>().unwrap();
+    // A checkout is a copy, so it is not shown where the files lie.
+    let read = |outputs| {
+        entries(
+            &disk::RealDisk::open(&folder).unwrap(),
+            Path::new("elsewhere"),
+            &folder.join(outputs),
+        )
+    };
+    let mut record = super::Record::default();
+    read("outputs").into_iter().for_each(|it| record.apply(it));
+
+    assert_eq!((record.until, record.writer), (None, 1));
+    let passed = record.orders.iter().filter(|it| it.has_passed());
+    assert!(
+        passed
+            .map(|it| it.start)
+            .eq([at("09:30:00"), at("09:45:00")])
+    );
+    let gain = |id| record.account.gain(id, None, at("09:45:00")).mwh;
+    assert!(
+        (gain("a") + 1.109906647 / 4.0).abs() < 1e-5,
+        "{}",
+        gain("a")
+    );
+    assert!((gain("cars") + (0.1 - 0.044504677) / 4.0).abs() < 1e-5);
+    assert_eq!(record.gauges.newest("a").unwrap().1, 1.4630010427137912);
+    assert!(record.gauges.was_never_read("cars"));
+    let Some(Entry::Sheets(sheets)) = record.recall.entries().last() else {
+        panic!("it has no rows");
+    };
+    assert_eq!(
+        sheets[0].figures,
+        digest_of_scales(&Area::read(&folder.join("input")).unwrap())
+    );
+    assert_eq!(sheets[0].value("factory", at("09:30:00")), Some(3.0));
+
+    let is_believed = |it: &Entry| matches!(it, Entry::Until(None));
+    assert!(!read("other outputs").iter().any(is_believed));
+}

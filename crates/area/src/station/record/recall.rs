@@ -34,7 +34,7 @@ pub struct Sheet {
 }
 
 impl Sheet {
-    fn value(&self, name: &str, time: Timestamp) -> Option<f64> {
+    pub fn value(&self, name: &str, time: Timestamp) -> Option<f64> {
         let (start, columns) = self.rows.as_ref().filter(|it| it.0 <= time)?;
         let row = time.duration_since(*start).div_duration_f64(PERIOD) as usize;
         let alike = || {
