@@ -41,3 +41,30 @@ so the outputs are judged both ways. Withdrawing them where those differ was the
 **Search for one period first.** Only the newest orders have later periods in the files, and nobody follows those. So the running period never gets a search of the whole day once the next has passed.
 
 **A repeated `switching.csv` doesn't move a pin.** Taking a new delivery as consent was considered. A feed that sends the same file each minute would then have moved it unnoticed.
+
+## What it gained and cost
+
+All on four cores of a busy machine. 0.3.0 is a release build, and the new one a debug build with the round's other changes, so the times are rough.
+
+| measure | 0.3.0 | now |
+| --- | --- | --- |
+| Mutexes in `Station` | 13 | 3 |
+| State files | 6 | 1 |
+| Lines in `station/`, without tests | 6,657 | 7,806 |
+| `unverifiable` results in `soak.py --seed 14 --replicas 3 --seconds 45`, one run each, not side by side | 33 of 93 | 2 of 159 |
+| Processor time of an idle live area | 3.4 to 3.7 ms a second | 3.6 to 4.4 |
+| A schedule with 24 kWh to spare in a 2 MW battery, after a stop over its gate and no new reading | Passes after 240 s | Passes after 30 s, and fails after 240 s |
+
+With gaps taken out, the simulation's plant finds a battery overdrawn by 56 kWh at seed 1. With them, 300 seeds hold.
+The fixes for restated rows, unsafe plans, the order of searches, pins and lost limits were each taken out alone too, and their scenarios failed.
+
+## The wrong guess
+
+The station was to end with fewer lines, and has 17% more. The detectors of a rollback and the mending of dates did go. But a pure core must
+name each job, each outcome and what is under way, where the old code just called it. It also reads the six old files, and pins branches.
+Most of the old lines were rules that users need, about readings, bands and forecasts, and no design removes those.
+
+## What is left
+
+- A schedule is `unverifiable` if its first row is dropped, and a device restated, before it is verified.
+- The simulation replaces the inbox's threads and the solver's. Its plant has no charger or tie, and its forecasts keep the running row. Scenarios cover those.
