@@ -156,7 +156,7 @@ def judge_dispatches(flexgate: Flexgate, folder: Path, grid: Grid, stride: int) 
 
 def is_confirmed(folder: Path, grid: Grid, refusal: str) -> bool:
     """Whether the first refused period breaks a limit on plan, and with flexible devices off."""
-    times = re.findall(r"no dispatch keeps .*?(\d{4}-\S+Z)", refusal)
+    times = re.findall(r"no dispatch that keeps .*?(\d{4}-\S+Z)", refusal)
     band = json.loads(re.findall(r"\[.*\]", (folder / "area/area.toml").read_text())[0])
     devices = pd.read_csv(folder / "area/devices.csv")
     verdicts = [Verdict(), Verdict()]

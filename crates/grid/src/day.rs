@@ -105,6 +105,11 @@ pub struct Period {
     pub uncertainty: Vec<f64>,
     /// For each bus, the most by which its plants may give less than they are asked. Empty if none may.
     pub shortfall: Vec<f64>,
+    /// The part of that which is left if no device is asked for more than its `firm_cap`.
+    pub firm_shortfall: Vec<f64>,
+    /// For each flexible device: the power that forecast error can't take away, or its least if that
+    /// is more. Both lists are empty if `shortfall` is.
+    pub firm_cap: Vec<f64>,
     /// For each flexible device. The plan is within all of the device's limits.
     pub plan: Vec<Complex>,
     /// For each flexible device. Both are finite and within `s_max`, and they may be equal.
@@ -242,10 +247,22 @@ impl Day {
         });
         let plan = plan.collect();
         let uncertainty = self.uncertainty(profiles);
+        let shortfall = self.shortfall(&p_max, profiles);
+        let (mut firm_cap, mut firm_shortfall) = (Vec::new(), Vec::new());
+        if !shortfall.is_empty() {
+            let cap = |(index, device): (usize, &Flexible)| match device.kind.is_weather() {
+                true => self.firm_power(period, index).max(p_min[index]),
+                false => p_max[index],
+            };
+            firm_cap.extend(self.devices.iter().enumerate().map(cap));
+            firm_shortfall = self.shortfall_within(period, |it| firm_cap[it]);
+        }
         Period {
             fixed,
             uncertainty,
-            shortfall: self.shortfall(&p_max, profiles),
+            shortfall,
+            firm_shortfall,
+            firm_cap,
             plan,
             p_min,
             p_max,

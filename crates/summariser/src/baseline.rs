@@ -216,6 +216,9 @@ fn refuse_if_broken<'a>(
     };
     let periods: Vec<usize> = broken.iter().map(|(period, _)| *period).collect();
     let limit = worst.tightest.unwrap_or(Limit::LowVoltage(0));
-    let refusal = Error::infeasible(checker.day(), &periods, limit);
+    let day = checker.day();
+    let is_for_error = day.forecast_error != Default::default()
+        && (broken.iter()).all(|&(period, it)| centres::keeps_limits(day, period, &it.witness));
+    let refusal = Error::infeasible(day, &periods, limit, is_for_error);
     Err(Interface::new(checker).blame(period, worst, refusal))
 }

@@ -89,7 +89,7 @@ pub fn held(
 }
 
 /// For each of `periods`, ranges that hold the stores on `outputs`.
-fn fixed_powers(periods: &[usize], outputs: &[impl AsRef<[f64]>]) -> Vec<Vec<[f64; 2]>> {
+pub fn fixed_powers(periods: &[usize], outputs: &[impl AsRef<[f64]>]) -> Vec<Vec<[f64; 2]>> {
     let mut held = vec![Vec::new(); outputs.len()];
     for &period in periods {
         held[period] = outputs[period]
@@ -135,6 +135,7 @@ pub fn roomiest<'t>(
 
 /// For each of `periods`, a centre that is low or calm, if it has one with enough slack.
 pub fn low(
+    checker: &Checker,
     across: &mut Across,
     periods: &[usize],
     outputs: &[impl AsRef<[f64]>],
@@ -149,7 +150,7 @@ pub fn low(
         store_power: &held[period],
         one_dispatch: true,
         margin,
-        ..Task::new(period, goal)
+        ..Task::new(reserves::firmly(checker, period), goal)
     })?;
     let is_roomy =
         |low: &Traced| low.witness.status != Status::Infeasible && low.slack() > LOW_SLACK;
@@ -192,7 +193,7 @@ pub fn confirm(checker: &Checker, period: usize, centre: &mut Traced) {
     }
 }
 
-/// The same for any slack. The tracer leaves no room for plants' shortfall, so it may have missed that.
+/// The same for any slack.
 pub fn measure(checker: &Checker, period: usize, centre: &mut Traced) {
     let day = checker.day();
     let Some(flows) = flows(day, &day.period(period), &centre.witness) else {
@@ -212,6 +213,15 @@ pub fn measure(checker: &Checker, period: usize, centre: &mut Traced) {
             }
         }
     }
+}
+
+/// Whether a witness keeps every limit at both ends of the band, if the forecast comes true.
+pub fn keeps_limits(day: &Day, period: usize, witness: &Witness) -> bool {
+    let keeps = |(exchange, voltages): &(Complex, Vec<Complex>)| {
+        day.exchange.worst(*exchange).0 <= 0.0
+            && day.network.excesses(voltages).all(|it| it.amount <= 0.0)
+    };
+    flows(day, &day.period(period), witness).is_some_and(|ends| ends.iter().all(keeps))
 }
 
 /// The exchange in MVA and the voltages of some outputs, if their power flow has a solution.

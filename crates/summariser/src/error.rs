@@ -5,11 +5,21 @@ use grid::{Day, Limit};
 
 /// A message names at most this many runs of periods.
 const MOST_RUNS: usize = 5;
+const FOR_ERROR: &str = ", with proven room for the stated forecast error. On the forecast itself, every limit can be kept";
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {
-    #[error("no dispatch keeps {limit} in {periods}")]
-    Infeasible { periods: String, limit: String },
+    /// The search is local, so this proves nothing, and its message must not say that there is none.
+    #[error(
+        "found no dispatch that keeps {limit} in {periods}{}",
+        if *is_for_error { FOR_ERROR } else { "" }
+    )]
+    Infeasible {
+        periods: String,
+        limit: String,
+        /// Whether each of those periods has a dispatch that keeps every limit if the forecast comes true.
+        is_for_error: bool,
+    },
     #[error(
         "{period} has too little flexibility to hold an exchange across the voltage band: {}",
         rigidity(*miss_mva, *most_mva)
@@ -27,7 +37,12 @@ pub enum Error {
 
 impl Error {
     /// Names the periods in runs: "periods 72 to 79 (from 2027-06-01T18:00:00Z), period 84 (…)".
-    pub(crate) fn infeasible(day: &Day, periods: &[usize], limit: Limit) -> Self {
+    pub(crate) fn infeasible(
+        day: &Day,
+        periods: &[usize],
+        limit: Limit,
+        is_for_error: bool,
+    ) -> Self {
         let mut runs: Vec<String> = periods
             .chunk_by(|a, b| a + 1 == *b)
             .map(|run| name(day, run))
@@ -39,6 +54,7 @@ impl Error {
         Self::Infeasible {
             periods: runs.join(", "),
             limit: day.network.describe(limit),
+            is_for_error,
         }
     }
 

@@ -4,8 +4,10 @@
 //! network has, and if any dispatch survives the error, then so does a firm one.
 
 use certificate::Checker;
-use grid::{Day, Flexible};
-use tracer::Model;
+use certificate::physics::Prover;
+use grid::{Day, Flexible, narrow};
+use num_complex::Complex32;
+use tracer::{Goal, Model, Status, Task};
 
 use crate::across::Across;
 use crate::centres::{self, LEAST_SLACK};
@@ -15,7 +17,8 @@ use crate::{Error, WarmStart, reserves};
 /// A centre with this much slack carries a set that is worth the plants' whole range.
 const ENOUGH_SLACK: f64 = 0.04;
 
-/// Holds a period firm if the room for its shortfall takes most of what little its centre has.
+/// Holds a period firm if the room for its shortfall takes most of what little its centre has, or
+/// more export than the top of the plants' range gives.
 pub fn choose(
     checker: &mut Checker,
     model: &mut Model,
@@ -37,6 +40,11 @@ pub fn choose(
     open.retain(|&period| may_lack(day, period));
     let planned = |period: usize| Vec::from_iter(day.stores.iter().map(|it| it.plan[period]));
     let plans = Vec::from_iter((0..day.periods).map(planned));
+    let congested = congested(checker, &mut Across::new(model, meter), &open, &plans)?;
+    for &period in &congested {
+        hold(checker, model, period, true);
+    }
+    open.retain(|period| !congested.contains(period));
     let slacks = |checker: &Checker, model: &Model, periods: &[usize]| {
         let found = centres::held(
             checker,
@@ -67,6 +75,43 @@ pub fn choose(
     Ok(())
 }
 
+/// Those of `periods` that export more with their plants held firm, while the stores keep their `plans`.
+fn congested(
+    checker: &Checker,
+    across: &mut Across,
+    periods: &[usize],
+    plans: &[Vec<f64>],
+) -> Result<Vec<usize>, Error> {
+    let mut prover = Prover::new(checker.model());
+    let is_carried = |prover: &mut Prover, period: usize| {
+        let figures = checker.figures(period);
+        let mut plan = |_, _, outputs: &mut [Complex32]| {
+            (outputs.iter_mut().zip(&figures.plan)).for_each(|(own, &plan)| *own = narrow(plan));
+        };
+        prover.prove(&figures, &mut plan, &[[0]], &[]).is_ok()
+    };
+    let mut periods = periods.to_vec();
+    periods.retain(|&period| {
+        !(checker.planned(period).is_feasible && is_carried(&mut prover, period))
+    });
+    let powers = centres::fixed_powers(&periods, plans);
+    let mut export = |number: &dyn Fn(usize) -> usize| {
+        across.trace(&periods, |period| Task {
+            store_power: &powers[period],
+            one_dispatch: true,
+            ..Task::new(number(period), Goal::Support([-1.0, 0.0]))
+        })
+    };
+    let whole = export(&|period| period)?;
+    let firm = export(&|period| reserves::firmly(checker, period))?;
+    let mut gains = whole.iter().zip(&firm).map(|(whole, firm)| {
+        firm.witness.status != Status::Infeasible
+            && firm.witness.exchange[0] < whole.witness.exchange[0]
+    });
+    periods.retain(|_| gains.next() == Some(true));
+    Ok(periods)
+}
+
 /// The last resort, since a centre's slack doesn't tell whether a whole set has room.
 pub fn hold_all(checker: &mut Checker, model: &mut Model) {
     (0..checker.day().periods).for_each(|period| hold(checker, model, period, true));
@@ -79,7 +124,7 @@ pub fn could_mend(checker: &Checker, refusal: &Error) -> bool {
         && (0..day.periods).any(|period| !checker.is_firm(period) && may_lack(day, period))
 }
 
-fn may_lack(day: &Day, period: usize) -> bool {
+pub fn may_lack(day: &Day, period: usize) -> bool {
     let is_lit = |(index, device): (usize, &Flexible)| {
         device.kind.is_weather() && day.firm_power(period, index) < day.available(period, index)
     };

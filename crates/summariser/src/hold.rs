@@ -295,7 +295,7 @@ impl Search<'_> {
             found.extend(tracer.trace(&mut ring, &tasks).into_iter().filter_map(safe));
             let Some(first) = best.or_else(|| found.first().cloned()) else {
                 let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
-                return Err(Error::infeasible(day, &[0], limit));
+                return Err(Error::infeasible(day, &[0], limit, false));
             };
             let trimmed = trim(self.judge, target, first, &found);
             let miss = target - trimmed.exchange;

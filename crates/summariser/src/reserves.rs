@@ -8,15 +8,16 @@ use std::sync::Arc;
 
 use certificate::Checker;
 use certificate::physics::{Proof, Prover};
+use grid::Day;
 use num_complex::Complex32;
 use tracer::Witness;
 
-use crate::Error;
 use crate::across::{Across, Traced};
 use crate::baseline::{self, Baseline};
 use crate::centres::{Known, VOUCHED_SLACK};
 use crate::classes::Fleet;
 use crate::progress::Meter;
+use crate::{Error, firm};
 pub use estimate::Reserves;
 
 /// A centre with more slack than this has room for any estimate's error.
@@ -29,8 +30,22 @@ const LOWERED: f64 = 0.7;
 /// A model of the day in which the tracer leaves the estimated room.
 pub fn model(checker: &Checker) -> tracer::Model {
     let mut model = tracer::Model::new(checker.day());
+    if checker.day().forecast_error.solar > 0.0 {
+        (0..checker.day().periods).for_each(|period| _ = model.copy_period(period));
+    }
     leave(checker, &mut model, 0..checker.day().periods, 1.0);
     model
+}
+
+/// The tracer's number for a period with its plants held to their firm power. A witness that has no use
+/// for the top of their range is better off there, since it needs no room for their shortfall.
+pub fn firmly(checker: &Checker, period: usize) -> usize {
+    let day = checker.day();
+    match day.forecast_error.solar > 0.0 && !checker.is_firm(period) && firm::may_lack(day, period)
+    {
+        true => day.periods + period,
+        false => period,
+    }
 }
 
 /// The same for another run of the day. With no room to leave, nothing has changed the `first`'s.
@@ -52,6 +67,15 @@ pub fn leave(
         if let Some(reserves) = Reserves::new(checker, period) {
             model.restrict(period, &checker.figures(period));
             model.reserve(period, |limit| raise * reserves.at(limit));
+        }
+        let (day, copy) = (checker.day(), firmly(checker, period));
+        if copy != period {
+            let mut figures = day.period(period);
+            figures.p_max.clone_from(&figures.firm_cap);
+            figures.shortfall.clone_from(&figures.firm_shortfall);
+            let reserves = Reserves::of(day, checker.model(), &figures);
+            model.restrict(copy, &figures);
+            model.reserve(copy, |limit| raise * reserves.at(limit));
         }
     }
 }

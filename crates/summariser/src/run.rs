@@ -179,6 +179,7 @@ impl<'a> Run<'a> {
         let baseline = reserves::baseline(&checker, &mut model, &meter, &fleet, known)?;
         let trace = |periods: &[usize]| {
             centres::low(
+                &checker,
                 &mut Across::new(&model, &meter),
                 periods,
                 &baseline.outputs,
@@ -215,8 +216,14 @@ impl<'a> Run<'a> {
                 &mut Across::new(&self.model, &self.meter),
             );
             // It fails only once the run is cancelled.
-            let mut calm = centres::low(across, &Vec::from_iter(periods), &baselines, true)
-                .unwrap_or_default();
+            let mut calm = centres::low(
+                &self.checker,
+                across,
+                &Vec::from_iter(periods),
+                &baselines,
+                true,
+            )
+            .unwrap_or_default();
             reserves::sift(&self.checker, &mut calm);
             calm
         };

@@ -1,5 +1,6 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
+mod contest;
 mod probing;
 mod recentre;
 mod retries;
@@ -19,6 +20,7 @@ use crate::point::{Point, Scribe};
 use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
 use crate::{Error, Run};
+use contest::Contest;
 use probing::learn;
 use retries::{Tries, Usual};
 pub use threads::COLD_START;
@@ -84,6 +86,7 @@ struct Walker<'a> {
     across: Across<'a>,
     attempts: Attempts<'a>,
     layout: Layout,
+    contest: Contest,
     usual: Option<Usual>,
     centre: Centre,
     /// The first period in which other centres may be tried.
@@ -105,6 +108,7 @@ impl<'a> Walker<'a> {
             across: Across::new(&job.run.model, &job.run.meter),
             attempts,
             layout: Layout::new(job.levels.len(), job.tolerance),
+            contest: Contest::default(),
             usual: None,
             centre: Centre::Low,
             recentre_from: 0,

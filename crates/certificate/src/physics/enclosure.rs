@@ -134,7 +134,7 @@ impl Enclosure {
         let (follower, judge, watchlist) =
             (&mut self.follower, &mut self.judge, &self.tube.watchlist);
         follower.begin(scene, &self.tube)?;
-        if is_thorough {
+        if scene.has_doubt() {
             follower.refine_doubt(model, &self.tube)?;
         }
         dispatch!(simd => judge.begin(simd, (scene, watchlist), follower));
@@ -164,7 +164,10 @@ impl Enclosure {
             model, skeleton, ..
         }: Claim,
     ) -> Result<Vec<f64>, Unproven> {
-        let limit = match self.judge.quadratics(skeleton, &self.tube.watchlist) {
+        let limit = match self
+            .judge
+            .quadratics((skeleton, &self.witnesses), &self.tube.watchlist)
+        {
             Ok(quadratics) => return quadratics.odds(&skeleton.edges),
             Err(Judged::Current(place)) => {
                 Limit::Current(self.tube.watchlist.ratings[place].rating.branch)

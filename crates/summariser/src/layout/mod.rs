@@ -37,7 +37,7 @@ const FAR_MOVE: f64 = 0.5;
 pub struct Probe {
     pub level: usize,
     pub goal: Goal,
-    direction: Complex,
+    pub direction: Complex,
     /// The angle of its direction, from 0 to a full turn.
     heading: f64,
     pub point: Complex,

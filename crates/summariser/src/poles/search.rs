@@ -6,7 +6,7 @@ use tracer::{Goal, Margin, Status, Task, Witness};
 
 use super::purpose::Purpose;
 use crate::across::Across;
-use crate::{Error, Run, centres, pace};
+use crate::{Error, Run, centres, pace, reserves};
 
 /// The shares of its rates that a pole tries first. Later tries halve what is left open.
 const FIRST_PACES: [f32; 2] = [1.0, 0.8];
@@ -63,6 +63,10 @@ pub fn run_all(
             let margin = Margin {
                 voltage: margin.voltage.min(MOST_OF_REST * at_rest),
                 ..margin
+            };
+            let period = match search.purpose.curtails {
+                true => reserves::firmly(&run.checker, period),
+                false => period,
             };
             Task {
                 store_power: powers,

@@ -6,6 +6,8 @@ use grid::{Complex, Day, Limit, Period};
 
 /// Allows for the losses that a voltage's change moves in turn, which the estimate leaves out.
 const FEEDBACK: f32 = 1.15;
+/// About the share of a shortfall whose direction the proof loses in a mesh.
+const TURNED: f32 = 0.3;
 /// A typical least squared voltage.
 const LOW: f32 = 0.85;
 
@@ -128,7 +130,10 @@ fn pass(piece: &Piece, flows: &mut [Flow], of_ratings: &mut Vec<Flow>) {
     let in_mesh = |part: usize| piece.bounds(buses().map(|bus| flows[bus].parts()[part]));
     let passed = match std::array::from_fn(in_mesh) {
         [Some(most), Some(drawn), Some(error), Some(shortfall)] => {
-            let at = |it: usize| Flow::from_parts([most[it], drawn[it], error[it], shortfall[it]]);
+            let at = |it: usize| {
+                let error = error[it] + TURNED * shortfall[it];
+                Flow::from_parts([most[it], drawn[it], error, shortfall[it]])
+            };
             for (bus, place) in buses().zip(1..) {
                 flows[bus] = at(place);
             }

@@ -10,7 +10,7 @@ use crate::across::HOPELESS_SLACK;
 use crate::layout::{Layout, Probe};
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
-use crate::{Error, Run, outer};
+use crate::{Error, Run, outer, reserves};
 
 /// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
 const TOP_MARGIN: Margin = Margin {
@@ -46,6 +46,10 @@ impl Walker<'_> {
         let centre = sketch.centre.exchange / base;
         // Outputs that follow the voltage would trade power between busbars, which widens their tap steps.
         let is_steady = day.may_trade_across_steps() && sketch.centre.witness.ends.len() == 1;
+        let periods = [period, reserves::firmly(&self.job.run.checker, period)];
+        if periods[1] != period {
+            self.contest.hold(&mut self.across.tracer, periods, &powers);
+        }
         let hinted = self.layout.spread(outer::most_hints(day));
         for (batch, probes) in self.layout.batches() {
             meter.pulse()?;
@@ -57,7 +61,10 @@ impl Walker<'_> {
                 one_dispatch: is_steady || (!is_on_boundary(probe) && !is_weak),
                 rough: !is_on_boundary(probe),
                 hasty: true,
-                ..Task::new(period, probe.goal)
+                ..Task::new(
+                    periods[usize::from(self.contest.is_firm(probe))],
+                    probe.goal,
+                )
             });
             let tasks: Vec<Task> = tasks.collect();
             let roles = Vec::from_iter(probes.iter().map(|it| Role::Share(levels[it.level])));

@@ -95,7 +95,7 @@ fn a_peak_beyond_the_stores_power_or_energy_is_refused_by_period_and_limit() {
         "shed,4,battery,1,,,0.1,1,0.93,,",
     ] {
         let refusal = full(&feeder::day(&[RUSH_LOAD, battery])).unwrap_err();
-        let Error::Infeasible { periods, limit } = refusal else {
+        let Error::Infeasible { periods, limit, .. } = refusal else {
             panic!("{refusal}")
         };
         assert!(

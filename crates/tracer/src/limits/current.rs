@@ -23,8 +23,8 @@ pub struct Current {
 }
 
 #[inline(always)]
-pub fn with_reserve<S: Simd>(squared_loading: F32<S>, reserves: Option<&[F32s; 2]>) -> F32<S> {
-    let Some([_, reserve]) = reserves else {
+pub fn with_reserve<S: Simd>(squared_loading: F32<S>, reserves: Option<&[F32s; 3]>) -> F32<S> {
+    let Some([.., reserve]) = reserves else {
         return squared_loading;
     };
     let loading = squared_loading.sqrt() + reserve.load(squared_loading.simd);
@@ -37,7 +37,7 @@ impl Current {
     pub fn note<S: Simd>(
         &mut self,
         heaviest: Heaviest<S>,
-        reserves: Option<&[F32s; 2]>,
+        reserves: Option<&[F32s; 3]>,
         voltage: F32<S>,
     ) {
         self.line.store(heaviest.loading.site);

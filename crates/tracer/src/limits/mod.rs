@@ -51,7 +51,7 @@ pub struct Voltage {
 pub struct Limits {
     pub aim: Aim,
     /// As in the model's periods, for each lane's own.
-    reserves: Vec<[F32s; 2]>,
+    reserves: Vec<[F32s; 3]>,
     /// By section.
     pub voltages: Watched<Voltage>,
     /// By place.
@@ -92,7 +92,7 @@ impl Limits {
             self.reserves
                 .resize(reserves.len().max(self.reserves.len()), Default::default());
             for (lanes, reserve) in self.reserves.iter_mut().zip(reserves) {
-                [lanes[0].0[lane], lanes[1].0[lane]] = *reserve;
+                [lanes[0].0[lane], lanes[1].0[lane], lanes[2].0[lane]] = *reserve;
             }
         }
     }
@@ -117,9 +117,9 @@ impl Limits {
         mut low: Worst<S>,
         voltage: F32<S>,
     ) {
-        if let Some([reserve, _]) = self.reserves.get(section) {
-            high.value += reserve.load(voltage.simd);
-            low.value += reserve.load(voltage.simd);
+        if let Some([floor, ceiling, _]) = self.reserves.get(section) {
+            high.value += ceiling.load(voltage.simd);
+            low.value += floor.load(voltage.simd);
         }
         let (above, below) = (voltage + high.value, low.value - voltage);
         let near = above.max(below).simd_gt(-screen.voltage).to_bitmask();
@@ -148,7 +148,7 @@ impl Limits {
     #[inline(always)]
     pub fn currents_with_reserves(
         &mut self,
-    ) -> impl Iterator<Item = (usize, &mut Current, Option<&[F32s; 2]>)> {
+    ) -> impl Iterator<Item = (usize, &mut Current, Option<&[F32s; 3]>)> {
         let reserves = &self.reserves;
         (self.currents.iter_mut()).map(|(place, current)| (place, current, reserves.get(place)))
     }

@@ -64,14 +64,15 @@ pub struct Model {
     pub(crate) carried_share: f32,
 }
 
+#[derive(Clone)]
 pub(crate) struct Period {
     /// What each member's fixed loads and shunts draw.
     pub demand: Pairs,
     /// Each device's least and most P.
     pub p_range: Pairs,
-    /// For each current limit's place, the squared voltage and the loading to keep free there.
-    /// Empty if there is nothing to keep.
-    pub reserves: Vec<[f32; 2]>,
+    /// For each current limit's place, the squared voltage to keep free above the floors and below the
+    /// ceilings there, and the loading. Empty if there is nothing to keep.
+    pub reserves: Vec<[f32; 3]>,
 }
 
 impl Model {
@@ -159,6 +160,12 @@ impl Model {
         }
     }
 
+    /// Adds a copy of a period, which may get other ranges and reserves. Returns its number.
+    pub fn copy_period(&mut self, period: usize) -> usize {
+        self.periods.push(self.periods[period].clone());
+        self.periods.len() - 1
+    }
+
     /// Gives the devices these figures' ranges of power in a period. None may be wider than the day's.
     pub fn restrict(&mut self, period: usize, figures: &grid::Period) {
         let range = |device: &Device| {
@@ -173,15 +180,19 @@ impl Model {
     pub fn reserve(&mut self, period: usize, room: impl Fn(Limit) -> f64) {
         let of_line = |line: &Line| room(Limit::Current(line.branch)) as f32;
         let of_section = |section: &Section| {
-            let voltage = |member: usize| {
-                let at_ceiling = 2.0 * (-self.members[member].below_ceiling / section.ratio).sqrt();
-                at_ceiling * room(Limit::HighVoltage(self.buses[member])) as f32
+            let voltage = |limit: fn(usize) -> Limit, square: fn(&Member) -> f32| {
+                let own = |member: usize| {
+                    let slope = 2.0 * (square(&self.members[member]) / section.ratio).sqrt();
+                    slope * room(limit(self.buses[member])) as f32
+                };
+                section.members.clone().map(own).fold(0.0, f32::max)
             };
             let lines = self.members[section.members.clone()]
                 .iter()
                 .filter_map(|member| member.loaded);
             [
-                section.members.clone().map(voltage).fold(0.0, f32::max),
+                voltage(Limit::LowVoltage, |it| it.floor),
+                voltage(Limit::HighVoltage, |it| -it.below_ceiling),
                 lines
                     .map(|line| of_line(&self.lines[line as usize]))
                     .fold(0.0, f32::max),
@@ -191,7 +202,7 @@ impl Model {
             .meshes
             .iter()
             .flat_map(|mesh| &mesh.links)
-            .map(|link| [0.0, link.lines.iter().map(of_line).fold(0.0, f32::max)]);
+            .map(|link| [0.0, 0.0, link.lines.iter().map(of_line).fold(0.0, f32::max)]);
         self.periods[period].reserves = self.sections.iter().map(of_section).chain(links).collect();
     }
 

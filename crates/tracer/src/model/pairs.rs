@@ -7,7 +7,7 @@ use crate::LANES;
 use crate::algebra::splat;
 
 /// The last tile is filled up with zeros.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Pairs(Vec<[f32; 2]>);
 
 impl Pairs {

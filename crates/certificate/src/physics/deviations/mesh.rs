@@ -5,7 +5,7 @@ use std::ops::Range;
 use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::below::Below;
-use super::sources::{DOUBT, Sources};
+use super::sources::{DOUBT, FIRM, NOISE, Sources};
 use super::strand::Carried;
 use super::sum::{Discs, Span, Sum};
 use crate::physics::lanes::{UNIT, fit, fused, size, warm};
@@ -193,10 +193,35 @@ impl Response {
         self.radii[pass.sweep.zero] = F32s::ZERO;
         match &outline.junctions {
             Some(junctions) if !pass.watched.is_empty() => junctions.bound(simd, &mut self.radii),
+            None if pass.sources.group.is_none() && !pass.watched.is_empty() => {
+                self.bound_steady(simd, pass)
+            }
             _ => pass.sweep.bound(simd, &mut self.radii),
         }
         for (radius, bound) in self.radii[1..count].iter_mut().zip(&self.bounds[1..]) {
             radius.store(radius.load(simd).min(bound.load(simd)));
+        }
+    }
+
+    /// The last round of M for what every blend has alike. In a street grid the plain M makes a
+    /// current several times too large, so only rounding, which follows the steps, is left with it.
+    #[inline(always)]
+    fn bound_steady<S: Simd>(&mut self, simd: S, pass: &Pass) {
+        let (model, outline) = (pass.sources.model, &pass.mesh.outline);
+        let sharp = match outline.junctions {
+            Some(_) => outline.bound_terminals(simd, &self.radii[1..]),
+            None => Vec::new(),
+        };
+        pass.sweep.bound(simd, &mut self.radii);
+        for (radius, sharp) in self.radii[pass.sweep.first_terminal..]
+            .iter_mut()
+            .zip(sharp)
+        {
+            let (plain, noise) = (radius.load(simd), radius.0[NOISE]);
+            // Each current's disc holds 0, so the plain M also bounds what rounds its centre.
+            let rounded = plain * (2.0 * model.rounding);
+            radius.store(fused(sharp.load(simd), model.round_up(), rounded).min(plain));
+            radius.0[NOISE] = noise;
         }
     }
 
@@ -254,25 +279,27 @@ impl Response {
         }
     }
 
-    /// What reaches the root. Only forecast error between two states keeps its box.
+    /// What reaches the root. Only forecast error keeps its box.
     #[inline(always)]
     pub fn passed<S: Simd>(&self, simd: S, pass: &Pass, below: &Below) -> Sum {
         let mut passed = Sum::round(self.at(pass.sweep.interface));
-        if pass.sources.kind == 1 && pass.sources.group.is_none() {
+        if pass.sources.group.is_none() {
             for (own, boxed) in passed
                 .half_widths
                 .iter_mut()
                 .zip(self.boxed(simd, pass, below))
             {
-                own.0[DOUBT] = own.0[DOUBT].min(F32s::from(boxed).0[DOUBT]);
+                for lane in [DOUBT, FIRM] {
+                    own.0[lane] = own.0[lane].min(F32s::from(boxed).0[lane]);
+                }
             }
         }
         passed
     }
 
     /// A box that holds it too, if every bus is kept. Each flow arrives nearly as it is, so the
-    /// boxes add up, and only how it is turned on the way needs a disc. The drift needs this, or a
-    /// shortfall in P would count as one in Q.
+    /// boxes add up, and only how it is turned on the way needs a disc. Otherwise a shortfall
+    /// in P would count as one in Q, which moves the voltage behind a transformer far more.
     #[inline(always)]
     fn boxed<S: Simd>(&self, simd: S, pass: &Pass, below: &Below) -> [F32<S>; 2] {
         let (mesh, mut turned) = (pass.mesh, self.fed_back.load(simd));

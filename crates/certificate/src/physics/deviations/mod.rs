@@ -23,7 +23,7 @@ use super::terms::Terms;
 use super::tube::{Scene, Tube, Widths, most_rise};
 pub use feedback::Single;
 use feedback::Unit;
-use sources::{DOUBT, Group, NOISE, Sources, only};
+use sources::{DOUBT, FIRM, Group, NOISE, Sources, only};
 pub use sum::Discs;
 use sum::Span;
 pub use sweep::Deviations;
@@ -40,6 +40,8 @@ pub struct Follower {
     /// What rounding and the misfits do to every blend, and what forecast error does.
     pub noise: Single,
     pub doubt: Single,
+    /// What is left of that while the plants keep within their firm power.
+    pub firm_doubt: Single,
     /// The most that forecast error lowers and raises the real part of the interface's flow, and
     /// then its imaginary part.
     pub drift: [[f32; 2]; 2],
@@ -103,6 +105,7 @@ impl Follower {
         dispatch!(simd => self.unit.close(simd, &mut self.found, &misfits));
         self.noise.take(&self.found, NOISE);
         self.doubt.take(&self.found, DOUBT);
+        self.firm_doubt.take(&self.found, FIRM);
         // A root's fall is against the voltage that the states took as given.
         let both =
             |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.any_misfits()[0];
@@ -128,6 +131,7 @@ impl Follower {
         };
         self.sweeper.run(&sources, &mut self.found);
         self.doubt.take(&self.found, DOUBT);
+        self.firm_doubt.take(&self.found, FIRM);
         self.is_finite().then_some(())
     }
 

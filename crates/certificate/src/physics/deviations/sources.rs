@@ -6,11 +6,13 @@ use super::sum::{Discs, Interval, Span, Sum, interval};
 use crate::physics::lanes::{fused, prefetch_one, size};
 use crate::physics::model::Model;
 use crate::physics::terms::{Sums, Terms, unpack};
-use crate::physics::tube::{Doubt, Gain, Tube};
+use crate::physics::tube::{Doubts, Gain, Tube};
 
 /// The lanes that follow rounding, and forecast error, if the sweep has them.
 pub const NOISE: usize = 1;
 pub const DOUBT: usize = 2;
+/// This one follows what is left of forecast error while the plants keep within their firm power.
+pub const FIRM: usize = 3;
 
 /// A sweep asks for the terms this many laterals before it needs them.
 const AHEAD: usize = 16;
@@ -56,7 +58,7 @@ pub struct Sources<'a> {
     pub tube: &'a Tube,
     /// Which gains apply: 0 from a blend to a state of the tube, and 1 between two such states.
     pub kind: usize,
-    /// With no group, the sweep has the lanes [`NOISE`] and [`DOUBT`].
+    /// With no group, the sweep has the lanes [`NOISE`], [`DOUBT`] and [`FIRM`].
     pub group: Option<Group<'a>>,
     /// For each node, how far its squared voltages deviate where they move l. With none, they don't.
     pub given: Option<&'a [Span]>,
@@ -129,7 +131,7 @@ impl Sources<'_> {
             None => Some(steady_flow(
                 simd,
                 self.tube.steady[index].noise[0],
-                self.tube.steady[index].doubt,
+                self.tube.steady[index].doubts,
             )),
         }
     }
@@ -155,11 +157,10 @@ impl Sources<'_> {
             ));
         }
         if self.group.is_none() {
-            sum.add(simd, &steady_flow(simd, gain.noise[0], gain.doubt));
-            for (step, doubt) in steps.iter_mut().zip(gain.doubt_steps) {
-                step.accumulate(
-                    only(NOISE).load(simd) * gain.noise[1] + only(DOUBT).load(simd) * doubt,
-                );
+            sum.add(simd, &steady_flow(simd, gain.noise[0], gain.doubts));
+            for (way, step) in steps.iter_mut().enumerate() {
+                let doubted = doubted(simd, gain.doubt_steps.map(|it| it[way]));
+                step.accumulate(only(NOISE).load(simd) * gain.noise[1] + doubted);
             }
         }
         (sum, steps)
@@ -204,19 +205,19 @@ impl Sources<'_> {
         lost
     }
 
-    /// How far a flow inside a lateral deviates. `most_loss` and `doubt` are its row's own.
+    /// How far a flow inside a lateral deviates. `most_loss` and `doubts` are its row's own.
     #[inline(always)]
     pub fn in_lateral<S: Simd>(
         &self,
         simd: S,
         lateral: usize,
         most_loss: f32,
-        doubt: Doubt,
+        doubts: Doubts,
     ) -> Discs {
         let (gain, [own, given]) = (&self.tube.laterals[lateral], self.lost(simd, lateral).sizes);
         let mut found = match self.group {
             Some(_) => Discs::default(),
-            None => steady_flow(simd, gain.noise[0], doubt).disc,
+            None => steady_flow(simd, gain.noise[0], doubts).disc,
         };
         found
             .radius
@@ -237,10 +238,16 @@ impl Sources<'_> {
     }
 }
 
+/// One value for each of the [`Doubts`], in its lane.
 #[inline(always)]
-fn steady_flow<S: Simd>(simd: S, noise: f32, doubt: Doubt) -> Sum {
-    let radius = only(NOISE).load(simd) * noise + only(DOUBT).load(simd) * doubt.radius;
-    let half = only(DOUBT).load(simd) * (0.5 * doubt.shortfall);
+fn doubted<S: Simd>(simd: S, [firm, whole]: [f32; 2]) -> F32<S> {
+    only(FIRM).load(simd) * firm + only(DOUBT).load(simd) * whole
+}
+
+#[inline(always)]
+fn steady_flow<S: Simd>(simd: S, noise: f32, doubts: Doubts) -> Sum {
+    let radius = only(NOISE).load(simd) * noise + doubted(simd, doubts.map(|it| it.radius));
+    let half = doubted(simd, doubts.map(|it| 0.5 * it.shortfall));
     Sum::new(
         C32::new(-half, F32::splat(simd, 0.0)),
         radius + half,

@@ -9,12 +9,15 @@
 //! The first term is the blend of the witnesses' own, less the variance of their F/w. Where the
 //! witnesses are far from the limit, or reach it only at a high voltage, a row's own gains on S and f
 //! are smaller, and stand in.
+//!
+//! Forecast error moves F by a blend of one point in each witness's own disc. So it counts as a move of
+//! each witness's F, which changes both the first term and the variance.
 
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
 use crate::physics::lanes::{Ends, FORMULA_ROUNDING, LANES, add_product, dot, fused, size};
-use crate::physics::states::{State, ratios};
+use crate::physics::states::{State, Witnesses, ratios};
 use crate::physics::tube::{TREE_RISE, Watched};
 
 /// What deviations add to a watched rating's excess.
@@ -23,36 +26,36 @@ pub struct Meter {
     per_flow: f32,
     per_swing: f32,
     per_fall: f32,
-    /// A disc that holds what forecast error adds to the scaled F, and the most that this adds to
-    /// any witness's excess.
-    doubt: (Complex32, f32),
-    most_doubt: f32,
+    /// Discs that hold what forecast error adds to the scaled F, at an exposure of 0 and of 1.
+    doubts: [Disc; 2],
 }
 
+type Disc = (Complex32, f32);
+
 impl Meter {
-    /// `states` has each batch's, and `doubt` holds what forecast error adds to its F.
+    /// `states` has each batch's, and `doubts` hold what forecast error adds to its F.
     #[inline(always)]
     pub fn new<S: Simd>(
         simd: S,
         watched: &Watched,
         states: &[State],
-        doubt: (Complex32, f32),
+        doubts: [Disc; 2],
         round_up: f32,
     ) -> Self {
         let (rating, bounds) = (&watched.rating, watched.bounds);
-        let doubt = (doubt.0 * rating.scale.value, doubt.1 * rating.scale.size);
-        let [mut ratio, mut most_doubt] = [F32::splat(simd, 0.0); 2];
+        let doubts = doubts.map(|it| (it.0 * rating.scale.value, it.1 * rating.scale.size));
+        let mut ratio = F32::splat(simd, 0.0);
         for state in states {
-            for (own, square) in scaled(simd, watched, state) {
+            for (own, _) in scaled(simd, watched, state) {
                 ratio = ratio.max(dot(own, own));
-                most_doubt = most_doubt.max(doubted(simd, (own, square), doubt));
             }
         }
+        let [firm, whole] = doubts.map(|(centre, radius)| centre.l1_norm() + radius);
         let bounds = bounds.with_flow(ratio.reduce_max().sqrt(), 0.0);
         let (idle, least) = (rating.idle.l1_norm(), bounds.squares[0]);
         let (stray, doubted) = (
             rating.scale.size * watched.stray + idle * TREE_RISE.max(least),
-            doubt.0.l1_norm() + doubt.1,
+            firm.max(whole),
         );
         let own = [
             bounds.most_ratio(doubted) + bounds.most_ratio(stray),
@@ -65,8 +68,7 @@ impl Meter {
             per_flow: per_current * rating.scale.size,
             per_swing: per_current * idle,
             per_fall,
-            doubt,
-            most_doubt: most_doubt.reduce_max(),
+            doubts,
         }
     }
 
@@ -83,18 +85,73 @@ impl Meter {
 
     /// How far a batch is beyond the rating at each end of the band, under forecast error.
     #[inline(always)]
-    pub fn excesses<S: Simd>(&self, simd: S, watched: &Watched, state: &State) -> Ends<F32<S>> {
+    pub fn excesses<S: Simd>(
+        &self,
+        watched: &Watched,
+        state: &State,
+        exposures: F32<S>,
+    ) -> Ends<F32<S>> {
+        let (simd, [firm, whole]) = (exposures.simd, self.doubts);
+        let centre = C32::new(
+            exposed(exposures, [firm.0.re, whole.0.re]),
+            exposed(exposures, [firm.0.im, whole.0.im]),
+        );
+        let radius = exposed(exposures, [firm.1, whole.1]);
         let ([least, most], mut found) = (watched.bounds.squares, [F32::splat(simd, 0.0); 2]);
         for (found, (ratio, square)) in found.iter_mut().zip(scaled(simd, watched, state)) {
+            let mut own = dot(ratio, ratio) * square;
+            if whole.1 != 0.0 {
+                let moved = size(ratio * square + centre) + radius;
+                own = moved * moved * (1.0 + FORMULA_ROUNDING) / square;
+            }
             // Rounding moves each witness's own value, and the variance, by a share of it.
-            let own = dot(ratio, ratio) * square * (1.0 + FORMULA_ROUNDING * most / least);
-            // A blend's is a mean in which each witness weighs its share times its w.
-            let spared =
-                (doubted(simd, (ratio, square), self.doubt) - self.most_doubt) * (square / most);
-            *found = own - watched.rating.bound + (spared + self.most_doubt);
+            *found = own * (1.0 + FORMULA_ROUNDING * most / least) - watched.rating.bound;
         }
         found
     }
+
+    /// The least by which an edge's variance lowers its excess. `states` has each batch's.
+    pub fn variance(
+        &self,
+        watched: &Watched,
+        (states, witnesses): (&[State], &Witnesses),
+        ends: [usize; 2],
+    ) -> f32 {
+        let at = |state: &State, lane: usize| state.each_ref().map(|part: &F32s| part.0[lane]);
+        let [one, other] = ends.map(|witness| at(&states[witness / LANES], witness % LANES));
+        let change = |end: usize| {
+            let [re, im] = [2 * end, 2 * end + 1].map(|part| one[part] - other[part]);
+            Complex32::new(re, im)
+        };
+        let least = one[4].min(one[5]).min(other[4].min(other[5]));
+        let ([firm, whole], scale) = (self.doubts, watched.rating.scale.value);
+        if whole.1 == 0.0 {
+            let apart = change(0).norm_sqr().min(change(1).norm_sqr());
+            return 0.999 * scale.norm_sqr() * least * apart;
+        }
+        let [a, b] = ends.map(|witness| {
+            let share = witnesses.batches[witness / LANES].exposures.0[witness % LANES];
+            let rest = 1.0 - share;
+            (
+                firm.0 * rest + whole.0 * share,
+                firm.1 * rest + whole.1 * share,
+            )
+        });
+        let apart = |end: usize| {
+            let (v, w) = (one[4 + end], other[4 + end]);
+            let centres = change(end) * scale + (a.0 / v - b.0 / w);
+            // Each disc holds 0, so its radius bounds its centre.
+            let rounded = FORMULA_ROUNDING * (a.1 / v + b.1 / w);
+            (centres.norm_sqr().sqrt() - (a.1 / v - b.1 / w).abs() - rounded).max(0.0)
+        };
+        0.999 * least * apart(0).min(apart(1)).powi(2)
+    }
+}
+
+/// What lies each exposure's share of the way from one value to another.
+#[inline(always)]
+pub fn exposed<S: Simd>(exposures: F32<S>, [firm, whole]: [f32; 2]) -> F32<S> {
+    fused(exposures, whole, (-exposures + 1.0) * firm)
 }
 
 /// The scaled F over w, and w, at each end of the band.
@@ -111,30 +168,4 @@ fn scaled<S: Simd>(simd: S, watched: &Watched, state: &State) -> Ends<(C32<S>, F
             state[5].load(simd),
         ),
     ]
-}
-
-/// The most that an error in a disc adds to |F|²/w. It is the same error for all witnesses, so it
-/// keeps its direction.
-#[inline(always)]
-fn doubted<S: Simd>(
-    simd: S,
-    (ratio, square): (C32<S>, F32<S>),
-    (centre, radius): (Complex32, f32),
-) -> F32<S> {
-    if radius == 0.0 {
-        return F32::splat(simd, 0.0);
-    }
-    let flow = ratio * square;
-    let moved = size(flow + C32::splat(simd, centre)) + radius;
-    (moved * moved * (1.0 + FORMULA_ROUNDING) - dot(flow, flow)) / square
-}
-
-/// The least by which an edge's variance lowers a rating's excess. `states` has each batch's.
-pub fn variance(watched: &Watched, states: &[State], ends: [usize; 2]) -> f32 {
-    let at = |state: &State, lane: usize| state.each_ref().map(|part: &F32s| part.0[lane]);
-    let [one, other] = ends.map(|witness| at(&states[witness / LANES], witness % LANES));
-    let apart =
-        |part: usize| (one[part] - other[part]).powi(2) + (one[part + 1] - other[part + 1]).powi(2);
-    let least = one[4].min(one[5]).min(other[4].min(other[5]));
-    0.999 * watched.rating.scale.value.norm_sqr() * least * apart(0).min(apart(2))
 }

@@ -19,8 +19,9 @@ use grid::lanes::{F32, F32s, Simd, prelude::*};
 use super::deviations::Follower;
 use super::lanes::{Ends, LANES, at, fit, grow};
 use super::skeleton::{CENTRE, Rank, Skeleton};
+use super::states::Witnesses;
 use super::tube::{Scene, Watchlist};
-use currents::Meter;
+use currents::{Meter, exposed};
 use edges::Group;
 pub use pull::Quadratics;
 
@@ -61,19 +62,10 @@ impl Judge {
         (self.nodes, self.batches) = (scene.model.nodes(), scene.witnesses.batches());
         self.meters.clear();
         let states = watchlist.states.chunks_exact(self.batches);
-        for ((watched, states), &doubt) in watchlist
-            .ratings
-            .iter()
-            .zip(states)
-            .zip(&follower.doubt.flows)
-        {
-            self.meters.push(Meter::new(
-                simd,
-                watched,
-                states,
-                doubt,
-                scene.model.round_up(),
-            ));
+        for (place, (watched, states)) in watchlist.ratings.iter().zip(states).enumerate() {
+            let doubts = [&follower.firm_doubt, &follower.doubt].map(|it| it.flows[place]);
+            let round_up = scene.model.round_up();
+            (self.meters).push(Meter::new(simd, watched, states, doubts, round_up));
         }
         // A little room to spare saves growing these over and over.
         let room = self.limits().next_multiple_of(64) * self.batches;
@@ -110,24 +102,30 @@ impl Judge {
         let Follower {
             noise,
             doubt,
+            firm_doubt,
             found,
             ..
         } = follower;
-        let steady =
-            |node: usize, way: usize| noise.voltages[node][way] + doubt.voltages[node][way];
+        let exposures = scene.witnesses.batches[batch].exposures.load(simd);
+        let steady = |node: usize, way: usize| {
+            [firm_doubt, doubt].map(|it| noise.voltages[node][way] + it.voltages[node][way])
+        };
         let mut excesses = self.excesses[batch..].iter_mut().step_by(self.batches);
         for (node, spans) in found.voltages.iter().enumerate() {
             let own = scene.witnesses.batches[batch].excesses(simd, scene.model, node);
             for (side, excess) in (0..2).zip(&mut excesses) {
-                excess.store(peak(own[side], spans[side].load(simd)) + steady(node, side));
+                excess.store(
+                    peak(own[side], spans[side].load(simd))
+                        + exposed(exposures, steady(node, side)),
+                );
             }
         }
         for ((place, watched), excess) in watchlist.ratings.iter().enumerate().zip(excesses) {
             let (meter, spans) = (self.meters[place], &found.voltages[watched.node]);
             let own = meter.excesses(
-                simd,
                 watched,
                 &watchlist.states[place * self.batches + batch],
+                exposures,
             );
             let added = meter.added(
                 found.flows[place].most(simd),
@@ -138,8 +136,8 @@ impl Judge {
                 true => scene.witnesses.misfits,
                 false => scene.witnesses.lateral_misfits,
             };
-            let fall = F32::splat(simd, steady(watched.node, 0) + misfits[0]);
-            let rise = F32::splat(simd, steady(watched.node, 1) + misfits[1]);
+            let fall = exposed(exposures, steady(watched.node, 0)) + misfits[0];
+            let rise = exposed(exposures, steady(watched.node, 1)) + misfits[1];
             let flow = F32::splat(simd, noise.flows[place].0.l1_norm() + noise.flows[place].1);
             excess.store(peak(own, added) + meter.added(flow, [fall, rise]));
         }
@@ -220,7 +218,7 @@ impl Judge {
     /// furthest beyond, if it lacks room at any.
     pub fn quadratics(
         &mut self,
-        skeleton: &Skeleton,
+        (skeleton, witnesses): (&Skeleton, &Witnesses),
         watchlist: &Watchlist,
     ) -> Result<&Quadratics, Judged> {
         let central = (0..self.limits())
@@ -237,7 +235,8 @@ impl Judge {
             let variance = |edge: usize| match judged {
                 Judged::Current(place) => {
                     let states = &watchlist.states[place * self.batches..];
-                    currents::variance(&watchlist.ratings[place], states, skeleton.edges[edge].ends)
+                    let (watched, ends) = (&watchlist.ratings[place], skeleton.edges[edge].ends);
+                    self.meters[place].variance(watched, (states, witnesses), ends)
                 }
                 Judged::Voltage { .. } => 0.0,
             };

@@ -4,18 +4,17 @@
 //! are left, it forgets that neighbours pull a voltage difference opposite ways, and about doubles each
 //! current. So there the magnitudes of the response itself are kept, as a dense matrix.
 
-use grid::lanes::{F32, F32s, Simd, prelude::*};
-use num_complex::Complex32;
+use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::circuit::{Pivot, Terminal};
 use super::steps::Steps;
 use super::writer::Writer;
-use crate::physics::lanes::fused;
+use crate::physics::lanes::{LANES, fused};
 
 /// No bound is less than this share of M's, so one that is this much larger covers a sweep's rounding.
 pub const LEAST_SHARE: f32 = 1.0 / 16.0;
-/// A larger matrix would take longer than the rest of the proof.
-const MOST_ENTRIES: usize = 1 << 21;
+/// Enough for about 5,000 junctions, in 256 MB.
+const MOST_ENTRIES: usize = 1 << 26;
 /// This many of its rows are summed at once.
 const STRIP: usize = 6;
 
@@ -70,18 +69,24 @@ impl Junctions {
             Steps::new(&rest[..=last], written.slots()),
         );
         let mut entries = vec![[0.0; STRIP]; slots.len() * count];
-        for junction in 1..=count {
-            let unit = || (0..=junction).map(|bus| f32::from(bus == junction));
-            let (exact, loose) = (
-                among.solve_one(unit().map(Complex32::from)),
-                among.bound_one(unit()),
-            );
+        for first in (0..count).step_by(LANES) {
+            let (mut exact, mut loose) =
+                (vec![C32s::ZERO; among.slots], vec![F32s::ZERO; among.slots]);
+            let junctions = || (first..count).take(LANES).enumerate();
+            for (lane, junction) in junctions() {
+                (exact[1 + junction].re.0[lane], loose[1 + junction].0[lane]) = (1.0, 1.0);
+            }
+            dispatch!(simd => among.solve(simd, &mut exact));
+            dispatch!(simd => among.bound(simd, &mut loose));
             for (strip, slots) in slots.iter().enumerate() {
-                entries[strip * count + junction - 1] = slots.map(|slot| {
-                    let size = exact[slot].norm_sqr().sqrt() + 2.0 * rounding * loose[slot];
-                    // Its sum rounds once for each junction.
-                    size.max(LEAST_SHARE * loose[slot]) * 1.001
-                });
+                for (lane, junction) in junctions() {
+                    entries[strip * count + junction] = slots.map(|slot| {
+                        let (exact, loose) = (exact[slot].lane(lane), loose[slot].0[lane]);
+                        let size = exact.norm_sqr().sqrt() + 2.0 * rounding * loose;
+                        // Its sum rounds once for each junction.
+                        size.max(LEAST_SHARE * loose) * 1.001
+                    });
+                }
             }
         }
         let [before, after] = [before, &after].map(|steps| Steps::new(steps, written.slots()));

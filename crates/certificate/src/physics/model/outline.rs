@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use grid::lanes::{F32s, dispatch};
+use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::circuit::{Pivot, Terminal};
 use super::cuts::MOST_MEMBERS;
@@ -94,48 +94,50 @@ impl Outline {
     }
 
     /// Bounds each terminal's current, given a bound on that of each of the mesh's buses but the root.
-    pub fn bound_terminals(&self, currents: impl Fn(usize) -> f32) -> Vec<f32> {
+    #[inline(always)]
+    pub fn bound_terminals<S: Simd>(&self, simd: S, currents: &[F32s]) -> Vec<F32s> {
         let mut slots = vec![F32s::ZERO; self.sweep.slots];
-        (0..self.kept).for_each(|bus| slots[1 + bus].0[0] = currents(bus));
-        let sums = |strand: &Strand| {
-            let mut sums = [0.0; 3];
-            for Member {
-                bus,
-                shares: [a, b],
-                ..
-            } in &strand.members
-            {
-                sums = [(0, a.size), (1, b.size), (2, 1.0)]
-                    .map(|(it, share)| sums[it] + share * currents(*bus));
+        slots[1..=self.kept].copy_from_slice(&currents[..self.kept]);
+        let mut sums = Vec::with_capacity(self.strands.len());
+        for strand in &self.strands {
+            let [mut a, mut b, mut total] = [F32::splat(simd, 0.0); 3];
+            for Member { bus, shares, .. } in &strand.members {
+                let current = currents[*bus].load(simd);
+                a += current * shares[0].size;
+                b += current * shares[1].size;
+                total += current;
             }
-            (0..2).for_each(|end| slots[strand.ends[end]].0[0] += sums[end]);
-            sums
-        };
-        let sums = Vec::from_iter(self.strands.iter().map(sums));
-        dispatch!(simd => match &self.junctions {
+            slots[strand.ends[0]].accumulate(a);
+            slots[strand.ends[1]].accumulate(b);
+            sums.push([a, b, total]);
+        }
+        match &self.junctions {
             Some(junctions) => junctions.bound(simd, &mut slots),
             None => self.sweep.bound(simd, &mut slots),
-        });
-        let read = |reading: &Reading| match *reading {
-            Reading::Slot(slot) => slots[slot].0[0],
-            Reading::Strand(
-                index,
-                Gauge {
-                    weights,
-                    per_current,
-                    per_rise,
-                },
-            ) => {
-                let (strand, [a, b, total]) = (&self.strands[index], sums[index]);
-                let [across, rise] = [strand.across, strand.ends[1]].map(|slot| slots[slot].0[0]);
-                across * weights[0].size
-                    + a * weights[1].size
-                    + b * weights[2].size
-                    + total * per_current
-                    + rise * per_rise
-            }
-        };
-        self.readings.iter().map(read).collect()
+        }
+        let mut found = Vec::with_capacity(self.readings.len());
+        for reading in &self.readings {
+            found.push(match reading {
+                &Reading::Slot(slot) => slots[slot],
+                Reading::Strand(index, gauge) => {
+                    let (strand, [a, b, total]) = (&self.strands[*index], sums[*index]);
+                    let sum = slots[strand.across].load(simd) * gauge.weights[0].size
+                        + a * gauge.weights[1].size
+                        + b * gauge.weights[2].size
+                        + total * gauge.per_current
+                        + slots[strand.ends[1]].load(simd) * gauge.per_rise;
+                    sum.into()
+                }
+            });
+        }
+        found
+    }
+
+    /// The same for one case.
+    pub fn bound_terminals_once(&self, currents: impl Iterator<Item = f32>) -> Vec<f32> {
+        let currents = Vec::from_iter(currents.map(F32s::splat));
+        let found = dispatch!(simd => self.bound_terminals(simd, &currents));
+        found.iter().map(|it| it.0[0]).collect()
     }
 
     pub fn rounding(&self) -> f32 {

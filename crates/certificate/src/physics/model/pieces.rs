@@ -15,15 +15,19 @@ pub struct Piece<'a> {
 impl Piece<'_> {
     /// For a mesh, takes bounds on its buses' currents. Gives those on what reaches its root, then on
     /// each row's F, and then on each rating's.
-    pub fn bounds(&self, currents: impl Iterator<Item = f32>) -> Option<Vec<f32>> {
-        let (mesh, slots) = self.mesh.map(|mesh| (mesh, mesh.bound(currents)))?;
-        let (rows, ratings) = (&slots[1..], &slots[mesh.whole.sweep.first_terminal..]);
-        let parts = [
-            &[slots[mesh.whole.sweep.interface]],
-            &rows[..self.rows.len()],
-            &ratings[..self.ratings.len()],
-        ];
-        Some(parts.concat())
+    pub fn bounds(&self, currents: impl Iterator<Item = f32> + Clone) -> Option<Vec<f32>> {
+        let mesh = self.mesh?;
+        let slots = mesh.bound(currents.clone());
+        let mut found = vec![slots[mesh.whole.sweep.interface]];
+        found.extend(&slots[1..=self.rows.len()]);
+        found.extend(&slots[mesh.whole.sweep.first_terminal..][..self.ratings.len()]);
+        if mesh.outline.junctions.is_some() {
+            let sharp = mesh.outline.bound_terminals_once(currents);
+            for (plain, sharp) in found[1 + self.rows.len()..].iter_mut().zip(sharp) {
+                *plain = plain.min(sharp);
+            }
+        }
+        Some(found)
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod bundle;
 mod estimate;
+mod exposure;
 mod feeds;
 mod injections;
 mod laterals;
@@ -15,11 +16,13 @@ mod trunk;
 
 use grid::Period;
 use grid::lanes::{F32s, dispatch};
+use num_complex::Complex32;
 
 use super::lanes::{LANES, fit, grow, refill};
 use super::model::{Mesh, Model};
 pub use bundle::{Means, Spans, span};
 use estimate::Loads;
+use exposure::Plants;
 pub use feeds::LateralRange;
 use injections::Injections;
 pub use injections::Outputs;
@@ -40,6 +43,8 @@ const AT_REST: f32 = 1e-6;
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
     pub trunk: Trunk,
+    /// Each witness's greater exposure, of the band's two ends.
+    pub exposures: F32s,
     /// For each feed, the squared voltage that its laterals took as given.
     fed: Vec<Squares>,
     /// For each lateral, at that voltage.
@@ -80,8 +85,18 @@ impl Witnesses {
         refill(&mut self.scratch.sums, model.slots);
         self.injections.begin(model, period, batches);
         self.loads.find(model, &self.injections);
+        let plants = Plants::new(model.day, period);
         for batch in 0..batches {
-            dispatch!(simd => self.injections.take(simd, model, batch, (count, &mut *outputs)));
+            let mut exposures = F32s::ZERO;
+            let mut noted = |place: usize, end: usize, own: &mut [Complex32]| {
+                outputs(place, end, own);
+                let most = &mut exposures.0[place % LANES];
+                *most = most.max(plants.exposure(own));
+            };
+            dispatch!(simd => self.injections.take(simd, model, batch, (count, &mut noted)));
+            // Spare lanes repeat a witness.
+            let taken = LANES.min(count - batch * LANES);
+            self.batches[batch].exposures = F32s(std::array::from_fn(|it| exposures.0[it % taken]));
             self.clear_feeds(model, batch);
             dispatch!(simd => self.loads.estimate(simd, model, &band, self.injections.sites(batch)));
             self.add_devices(model, batch);

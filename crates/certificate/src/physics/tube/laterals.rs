@@ -3,7 +3,7 @@
 use grid::lanes::dispatch;
 
 use super::gain::{Bounds, TREE_RISE};
-use super::steady::{Doubt, Scene};
+use super::steady::{Doubt, Doubts, Scene, WHOLE};
 use super::watch::{Place, Watched, Watchlist};
 use crate::physics::lanes::{UNIT, refill};
 use crate::physics::model::{Lateral, places};
@@ -21,8 +21,8 @@ pub struct LateralGain {
     pub noise: [f32; 2],
     /// What forecast error adds to the flow that it passes on, and the most that a squared voltage
     /// in it then falls, and rises.
-    pub doubt: Doubt,
-    pub doubt_steps: [f32; 2],
+    pub doubts: Doubts,
+    pub doubt_steps: [[f32; 2]; 2],
     /// The most that the flow that it passes on strays from a blend's.
     pub stray: f32,
 }
@@ -33,8 +33,8 @@ pub struct Below {
     stray: f32,
     /// The greatest sum of |z γ| on the way up.
     feedback: f32,
-    doubt: Doubt,
-    doubt_steps: [f32; 2],
+    doubts: Doubts,
+    doubt_steps: [[f32; 2]; 2],
 }
 
 /// Finds the gains of the lateral that the witnesses have just solved, and watches its ratings.
@@ -59,10 +59,12 @@ pub fn fit(
         let (current, mut own) = (range.losses[place].sqrt(), below[1 + place]);
         let bounds = idle.with_flow(current * per_current, current);
         let noise = scene.row_noise(row, bounds);
-        let doubt = scene.doubt(row.bus as usize);
-        own.doubt.shortfall += doubt.shortfall;
-        own.doubt.radius += doubt.radius;
-        let stray = own.stray + noise + doubt.most();
+        let doubts = scene.doubts(row.bus as usize);
+        for (sum, doubt) in own.doubts.iter_mut().zip(doubts) {
+            sum.shortfall += doubt.shortfall;
+            sum.radius += doubt.radius;
+        }
+        let stray = own.stray + noise + doubts[WHOLE].most();
         let (ratio, loss) = (bounds.most_ratio(stray), bounds.most_current(stray).powi(2));
 
         if bounds.could_bind(row.screen, stray) {
@@ -71,7 +73,7 @@ pub fn fit(
                     rating,
                     place: Place::Lateral {
                         most_loss: own.stray * dispatch!(simd => per_loss(simd, range)),
-                        doubt: own.doubt,
+                        doubts: own.doubts,
                     },
                     node: model.rows.len() + index,
                     bounds,
@@ -97,13 +99,15 @@ pub fn fit(
         above.stray += stray + row.z.size * loss;
         above.feedback = above.feedback.max(own.feedback + 2.0 * ratio * row.z.size);
         if scene.has_doubt() {
-            let lost = 2.0 * ratio * own.doubt.most() * row.z.size;
-            let rise = row.z.size * (2.0 * own.doubt.radius + lost);
-            let steps = [rise + 2.0 * row.z.parts[0] * own.doubt.shortfall, rise];
-            above.doubt_steps =
-                [0, 1].map(|way| above.doubt_steps[way].max(own.doubt_steps[way] + steps[way]));
-            above.doubt.shortfall += own.doubt.shortfall;
-            above.doubt.radius += own.doubt.radius + lost;
+            for (kind, doubt) in own.doubts.into_iter().enumerate() {
+                let lost = 2.0 * ratio * doubt.most() * row.z.size;
+                let rise = row.z.size * (2.0 * doubt.radius + lost);
+                let steps = [rise + 2.0 * row.z.parts[0] * doubt.shortfall, rise];
+                let (most, below) = (&mut above.doubt_steps[kind], own.doubt_steps[kind]);
+                *most = [0, 1].map(|way| most[way].max(below[way] + steps[way]));
+                above.doubts[kind].shortfall += doubt.shortfall;
+                above.doubts[kind].radius += doubt.radius + lost;
+            }
         }
     }
     gain.finish(lateral, below[0], range.squares[1], round_up);
@@ -122,11 +126,11 @@ impl LateralGain {
             flow,
             2.0 * lateral.depth * flow + summed * UNIT as f32 * (highest + TREE_RISE),
         ];
-        self.doubt = Doubt {
-            radius: top.doubt.radius * round_up,
-            ..top.doubt
-        };
-        self.doubt_steps = top.doubt_steps.map(|step| step * round_up);
+        self.doubts = top.doubts.map(|doubt| Doubt {
+            radius: doubt.radius * round_up,
+            ..doubt
+        });
+        self.doubt_steps = (top.doubt_steps).map(|steps| steps.map(|step| step * round_up));
         self.stray = top.stray * round_up;
     }
 }

@@ -204,7 +204,7 @@ pub fn terminals(
     );
     // Only the plain bound covers the rounding of the witnesses' own currents.
     let noises = mesh.bound(gains.iter().map(|gain| gain.noise * gain.turns[1].stretch));
-    let sharp = mesh.outline.bound_terminals(|bus| gains[bus].stray);
+    let sharp = (mesh.outline).bound_terminals_once(gains.iter().map(|gain| gain.stray));
     for (index, slot) in mesh.ratings.clone().zip(mesh.whole.sweep.first_terminal..) {
         let loss = dispatch!(simd => most_loss(simd, batches, mesh, index - first));
         let (rating, stray) = (

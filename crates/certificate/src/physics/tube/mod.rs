@@ -26,7 +26,8 @@ use laterals::Below;
 pub use laterals::LateralGain;
 pub use mesh::{BusGain, MeshGain};
 pub use ring::RingGain;
-pub use steady::{Doubt, Scene};
+use steady::WHOLE;
+pub use steady::{Doubts, Scene};
 pub use strands::StrandGain;
 pub use watch::{Place, Watched, Watchlist};
 pub use widths::Widths;
@@ -40,7 +41,7 @@ pub struct Steady {
     /// The most that rounding adds to its F, and to its l.
     pub noise: [f32; 2],
     /// What forecast error adds to its bus's injection.
-    pub doubt: Doubt,
+    pub doubts: Doubts,
     /// Its ratings' places in the watchlist.
     pub watched: Range<usize>,
 }
@@ -127,8 +128,8 @@ impl Tube {
         (index, bounds): (usize, Bounds),
     ) -> Option<()> {
         let (model, row) = (scene.model, &scene.model.rows[index]);
-        let (noise, doubt) = (scene.row_noise(row, bounds), scene.doubt(row.bus as usize));
-        let stray = model.joined(self.strays[index], [noise, doubt.most()]);
+        let (noise, doubts) = (scene.row_noise(row, bounds), scene.doubts(row.bus as usize));
+        let stray = model.joined(self.strays[index], [noise, doubts[WHOLE].most()]);
         // Its l is never negative, so it strays by no more than its greatest value.
         let loss = bounds.most_current(stray).powi(2);
         self.strays[row.parent as usize] += stray + row.z.size * loss;
@@ -149,7 +150,7 @@ impl Tube {
             }
         }
         self.steady[index].watched = first..self.watchlist.len();
-        self.fit_row(terms, (index, bounds), (noise, doubt), stray);
+        self.fit_row(terms, (index, bounds), (noise, doubts), stray);
         (loss < MOST_LOSS).then_some(())
     }
 
@@ -157,14 +158,14 @@ impl Tube {
         &mut self,
         terms: &Terms,
         (index, bounds): (usize, Bounds),
-        (noise, doubt): (f32, Doubt),
+        (noise, doubts): (f32, Doubts),
         stray: f32,
     ) {
         [self.gains[0][index], self.gains[1][index]] =
             bounds.gains(&terms.ranges[index / LANES], index % LANES, stray);
         let steady = &mut self.steady[index];
         steady.noise = [noise, bounds.loss_noise()];
-        steady.doubt = doubt;
+        steady.doubts = doubts;
     }
 
     fn fit_mesh(
@@ -179,9 +180,14 @@ impl Tube {
             bounds_of(scene, terms, row, fall)
         });
         for (row, place) in mesh.rows.clone().zip(mesh.places.clone()) {
-            let (bounds, doubt) = (bounds(row), scene.doubt(scene.model.rows[row].bus as usize));
+            let (bounds, doubts) = (
+                bounds(row),
+                scene.doubts(scene.model.rows[row].bus as usize),
+            );
             let strays = [
-                scene.model.joined(self.strays[row], [doubt.most(), 0.0]),
+                scene
+                    .model
+                    .joined(self.strays[row], [doubts[WHOLE].most(), 0.0]),
                 width,
                 widths.fall,
             ];
@@ -189,7 +195,7 @@ impl Tube {
             self.fit_row(
                 terms,
                 (row, bounds),
-                (self.buses[place].noise, doubt),
+                (self.buses[place].noise, doubts),
                 width,
             );
         }

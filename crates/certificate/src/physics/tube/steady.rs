@@ -23,6 +23,10 @@ pub struct Doubt {
     pub radius: f32,
 }
 
+/// What it does to a dispatch whose plants keep within their firm power, and to any dispatch.
+pub type Doubts = [Doubt; 2];
+pub const WHOLE: usize = 1;
+
 impl Doubt {
     #[inline(always)]
     pub fn most(self) -> f32 {
@@ -50,18 +54,20 @@ impl Scene<'_> {
     }
 
     #[inline(always)]
-    pub fn doubt(self, bus: usize) -> Doubt {
+    pub fn doubts(self, bus: usize) -> Doubts {
         if !self.has_doubt() {
-            return Doubt::default();
+            return Doubts::default();
         }
-        let at = |list: &[f64]| {
-            list.get(bus)
-                .map_or(0.0, |&it| it.abs() as f32 * self.model.round_up())
-        };
-        let (twist, shortfall) = (self.model.sources[bus].twist, at(&self.period.shortfall));
+        let (period, twist) = (self.period, self.model.sources[bus].twist);
+        let at = |list: &[f64]| Some(list.get(bus)?.abs() as f32 * self.model.round_up());
+        let loads = at(&period.uncertainty).unwrap_or(0.0) * twist.size;
+        let whole = at(&period.shortfall).unwrap_or(0.0);
+        let firm = at(&period.firm_shortfall).map_or(whole, |it| it.min(whole));
         // The twist turns a shortfall a little, and the sweeps round it.
         let turned = (twist.value - Complex32::ONE).l1_norm() + 2.0 * self.model.rounding;
-        let radius = at(&self.period.uncertainty) * twist.size + shortfall * turned;
-        Doubt { shortfall, radius }
+        [firm, whole].map(|shortfall| Doubt {
+            shortfall,
+            radius: loads + shortfall * turned,
+        })
     }
 }

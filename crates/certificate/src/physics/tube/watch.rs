@@ -1,7 +1,7 @@
 //! The current limits that the tube alone doesn't clear.
 
 use super::gain::Bounds;
-use super::steady::Doubt;
+use super::steady::Doubts;
 use crate::physics::model::Rating;
 use crate::physics::states::State;
 
@@ -14,7 +14,7 @@ pub enum Place {
     /// No term loses more than `most_loss` below it, before the gains.
     Lateral {
         most_loss: f32,
-        doubt: Doubt,
+        doubts: Doubts,
     },
 }
 
