@@ -21,7 +21,7 @@ const MOST_STANDING_USE: f64 = 0.04;
 /// To avoid a refusal, a period of a short day may need its share of this much, as its last hub does.
 const LAST_STANDING_USE: f64 = 0.9;
 /// What all periods together may need beyond their own shares.
-const SPARE_USE: f64 = 0.2;
+pub const SPARE_USE: f64 = 0.2;
 const STRAINED_PULL: f64 = 0.05;
 /// A sketch that the physics refuses is shrunk by this factor, at most this often.
 const SHRINKING: f32 = 0.7;
@@ -30,7 +30,7 @@ const MOST_SHRINKS: i32 = 11;
 /// Hears of each triangulation that is proved, with its sketch.
 pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Triangulation);
 
-/// One thread's attempts, over a run of periods.
+/// The attempts over a run of periods.
 pub struct Attempts<'a> {
     pub drafts: Drafts<'a>,
     thin: Thin<'a>,
@@ -42,7 +42,7 @@ pub struct Drafts<'a> {
     frames: &'a [Frame],
     /// Few periods need them. Frames that overrun a store have none, and the checker will say so.
     accounts: OnceCell<Option<Accounts>>,
-    prover: Prover<'a>,
+    pub prover: Prover<'a>,
     /// The share of the day's energy that each period may need, even on plan.
     own_use: f64,
     /// The share of the day's energy that its periods may still need beyond their own shares.
@@ -66,7 +66,7 @@ pub struct Attempt {
     /// Whether its set had no inside of its own.
     pub is_nudged: bool,
     /// The standing use that it needs beyond its own share.
-    spare_use: f64,
+    pub spare_use: f64,
 }
 
 impl Attempt {
@@ -98,14 +98,14 @@ pub enum Setback {
 }
 
 impl<'a> Attempts<'a> {
-    pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64, periods: usize) -> Self {
+    pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64) -> Self {
         let drafts = Drafts {
             run,
             frames,
             accounts: OnceCell::new(),
             prover: Prover::new(run.checker.model()),
             own_use: standing_use / run.day.periods as f64,
-            spare_use: SPARE_USE * periods as f64 / run.day.periods as f64,
+            spare_use: SPARE_USE,
             most_use: MOST_STANDING_USE,
             is_weak: false,
         };

@@ -58,7 +58,7 @@ impl Pending<'_> {
             outlines: &warm.outlines,
             endings: &warm.endings,
         };
-        let walked = match job.walk(self.open, self.settings.threads) {
+        let walked = match job.walk(&self.open, self.settings.threads) {
             Ok(walked) => walked,
             Err(refusal) => {
                 return match Run::all_firm(&run.checker, &run.meter, refusal, warm) {

@@ -63,7 +63,9 @@ impl<'a> Hubs<'a> {
                 break;
             }
             if !(self.batch.0..self.batch.0 + self.batch.1.len()).contains(&item) {
-                self.batch = (item, self.trace(item, role)?);
+                // A walk may go either way.
+                let first = item / LANES * LANES;
+                self.batch = (first, self.trace(first, role)?);
             }
             let traced = &self.batch.1[item - self.batch.0];
             let hub = self.hub(scribe, role(item), traced);

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use certificate::Checker;
 use certificate::physics::{Proof, Prover};
-use grid::Day;
 use num_complex::Complex32;
 use tracer::Witness;
 

@@ -1,19 +1,19 @@
-//! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
+//! A walk along some periods: trace, draft, prove, and carry the lanes forward.
 
 mod contest;
 mod probing;
 mod recentre;
 mod retries;
+mod route;
 mod threads;
 
-use std::collections::VecDeque;
-
+use certificate::physics::Prover;
 use certificate::{Frame, ProvenPeriod, Role, Triangulation};
 use grid::{Complex, PERIOD};
 use jiff::Timestamp;
 
 use crate::across::Across;
-use crate::attempt::{Attempt, Attempts};
+use crate::attempt::{Attempt, Attempts, SPARE_USE};
 use crate::centres::Centre;
 use crate::layout::{Layout, Outline, Pace};
 use crate::point::{Point, Scribe};
@@ -23,6 +23,7 @@ use crate::{Error, Run};
 use contest::Contest;
 use probing::learn;
 use retries::{Tries, Usual};
+use route::{LEAP, Leg};
 pub use threads::COLD_START;
 
 /// A layout is of no use this many periods later.
@@ -63,6 +64,7 @@ pub struct Ending {
 }
 
 /// What all threads share.
+#[derive(Clone)]
 pub struct Job<'a> {
     pub run: &'a Run<'a>,
     pub tolerance: f64,
@@ -79,102 +81,179 @@ pub struct Walked {
     pub proven: ProvenPeriod,
     pub outline: Trail,
     pub ending: Option<Ending>,
+    /// The standing use that it needs beyond its own share.
+    spare_use: f64,
 }
+
+impl Job<'_> {
+    /// Proves some periods, which are in order.
+    ///
+    /// No period knows what the others draw of the spare use, so each takes what it needs. If that is too
+    /// much in all, those that need most are proved again with none. The first is spared, since it is followed.
+    pub fn walk(&self, periods: &[usize], threads: usize) -> Result<Vec<Walked>, Error> {
+        let mut left = SPARE_USE * periods.len() as f64 / self.run.day.periods as f64;
+        let mut walked = self.share(periods, left, threads)?;
+        let cost = |it: &Walked| if it.period == 0 { 0.0 } else { it.spare_use };
+        walked.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
+        let (mut denied, mut outlines) = (Vec::new(), self.outlines.to_vec());
+        walked.retain(|it| {
+            let is_granted = cost(it) <= left.max(0.0);
+            if is_granted {
+                left -= it.spare_use;
+            } else {
+                denied.push(it.period);
+                outlines[it.period] = Some(it.outline.clone());
+            }
+            is_granted
+        });
+        if !denied.is_empty() {
+            denied.sort_unstable();
+            let again = Job {
+                outlines: &outlines,
+                ..self.clone()
+            };
+            walked.extend(again.share(&denied, 0.0, threads)?);
+        }
+        Ok(walked)
+    }
+}
+
+/// All that one period of a walk leaves to the next.
+#[derive(Clone)]
+struct Stance {
+    layout: Layout,
+    contest: Contest,
+    usual: Option<Usual>,
+    centre: Centre,
+    /// For how many more periods no other centre is tried.
+    rest: usize,
+    is_weak: bool,
+    /// The last period, and how many came before it.
+    last: Option<usize>,
+    count: usize,
+}
+
+impl Stance {
+    fn new(job: &Job) -> Self {
+        Self {
+            layout: Layout::new(job.levels.len(), job.tolerance),
+            contest: Contest::default(),
+            usual: None,
+            centre: Centre::Low,
+            rest: 0,
+            is_weak: job.endings.iter().flatten().any(|it| it.is_weak),
+            last: None,
+            count: 0,
+        }
+    }
+}
+
+/// Working space, which goes from leg to leg and has no effect on any.
+type Tools<'a> = (Across<'a>, Prover<'a>);
 
 struct Walker<'a> {
     job: &'a Job<'a>,
     across: Across<'a>,
     attempts: Attempts<'a>,
-    layout: Layout,
-    contest: Contest,
-    usual: Option<Usual>,
-    centre: Centre,
-    /// The first period in which other centres may be tried.
-    recentre_from: usize,
-    /// Whether it is at the first of a run of periods.
+    leg: Leg,
+    /// Whether its lanes are cold, or were left far away.
     is_first: bool,
-    walked: Vec<Walked>,
 }
 
-/// The periods that a thread has yet to prove, each with its poles once those are traced.
-type Steps = VecDeque<(usize, Option<Vec<Pole>>)>;
-
 impl<'a> Walker<'a> {
-    fn new(job: &'a Job<'a>, periods: usize) -> Self {
-        let mut attempts = Attempts::new(job.run, job.frames, STANDING_USE, periods);
-        attempts.drafts.is_weak = job.endings.iter().flatten().any(|it| it.is_weak);
+    fn new(job: &'a Job<'a>, leg: Leg, tools: Option<Tools<'a>>) -> Self {
+        let mut attempts = Attempts::new(job.run, job.frames, STANDING_USE);
+        let (across, prover) = tools.unzip();
+        if let Some(prover) = prover {
+            attempts.drafts.prover = prover;
+        }
         Self {
             job,
-            across: Across::new(&job.run.model, &job.run.meter),
+            across: across.unwrap_or_else(|| Across::new(&job.run.model, &job.run.meter)),
             attempts,
-            layout: Layout::new(job.levels.len(), job.tolerance),
-            contest: Contest::default(),
-            usual: None,
-            centre: Centre::Low,
-            recentre_from: 0,
+            leg,
             is_first: true,
-            walked: Vec::new(),
         }
+    }
+
+    fn into_tools(self) -> Tools<'a> {
+        (self.across, self.attempts.drafts.prover)
     }
 
     fn is_weak(&self) -> bool {
-        self.attempts.drafts.is_weak
+        self.leg.stance.is_weak
     }
 
-    /// Proves the first of `steps` and takes it off, unless it finds the network weak and must start it again.
-    fn step(&mut self, steps: &mut Steps) -> Result<(), Error> {
-        let Job { run, frames, .. } = self.job;
-        if steps[0].1.is_none() {
-            let periods: Vec<usize> = steps.iter().map(|step| step.0).collect();
-            let poles = poles::trace(run, frames, &periods, self.is_weak(), &mut self.across)?;
-            *steps = periods
-                .into_iter()
-                .zip(poles.into_iter().map(Some))
-                .collect();
-        }
-        let (period, poles) = (steps[0].0, steps[0].1.take().unwrap_or_default());
-        self.is_first = (self.walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
+    /// Proves the leg's next period. If that shows the network to be weak, it starts the period again.
+    fn step(&mut self, spare_use: f64) -> Result<Walked, Error> {
+        let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
+        (*self.attempts.spare_use(), self.attempts.drafts.is_weak) = (spare_use, self.is_weak());
+        let poles = self.poles()?;
+        self.is_first = (self.leg.stance.last).is_none_or(|last| period.abs_diff(last) > LEAP);
         if self.is_first {
             self.resume(period);
         }
         let attempt = self.prove(period, poles)?;
-        if !self.is_weak() && poles::show_weakness(attempt.triangulation()) {
-            self.attempts.drafts.is_weak = true;
-            return Ok(());
+        let stance = &mut self.leg.stance;
+        if !stance.is_weak && poles::show_weakness(attempt.triangulation()) {
+            stance.is_weak = true;
+            return self.step(spare_use);
         }
-        let proven = self.attempts.accept(attempt)?;
-        if self.walked.len().is_multiple_of(STRIDE) {
-            self.layout.adapt(WALKING);
+        let (spare_use, proven) = (attempt.spare_use, self.attempts.accept(attempt)?);
+        if stance.count.is_multiple_of(STRIDE) {
+            stance.layout.adapt(WALKING);
         }
-        let outline = (self.layout.outline(), self.usual, self.centre);
+        (stance.last, stance.count) = (Some(period), stance.count + 1);
+        stance.rest = stance.rest.saturating_sub(1);
         let ending = (period == 0 || period + 1 == run.day.periods).then(|| Ending {
             time: run.day.time(period),
-            layout: self.layout.clone(),
-            usual: self.usual,
-            is_weak: self.is_weak(),
+            layout: stance.layout.clone(),
+            usual: stance.usual,
+            is_weak: stance.is_weak,
         });
-        self.walked.push(Walked {
+        run.meter.finish(1)?;
+        Ok(Walked {
             period,
             proven,
-            outline,
+            outline: (stance.layout.outline(), stance.usual, stance.centre),
             ending,
-        });
-        steps.pop_front();
-        run.meter.finish(1)
+            spare_use,
+        })
+    }
+
+    /// The next period's poles. They are traced for the whole leg at once, but the middle period leaves
+    /// those of each half to its own leg.
+    fn poles(&mut self) -> Result<Vec<Pole>, Error> {
+        let (Job { run, frames, .. }, leg) = (self.job, &mut self.leg);
+        if leg.steps[leg.next].1.is_none() {
+            let places = match leg.stance.last {
+                None if leg.next > 0 => leg.next..leg.next + 1,
+                _ => 0..leg.steps.len(),
+            };
+            let mut steps = Vec::from_iter(leg.steps.range_mut(places));
+            steps.sort_by_key(|step| step.0);
+            let periods = Vec::from_iter(steps.iter().map(|step| step.0));
+            let poles = poles::trace(run, frames, &periods, leg.stance.is_weak, &mut self.across)?;
+            for (step, poles) in steps.into_iter().zip(poles) {
+                step.1 = Some(poles);
+            }
+        }
+        Ok(leg.steps[leg.next].1.take().unwrap_or_default())
     }
 
     /// Goes on from where an earlier run ended, if that was at about this time.
     fn resume(&mut self, period: usize) {
         if let Some((.., centre)) = &self.job.outlines[period] {
-            self.centre = *centre;
+            self.leg.stance.centre = *centre;
         }
         let time = self.job.run.day.time(period);
         let is_near = |it: &&Ending| {
             time.duration_since(it.time).abs() <= PERIOD * LONGEST_STEP as i32
-                && it.layout.levels() == self.layout.levels()
+                && it.layout.levels() == self.leg.stance.layout.levels()
         };
         if let Some(ending) = self.job.endings.iter().flatten().rfind(is_near) {
-            (self.layout, self.usual, self.is_first) = (ending.layout.clone(), ending.usual, false);
+            (self.leg.stance.layout, self.leg.stance.usual, self.is_first) =
+                (ending.layout.clone(), ending.usual, false);
         }
     }
 
@@ -185,7 +264,7 @@ impl<'a> Walker<'a> {
     fn prove(&mut self, period: usize, poles: Vec<Pole>) -> Result<Attempt, Error> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
-        let centre = run.centre(scribe, self.centre);
+        let centre = run.centre(scribe, self.leg.stance.centre);
         let load = -scribe.stage.figures().fixed.iter().sum::<Complex>();
         let idle = || {
             Point::new(
@@ -204,12 +283,19 @@ impl<'a> Walker<'a> {
         if is_first {
             self.settle(period, load, scribe, sketch)?;
         }
-        self.layout.follow(load);
+        self.leg.stance.layout.follow(load);
+        if !is_first && (self.leg.stance.last).is_some_and(|it| it.abs_diff(period) > LONGEST_STEP)
+        {
+            // After a leap, the region has another shape.
+            self.trace(scribe, sketch)?;
+            self.leg.stance.layout.adapt(SETTLING);
+            self.leg.stance.rest = 0;
+        }
         let (kept, mut best) = self.go(scribe, sketch)?;
-        let mut tries = Tries::new(kept, self.usual, tolerance, is_first);
+        let mut tries = Tries::new(kept, self.leg.stance.usual, tolerance, is_first);
         while tries.is_another_due() && !best.is_nudged {
             self.is_first &= tries.count() < SETTLING_TRIES;
-            self.layout.adapt(RETRYING);
+            self.leg.stance.layout.adapt(RETRYING);
             match self.go(scribe, sketch) {
                 Ok((kept, next)) => {
                     tries.note(kept, next.merit() / best.merit() - 1.0);
@@ -219,7 +305,7 @@ impl<'a> Walker<'a> {
                 Err(_) => tries.note(0.0, 0.0),
             }
         }
-        self.usual = Some(tries.usual());
+        self.leg.stance.usual = Some(tries.usual());
         Ok(best)
     }
 
@@ -233,13 +319,17 @@ impl<'a> Walker<'a> {
         sketch: &mut Sketch,
     ) -> Result<(), Error> {
         let outline = self.job.outlines[period].as_ref();
-        let is_resumed = outline.is_some_and(|(outline, ..)| self.layout.resume(outline));
-        self.usual = outline.filter(|_| is_resumed).and_then(|it| it.1);
-        self.layout.follow(load);
+        let is_resumed =
+            outline.is_some_and(|(outline, ..)| self.leg.stance.layout.resume(outline));
+        self.leg.stance.usual = outline.filter(|_| is_resumed).and_then(|it| it.1);
+        self.leg.stance.layout.follow(load);
         for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
             self.trace(scribe, sketch)?;
             if !is_resumed && round % 2 == 0 {
-                let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
+                let (layout, base) = (
+                    &mut self.leg.stance.layout,
+                    self.job.run.day.network.base_mva,
+                );
                 let mut learn = |sketch: &Sketch, triangulation: &Triangulation| {
                     learn(layout, base, self.is_first, sketch, triangulation)
                 };
@@ -248,7 +338,7 @@ impl<'a> Walker<'a> {
                     .attempt(scribe, sketch, &mut learn)
                     .ok();
             }
-            self.layout.adapt(SETTLING);
+            self.leg.stance.layout.adapt(SETTLING);
         }
         Ok(())
     }
@@ -259,7 +349,10 @@ impl<'a> Walker<'a> {
         if let Some(plan) = self.job.run.on_plan(scribe) {
             sketch.include(plan);
         }
-        let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
+        let (layout, base) = (
+            &mut self.leg.stance.layout,
+            self.job.run.day.network.base_mva,
+        );
         let mut learn = |sketch: &Sketch, triangulation: &Triangulation| {
             learn(layout, base, self.is_first, sketch, triangulation)
         };

@@ -26,6 +26,17 @@ enum Reading {
 }
 
 impl Reading {
+    fn random(day: &Day, random: &mut ChaCha8Rng) -> Self {
+        let network = &day.network;
+        match random.random_range(0..4) {
+            kind @ 0..2 => Self::Voltage(
+                random.random_range(1..network.buses.len()),
+                [1.0, -1.0][kind],
+            ),
+            kind => Self::Current(random.random_range(0..network.branches.len()), kind - 2),
+        }
+    }
+
     fn at(self, day: &Day, period: &Period, outputs: &[Complex], voltage: f64) -> Option<f64> {
         let (exchange, voltages) = day.solve(period, outputs, voltage)?;
         Some(match self {
@@ -186,13 +197,7 @@ struct Trial {
 }
 
 fn try_limit(day: &Day, period: &Period, random: &mut ChaCha8Rng, seed: u64) -> Option<Trial> {
-    let reading = match random.random_range(0..4) {
-        kind @ 0..2 => Reading::Voltage(
-            random.random_range(1..period.fixed.len()),
-            [1.0, -1.0][kind],
-        ),
-        kind => Reading::Current(random.random_range(0..day.network.branches.len()), kind - 2),
-    };
+    let reading = Reading::random(day, random);
     let (cell, real) = levelled(reading, (day, period), random)?;
     let mut worst = (f64::MIN, [0.0; 2]);
     for (weights, outputs) in cell.blends() {
@@ -298,4 +303,57 @@ fn the_worst_error_moves_the_exchange_no_further_than_its_drift() {
         }
     }
     assert!(sharp > 500, "only {sharp} bounds were sharp");
+}
+
+/// Makes each device a plant that may lack the top of what any witness asks of it.
+fn expose(day: &Day, period: &mut Period, cell: &Cell, random: &mut ChaCha8Rng) {
+    let most = [0.002, 0.02][random.random_range(0..2)];
+    period.firm_shortfall = period.shortfall.clone();
+    for (index, device) in day.devices.iter().enumerate() {
+        let asked = cell.0.iter().flatten().map(|outputs| outputs[index].re);
+        let lack = most * random.random::<f64>();
+        period.p_max[index] = asked.fold(f64::MIN, f64::max) + lack * random.random_range(0.3..1.5);
+        period.firm_cap.push(period.p_max[index] - lack);
+        period.shortfall[device.bus] += lack;
+    }
+}
+
+/// Whether the proof keeps a limit near the worst blend that the whole shortfall would break.
+fn try_exposure(seed: u64) -> Option<bool> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let day = network::open_day(random);
+    let mut period = day.period(0);
+    state_errors(&mut period, random);
+    let reading = Reading::random(&day, random);
+    let (cell, _) = levelled(reading, (&day, &period), random)?;
+    expose(&day, &mut period, &cell, random);
+    let mut worst = f64::MIN;
+    for (weights, outputs) in cell.blends() {
+        let mut own = period.clone();
+        own.shortfall.clone_from(&period.firm_shortfall);
+        for ((device, output), cap) in day.devices.iter().zip(&outputs).zip(&period.firm_cap) {
+            own.shortfall[device.bus] += (output.re - cap).max(0.0);
+        }
+        let real = reading.at_worst(&day, &own, &outputs)?;
+        worst = worst.max(reading.at(&day, &real, &outputs, in_band(&day, weights[1]))?);
+    }
+    assert!(
+        !cell.is_kept(&reading.limited(&day, worst - 1e-8), &period, false),
+        "seed {seed}: the proof keeps a blend that breaks {reading:?}"
+    );
+    let near = reading.limited(&day, worst + 1e-3);
+    let is_kept = cell.is_kept(&near, &period, false);
+    (period.firm_cap, period.firm_shortfall) = Default::default();
+    Some(is_kept && !cell.is_kept(&near, &period, false))
+}
+
+#[test]
+fn a_blend_leaves_room_for_what_its_own_plants_may_lack_and_not_for_the_rest() {
+    let spared = (0..3000)
+        .filter(|&seed| try_exposure(seed) == Some(true))
+        .count();
+    assert!(
+        spared > 100,
+        "only {spared} were spared the whole shortfall"
+    );
 }

@@ -48,10 +48,13 @@ impl Walker<'_> {
         let is_steady = day.may_trade_across_steps() && sketch.centre.witness.ends.len() == 1;
         let periods = [period, reserves::firmly(&self.job.run.checker, period)];
         if periods[1] != period {
-            self.contest.hold(&mut self.across.tracer, periods, &powers);
+            self.leg
+                .stance
+                .contest
+                .hold(&mut self.across.tracer, periods, &powers);
         }
-        let hinted = self.layout.spread(outer::most_hints(day));
-        for (batch, probes) in self.layout.batches() {
+        let hinted = self.leg.stance.layout.spread(outer::most_hints(day));
+        for (batch, probes) in self.leg.stance.layout.batches() {
             meter.pulse()?;
             // Only the boundary sets the coverage.
             let is_on_boundary = |probe: &Probe| probe.level + 1 == levels.len();
@@ -62,7 +65,7 @@ impl Walker<'_> {
                 rough: !is_on_boundary(probe),
                 hasty: true,
                 ..Task::new(
-                    periods[usize::from(self.contest.is_firm(probe))],
+                    periods[usize::from(self.leg.stance.contest.is_firm(probe))],
                     probe.goal,
                 )
             });
@@ -88,7 +91,7 @@ impl Walker<'_> {
                 sketch.points.push(point);
             }
         }
-        sketch.rings = self.layout.rings();
+        sketch.rings = self.leg.stance.layout.rings();
         Ok(())
     }
 }

@@ -24,8 +24,8 @@ impl Walker<'_> {
         sketch: &mut Sketch,
         mut best: Attempt,
     ) -> Attempt {
-        let (run, period, first) = (self.job.run, scribe.stage.period(), self.centre);
-        if period < self.recentre_from || best.is_nudged || best.boundary_pull(sketch) < FAR_PULL {
+        let (run, period, first) = (self.job.run, scribe.stage.period(), self.leg.stance.centre);
+        if self.leg.stance.rest > 0 || best.is_nudged || best.boundary_pull(sketch) < FAR_PULL {
             return best;
         }
         let has_first = run.traced(period, first).is_some();
@@ -40,19 +40,18 @@ impl Walker<'_> {
             let other = std::mem::replace(&mut sketch.centre, run.centre(scribe, kind));
             match self.attempts.drafts.attempt(scribe, sketch, &mut |_, _| ()) {
                 Ok(next) if next.merit() > (1.0 + WORTH_CHANGING) * best.merit() => {
-                    (best, self.centre) = (next, kind)
+                    (best, self.leg.stance.centre) = (next, kind)
                 }
                 _ => sketch.centre = other,
             }
         }
-        self.recentre_from = period
-            + if has_first && self.centre == first {
-                REST
-            } else {
-                1
-            };
-        if self.centre != first {
-            self.layout.forget_pulls();
+        self.leg.stance.rest = if has_first && self.leg.stance.centre == first {
+            REST
+        } else {
+            1
+        };
+        if self.leg.stance.centre != first {
+            self.leg.stance.layout.forget_pulls();
         }
         best
     }

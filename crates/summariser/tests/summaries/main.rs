@@ -12,6 +12,7 @@ mod forecast_error;
 mod hard_cases;
 mod interface;
 mod judge;
+mod lattice;
 mod machines;
 mod outer;
 mod pace;

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Mutex;
 use std::thread::ThreadId;
 
-use flexgate_summariser::{COLD_START, Progress, Settings, WarmStart, summarise};
+use flexgate_summariser::{Progress, Settings, WarmStart, summarise};
 use grid::{Area, Conditions, PERIOD};
 use summary::Period;
 use synthetic::{AreaSpec, Fleet, Mix, Options};
@@ -36,7 +36,7 @@ fn with_ample_energy(spec: &AreaSpec, rows: usize) -> Area {
 }
 
 #[test]
-fn one_walk_keeps_as_much_of_every_period_as_eight() {
+fn eight_threads_give_the_same_summary_as_one() {
     let fleet = Fleet::new(Options::new(380, 11)).unwrap();
     let area = with_ample_energy(&fleet.areas[340], fleet.periods());
     let day = area
@@ -47,16 +47,9 @@ fn one_walk_keeps_as_much_of_every_period_as_eight() {
             threads,
             ..Settings::default()
         };
-        let certified = summarise(&day, &settings, &mut WarmStart::default(), &()).unwrap();
-        let periods = certified.summary().periods.iter();
-        periods
-            .map(|period| slice(period, &[1.0]).area())
-            .collect::<Vec<_>>()
+        summarise(&day, &settings, &mut WarmStart::default(), &()).unwrap()
     });
-    for (period, (one, eight)) in one.into_iter().zip(eight).enumerate() {
-        let share = one.min(eight) / one.max(eight);
-        assert!(share > 0.985, "period {period}: {one} and {eight} MVA²");
-    }
+    assert!(one.summary() == eight.summary());
 }
 
 /// The least share of its outer bound that an area of a realistic fleet keeps, in an hour from `first`.
@@ -107,7 +100,7 @@ impl Progress for Idle {
 }
 
 #[test]
-fn a_walk_that_spreads_to_spare_cores_keeps_as_much() {
+fn a_walk_that_spreads_to_spare_cores_gives_the_same_summary() {
     let area = Area::parse(&synthetic::area(5, 200)).unwrap();
     let conditions = Conditions::new(area.forecast.start, PERIODS);
     let (day, idle) = (area.day(&conditions).unwrap(), Idle::default());
@@ -115,14 +108,6 @@ fn a_walk_that_spreads_to_spare_cores_keeps_as_much() {
         let warm = &mut WarmStart::default();
         summarise(&day, &Settings::default(), warm, progress).unwrap()
     });
-    assert_eq!(idle.0.lock().unwrap().len(), PERIODS / COLD_START);
-    for pair in alone
-        .summary()
-        .periods
-        .iter()
-        .zip(&spread.summary().periods)
-    {
-        let [alone, spread] = [pair.0, pair.1].map(|period| slice(period, &[1.0]).area());
-        assert!(spread > 0.985 * alone, "{spread} and {alone} MVA²");
-    }
+    assert!(idle.0.lock().unwrap().len() > 1);
+    assert!(alone.summary() == spread.summary());
 }

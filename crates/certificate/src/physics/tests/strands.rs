@@ -124,7 +124,7 @@ fn an_outline_bounds_each_terminals_response() {
             );
             let bounds = mesh
                 .outline
-                .bound_terminals(|other| f32::from(other == bus));
+                .bound_terminals_once((0..mesh.rows.len()).map(|other| f32::from(other == bus)));
             for (slot, own) in (sweep.first_terminal..).zip(bounds) {
                 let rounded = 2.0 * mesh.rounding() * loose[slot];
                 assert!(
