@@ -163,7 +163,9 @@ impl Course {
         let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > HOPELESS;
         let stuck = !sound || hopeless || self.age >= MOST_ITERATIONS;
         let has_nothing = self.answer.status == Status::Infeasible;
-        if stuck && !hopeless && !feasible && has_nothing && self.may_restart {
+        // Multipliers that grew near collapse say nothing of what a dispatch can mend.
+        let is_beyond_help = hopeless && self.retreats == 0;
+        if stuck && !is_beyond_help && !feasible && has_nothing && self.may_restart {
             *self = Self::new(self.plan, false);
             return Decision::Restart;
         }

@@ -12,6 +12,9 @@ const MOST_SWING: f64 = 0.05;
 const MOST_SHARED_SWING: f64 = 0.024;
 /// A span has one multiplier, which serves only lines whose ratings are this alike.
 const ALIKE: f64 = 2.0;
+/// A bus is a node if its devices can move this share of its lines' rating. Inside a span they would
+/// get the price from beyond the line that they overload, so its multiplier would push them the wrong way.
+const MOST_OF_RATING: f64 = 0.5;
 /// The periods whose powers size the stretches.
 const SAMPLED_PERIODS: usize = 8;
 
@@ -32,6 +35,8 @@ pub struct Chains {
 #[derive(Clone, Copy, Default)]
 pub struct Size {
     power: f64,
+    /// Half of its devices' range.
+    reach: f64,
     pub flexibility: f64,
 }
 
@@ -46,7 +51,9 @@ impl Chains {
         let is_looped = |index: usize| in_core[branches[index].from] && in_core[branches[index].to];
         let is_link = |(bus, touching): (usize, &Vec<usize>)| match touching[..] {
             [one, other] if bus > 0 && is_looped(one) && is_looped(other) => {
-                are_alike(&branches[one], &branches[other])
+                let (one, other) = (&branches[one], &branches[other]);
+                are_alike(one, other)
+                    && sizes[bus].reach <= MOST_OF_RATING * rating(one).min(rating(other))
             }
             _ => false,
         };
@@ -67,9 +74,13 @@ impl Chains {
     }
 }
 
+fn rating(branch: &Branch) -> f64 {
+    branch.limits[0].min(branch.limits[1])
+}
+
 /// Lines that oppose each other, as a capacitor does, could cancel within a span.
 fn are_alike(one: &Branch, other: &Branch) -> bool {
-    let [first, second] = [one, other].map(|branch| branch.limits[0].min(branch.limits[1]));
+    let [first, second] = [one, other].map(rating);
     [one.tap, other.tap] == [Complex::ONE; 2]
         && (one.impedance * other.impedance.conj()).re > 0.0
         && first.max(second) <= ALIKE * first.min(second)
@@ -161,6 +172,7 @@ pub fn sizes(day: &Day) -> Vec<Size> {
     let whole = ranges.iter().sum::<f64>().max(f64::MIN_POSITIVE);
     for (range, device) in ranges.iter().zip(&day.devices) {
         sizes[device.bus].power += range;
+        sizes[device.bus].reach += range;
         sizes[device.bus].flexibility += 100.0 * range / whole;
     }
     sizes
