@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use certificate::{Decoder, Evidence, Frame, PerPole, Triangulation, Unpacked, Witness};
 use grid::lanes::dispatch;
-use grid::{Complex, Day, Period};
+use grid::{Basis, Complex, Day, Period};
 use num_complex::Complex32;
 use serde_bytes::Bytes;
 
@@ -24,6 +24,28 @@ pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {
         .collect();
     let now = day.devices.iter();
     Some(now.map(|it| before.get(&it.id).copied()).collect())
+}
+
+/// The day with its stores' efficiencies as they were proved. `None` unless the evidence shows that any has changed.
+pub fn with_proved_efficiencies(day: &Day, evidence: &Evidence) -> Option<Day> {
+    let Ok(Basis::Day(stored)) = evidence.basis() else {
+        return None;
+    };
+    let (proved, places) = (stored.day().ok()?, places(day, evidence));
+    let mut stores = day.stores.clone();
+    for (index, store) in stores.iter_mut().enumerate() {
+        let place = (places.as_ref()).map_or(Some(index), |it| it[store.device]?.1);
+        if let Some(before) = place.and_then(|it| proved.stores.get(it)) {
+            store.efficiency = before.efficiency;
+        }
+    }
+    let mut pairs = stores.iter().zip(&day.stores);
+    pairs
+        .any(|(before, now)| before.efficiency != now.efficiency)
+        .then_some(())?;
+    let mut day = day.clone();
+    day.stores = stores;
+    Some(day)
 }
 
 /// The witnesses of one period, read against the devices and the forecast as they are now.

@@ -26,6 +26,8 @@ pub struct Course<'a> {
     pub anchors: &'a [Option<Anchor>],
     /// Whether devices may leave the blends, where those fail.
     pub mends: bool,
+    /// The day that blends are read against, if that is another.
+    pub blended: Option<&'a Day>,
 }
 
 /// How far one try at a series got.
@@ -80,6 +82,23 @@ impl Course<'_> {
             }
         }
         best
+    }
+
+    /// Tries `follow`, and then the same with each store's blends read at the efficiency that was proved.
+    ///
+    /// A frame allows a store energy. So at a new efficiency a blend keeps its energy and changes its
+    /// power, though the power that was proved may fit as well.
+    pub fn or_as_proved(&self, follow: impl Fn(&Course) -> Carried) -> Carried {
+        let own = follow(self);
+        let proved = (own.failure.as_ref())
+            .and_then(|_| blender::with_proved_efficiencies(self.day, self.evidence));
+        let other = proved.map(|day| {
+            follow(&Course {
+                blended: Some(&day),
+                ..*self
+            })
+        });
+        (other.filter(|it| it.outputs.len() > own.outputs.len())).unwrap_or(own)
     }
 
     /// With `mends`, it turns to mending only where blends alone don't get through.
@@ -138,7 +157,9 @@ impl Course<'_> {
             let opened = opened.collect::<Result<Vec<_>, _>>()?;
             let lanes = opened.iter().zip(&self.setpoints[first..]);
             let mut lanes: Vec<Lane> = lanes
-                .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, &stand))
+                .map(|(opened, setpoint)| {
+                    Lane::new(self.blended.unwrap_or(day), opened, setpoint, &stand)
+                })
                 .collect();
             lanes.iter_mut().for_each(|it| it.is_hasty = self.mends);
             for (lane, anchor) in lanes.iter_mut().zip(self.anchors.iter().skip(first)) {

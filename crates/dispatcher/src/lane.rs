@@ -1,7 +1,8 @@
 //! Searches each period's triangulation for the blend that makes its setpoint, with a period in each lane.
 
 use certificate::{
-    ALLOWED_MISS, Case, FREE_NUDGE_MVA, Flows, LANES, POLES, PerPole, USE, power_range,
+    ALLOWED_MISS, Case, FREE_NUDGE_MVA, Flows, LANES, POLES, PerPole, Triangulation, USE,
+    power_range,
 };
 use grid::{Complex, Day, Period};
 
@@ -33,6 +34,10 @@ pub struct Lane<'a> {
     pub figures: &'a Period,
     blender: Blender<'a>,
     surface: Surface,
+    /// What that was made from, unless split busbars stand apart. The proof doesn't bound its error then.
+    proof: Option<(&'a Triangulation, PerPole)>,
+    /// The spot that was last aimed at, and how far its exchange was from the model's.
+    surprise: (Spot, f64),
     target: Complex,
     energy_use: f64,
     /// The best spot so far, and its miss.
@@ -72,6 +77,7 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
                 lane.best = (lane.spot, miss.norm());
             }
             let last = std::mem::replace(aim, lane.surface.at(lane.spot) + miss);
+            lane.surprise = (lane.spot, (*aim - lane.target).norm());
             lane.is_stuck = (*aim - last).norm() < STUCK * miss.norm();
         }
     }
@@ -92,6 +98,9 @@ impl<'a> Lane<'a> {
             figures: &opened.figures,
             blender: Blender::new(day, opened, stand.devices.clone(), poles),
             surface: Surface::new(&opened.triangulation, stand.mean, poles),
+            proof: (stand.devices.iter().all(|&it| it == stand.mean as f32))
+                .then_some((&opened.triangulation, poles)),
+            surprise: Default::default(),
             target: Complex::new(setpoint[0], setpoint[1]),
             energy_use: setpoint.get(USE).copied().unwrap_or(0.0),
             best: (Spot::default(), f64::INFINITY),
@@ -197,13 +206,22 @@ impl<'a> Lane<'a> {
         (self.outputs, self.nudge) = self.blender.at(spot);
     }
 
+    /// Whether a blend's exchange was beyond the proof's bound, which only new input can cause. Nothing then
+    /// says that any blend makes the setpoint, and the slow search takes longest where none does.
+    fn is_outdated(&self) -> bool {
+        let (spot, off) = self.surprise;
+        (self.proof)
+            .is_some_and(|(proof, poles)| off > Surface::error_at(proof, poles, spot) + FINE_MISS)
+    }
+
     fn search_if_needed(&mut self, flows: &mut Flows, tolerance: f64) {
         for beam in [None, Some(8), Some(64), Some(512)] {
             let is_hopeless = match beam {
                 None | Some(8) => self.best.1.is_infinite(),
                 Some(_) => self.best.1 > HOPELESS_MISS,
             };
-            if self.best.1 <= FAIR_MISS || is_hopeless || (self.is_hasty && beam.is_some()) {
+            let is_too_slow = || beam.is_some() && (self.is_hasty || self.is_outdated());
+            if self.best.1 <= FAIR_MISS || is_hopeless || is_too_slow() {
                 return;
             }
             let triangles = self.surface.triangles();

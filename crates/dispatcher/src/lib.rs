@@ -134,13 +134,16 @@ pub fn dispatch_at(
         overlooked: 0.0,
         anchors: &[],
         mends: false,
+        blended: None,
     };
     let anchors = &course.anchors();
     let mut course = Course { anchors, ..course };
     // These must make the exchanges, even where plants have lost power.
     let follow = |course| {
         let day = apart.as_ref().unwrap_or(day);
-        Course { day, ..course }.follow_exactly(exchanges).whole()
+        Course { day, ..course }
+            .or_as_proved(|it| it.follow_exactly(exchanges))
+            .whole()
     };
     let mut outputs = follow(course);
     // Only blends have the proof's room for forecast error, so nothing else will do while it holds.
@@ -189,8 +192,9 @@ pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> C
         overlooked: 0.0,
         anchors: &[],
         mends: false,
+        blended: None,
     };
-    course.follow(&exchanges)
+    course.or_as_proved(|it| it.follow(&exchanges))
 }
 
 /// The same for the first period alone, whatever becomes of the rest.

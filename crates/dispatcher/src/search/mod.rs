@@ -3,7 +3,7 @@
 mod quarter;
 
 use certificate::polygon::{cross, nearest_along};
-use certificate::{Cell, PerPole, Triangulation};
+use certificate::{Cell, Corner, Edge, PerPole, Triangulation};
 use grid::Complex;
 pub use quarter::quarter;
 
@@ -114,15 +114,37 @@ pub struct Surface(Vec<Patch>);
 impl Surface {
     /// `along_band` runs from 0 at the band's low end to 1 at its high end.
     pub fn new(triangulation: &Triangulation, along_band: f64, poles: PerPole) -> Self {
-        let exchange = |corner: u8| {
-            let [low, high] = triangulation.corners[usize::from(corner)].exchange;
-            low + (high - low) * along_band
-        };
+        let exchange = |&Corner {
+                            exchange: [low, high],
+                            ..
+                        }: &Corner| low + (high - low) * along_band;
+        Self::of(triangulation, poles, exchange, |edge| edge.bend())
+    }
+
+    /// The most that the proof lets a spot's exchange differ from the model's, in MVA.
+    pub fn error_at(triangulation: &Triangulation, poles: PerPole, spot: Spot) -> f64 {
+        let errors = Self::of(
+            triangulation,
+            poles,
+            |it| it.error.into(),
+            |it| it.sag(Complex::ZERO, 1.0).into(),
+        );
+        errors.at(spot).re
+    }
+
+    /// The quadratic in the weights that has these values at the corners, and these bends.
+    fn of(
+        triangulation: &Triangulation,
+        poles: PerPole,
+        value: impl Fn(&Corner) -> Complex,
+        bend: impl Fn(&Edge) -> Complex,
+    ) -> Self {
+        let exchange = |corner: u8| value(&triangulation.corners[usize::from(corner)]);
         let own = 1.0 - poles.iter().sum::<f64>();
         let bends = |corner: u8| {
             let edges = triangulation.to_poles(corner).iter().zip(poles);
             edges
-                .map(|(edge, weight)| edge.bend() * weight)
+                .map(|(edge, weight)| bend(edge) * weight)
                 .sum::<Complex>()
         };
         // Each edge between two poles is met from both its ends.
@@ -134,7 +156,7 @@ impl Surface {
             |corner: u8| *known[usize::from(corner)].get_or_insert_with(|| joined(corner));
         let patch = |cell: Cell| Patch {
             corners: cell.corners.map(&mut joined),
-            bends: cell.sides.map(|side| side.bend() * (own * own)),
+            bends: cell.sides.map(|side| bend(&side) * (own * own)),
         };
         Self(triangulation.cells().map(patch).collect())
     }
