@@ -186,7 +186,7 @@ impl fmt::Display for Side {
                 f,
                 "{name}: none is certified. The area could reach {p:.3} MW, {q:.3} Mvar"
             )?,
-            _ => writeln!(f, "{name}: no dispatch keeps every limit")?,
+            _ => writeln!(f, "{name}: found no dispatch that keeps every limit")?,
         }
         if let Some((shortfall, [p, q])) = self.shortfall.zip(self.possible) {
             let cause = match shortfall {

@@ -92,7 +92,11 @@ impl Job<'_> {
     /// much in all, those that need most are proved again with none. The first is spared, since it is followed.
     pub fn walk(&self, periods: &[usize], threads: usize) -> Result<Vec<Walked>, Error> {
         let mut left = SPARE_USE * periods.len() as f64 / self.run.day.periods as f64;
-        let mut walked = self.share(periods, left, threads)?;
+        let mut walked = self.share(periods, left, threads).map_err(|failure| {
+            // A long walk starts in the middle, but a fault in every period is best told of the first.
+            let first = (periods.len() > LEAP).then(|| self.share(&periods[..1], left, 1));
+            first.and_then(Result::err).unwrap_or(failure)
+        })?;
         let cost = |it: &Walked| if it.period == 0 { 0.0 } else { it.spare_use };
         walked.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
         let (mut denied, mut outlines) = (Vec::new(), self.outlines.to_vec());

@@ -1,8 +1,10 @@
 //! What an area gains by stating how far its forecasts may be off.
 
+use std::f64::consts::TAU;
+
 use dispatcher::{complete, dispatch, verify};
-use grid::AreaFiles;
 use grid::testing::newton;
+use grid::{AreaFiles, Complex};
 
 use crate::feeder::{self, CHARGER};
 use crate::judge::{assert_safe, full, slice};
@@ -81,34 +83,35 @@ fn plants_give_their_whole_forecast_on_plan() {
     assert!(given > 0.995 * available, "{given} of {available}");
 }
 
-/// The battery charges from the plant beside it, and the cable can't carry the rest.
+/// The plant feeds the works beside it, which leaves the cable free for the battery's reactive power.
 #[test]
 fn limits_hold_while_plants_fall_short_by_the_stated_error() {
     let survives = |error: &str| {
         let devices = [
             "roofs,4,solar,2,0.2,,,,,sun,",
-            "shed,4,battery,5,0.2,,5000,0.5,0.95,,",
+            "works,4,load,3,0,,,,,sun,",
+            "shed,4,battery,0.1,3,,5000,0.5,0.95,,",
         ];
         let day = feeder::day_of(&stating(error, &devices));
         let certified = full(&day).unwrap();
         let (summary, evidence) = (certified.summary(), certified.evidence());
         check(&day, summary.clone(), evidence.clone()).unwrap();
-        let most_import = |period: &summary::Period| {
-            let corners = slice(period, &[1.0]).0.into_iter();
-            let corner = corners.max_by(|a, b| a.re.total_cmp(&b.re)).unwrap();
-            [corner.re, corner.im]
-        };
-        let exchanges: Vec<_> = summary.periods.iter().map(most_import).collect();
-        let outputs = dispatch(&day, summary, evidence, &exchanges, day.band[0]).unwrap();
-        outputs
-            .into_iter()
-            .enumerate()
-            .all(|(period, mut outputs)| {
-                outputs[0].re = (outputs[0].re - 0.2 * day.available(period, 0)).max(0.0);
+        let survives_towards = |way: Complex| {
+            let furthest = |period: &summary::Period| {
+                let corners = slice(period, &[1.0]).0.into_iter();
+                let corner = corners.max_by(|a, b| (a / way).re.total_cmp(&(b / way).re));
+                corner.map(|it| [it.re, it.im]).unwrap()
+            };
+            let exchanges: Vec<_> = summary.periods.iter().map(furthest).collect();
+            let outputs = dispatch(&day, summary, evidence, &exchanges, day.band[0]).unwrap();
+            (0..).zip(outputs).all(|(period, mut outputs)| {
+                outputs[0].re = outputs[0].re.min(0.8 * day.available(period, 0));
                 let injections = day.injections(&day.period(period), &outputs);
                 newton(&day.network, &injections, day.band[0])
                     .is_some_and(|it| it.is_within_limits(&day.network))
             })
+        };
+        (0..16).all(|step| survives_towards(Complex::cis(TAU * f64::from(step) / 16.0)))
     };
     assert!(!survives("{ load = 0, solar = 0 }"));
     assert!(survives("{ load = 0, solar = 0.2 }"));

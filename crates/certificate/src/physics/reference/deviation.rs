@@ -140,7 +140,11 @@ impl<'a> Tube<'a> {
                 }
                 let rises;
                 (*currents, rises) = self.through_mesh(mesh, (source, &flows), given[bus], slopes);
-                flows[bus] = flows[bus].plus(combine(&mesh.shares, currents));
+                let mut passed = combine(&mesh.shares, currents);
+                if source.term.is_none() {
+                    self.keep_box(mesh, (&flows, currents), &mut passed);
+                }
+                flows[bus] = flows[bus].plus(passed);
                 for (&own, rise) in mesh.buses.iter().zip(rises) {
                     let (loss, real) = (
                         self.loss(own, (source, rise), given[bus], slopes),
@@ -181,6 +185,26 @@ impl<'a> Tube<'a> {
             rated,
             voltages,
             flows,
+        }
+    }
+
+    /// Each bus's own deviation reaches the root nearly as it is, so their boxes add up.
+    fn keep_box(&self, mesh: &Mesh, (flows, currents): (&[Set], &[Set]), passed: &mut Set) {
+        for (part, own) in passed.half_widths.iter_mut().enumerate() {
+            let width = |((&bus, share), current): ((&usize, &Complex), &Set)| {
+                let (gains, flow) = (&self.gains[bus], flows[bus]);
+                let turned = (share * gains.turn - 1.0).norm() + share.norm() * gains.turn_radii[1];
+                let rest = current.radius - flow.radius * gains.stretches[1];
+                flow.half_widths[part] + turned * flow.radius + share.norm() * rest
+            };
+            *own = own.min(
+                mesh.buses
+                    .iter()
+                    .zip(&mesh.shares)
+                    .zip(currents)
+                    .map(width)
+                    .sum(),
+            );
         }
     }
 

@@ -118,13 +118,8 @@ impl Tube<'_> {
             gamma * (flow + beta.norm() * most([-fall, rise].into_iter())) + eta * (-fall).max(0.0)
         };
 
-        let doubted = |(flow, w): (Complex, f64)| {
-            (Set::disc(flow, 0.0).plus(error).size().powi(2) - flow.norm_sqr()) / w
-        };
-        let worst = most(states().map(doubted));
-        let excess = |own: (Complex, f64)| {
-            own.0.norm_sqr() / own.1 - 1.0 + worst - own.1 / w[1] * (worst - doubted(own))
-        };
+        let excess =
+            |(flow, w): (Complex, f64)| Set::disc(flow, 0.0).plus(error).size().powi(2) / w - 1.0;
         let g = |k: usize| {
             peak(
                 ends(k).map(excess),
@@ -133,8 +128,11 @@ impl Tube<'_> {
         };
         let c = |(own, found): &([usize; 2], [Deviation; 2])| {
             let at = |end: usize| {
+                let [(f, v), (g, w)] = own.map(|it| ends(it)[end]);
+                let centres = variance([(f + error.centre, v), (g + error.centre, w)])[0].sqrt();
+                let radii = error.radius * (1.0 / v - 1.0 / w).abs() * v.min(w).sqrt();
                 added(&found[end], found[end].rated[place].size())
-                    - variance(own.map(|it| ends(it)[end]))[0]
+                    - (centres - radii).max(0.0).powi(2)
             };
             (*own, at(0).max(at(1)))
         };
