@@ -25,7 +25,8 @@ impl Course<'_> {
                     voltages: &voltages,
                     ..*self
                 };
-                let periods = course.follow_exactly(exchanges).outputs.into_iter();
+                let carried = course.or_as_proved(|it| it.follow_exactly(exchanges));
+                let periods = carried.outputs.into_iter();
                 let states = periods.enumerate().map_while(|(period, outputs)| {
                     let flow = day.solve(&day.period(period), &outputs, voltages[0])?;
                     Some((outputs, day.by_busbar(&flow)))

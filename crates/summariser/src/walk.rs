@@ -294,6 +294,7 @@ impl<'a> Walker<'a> {
             self.trace(scribe, sketch)?;
             self.leg.stance.layout.adapt(SETTLING);
             self.leg.stance.rest = 0;
+            self.leg.stance.usual = self.leg.stance.usual.map(Usual::after_leap);
         }
         let (kept, mut best) = self.go(scribe, sketch)?;
         let mut tries = Tries::new(kept, self.leg.stance.usual, tolerance, is_first);

@@ -28,6 +28,18 @@ pub struct Usual {
     kept: f64,
     /// How far from that their first tries were, on average.
     spread: f64,
+    /// How many periods it rests on. Legs are short, so the first few count alike.
+    periods: f64,
+}
+
+impl Usual {
+    /// As a guess for a period that is hours away, whose own result then replaces it.
+    pub fn after_leap(self) -> Self {
+        Self {
+            periods: 1.0,
+            ..self
+        }
+    }
 }
 
 /// The tries at one period.
@@ -89,12 +101,19 @@ impl Tries {
     pub fn usual(&self) -> Usual {
         let kept = self.best.clamp(0.0, 1.0);
         let Some(usual) = self.usual else {
-            return Usual { kept, spread: 0.0 };
+            return Usual {
+                kept,
+                spread: 0.0,
+                periods: 1.0,
+            };
         };
         let off = (self.first).map_or(usual.spread, |first| (first - usual.kept).abs());
+        let weight = usual.periods.recip();
         Usual {
-            kept: usual.kept + RECENT * (kept - usual.kept),
-            spread: usual.spread + RECENT / 2.0 * (off.min(self.tolerance) - usual.spread),
+            periods: usual.periods + 1.0,
+            kept: usual.kept + RECENT.max(weight) * (kept - usual.kept),
+            spread: usual.spread
+                + weight.max(RECENT / 2.0) * (off.min(self.tolerance) - usual.spread),
         }
     }
 }
