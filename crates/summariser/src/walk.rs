@@ -288,13 +288,13 @@ impl<'a> Walker<'a> {
             self.settle(period, load, scribe, sketch)?;
         }
         self.leg.stance.layout.follow(load);
-        if !is_first && (self.leg.stance.last).is_some_and(|it| it.abs_diff(period) > LONGEST_STEP)
-        {
-            // After a leap, the region has another shape.
+        let last = self.leg.stance.last.filter(|_| !is_first);
+        // After a leap, the region has another shape. The day's first period is followed, so it gets the same care.
+        if last.is_some_and(|it| it.abs_diff(period) > LONGEST_STEP || period == 0) {
             self.trace(scribe, sketch)?;
-            self.leg.stance.layout.adapt(SETTLING);
-            self.leg.stance.rest = 0;
-            self.leg.stance.usual = self.leg.stance.usual.map(Usual::after_leap);
+            let stance = &mut self.leg.stance;
+            stance.layout.adapt(SETTLING);
+            (stance.rest, stance.usual) = (0, stance.usual.map(Usual::after_leap));
         }
         let (kept, mut best) = self.go(scribe, sketch)?;
         let mut tries = Tries::new(kept, self.leg.stance.usual, tolerance, is_first);
