@@ -27,8 +27,8 @@ struct State {
 }
 
 impl Course<'_> {
-    /// For each period, the blend to keep, if aiming afresh at each voltage could make a step jump
-    /// and keeping that one doesn't. Here the day has all its busbars at one voltage.
+    /// For each period, the blend to keep, if there is one that makes no step jump.
+    /// Here the day has all its busbars at one voltage.
     pub fn anchors(&self) -> Vec<Option<Anchor>> {
         let Self { day, evidence, .. } = *self;
         if !day.may_trade_across_steps() {
@@ -57,7 +57,9 @@ impl Course<'_> {
             let aimed = states(None)?;
             let may_jump =
                 |&busbar: &usize| pairs().any(|pair| jumps(busbar, pair.map(|it| &aimed[it])));
-            let at_risk = (0..extremes.first()?.voltages.len()).find(may_jump)?;
+            // Aiming afresh may find quite another blend between the extremes, so none at risk there proves nothing.
+            let at_risk = (0..extremes.first()?.voltages.len()).find(may_jump);
+            let at_risk = at_risk.unwrap_or_default();
             let is_kept = |states: &[State]| {
                 !pairs().any(|pair @ [low, high]| {
                     let risen = extremes[low].rises_to(&extremes[high]);

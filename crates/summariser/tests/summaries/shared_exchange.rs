@@ -128,13 +128,8 @@ fn refusals(seed: u64) -> Vec<String> {
 #[test]
 fn no_certified_exchange_is_refused_for_a_tap_step() {
     // The later ones need more than a plain trim.
-    let seeds = (0..40).chain([352, 393, 594, 774, 834, 1295, 1368, 1710, 1764, 1770, 2458]);
+    let seeds = (0..40).chain([
+        352, 393, 594, 774, 834, 1295, 1368, 1710, 1764, 1770, 2458, 5954,
+    ]);
     assert_eq!(Vec::from_iter(seeds.flat_map(refusals)), [""; 0]);
-}
-
-/// A known issue: `journal/bugs/rare-tap-step-refusal.md`.
-#[test]
-#[should_panic(expected = "the tap step")]
-fn a_rare_certified_exchange_is_still_refused() {
-    assert_eq!(refusals(5954), [""; 0]);
 }
