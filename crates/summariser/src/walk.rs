@@ -193,7 +193,13 @@ impl<'a> Walker<'a> {
         let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
         (*self.attempts.spare_use(), self.attempts.drafts.is_weak) = (spare_use, self.is_weak());
         let poles = self.poles()?;
-        self.is_first = (self.leg.stance.last).is_none_or(|last| period.abs_diff(last) > LEAP);
+        // Across a gap in the open periods, the last run's layout is the better start.
+        let furthest = if self.leg.next > 0 {
+            LEAP
+        } else {
+            LONGEST_STEP
+        };
+        self.is_first = (self.leg.stance.last).is_none_or(|last| period.abs_diff(last) > furthest);
         if self.is_first {
             self.resume(period);
         }

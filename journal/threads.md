@@ -1,0 +1,34 @@
+# One summary on any number of threads
+
+## The problem
+
+Each thread took a run of periods, started cold, and got an even share of the spare standing use. Dark periods need nearly all of that, so a town mesh
+lost 9% of its area on eight threads. An area also took spare cores as they came, so its set depended on timing.
+
+## Options
+
+| option | result |
+| --- | --- |
+| One pool behind a lock | A study found no loss on four threads. But whoever comes first gets the pool, and the cold starts still move with the threads |
+| Eight fixed cold runs | The same set, but by estimate 54% more work on one thread. Not built |
+| **One fixed route** | The same bytes on 1 and 8 threads, on all nine areas tried |
+
+The route starts cold in the middle, and leaps 14 periods at a time both ways. Short legs take copies of the warm lanes to the periods between. Every period draws
+what spare use it needs. If that is too much in all, the costliest are proved again with none.
+
+## What it costs
+
+Against `59979ae` on one thread, the nine areas' mean size at full `energy_use` moved by −0.2 to +0.2%. With the energy spread over the day, it moved by −2.7 to +5%.
+The four samples took the same CPU time. Strained areas took longer: long low-voltage mains 2.5 to 3.8 s, a wide band 2.7 to 4.2 s, and the town mesh 16.5 to 23.8 s.
+Those are single runs on a very busy machine, before the cure below. The speed on many cores was not measured.
+
+- A leg was too short to learn what its periods usually keep, so it retried too often. Now its first periods count alike. That alone took the wide band from 298 proofs to 217.
+- Those days start at midnight, so the cold period is now noon, which took 20 retries on the mains.
+- The first period is now reached last, and its outer bound came out looser in one test. Its layout gets one more fitting.
+
+## Large devices in loops
+
+A bus whose devices' range exceeds its lines' rating is now a node of the tracer. Inside a span it got the price from beyond the line that it overloaded. The study that
+proposed this measured a median 3.6% more area on 15 slow areas, but it failed `devices_that_could_collapse_the_network_still_give_witnesses`.
+
+That lane started warm, retreated from collapse twice, and was called hopeless at its second step, for a multiplier left over from those steps. Such a lane now starts again cold. The test is unchanged.
