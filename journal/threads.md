@@ -25,6 +25,7 @@ Those are single runs on a very busy machine, before the cure below. The speed o
 - A leg was too short to learn what its periods usually keep, so it retried too often. Now its first periods count alike. That alone took the wide band from 298 proofs to 217.
 - Those days start at midnight, so the cold period is now noon, which took 20 retries on the mains.
 - The first period is now reached last, and its outer bound came out looser in one test. Its layout gets one more fitting.
+- A period three away from the last run's warm lanes then kept 2% less than a cold run, in another test. Any such gap gets that fitting too.
 
 ## Large devices in loops
 

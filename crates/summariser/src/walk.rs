@@ -162,6 +162,8 @@ struct Walker<'a> {
     leg: Leg,
     /// Whether its lanes are cold, or were left far away.
     is_first: bool,
+    /// How many periods away its lanes were left.
+    gap: usize,
 }
 
 impl<'a> Walker<'a> {
@@ -177,6 +179,7 @@ impl<'a> Walker<'a> {
             attempts,
             leg,
             is_first: true,
+            gap: 0,
         }
     }
 
@@ -199,7 +202,8 @@ impl<'a> Walker<'a> {
         } else {
             LONGEST_STEP
         };
-        self.is_first = (self.leg.stance.last).is_none_or(|last| period.abs_diff(last) > furthest);
+        self.gap = (self.leg.stance.last).map_or(usize::MAX, |last| period.abs_diff(last));
+        self.is_first = self.gap > furthest;
         if self.is_first {
             self.resume(period);
         }
@@ -257,11 +261,14 @@ impl<'a> Walker<'a> {
             self.leg.stance.centre = *centre;
         }
         let time = self.job.run.day.time(period);
+        let gap = |it: &Ending| {
+            (time.duration_since(it.time).abs().as_secs() / PERIOD.as_secs()) as usize
+        };
         let is_near = |it: &&Ending| {
-            time.duration_since(it.time).abs() <= PERIOD * LONGEST_STEP as i32
-                && it.layout.levels() == self.leg.stance.layout.levels()
+            gap(it) <= LONGEST_STEP && it.layout.levels() == self.leg.stance.layout.levels()
         };
         if let Some(ending) = self.job.endings.iter().flatten().rfind(is_near) {
+            self.gap = gap(ending);
             (self.leg.stance.layout, self.leg.stance.usual, self.is_first) =
                 (ending.layout.clone(), ending.usual, false);
         }
@@ -294,9 +301,8 @@ impl<'a> Walker<'a> {
             self.settle(period, load, scribe, sketch)?;
         }
         self.leg.stance.layout.follow(load);
-        let last = self.leg.stance.last.filter(|_| !is_first);
-        // After a leap, the region has another shape. The day's first period is followed, so it gets the same care.
-        if last.is_some_and(|it| it.abs_diff(period) > LONGEST_STEP || period == 0) {
+        // Across a gap, the region has another shape. The day's first period is followed, so a walk that ends there takes the same care.
+        if !is_first && (self.gap > 1 || period == 0 && self.leg.stance.last.is_some()) {
             self.trace(scribe, sketch)?;
             let stance = &mut self.leg.stance;
             stance.layout.adapt(SETTLING);

@@ -14,7 +14,7 @@
 //! | 9 | `proof` | The exchange is such a quadratic too |
 //!
 //! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
-//! gets the same bits. `reference` is the same proof in plain `f64`, and the place to start reading.
+//! gets the same bits. `reference` mirrors it in plain `f64` for the tests. Start with the `verifier` crate.
 
 mod deviations;
 mod enclosure;
