@@ -1,5 +1,5 @@
 //! The proof again, plainly: scalar `f64`, exact power flows, dense matrices, no laterals in its sweeps and no
-//! rounding, in the symbols of `docs/internals/certificate.md`. Read this first.
+//! rounding, in the symbols of `docs/internals/certificate.md`.
 //!
 //! Only tests use it. They require each of the prover's bounds to hold the one here.
 //!
