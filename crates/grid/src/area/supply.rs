@@ -14,8 +14,12 @@ impl Area {
             return supply;
         }
         let [bottom, top] = self.band();
+        // A stated range says that some tap changer keeps the band, perhaps one above the file's substation.
+        let is_denied = self.settings.regulated_substation == Some(false);
         match self.settings.supply_voltage {
-            Some([low, high]) if self.has_fixed_substation() => [low.max(bottom), high.min(top)],
+            Some([low, high]) if is_denied && self.has_fixed_substation() => {
+                [low.max(bottom), high.min(top)]
+            }
             Some(stated) => stated,
             None if self.has_high_interface() || self.has_fixed_substation() => [bottom, top],
             None => OUTSIDE_SUPPLY,

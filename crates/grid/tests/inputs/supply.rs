@@ -19,14 +19,15 @@ fn the_band_is_the_supply_unless_a_tap_changer_lies_between_them() {
     let high = sample().then("mpc.bus(:, 10) = 110;");
     assert_eq!(supplies(high), [[1.02, 1.04], [0.92, 1.03]]);
     for fixed in [
-        town().area().setting("regulated_substation = false\n"),
         town().set("trafo", "autoTap", 0).area(),
         sample().then("mpc.bus(1, 10) = 110;"),
     ] {
-        assert_eq!(supplies(fixed.clone()), [[1.02, 1.04], [1.02, 1.03]]);
-        (fixed.setting(BAND).setting("supply_voltage_pu = [0.9, 1]"))
-            .is_refused(&["supply_voltage_pu", "overlap"]);
+        assert_eq!(supplies(fixed), [[1.02, 1.04], [0.92, 1.03]]);
     }
+    let fixed = town().area().setting("regulated_substation = false\n");
+    assert_eq!(supplies(fixed.clone()), [[1.02, 1.04], [1.02, 1.03]]);
+    (fixed.setting(BAND).setting("supply_voltage_pu = [0.9, 1]"))
+        .is_refused(&["supply_voltage_pu", "overlap"]);
 }
 
 #[test]
