@@ -48,6 +48,7 @@ The first version confirmed the first period of all 523 summaries in the corpus.
 ## The tests
 
 Seven of 53 mutants survived at first. Power flows can't see a small part of a bound, since other parts' slack hides it, so each step is also held against its own definition.
+One is still caught by nothing, and is not in the list: dropping what unlike swings add to an edge inside the band, which is about 0.1% of its term.
 
 Summaries of 12 small areas were also made by each of 122 unsound provers. 29 of those changed no summary. The verifier refused summaries of 20, and confirmed all those of the other 73: a slightly
 unsound bound mostly still gives a safe set.

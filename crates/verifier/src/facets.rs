@@ -209,7 +209,7 @@ mod tests {
                     .collect(),
                 terms: ByTerm {
                     edges: edges.keys().map(sag).collect(),
-                    misfits: none[&0].clone(),
+                    misfits: vec![Region::default().widened(0.05)],
                     vertices: none,
                     errors: BTreeMap::new(),
                 },
@@ -234,9 +234,9 @@ mod tests {
             let bound = widest(|bound| is_confirmed(&loose, bound));
             // The middle of a side of the hexagon must clear its own facet.
             let middle =
-                |k: usize| (PI / 6.0).cos() + 0.25 * loose.edge([k, k + 1], normals[k]).high;
+                |k: usize| (PI / 6.0).cos() - 0.05 + 0.25 * loose.edge([k, k + 1], normals[k]).high;
             assert!(
-                bound > 0.4 && (0..5).all(|k| bound < middle(k)),
+                bound > 0.35 && (0..5).all(|k| bound < middle(k)),
                 "seed {seed}: {bound}"
             );
             for most in [1e-12, 1e-6, 0.5] {

@@ -252,7 +252,8 @@ fn a_confirmed_current_holds_for_any_sum_of_its_deviations() {
         let mut scales = [0.0, 2.0];
         for _ in 0..12 {
             let middle = 0.5 * (scales[0] + scales[1]);
-            let scaled = terms.map(|&it| ((it * middle).into(), Interval::ZERO));
+            let mut scaled = terms.map(|&it| ((it * middle).into(), Interval::ZERO));
+            (scaled.edges.values_mut().flatten()).for_each(|it| it.1 = Interval::of(-1.0));
             scales[usize::from(!blends.keeps_current(rating, &scaled))] = middle;
         }
         assert!(scales[0] > 0.3);
@@ -266,7 +267,11 @@ fn a_confirmed_current_holds_for_any_sum_of_its_deviations() {
                 .map(|&(weight, &it)| it * weight)
                 .sum();
             let w = blend.mean(blends, |it| it.squares[rating.frame].into()).re;
-            assert!((y * scales[0] + own).size().powi(2) <= w, "{blend:?}");
+            let fall = 0.5 - 0.5 * blend.weights.iter().map(|it| it * it).sum::<f64>();
+            assert!(
+                (y * scales[0] + own).size().powi(2) <= w - fall,
+                "{blend:?}"
+            );
         }
     });
 }
