@@ -64,7 +64,7 @@ impl Folder {
         let is_filling = (self.replaced_at).is_some_and(|it| it.elapsed() < FINISHING);
         let was_watched = is_same && !is_filling && gap.is_some_and(|it| it < LONGEST_GAP);
         let (mut found, mut missing) = (Found::default(), Vec::new());
-        let mut names = BTreeSet::new();
+        let (mut names, needed) = (BTreeSet::new(), self.needed(reader));
         // One file may name another.
         for _ in 0..2 {
             for name in reader.names(&found.files) {
@@ -100,7 +100,10 @@ impl Folder {
         if let Ok((_, others)) = listing {
             let others = Vec::from_iter(others.iter().filter(|it| !names.contains(*it)));
             let is_needed = |name: &&String| reader.absence(name) == Absence::Mistaken;
+            // A folder can be emptied and filled again between two looks.
+            let has_stayed = needed.is_empty() || !needed.is_disjoint(&self.needed(reader));
             let is_whole = is_same
+                && has_stayed
                 && !(missing.iter().filter(is_needed)).any(|name| in_force.contains_key(name));
             let removals = self.note_removals(&missing);
             for name in &missing {
@@ -138,6 +141,14 @@ impl Folder {
             }
         }
         found
+    }
+
+    /// The files that must be there, and when each last changed.
+    fn needed(&self, reader: &impl Reader) -> BTreeSet<(String, SystemTime)> {
+        let needed = (self.entries.iter()).filter(|it| reader.absence(it.0) == Absence::Mistaken);
+        let dated =
+            needed.filter_map(|(name, it)| Some((name.clone(), it.taken.as_ref()?.changed())));
+        dated.collect()
     }
 
     /// Those that were seen to go, and when.

@@ -346,3 +346,17 @@ async fn the_api_saves_only_valid_files_from_the_token_holder() {
     assert_eq!(inbox.snapshot().value, Ok(Arc::new(7)));
     assert_eq!(fs::read(folder.path().join("a")).unwrap(), b"7");
 }
+
+#[test]
+fn a_folder_that_is_refilled_between_two_looks_loses_no_list() {
+    let rig = Rig::new();
+    // Files are dated by the kernel's coarse clock.
+    std::thread::sleep(Duration::from_millis(20));
+    fs::remove_file(rig.folder.join("b.csv")).unwrap();
+    let (sum, refused) = rig.put(&[("a", "1\n")]);
+    assert_eq!(sum, 11);
+    assert!(
+        refused.concat().contains("went missing with"),
+        "{refused:?}"
+    );
+}

@@ -16,6 +16,7 @@ use summary::Digest;
 const MOMENT: SignedDuration = SignedDuration::from_micros(1);
 /// A delivery that is dated this far ahead had a wrong clock, and says nothing of the order.
 const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
+const EARLIER_KEPT: usize = 32;
 
 /// What last happened to one name in this folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,8 +27,8 @@ pub struct Receipt {
     modified: SystemTime,
     came_at: SystemTime,
     origin: Origin,
-    /// The folder had the same content before.
-    is_repeat: bool,
+    /// What the folder had before, the latest first. The registry may never have had those.
+    earlier: Vec<Digest>,
     /// The date of the last delivery that is known to have come before it.
     after: Option<Timestamp>,
     /// By the replicas' clocks, once those are known.
@@ -102,7 +103,7 @@ impl Receipt {
                 (false, None) => Origin::Found,
                 (false, Some(since)) => Origin::Inherited { since },
             },
-            is_repeat: same.is_some(),
+            earlier: last.map(Self::contents).unwrap_or_default(),
             after: (seen.map(|it| it.dated)).max(last.and_then(|it| it.dated)),
             dated: None,
         }
@@ -127,10 +128,15 @@ impl Receipt {
             modified: now.1,
             came_at: now.1,
             origin,
-            is_repeat: false,
+            earlier: self.contents(),
             after: known.files.get(name).map(|it| it.dated).max(self.dated),
             dated: None,
         })
+    }
+
+    fn contents(&self) -> Vec<Digest> {
+        let contents = self.digest.iter().chain(&self.earlier);
+        contents.take(EARLIER_KEPT).copied().collect()
     }
 
     pub fn date(&self, now: Now) -> Timestamp {
@@ -167,12 +173,15 @@ impl Receipt {
             let is_sure = self.origin == Saved || saved.dated.duration_since(now.0) < FAR_AHEAD;
             return if is_sure { Superseded } else { Doubtful };
         }
-        let is_former = self.is_repeat || self.digest.is_none_or(|it| version.had(name, it));
+        let is_former =
+            (self.digest).is_none_or(|it| self.earlier.contains(&it) || version.had(name, it));
         let predates = |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0);
         let is_older = predates(self.modified);
         match self.origin {
             Watched if is_former && is_older => Doubtful,
             Found if is_former || is_older => Doubtful,
+            // It came by itself, so it may be a delivery whose receipt was lost.
+            Inherited { since } if is_former && !is_older && predates(since) => Doubtful,
             Inherited { .. } if is_former || is_older => Superseded,
             // The whole folder was copied from somewhere, so its dates say nothing.
             Inherited { since } if !predates(since) => Doubtful,

@@ -166,3 +166,30 @@ fn a_file_that_came_in_a_pause_is_older_than_what_is_learnt_on_waking() {
     paused.get((3, 19), 19, true, false);
     assert_eq!(paused.sync(&mut registry, 22), Some(Standing::Superseded));
 }
+
+#[test]
+fn a_file_that_was_overtaken_before_the_registry_had_it_does_not_come_back_with_a_backup() {
+    let (mut registry, [mut one, mut other]) = (Version::default(), <[Scheduler; 2]>::default());
+    one.get((1, 1), 1, false, false);
+    other.get((2, 2), 2, true, false);
+    other.sync(&mut registry, 3);
+    assert_eq!(one.sync(&mut registry, 4), Some(Standing::Superseded));
+    one.get((3, 5), 5, true, false);
+    one.sync(&mut registry, 6);
+    one.get((1, 7), 7, false, false);
+    assert_eq!(one.sync(&mut registry, 8), Some(Standing::Doubtful));
+}
+
+#[test]
+fn a_return_to_a_former_file_whose_receipt_is_lost_raises_an_alarm() {
+    let (mut registry, mut scheduler) = (Version::default(), Scheduler::default());
+    for second in 1..=2 {
+        scheduler.get((second as u32, second), second, true, false);
+        scheduler.sync(&mut registry, second);
+    }
+    let (bytes, at) = (1_u32.to_le_bytes().into(), scheduler.now(3).1);
+    let (delivered, was_watched, since) = (at, false, Some(scheduler.now(0).1));
+    let (file, arrival) = (File { bytes, delivered }, Arrival { at, was_watched });
+    scheduler.receipt = Some(Receipt::of_file(&file, arrival, None, None, since));
+    assert_eq!(scheduler.sync(&mut registry, 4), Some(Standing::Doubtful));
+}
