@@ -11,12 +11,16 @@ The [docs](../README.md) describe the present.
 | | [many-machines](many-machines.md) | What changed on real networks |
 | Inputs | [readers](readers.md) | How files are read, and what is refused |
 | | [substations](substations.md) | Real substations, and limits on the exchange |
+| | [unmodelled-equipment](unmodelled-equipment.md) | Controllers, saved taps and the default supply |
+| | [element-names](element-names.md) | Knowing an element, and its limits, again in the next file |
+| | [files-written-in-place](files-written-in-place.md) | What to believe of a file that may have been cut short |
 | | [generator](generator.md) | What synthetic areas look like |
 | | [power-flow](power-flow.md) | Which power flow, and its speed |
 | Proofs | [certificate](certificate.md) | How a cell is proved |
 | | [network-proof](network-proof.md) | The proof on weak and meshed networks, in levels |
 | | [laterals](laterals.md) | The prover's time on trees |
 | | [meshes](meshes.md) | The prover's time on rings and street meshes |
+| | [forecast-error](forecast-error.md) | How forecast error is bounded |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |
@@ -24,6 +28,9 @@ The [docs](../README.md) describe the present.
 | | [storage-pace](storage-pace.md) | The pace of the poles, and the closed loop |
 | | [outer-bound](outer-bound.md) | How the error is bounded |
 | | [evidence](evidence.md) | How proofs are stored and read back |
+| | [stored-proofs](stored-proofs.md) | Who decides on an old summary |
+| | [verifier](verifier.md) | A second, plain proof of every stored summary |
+| | [verifier-review](verifier-review.md) | What a review of the verifier found |
 | Summaries | [tracer](tracer.md) | How witnesses are found |
 | | [summaries](summaries.md) | From witnesses to facets |
 | | [strained-networks](strained-networks.md) | The centre, loops in the tracer, and retries |
@@ -31,7 +38,9 @@ The [docs](../README.md) describe the present.
 | | [levels](levels.md) | How far hierarchy goes, and where an update's time goes |
 | | [coarse](coarse.md) | The quick first summary |
 | | [thin-sets](thin-sets.md) | Sets with no inside |
+| | [threads](threads.md) | One summary on any number of threads |
 | Areas | [area](area.md) | The area process |
+| | [station](station.md) | The station as a state machine |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
@@ -39,14 +48,20 @@ The [docs](../README.md) describe the present.
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | Registry | [ledger](ledger.md) | The rules of the exchange |
+| | [roll](roll.md) | Which copy runs an area, and whether it is there |
+| | [log-6](log-6.md) | Changing the log without breaking older areas, and the index of history |
 | | [registry](registry.md) | Payloads beside the log, and bursts |
 | | [recovery](recovery.md) | Old and empty disks |
 | | [elections](elections.md) | Failover |
 | | [client](client.md) | Calls, retries and limits |
+| | [members](members.md) | How clients follow the members |
 | | [console](console.md) | The console |
 | Scheduler | [scheduler](scheduler.md) | The optimiser |
 | | [transmission](transmission.md) | The transmission grid's model |
 | | [solve](solve.md) | The solve's roofline, and starting before the gate |
+| | [least-violation](least-violation.md) | One strict solve, and local damping for national grids |
+| | [schedule-findings](schedule-findings.md) | What a schedule says of itself |
+| | [shared-inputs](shared-inputs.md) | One set of inputs for both schedulers |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
 | | [fault-tests](fault-tests.md) | What the drills found |
 | | [simulation](simulation.md) | The seeded simulation |

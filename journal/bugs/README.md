@@ -11,24 +11,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [former-cluster-returns](former-cluster-returns.md) | 1 | open, and no fix is possible |
-| [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
-| [slight-overload-unproven](slight-overload-unproven.md) | 1 | open |
-| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open, but rarer |
-| [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
-| [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
-| [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | open |
-| [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | open |
-| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | open, but one cause is fixed |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
-| [failed-period-overloads-without-alarm](failed-period-overloads-without-alarm.md) | 3 | open |
-| [half-written-file-believed](half-written-file-believed.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
-| [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -40,6 +28,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
+| [blocked-controller](blocked-controller.md) | 1 | fixed |
 | [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
 | [check-passes-changed-limits](check-passes-changed-limits.md) | 1 | fixed |
 | [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
@@ -66,18 +55,22 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [ended-period-rewritten](ended-period-rewritten.md) | 1 | fixed |
 | [enrol-swaps-terms](enrol-swaps-terms.md) | 1 | fixed |
 | [error-passes-exchange-limit](error-passes-exchange-limit.md) | 1 | fixed |
+| [error-refuses-mesh](error-refuses-mesh.md) | 1 | fixed |
 | [failed-log-line-blinds-area](failed-log-line-blinds-area.md) | 1 | fixed |
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
 | [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
 | [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | fixed |
+| [first-copy-needs-name-server](first-copy-needs-name-server.md) | 1 | fixed |
 | [first-release-ignores-fixed-solar](first-release-ignores-fixed-solar.md) | 1 | fixed |
 | [first-release-proofs-refused](first-release-proofs-refused.md) | 1 | fixed |
 | [fixed-solar-has-no-error](fixed-solar-has-no-error.md) | 1 | fixed |
+| [fixed-taps-band-not-kept](fixed-taps-band-not-kept.md) | 1 | fixed |
 | [folder-gone-drops-outages](folder-gone-drops-outages.md) | 1 | fixed |
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
 | [forced-removed-replica-forks](forced-removed-replica-forks.md) | 1 | fixed |
+| [former-cluster-returns](former-cluster-returns.md) | 1 | fixed for clients that saw the cluster grow |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
@@ -102,11 +95,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
 | [less-load-fails-schedule](less-load-fails-schedule.md) | 1 | fixed |
+| [line-drop-compensation](line-drop-compensation.md) | 1 | fixed |
 | [listed-trial-lets-empty-replica-vote](listed-trial-lets-empty-replica-vote.md) | 1 | fixed |
 | [lone-trial-erases-live](lone-trial-erases-live.md) | 1 | fixed |
 | [long-feeder-refused](long-feeder-refused.md) | 1 | fixed |
 | [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
 | [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
+| [lost-ratings-go-unnoticed](lost-ratings-go-unnoticed.md) | 1 | fixed |
+| [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
 | [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
@@ -116,6 +112,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
 | [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | fixed |
+| [national-grid-no-schedule](national-grid-no-schedule.md) | 1 | fixed |
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
@@ -146,6 +143,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [reimport-misleads-old-area](reimport-misleads-old-area.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
+| [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
 | [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
@@ -170,10 +168,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
 | [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
+| [saved-taps](saved-taps.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
 | [self-formed-replica-erases](self-formed-replica-erases.md) | 1 | fixed |
 | [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
 | [shortage-passes-capability-curve](shortage-passes-capability-curve.md) | 1 | fixed |
+| [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | fixed |
+| [slight-overload-unproven](slight-overload-unproven.md) | 1 | fixed |
 | [slow-clock-restart-unbooks](slow-clock-restart-unbooks.md) | 1 | fixed |
 | [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
@@ -185,6 +186,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
+| [standby-has-other-grid](standby-has-other-grid.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
 | [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
@@ -193,19 +195,25 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
 | [switch-taken-for-known](switch-taken-for-known.md) | 1 | fixed |
 | [switched-battery-keeps-old-charge](switched-battery-keeps-old-charge.md) | 1 | fixed |
+| [switched-capacitor](switched-capacitor.md) | 1 | fixed |
 | [switched-in-battery-keeps-old-charge](switched-in-battery-keeps-old-charge.md) | 1 | fixed |
 | [switched-spare-counts-as-regulating](switched-spare-counts-as-regulating.md) | 1 | fixed |
+| [switching-row-shifts](switching-row-shifts.md) | 1 | fixed |
 | [taps-run-out](taps-run-out.md) | 1 | fixed |
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
 | [unknown-plant-taken-for-chp](unknown-plant-taken-for-chp.md) | 1 | fixed |
+| [unlike-controllers-run-apart](unlike-controllers-run-apart.md) | 1 | fixed |
+| [unlisted-area-hides-overload](unlisted-area-hides-overload.md) | 1 | fixed |
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
+| [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed in the upgrade's steps |
 | [void-leader](void-leader.md) | 1 | fixed |
+| [volt-watt](volt-watt.md) | 1 | fixed |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | fixed |
 | [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
@@ -234,14 +242,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [clock-set-right-idles-batteries](clock-set-right-idles-batteries.md) | 2 | fixed |
 | [console-misses-late-opening](console-misses-late-opening.md) | 2 | fixed |
 | [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
+| [cost-jumps-with-penalties](cost-jumps-with-penalties.md) | 2 | fixed |
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
 | [damaged-page-lets-backup-go-back](damaged-page-lets-backup-go-back.md) | 2 | fixed |
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
+| [dead-area-gets-setpoints](dead-area-gets-setpoints.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
+| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | rarer, and the rest is [a limit](../limits.md) |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
 | [epoch-seconds-taken-for-steps](epoch-seconds-taken-for-steps.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
@@ -278,6 +289,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [held-up-cycle-takes-older-reading](held-up-cycle-takes-older-reading.md) | 2 | fixed |
 | [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
+| [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | rarer, and the rest is [a limit](../limits.md) |
 | [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
 | [import-cuts-plant](import-cuts-plant.md) | 2 | fixed |
 | [import-ignores-enforced-limits](import-ignores-enforced-limits.md) | 2 | fixed |
@@ -309,9 +321,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
+| [mending-misses-outputs](mending-misses-outputs.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
+| [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
@@ -344,6 +358,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [python-short-timeout-sticks](python-short-timeout-sticks.md) | 2 | fixed |
 | [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
 | [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
+| [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | fixed |
 | [rated-coupler-refused](rated-coupler-refused.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
@@ -361,6 +376,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
+| [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
@@ -400,6 +416,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tap-range-refuses-area](tap-range-refuses-area.md) | 2 | fixed |
 | [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
+| [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
@@ -410,12 +427,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unwritten-landmark-vouches](unwritten-landmark-vouches.md) | 2 | fixed |
 | [upgrade-drops-running](upgrade-drops-running.md) | 2 | fixed |
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
+| [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | fixed |
 | [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed in the upgrade's steps |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
 | [accept-installs-future-certificate](accept-installs-future-certificate.md) | 3 | fixed |
+| [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
@@ -430,17 +449,20 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
+| [cut-off-scheduler-stays-healthy](cut-off-scheduler-stays-healthy.md) | 3 | fixed |
 | [deleted-landmark-still-blocks](deleted-landmark-still-blocks.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | fixed |
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
+| [energy-chart-mixes-units](energy-chart-mixes-units.md) | 3 | fixed |
 | [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed in the upgrade's steps |
 | [enrol-hides-standing](enrol-hides-standing.md) | 3 | fixed |
 | [events-omit-gone-running](events-omit-gone-running.md) | 3 | fixed |
 | [explain-ignores-trial](explain-ignores-trial.md) | 3 | fixed |
 | [explain-misses-skip](explain-misses-skip.md) | 3 | fixed |
 | [explain-says-it-held](explain-says-it-held.md) | 3 | fixed |
+| [failed-period-overloads-without-alarm](failed-period-overloads-without-alarm.md) | 3 | fixed |
 | [failed-period-shows-no-shortfall](failed-period-shows-no-shortfall.md) | 3 | fixed |
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
@@ -449,7 +471,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
+| [half-written-file-believed](half-written-file-believed.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
+| [healthy-schedule-falls-short](healthy-schedule-falls-short.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
 | [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
 | [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
@@ -470,6 +494,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
 | [lossless-transformer-refused](lossless-transformer-refused.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
+| [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
 | [old-summary-newer-forecast-refused](old-summary-newer-forecast-refused.md) | 3 | fixed |
@@ -477,6 +502,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
 | [override-then-rollback-waits](override-then-rollback-waits.md) | 3 | fixed |
+| [past-fallback-draws-todays-summary](past-fallback-draws-todays-summary.md) | 3 | fixed |
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
@@ -488,9 +514,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
 | [rehearsal-learner-blocks-restart](rehearsal-learner-blocks-restart.md) | 3 | fixed |
+| [released-area-called-revoked](released-area-called-revoked.md) | 3 | fixed |
 | [removed-replica-ousts-by-relay](removed-replica-ousts-by-relay.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
+| [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
@@ -501,6 +529,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [slow-links-close-gate-early](slow-links-close-gate-early.md) | 3 | fixed |
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
+| [small-change-withdraws-outputs](small-change-withdraws-outputs.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
@@ -513,11 +542,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |
 | [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | fixed |
+| [twins-take-turns](twins-take-turns.md) | 3 | fixed |
 | [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
 | [unanswered-start-idles-batteries](unanswered-start-idles-batteries.md) | 3 | fixed |
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
 | [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
+| [unwritable-landmark-stays-healthy](unwritable-landmark-stays-healthy.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
 | [watch-misses-delay](watch-misses-delay.md) | 3 | fixed |
