@@ -394,7 +394,7 @@ fn raised_penalties_do_not_inflate_the_savings_of_a_lawful_schedule() {
             ..pair(0.0, &[1.0]).members.remove(0)
         });
         let outcome = fleet.solve();
-        assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
+        assert!(crate::is_proven(outcome.ending), "{outcome}");
         assert!(outcome.violations.is_none(), "{outcome}");
         outcome.costs.cost_on_plan
     };

@@ -90,7 +90,7 @@ fn solved(seed: u64) -> Outcome {
 fn a_day_that_bold_steps_cannot_solve_gets_a_schedule() {
     for seed in [2046, 2451, 3395, 4564, 4949, 5546, 5611] {
         let outcome = solved(seed);
-        assert_ne!(outcome.ending, Ending::Failed, "{seed}: {outcome}");
+        assert!(crate::is_proven(outcome.ending), "{seed}: {outcome}");
     }
 }
 
@@ -98,7 +98,7 @@ fn a_day_that_bold_steps_cannot_solve_gets_a_schedule() {
 fn a_violation_that_is_only_a_local_optimum_is_not_published() {
     for seed in [259, 270, 434, 908, 1855, 5003] {
         let outcome = solved(seed);
-        assert_ne!(outcome.ending, Ending::Failed, "{seed}: {outcome}");
+        assert!(crate::is_proven(outcome.ending), "{seed}: {outcome}");
         assert!(outcome.violations.is_none(), "{seed}: {outcome}");
     }
 }
@@ -117,7 +117,7 @@ fn with_every_area_on_fallback_there_is_a_schedule_and_no_savings() {
 fn a_period_that_keeps_its_limits_shows_the_others_how() {
     for seed in [315, 505, 682, 2981] {
         let outcome = solved(seed);
-        assert_ne!(outcome.ending, Ending::Failed, "{seed}: {outcome}");
+        assert!(crate::is_proven(outcome.ending), "{seed}: {outcome}");
         assert!(outcome.violations.is_none(), "{seed}: {outcome}");
     }
 }

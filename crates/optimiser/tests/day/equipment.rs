@@ -105,7 +105,7 @@ fn a_coupler_keeps_its_rating_and_can_be_opened() {
         1,
         &|| Haste::None,
     );
-    assert!(outcome.violations.is_none() && outcome.ending != Ending::Failed);
+    assert!(outcome.violations.is_none() && crate::is_proven(outcome.ending));
     assert_near(4.0 * outcome.costs.cost, importing(70.0), 0.1);
     let state = &outcome.periods[0];
     assert_near((state.voltages[0] - state.voltages[1]).norm(), 0.0, 1e-4);
@@ -155,7 +155,7 @@ fn a_shortage_takes_no_generator_past_its_capability_curve() {
         );
         let grid = grid(&changes).unwrap();
         let outcome = optimise(&grid, &[Outlook::intact(1.0)], &[], 1, &|| Haste::None);
-        assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
+        assert!(crate::is_proven(outcome.ending), "{outcome}");
         let output = outcome.periods[0].generation[1];
         let [first, last] = grid.case().generators[1].capability.unwrap();
         let most = first[2] + output.re / last[0] * (last[2] - first[2]);

@@ -49,7 +49,7 @@ fn whenever_time_runs_short_a_surplus_gets_its_schedule_with_less_work() {
 fn a_violation_that_the_areas_can_relieve_is_relieved_in_any_haste() {
     for after in 0..20 {
         let (outcome, _) = hurried(&pair(80.0, &[1.0]), Haste::Utmost, after);
-        assert_ne!(outcome.ending, Ending::Failed, "{after}: {outcome}");
+        assert!(crate::is_proven(outcome.ending), "{after}: {outcome}");
         assert!(outcome.violations.is_none(), "{after}: {outcome}");
     }
 }

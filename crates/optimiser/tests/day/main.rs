@@ -12,3 +12,10 @@ mod sets;
 mod spoilers;
 mod stress;
 mod surplus;
+
+use flexgate_optimiser::Ending;
+
+/// Whether it balances, with no violation that may be avoidable.
+fn is_proven(ending: Ending) -> bool {
+    matches!(ending, Ending::Optimal | Ending::Stopped)
+}

@@ -283,7 +283,7 @@ fn judge(mut fleet: Fleet, factor: f64) -> Result<(), String> {
     in_other_money(&mut fleet, factor);
     let other = solve(&fleet);
     let is_as_dear = (other.costs.cost / factor - cost).abs() <= unproven.max(1e-3 * cost.abs());
-    let is_same = other.ending != Ending::Failed
+    let is_same = crate::is_proven(other.ending)
         && (is_as_dear || !outcome.violations.is_none())
         && is_within(&other, &outcome)
         && is_within(&outcome, &other);

@@ -52,7 +52,7 @@ fn generators_that_cannot_back_off_still_get_a_balanced_schedule() {
         unit.p_min = 0.5 * unit.p_max;
     }
     let outcome = fleet.solve();
-    assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
+    assert!(crate::is_proven(outcome.ending), "{outcome}");
     assert!(outcome.costs.overload_mw > 10.0, "{outcome}");
 }
 
