@@ -72,6 +72,7 @@ impl Entry {
         reader: &impl Reader,
         (folder, name): (&Path, &str),
         in_force: Option<&File>,
+        saved_at: Option<SystemTime>,
     ) -> Result<Option<&Version>, String> {
         let path = &folder.join(name);
         let failed = |error: io::Error| format!("{name}: {error}");
@@ -116,9 +117,10 @@ impl Entry {
         let last = (unfinished.map(|it| it.0)).filter(|it| *it != stamp);
         let is_rewritten = match last.or(self.taken.as_ref().map(|it| it.stamp)) {
             Some(last) => last.0 == stamp.0 && last != stamp,
-            // After a restart: it was there already when the one in force was written.
-            None => (stamp.0.1.zip(in_force))
-                .is_some_and(|(made, it)| (made..=modified).contains(&it.delivered)),
+            // After a restart: it was there already when the one in force was written, or saved.
+            None => (stamp.0.1.zip(in_force)).is_some_and(|(made, it)| {
+                (made..=modified).contains(&it.delivered) || Some(made) < saved_at
+            }),
         };
         let own = in_force.map(|it| it.bytes.clone());
         let may_be_cut = !is_sealed && own.as_ref() != Some(&file.bytes);

@@ -22,6 +22,8 @@ pub struct Found {
 
 pub struct Folder {
     path: PathBuf,
+    /// When an earlier process last saved the files in force.
+    saved_at: Option<SystemTime>,
     identity: Option<Identity>,
     /// When the last look began, if it could list the folder.
     looked: Option<SystemTime>,
@@ -30,9 +32,10 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn new(path: PathBuf) -> Self {
+    pub fn new(path: PathBuf, saved_at: Option<SystemTime>) -> Self {
         Self {
             path,
+            saved_at,
             identity: None,
             looked: None,
             replaced_at: None,
@@ -79,7 +82,7 @@ impl Folder {
                 let listed = listing.as_ref().map_err(String::clone);
                 let (place, before) = ((&*self.path, &*name), in_force.get(&name));
                 let known = entry.taken.as_ref().map(|it| it.file.clone());
-                match listed.and_then(|_| entry.read(reader, place, before)) {
+                match listed.and_then(|_| entry.read(reader, place, before, self.saved_at)) {
                     Ok(Some(version)) => {
                         if known.as_ref() != Some(&version.file) {
                             let at = version.changed().max(looked.unwrap_or(version.changed()));

@@ -89,7 +89,10 @@ impl<R: Reader> Inbox<R> {
         let inbox = Self {
             path: folder.into(),
             reader,
-            scanned: Mutex::new((Folder::new(folder.into()), None)),
+            scanned: Mutex::new((
+                Folder::new(folder.into(), state.and_then(crate::saved::saved_at)),
+                None,
+            )),
             delivering: Mutex::default(),
             scans: 0.into(),
             is_in_doubt: false.into(),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use disk::{Disk, Format, RealDisk};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,17 @@ pub struct Saved {
 /// Whether a role has had files in force with this `state`.
 pub fn has_saved(state: &Path) -> bool {
     state.join(FOLDER).join(INDEX).exists()
+}
+
+/// When the files in force were last saved with this `state`.
+pub fn saved_at(state: &Path) -> Option<SystemTime> {
+    state
+        .join(FOLDER)
+        .join(INDEX)
+        .metadata()
+        .ok()?
+        .modified()
+        .ok()
 }
 
 fn hash(bytes: &[u8]) -> String {

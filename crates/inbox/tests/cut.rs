@@ -141,3 +141,18 @@ async fn a_restart_makes_no_cut_file_whole() {
     rig.start(&["id"]);
     assert_eq!(rig.outcome(half).await.0, half);
 }
+
+#[tokio::test]
+async fn nor_does_it_if_the_file_in_force_came_with_an_old_date() {
+    let (mut rig, half) = (Rig::new(&["id"]), "id,mw\na,1\n");
+    rig.1 = None;
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    let file = fs::File::open(rig.path()).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    rig.start(&["id"]);
+    rig.1.take().unwrap().sync().unwrap();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    fs::write(rig.path(), half).unwrap();
+    rig.start(&["id"]);
+    assert_eq!(rig.outcome(half).await.0, WHOLE);
+}
