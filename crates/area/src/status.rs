@@ -15,7 +15,7 @@ pub(crate) const OUTPUTS: &str = "outputs";
 /// Listed with the refused files while the registry refuses the newest reading.
 pub(crate) const FALLBACK: &str = "fallback";
 /// The two warnings that the registry is told of. The files leave some limit open.
-pub(crate) const GENEROUS: &str = "generous";
+pub(crate) const GENEROUS: &str = ledger::AreaStatus::GENEROUS;
 /// The plain outputs may break a limit within the band.
 pub(crate) const UNSAFE_BAND: &str = "unsafe_band";
 /// The one warning that fails its health.

@@ -67,10 +67,22 @@ impl AreaStatus {
             .is_some_and(|it| !matches!(it, Manual | Revoked | Uncertified | Silent))
     }
 
+    /// The alarm of an area whose files leave a limit open. It stands for as long as those do.
+    pub const GENEROUS: &str = "generous";
+
     /// Its own alarms, and then the registry's findings.
     pub fn troubles(&self) -> impl Iterator<Item = &String> {
         let all = self.alarms.values().chain(&self.findings);
         all.filter(|_| self.standing != Standing::Retired)
+    }
+
+    pub fn may_be_generous(&self) -> bool {
+        self.standing != Standing::Retired && self.alarms.contains_key(Self::GENEROUS)
+    }
+
+    /// Whether it has any other trouble than that, which would keep an alert on for good.
+    pub fn is_in_alarm(&self) -> bool {
+        self.troubles().count() > usize::from(self.may_be_generous())
     }
 }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use ledger::AreaStatus;
 use openraft::async_runtime::WatchReceiver;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -20,7 +21,7 @@ use endings::Endings;
 
 type Reading = fn(&Vitals, &Health) -> u64;
 
-const GAUGES: [(&str, &str, Reading); 13] = [
+const GAUGES: [(&str, &str, Reading); 14] = [
     (
         "serving",
         "1 once it has recovered, while a leader is in touch",
@@ -68,11 +69,12 @@ const GAUGES: [(&str, &str, Reading); 13] = [
     (
         "areas_in_alarm",
         "Areas that have raised an alarm, or that the registry has a finding against",
-        |replica, _| {
-            let overview = (replica.node.machine.applied().state.ledger).overview(|_| true);
-            let areas = overview.iter().flat_map(|it| &it.areas);
-            areas.filter(|it| it.troubles().next().is_some()).count() as u64
-        },
+        |replica, _| replica.count_areas(AreaStatus::is_in_alarm),
+    ),
+    (
+        "areas_generous",
+        "Areas whose files leave a limit open, which counts as no alarm above",
+        |replica, _| replica.count_areas(AreaStatus::may_be_generous),
     ),
     (
         "certificates_ending",
@@ -172,6 +174,12 @@ impl Vitals {
                 .map_or(Ok(()), |cause| Err(cause.into()))
         };
         protocol::metrics::serve(address, registry, check).await
+    }
+
+    fn count_areas(&self, counts: fn(&AreaStatus) -> bool) -> u64 {
+        let overview = (self.node.machine.applied().state.ledger).overview(|_| true);
+        let areas = overview.iter().flat_map(|it| &it.areas);
+        areas.filter(|it| counts(it)).count() as u64
     }
 
     fn complaint(&self, health: &Health) -> Option<&'static str> {
