@@ -28,6 +28,7 @@ A snapshot that also restores the process's memory looks like a pause, and is st
 
 **A pass that can't be carried gets the safest outputs.** It used to get none, unless it only lacked room for error. With intervals that would have been a cliff:
 a battery that was to end the period empty is a few kW short after a restart, and every device would have lost its outputs for that.
+That left a cliff where no outputs were safe at the interval's low end, [which a tester found](bugs/short-downtime-overloads-line.md).
 A schedule that its proof can't carry still gets none while the plans are safe, since the scheduler takes that area to hold.
 
 **The time follows the boot clock, and not the machine's.** 0.3.0 followed a jump until the replicas denied it, and so needed a list of ended periods to take back,

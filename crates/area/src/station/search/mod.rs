@@ -175,6 +175,13 @@ impl Search {
                 Found::failed(None, breach)
             }
         };
+        if let (None, Some(failure)) = (&found.first, &mut found.failure) {
+            found.first = self.last_resort(&day);
+            if found.first.is_some() {
+                failure.limit +=
+                    &format!(", unless the stores hold what was recorded{SAFEST_STAND}");
+            }
+        }
         if let Some(restated) = self.rest.restated() {
             doubt_figures(&mut found, &restated.day(None));
         }
@@ -183,6 +190,17 @@ impl Search {
             is_partial,
             ..Decision::new(&orders, self.rest.case, found)
         }
+    }
+
+    /// To withdraw outputs only because a store may run out would make sure of the harm that they only risk.
+    fn last_resort(&self, day: &Day) -> Option<First> {
+        let recorded = self.rest.as_recorded()?.day(None);
+        let standing = self
+            .standing
+            .clone()
+            .or_else(|| self.inherited.as_ref()?.on(&recorded))?;
+        let is_better = standing.breach(&recorded).is_none() && breach_on_plan(day).is_some();
+        is_better.then(|| standing.unscheduled().with_plain(&recorded, true))
     }
 
     fn carry(&self, day: &Day, schedule: &Schedule, warn: impl FnOnce(&Failure)) -> Found {

@@ -26,6 +26,14 @@ impl Rest {
         Some(other)
     }
 
+    /// The same with each store where the record expects it, if any is in doubt.
+    pub fn as_recorded(&self) -> Option<Self> {
+        let mut other = (!self.case.conditions.spreads.is_empty()).then(|| self.clone())?;
+        Arc::make_mut(&mut other.case.conditions).spreads.clear();
+        other.case.day = other.case.area.day(&other.case.conditions).ok()?.into();
+        Some(other)
+    }
+
     /// The day in which each store may give until the first period's end what it has now.
     /// Energy that is spent is not offered again. The later periods start where `gains` would leave
     /// the stores, or else the outputs that stand.

@@ -376,3 +376,29 @@ async fn a_copy_that_has_waited_counts_on_nothing_that_the_active_one_did_meanwh
     assert_eq!(plant.rig.guard(), None);
     assert_bounds(&plant);
 }
+
+#[tokio::test]
+async fn outputs_that_prevent_an_overload_outlast_a_stop_that_puts_their_charge_in_doubt() {
+    let mut plant = Plant::new([0.09; 2], [0.0; 2]);
+    plant.load.insert(0, 2.6);
+    plant.forecast(-1);
+    plant.pass_fallback(1.97).await;
+    plant.go_to(0, 1.0);
+    plant.run_unwatched(at(0, 2.0));
+    for _ in 0..2 {
+        plant.restart();
+        assert!(plant.loading(0, false) < 1.0 && !plant.is_scheduled(0));
+        assert!(
+            plant
+                .rig
+                .guard()
+                .unwrap()
+                .limit
+                .contains("unless the stores")
+        );
+        plant.price(49.0);
+        plant.wait(PATIENCE);
+    }
+    plant.read();
+    assert!(plant.rig.guard().is_none() && plant.is_scheduled(0));
+}
