@@ -1,5 +1,7 @@
 //! An area's branches and devices, as live inputs name them and as its next files must keep them.
 
+use std::collections::HashMap;
+
 use super::Area;
 use crate::circuit::{Circuit, Link};
 use crate::elements::{BusLimits, Element, Label, lost_limits};
@@ -36,6 +38,32 @@ impl Area {
             return Ok(());
         }
         (self.numbered_devices()).check_kept(&earlier.numbered_devices(), &references)
+    }
+
+    /// Refuses if a device has the bus number that it had in the `earlier` files, though that bus's name has
+    /// gone to another number.
+    pub fn check_buses_kept(&self, earlier: &Self) -> Result<(), String> {
+        let (then, now) = (&earlier.circuit.bus_names, &self.circuit.bus_names);
+        let renamed = now
+            .iter()
+            .filter(|(number, name)| then.get(number) != Some(name));
+        let moved_to = HashMap::<_, _>::from_iter(renamed.map(|(number, name)| (name, number)));
+        let bus = |area: &Self, device: &Device| area.circuit.nodes[device.node].number;
+        let before =
+            HashMap::<_, _>::from_iter(earlier.devices.iter().map(|it| (&it.id, bus(earlier, it))));
+        for device in self.devices.iter() {
+            if let Some(number) = bus(self, device)
+                && before.get(&device.id) == Some(&Some(number))
+                && let Some(name) = then.get(&number).filter(|it| now.get(&number) != Some(it))
+                && let Some(other) = moved_to.get(name)
+            {
+                return Err(format!(
+                    "device {:?} is at bus {number}, which was {name:?}, and that is now bus {other}",
+                    device.id
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn numbered_devices(&self) -> Elements {

@@ -43,6 +43,8 @@ pub(crate) struct Circuit {
     pub devices: Vec<Device>,
     /// What the file calls them, by their ids.
     pub device_names: HashMap<String, String>,
+    /// What it calls its buses, by their numbers.
+    pub bus_names: HashMap<u64, String>,
     pub controllers: Vec<Controller>,
     pub warnings: Vec<Problem>,
     /// The links by their names, once something has asked for one.

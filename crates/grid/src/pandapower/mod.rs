@@ -230,6 +230,9 @@ impl Reader {
             1.0,
         );
         self.positions.insert(row.index()?, position);
+        if !row.own_name().is_empty() {
+            self.circuit.bus_names.insert(row.index()?, row.own_name());
+        }
         if !row.flag("in_service")? {
             self.circuit.nodes[position].in_service = false;
             self.kilovolts[position] = row.positive("vn_kv").unwrap_or(1.0);

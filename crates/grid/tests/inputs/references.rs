@@ -145,6 +145,25 @@ fn a_devices_index_must_stay_with_it_and_its_own_name_may_move() {
 }
 
 #[test]
+fn a_device_must_follow_its_bus_to_a_new_number() {
+    let area = |names: [&str; 2], bus: u64| {
+        let net = (names.iter()).fold(town(), |net, name| net.with("bus", json!({"name": name})));
+        let mut sample = net.area();
+        sample.devices += &format!("mill,{bus},load,1\n");
+        sample.area()
+    };
+    let check = |names, bus| area(names, bus).check_buses_kept(&area(["east", "west"], 4));
+    assert!(check(["west", "east"], 4).is_err_and(|it| it.ends_with("now bus 5")));
+    for (names, bus) in [
+        (["west", "east"], 5),
+        (["north", "west"], 4),
+        (["east", "west"], 5),
+    ] {
+        assert_eq!(check(names, bus), Ok(()));
+    }
+}
+
+#[test]
 fn a_limit_that_is_lost_is_named_and_one_that_changes_is_not() {
     let renumbered = "mpc.bus(:, 1) = mpc.bus(:, 1) + 10; mpc.gen(1, 1) = 11;
         mpc.branch(:, 1:2) = mpc.branch(:, 1:2) + 10;";

@@ -300,14 +300,16 @@ fn branch(
     }
 }
 
-/// A new model must keep the last one's limits, and what each outage that still stands meant.
+/// A new model must keep the last one's limits, its devices' buses, and what each outage that still stands meant.
 fn admit_model(name: &str, inputs: &Inputs, previous: &Inputs) -> std::result::Result<(), String> {
     let (new, old) = (&inputs.area, &previous.area);
+    let moved =
+        || Some(new.check_buses_kept(old).err()? + ": deliver devices.csv with the new numbers");
     if name == previous.network_file
-        && let Some(lost) = new.lost_limits(old)
+        && let Some(cause) = new.lost_limits(old).or_else(moved)
     {
         let cure = "If that is meant, give the file another name, in area.toml too";
-        return Err(format!("{name}: {lost}. {cure}"));
+        return Err(format!("{name}: {cause}. {cure}"));
     }
     let standing = inputs.outages.intersection(&previous.outages);
     (new.check_devices_kept(old, standing))
