@@ -55,8 +55,18 @@ Faults 1 to 3 were not measured apart. Holding every period firm is simplest, bu
 both lattices and trees, so a few directions are traced both ways every fourth period. The reserves' share for a shortfall's lost direction hardly
 matters: from 0.2 to 0.6, the area moved by 1%.
 
+## A second generator
+
+A tester's generator then showed eight more refusals, most at noon where fixed rooftop plants export. Two changes ended four:
+
+- The reserves took fixed generation for a draw, and charged every rating the widest swing of voltage in the whole area. They now sign the first, and take each rating's own node. That ended one.
+- So exact rows were needed after all: where a few long streets hold the power, the cheaper bounds gave 0.56 of a rating for a true 0.15. A current whose bound is
+  over 8% of its rating now gets its own row, found once. That ended three.
+
 ## What is still loose
 
+- The other four are [still refused](bugs/fixed-export-refused.md).
+- The town mesh keeps 629 of 977 at noon, up from 160, where firm periods keep 943.
 - On `sunny`, the proof lets a shortfall raise a squared voltage by 0.045, where the truth should be near 0. Sums of segments lie in an ellipse that
   the existing centre and radius give for free, but on paper that removes only half. The rest is the gains, which hold over all witnesses. It was not built.
 - `long` keeps 126 where firm periods keep 144. Its tube is fitted to the whole shortfall, which is the likely cause.

@@ -51,14 +51,21 @@ impl Reserves {
                 voltages[bus] = shares.map(|share| f64::from(share) * network.buses[bus].v_min);
             }
         }
-        let widest = squares.into_iter().flatten().fold(0.0, f32::max);
+        let mut falls = Vec::from_iter(squares.iter().map(|it| it[0]));
+        for piece in &pieces {
+            if let [row] = piece.rows {
+                falls[piece.node] = falls[piece.node].max(squares[row.bus as usize][0]);
+            }
+        }
+        let ratings = pieces
+            .iter()
+            .flat_map(|piece| piece.ratings.iter().map(|it| (it, falls[piece.node])));
         let mut currents = vec![0.0; network.branches.len()];
-        for (rating, flow) in pieces.iter().flat_map(|it| it.ratings).zip(of_ratings) {
+        for ((rating, fall), flow) in ratings.zip(of_ratings) {
             let [_, drawn, error, shortfall] =
                 flow.parts().map(|it| it * rating.scale.size / LOW.sqrt());
             // A shortfall only relieves a branch that can't be loaded by drawing power.
-            let share =
-                error + (drawn + shortfall - 1.0).clamp(0.0, shortfall) + 0.5 * widest / LOW;
+            let share = error + (drawn + shortfall - 1.0).clamp(0.0, shortfall) + 0.5 * fall / LOW;
             currents[rating.branch] = f64::from(share).max(currents[rating.branch]);
         }
         let [error, shortfall] =
@@ -90,7 +97,7 @@ impl Reserves {
 /// Magnitudes that add up towards the interface.
 #[derive(Clone, Copy, Default)]
 struct Flow {
-    /// The largest flow, and the largest that is drawn.
+    /// The largest flow, and the largest that is drawn. Fixed generation counts against that.
     most: f32,
     drawn: f32,
     /// How far the loads' error and the losses move it, and the plants' shortfall.
@@ -127,7 +134,12 @@ impl Flow {
 /// Goes up through a piece. `flows` has each bus's, and `of_ratings` gains each of its ratings'.
 fn pass(piece: &Piece, flows: &mut [Flow], of_ratings: &mut Vec<Flow>) {
     let buses = || piece.rows.iter().map(|row| row.bus as usize);
-    let in_mesh = |part: usize| piece.bounds(buses().map(|bus| flows[bus].parts()[part]));
+    let in_mesh = |part: usize| {
+        piece.bounds(
+            buses().map(|bus| flows[bus].parts()[part].max(0.0)),
+            part >= 2,
+        )
+    };
     let passed = match std::array::from_fn(in_mesh) {
         [Some(most), Some(drawn), Some(error), Some(shortfall)] => {
             let at = |it: usize| {
@@ -159,7 +171,8 @@ fn injected(day: &Day, period: &Period) -> Vec<Flow> {
     let at = |list: &[f64], bus: usize| list.get(bus).map_or(0.0, |&it| it as f32);
     let own = |(bus, power): (usize, &Complex)| Flow {
         most: power.norm_sqr().sqrt() as f32,
-        drawn: power.norm_sqr().sqrt() as f32,
+        drawn: Complex::new(power.re.min(0.0), power.im).norm_sqr().sqrt() as f32
+            - power.re.max(0.0) as f32,
         error: at(&period.uncertainty, bus),
         shortfall: at(&period.shortfall, bus),
     };

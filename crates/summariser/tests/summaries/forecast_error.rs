@@ -180,3 +180,21 @@ roofs,4,solar,{mw},0.3,,,cars,0.5\nshed,4,battery,0.5,0.3,0.2,0.5,,"
         assert!((old[1] - new[1]).norm() < 1e-4, "{old:?}, {new:?}");
     }
 }
+
+#[test]
+fn fixed_plants_that_nearly_fill_their_transformer_cost_another_feeder_nothing() {
+    let size = |mw: f64| {
+        let roofs = format!("roofs,2,load,-{mw},0,,,,,,");
+        let devices = [&roofs, "shed,3,battery,1,0.33,,1000,0.5,0.95,,"];
+        let mut files = stating("{ load = 0.03, solar = 0.2 }", &devices);
+        files.network = "mpc.version = '2';\nmpc.baseMVA = 1;
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 0.4 1 1.1 0.9; 3 1 0 0 0 0 1 1 0 20 1 1.1 0.9];
+mpc.gen = [1 0 0 99 -99 1 1 1 99 -99];
+mpc.branch = [1 2 0.01 0.05 0 1 0 0 0 0 1 -360 360; 1 3 0.001 0.001 0 5 0 0 0 0 1 -360 360];"
+            .into();
+        let certified = full(&feeder::day_of(&files)).unwrap();
+        slice(&certified.summary().periods[0], &[1.0]).area()
+    };
+    let [roomy, tight] = [0.8, 0.96].map(size);
+    assert!(tight > 0.98 * roomy, "{tight} of {roomy} MVA²");
+}

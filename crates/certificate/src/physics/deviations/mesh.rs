@@ -208,11 +208,32 @@ impl Response {
     #[inline(always)]
     fn bound_steady<S: Simd>(&mut self, simd: S, pass: &Pass) {
         let (model, outline) = (pass.sources.model, &pass.mesh.outline);
-        let sharp = match outline.junctions {
+        let mut sharp = match outline.junctions {
             Some(_) => outline.bound_terminals(simd, &self.radii[1..]),
             None => Vec::new(),
         };
+        let doubts = Vec::from_iter(
+            self.radii[1..=pass.outline.kept]
+                .iter()
+                .map(|it| it.0[DOUBT]),
+        );
+        let firm = Vec::from_iter(
+            self.radii[1..=pass.outline.kept]
+                .iter()
+                .map(|it| it.0[FIRM]),
+        );
         pass.sweep.bound(simd, &mut self.radii);
+        if sharp.is_empty() {
+            sharp.extend(&self.radii[pass.sweep.first_terminal..][..pass.mesh.ratings.len()]);
+        }
+        for watched in &pass.sources.tube.watchlist.ratings[pass.watched.clone()] {
+            if let Place::Terminal(terminal) = watched.place {
+                for (lane, currents) in [(DOUBT, &doubts), (FIRM, &firm)] {
+                    let own = &mut sharp[terminal].0[lane];
+                    *own = pass.mesh.sharpened(terminal, *own, currents);
+                }
+            }
+        }
         for (radius, sharp) in self.radii[pass.sweep.first_terminal..]
             .iter_mut()
             .zip(sharp)

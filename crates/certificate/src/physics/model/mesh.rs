@@ -22,9 +22,13 @@ use super::disc::abs;
 use super::layout::Layout;
 use super::outline::Outline;
 use super::rating::Rated;
+use super::responses::Responses;
 use super::ring::Ring;
 use super::row::Outlet;
 use crate::physics::error::Unproven;
+
+/// A smaller bound on a current is not worth a sweep of its own.
+const LARGE_SHARE: f32 = 0.08;
 
 #[derive(Clone, Debug)]
 pub struct Mesh {
@@ -43,11 +47,20 @@ pub struct Mesh {
     pub ring: Option<Ring>,
     /// The most by which the share of any bus's current that reaches the root differs from 1.
     pub skew: f32,
+    responses: Responses,
 }
 
 impl Mesh {
     pub fn rounding(&self) -> f32 {
         self.whole.rounding().max(self.outline.rounding())
+    }
+
+    /// Lowers a `bound` on a terminal's current by its own response, if that is a large share of its rating.
+    pub fn sharpened(&self, terminal: usize, bound: f32, currents: &[f32]) -> f32 {
+        match bound > LARGE_SHARE {
+            true => bound.min(self.responses.bound(&self.whole.sweep, terminal, currents)),
+            false => bound,
+        }
     }
 
     /// Takes bounds on the buses' currents, and gives those on every slot of the whole's longer sweep.
@@ -128,6 +141,7 @@ pub fn meshes(
             rows: first..first + count,
             outlet: Outlet::default(),
             places: meshed - count..meshed,
+            responses: Responses::new(count, ratings.len()),
             ratings,
             whole,
             outline,

@@ -14,6 +14,7 @@ mod norms;
 mod outline;
 mod pieces;
 mod rating;
+mod responses;
 mod ring;
 mod row;
 mod sites;

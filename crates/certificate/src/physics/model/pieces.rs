@@ -6,6 +6,9 @@ use super::{Mesh, Model, Part, Rating, Row, places};
 pub struct Piece<'a> {
     /// The bus that it hangs from.
     pub root: usize,
+    /// A proof judges its ratings by the greatest fall of voltage among the buses of one node. This is the
+    /// node's first bus, and only a lateral has more.
+    pub node: usize,
     /// One for a branch.
     pub rows: &'a [Row],
     pub ratings: &'a [Rating],
@@ -14,17 +17,27 @@ pub struct Piece<'a> {
 
 impl Piece<'_> {
     /// For a mesh, takes bounds on its buses' currents. Gives those on what reaches its root, then on
-    /// each row's F, and then on each rating's.
-    pub fn bounds(&self, currents: impl Iterator<Item = f32> + Clone) -> Option<Vec<f32>> {
+    /// each row's F, and then on each rating's. Forecast error gets sharper ones, as in a proof.
+    pub fn bounds(
+        &self,
+        currents: impl Iterator<Item = f32> + Clone,
+        is_error: bool,
+    ) -> Option<Vec<f32>> {
         let mesh = self.mesh?;
         let slots = mesh.bound(currents.clone());
         let mut found = vec![slots[mesh.whole.sweep.interface]];
         found.extend(&slots[1..=self.rows.len()]);
         found.extend(&slots[mesh.whole.sweep.first_terminal..][..self.ratings.len()]);
         if mesh.outline.junctions.is_some() {
-            let sharp = mesh.outline.bound_terminals_once(currents);
+            let sharp = mesh.outline.bound_terminals_once(currents.clone());
             for (plain, sharp) in found[1 + self.rows.len()..].iter_mut().zip(sharp) {
                 *plain = plain.min(sharp);
+            }
+        }
+        if is_error {
+            let currents = Vec::from_iter(currents);
+            for (terminal, bound) in found[1 + self.rows.len()..].iter_mut().enumerate() {
+                *bound = mesh.sharpened(terminal, *bound, &currents);
             }
         }
         Some(found)
@@ -46,8 +59,11 @@ impl Model<'_> {
                     .parent
                     .checked_sub(1)
                     .map(|it| lines[usize::from(it)].bus);
-                pieces
-                    .push(self.branch(row, above.map_or(bus_of(lateral.parent), |it| it as usize)));
+                let root = above.map_or(bus_of(lateral.parent), |it| it as usize);
+                pieces.push(Piece {
+                    node: lines[0].bus as usize,
+                    ..self.branch(row, root)
+                });
             }
         }
         for part in &self.parts {
@@ -63,6 +79,7 @@ impl Model<'_> {
                     let mesh = &self.meshes[mesh];
                     pieces.push(Piece {
                         root: bus_of(mesh.root),
+                        node: bus_of(mesh.root),
                         rows: &self.rows[mesh.rows.clone()],
                         ratings: &self.ratings[mesh.ratings.clone()],
                         mesh: Some(mesh),
@@ -76,6 +93,7 @@ impl Model<'_> {
     fn branch<'a>(&'a self, row: &'a Row, root: usize) -> Piece<'a> {
         Piece {
             root,
+            node: row.bus as usize,
             rows: std::slice::from_ref(row),
             ratings: &self.ratings[places(&row.ratings)],
             mesh: None,
