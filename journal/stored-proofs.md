@@ -60,7 +60,8 @@ So a large area's coarse evidence misses the aim of 5%. The summaries themselves
 A calm cycle writes only a page or a few, and the wiring is as large as one. So the day is two blobs, and a carried period lends its wiring to the next cycle.
 
 Files that differ from the stored day have either been edited, or are read otherwise now. The first must be refused if the set no longer holds, and the second only
-warned of. So `summarize` records the files' digest. An archive holds the files themselves. A forged day gets the same warning as an outdated one, and `dispatch` refuses both.
+warned of. So `summarize` records the files' digest. An archive holds the files themselves. We first gave both the warning of an old edition. A reviewer, a model, forged an easier day and showed that an audit would pass.
+Nothing can tell such a day from one that an earlier reader made. So it has its own warning, and `audit --proof` and `dispatch` refuse it.
 
 ## The outer bound
 

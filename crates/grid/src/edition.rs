@@ -90,6 +90,8 @@ pub enum Standing {
     Understated,
     /// It holds only for the files as an earlier edition read them.
     Outdated,
+    /// It holds only for the day that is stored with it, which nothing but its own word ties to the files.
+    Untied,
 }
 
 impl AreaFiles {
@@ -127,14 +129,21 @@ impl AreaFiles {
         if basis == Edition::Current.into() {
             return Ok((proved, Standing::Current));
         }
-        let Ok(now) = self.day_as(Edition::Current, conditions) else {
-            return Ok((proved, Standing::Outdated));
+        let lapsed = match basis {
+            Basis::Reading(_) => Standing::Outdated,
+            Basis::Day(_) => Standing::Untied,
         };
+        let Ok(now) = self.day_as(Edition::Current, conditions) else {
+            return Ok((proved, lapsed));
+        };
+        if basis == Edition::First.into() && now.has_firm_power_below_a_least() {
+            return Ok((proved, lapsed));
+        }
         let Ok(again) = (!now.asks_no_more_than(&then))
             .then(|| prove(&now))
             .transpose()
         else {
-            return Ok((proved, Standing::Outdated));
+            return Ok((proved, lapsed));
         };
         let is_understated = match basis {
             Basis::Reading(Edition::First) => now.has_cautious_limits() || now.has_doubted_plants(),
@@ -160,6 +169,12 @@ impl Day {
         let mut plants = (0..self.devices.len()).filter(|&it| self.devices[it].kind.is_weather());
         plants
             .any(|it| (0..self.periods).any(|at| self.firm_power(at, it) < self.available(at, it)))
+    }
+
+    /// Whether [`Self::held_firm`] asks some plant for less than it can give.
+    fn has_firm_power_below_a_least(&self) -> bool {
+        let mut plants = (0..self.devices.len()).filter(|&it| self.devices[it].kind.is_weather());
+        plants.any(|it| (0..self.periods).any(|at| self.firm_power(at, it) < self.range(at, it).0))
     }
 
     /// Whether whatever was proved of an `earlier` edition's day holds for this one.
@@ -202,6 +217,10 @@ impl Standing {
             Self::Understated => Some(
                 "its set holds, but an earlier release drew outer within cautious limits, for a substation, \
                  an angle or the plants' forecast error: the area may carry more than outer and error_mva say",
+            ),
+            Self::Untied => Some(
+                "it holds only for the day in its evidence, and not for the files as they are read today. \
+                 Nothing else shows that they ever meant that day: validate and summarize the area again",
             ),
             Self::Outdated => Some(
                 "it holds for the files as an earlier release read them, which passed over something \

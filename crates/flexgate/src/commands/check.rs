@@ -1,6 +1,7 @@
 //! `flexgate check`.
 
 use anstream::println;
+use grid::Standing;
 use recheck::Outer;
 
 use crate::proving::{Proving, warn_of};
@@ -17,7 +18,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let verdict = args.proving.run(|options| args.folders.prove(options))?;
     println!("Proved {}", saved::describe(verdict.certified.summary()));
-    if verdict.outer == Outer::Confirmed {
+    if (verdict.outer, verdict.standing) == (Outer::Confirmed, Standing::Current) {
         println!("Its {}", verdict.outer);
     }
     warn_of(&verdict);

@@ -151,6 +151,15 @@ fn an_untrue_outer_bound_of_the_first_release_is_not_confirmed() {
     assert!(is_proved && said.contains("only to within 0.08"), "{said}");
 }
 
+#[test]
+fn a_first_release_summary_that_holds_a_plant_below_its_least_is_outdated() {
+    let (is_proved, said) = Stored::held_too_low().run("check least --summary least/summarized");
+    assert!(
+        is_proved && said.contains("summarize the area again"),
+        "{said}"
+    );
+}
+
 /// If its roofs give 30% less, its set loads a line to 120%.
 #[test]
 fn a_first_release_summary_with_no_room_for_fixed_generation_to_fall_short_is_outdated() {

@@ -60,6 +60,11 @@ impl Stored {
         Self::of(release.kinds, "")
     }
 
+    /// `least` has a plant that the first release held below its least output.
+    pub fn held_too_low() -> Self {
+        Self::of(include_bytes!("fc1ba1d/held-too-low.tar.xz"), "")
+    }
+
     /// Two pandapower grids with the third release's `summarized`. It passed over the `saved-tap` of
     /// one, and the `controller` of the other.
     pub fn passed_over() -> Self {

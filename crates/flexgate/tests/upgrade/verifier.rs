@@ -19,8 +19,19 @@ fn every_kind_of_area_is_proved_again_by_either_method(
     let stored = unpack(release);
     for area in stored.areas() {
         for method in METHODS {
-            let said = stored.succeed(&check(&area, method));
-            assert!(said.contains("error_mva are confirmed"), "{area}: {said}");
+            let output = stored.command(&check(&area, method)).output().unwrap();
+            let [said, warned] =
+                [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+            assert!(
+                output.status.success() && !warned.contains("its outer and"),
+                "{area}: {warned}"
+            );
+            // A bound that is true only of an older reading isn't vouched for.
+            assert_eq!(
+                said.contains("error_mva are confirmed"),
+                warned.is_empty(),
+                "{area}"
+            );
         }
     }
 }

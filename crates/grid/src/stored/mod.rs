@@ -188,7 +188,7 @@ impl StoredDay {
     pub fn day(&self) -> Result<Day> {
         let damaged = || Error::new(NAME, "", "it is damaged");
         let mut columns = Columns::unpack(&self.0).ok_or_else(damaged)?;
-        let day = read(&mut columns).ok_or_else(damaged)?;
+        let day = read(&mut columns).filter(is_physical).ok_or_else(damaged)?;
         match columns.left() {
             Some(name) => Err(Error::new(
                 NAME,
@@ -228,7 +228,11 @@ fn read(columns: &mut Columns) -> Option<Day> {
                 &[it.profile, it.limit_profile, it.q_profile.unwrap_or(0)],
             )
         });
-    is_whole.then_some(())?;
+    (is_whole
+        && devices
+            .iter()
+            .all(|it| it.q_min <= it.q_max && it.p_min <= it.p_max))
+    .then_some(())?;
     let exchange = ExchangeLimits::take(columns, "exchange")?.pop()?;
     // The wiring's digest is of devices that have yet to meet a forecast.
     let wired = devices.iter().map(|it| Flexible {
@@ -258,6 +262,16 @@ fn read(columns: &mut Columns) -> Option<Day> {
         loads,
         profiles,
     })
+}
+
+/// Whether it has what every proof assumes, and the readers ensure.
+fn is_physical(day: &Day) -> bool {
+    let ForecastError { load, solar } = day.forecast_error;
+    (day.network.base_mva > 0.0 && load >= 0.0 && solar >= 0.0)
+        && day
+            .stores
+            .iter()
+            .all(|it| 0.0 < it.efficiency && it.efficiency <= 1.0)
 }
 
 /// Whether its buses and branches are in the order that a [`Network`] promises.
@@ -337,6 +351,21 @@ mod tests {
                 .to_string()
                 .contains("\"device.droop\", and needs a later version")
         );
+    }
+
+    #[test]
+    fn a_day_that_no_files_could_mean_is_damaged() {
+        let day = random_day(1, 2);
+        for (name, count, value) in [
+            ("device.q_min", day.devices.len(), 1e9),
+            ("device.q_max", day.devices.len(), f64::NAN),
+            ("store.efficiency", day.stores.len(), 1.1),
+            ("forecast_error.load", 1, -0.1),
+            ("base_mva", 1, -1.0),
+        ] {
+            let refusal = changed(|it| it.put(name, &vec![&value; count])).unwrap_err();
+            assert!(refusal.to_string().contains("damaged"), "{name}");
+        }
     }
 
     #[test]

@@ -110,12 +110,12 @@ fn a_proof_holds_for_its_own_day_however_its_files_are_read_later() {
         (verdict.standing, verdict.outer == Outer::Confirmed)
     };
     assert_eq!(standing(&rated(3.0)), (Standing::Current, true));
-    assert_eq!(standing(&rated(2.5)), (Standing::Outdated, true));
+    assert_eq!(standing(&rated(2.5)), (Standing::Untied, true));
     // The area can carry more than that release knew.
     assert_eq!(standing(&rated(4.0)), (Standing::Current, false));
     let refused = rated(-1.0);
     assert!(Area::parse(&refused).is_err());
-    assert_eq!(standing(&refused), (Standing::Outdated, true));
+    assert_eq!(standing(&refused), (Standing::Untied, true));
 }
 
 #[test]
