@@ -73,6 +73,12 @@ fn plan_by(
         if inputs.bus(id).is_none() && area.basis.version().is_some() {
             part.basis = Basis::Fallback(FallbackReason::Unlisted);
         }
+        if part.basis.version().is_some() && forbidden_supply(inputs, id, area).is_some() {
+            drop_summary(
+                &mut part,
+                "the supply voltage that it is proved for is outside its bus's limits",
+            );
+        }
         let set = usable_set(part.basis, sets, periods);
         usable.push(
             set.inspect_err(|cause| drop_summary(&mut part, cause))
@@ -106,9 +112,8 @@ fn plan_by(
             );
         }
         if spoilers.is_empty() {
-            let cause = "the grid can't keep the supply voltage that it is proved for";
             let unsupplied = unsupplied(inputs, &areas, &outcome).into_iter();
-            spoilers.extend(unsupplied.map(|at| (connected[at], cause)));
+            spoilers.extend(unsupplied.map(|(at, cause)| (connected[at], cause)));
         }
         if spoilers.is_empty() {
             for (index, setpoints) in connected.into_iter().zip(setpoints) {
@@ -135,9 +140,9 @@ fn fault(area: &FrozenArea, setpoints: &[Vec<f64>]) -> Option<&'static str> {
     AreaSet::is_endless(setpoints).then_some("one of its columns has no end")
 }
 
-/// The flexible areas whose live bus is outside their supply in the first period. Later periods are
+/// The flexible areas whose bus is dead or outside their supply in the first period. Later periods are
 /// scheduled again before anyone follows them, and may need these areas' help.
-fn unsupplied(inputs: &Inputs, areas: &[Area], outcome: &Outcome) -> Vec<usize> {
+fn unsupplied(inputs: &Inputs, areas: &[Area], outcome: &Outcome) -> Vec<(usize, &'static str)> {
     if outcome.violations.is_none() {
         return Vec::new();
     }
@@ -149,15 +154,54 @@ fn unsupplied(inputs: &Inputs, areas: &[Area], outcome: &Outcome) -> Vec<usize> 
         .zip(&outcome.periods[0].voltages);
     let voltages = buses.filter_map(|(bus, it)| Some((inputs.grid.bus(bus.id)?, it.norm())));
     let voltages = BTreeMap::from_iter(voltages);
-    let is_outside = |area: &Area| {
+    let cause = |area: &Area| {
         let voltage = voltages[&area.bus];
         let excess =
             (area.supply_pu).map_or(0.0, |[low, high]| (low - voltage).max(voltage - high));
-        matches!(area.offer, Offer::Flexible { .. }) && voltage > 0.0 && excess > ROUNDING_PU
+        if voltage == 0.0 {
+            return Some("no generator reaches its bus");
+        }
+        (excess > ROUNDING_PU)
+            .then_some("the grid can't keep the supply voltage that it is proved for")
     };
     (0..areas.len())
-        .filter(|&at| is_outside(&areas[at]))
+        .filter(|&at| matches!(areas[at].offer, Offer::Flexible { .. }))
+        .filter_map(|at| Some((at, cause(&areas[at])?)))
         .collect()
+}
+
+/// An area's supply and its bus's row, if that bus's own limits allow none of it. The solve isn't
+/// given such a supply, since it would break other buses' limits to get nearer.
+fn forbidden_supply(inputs: &Inputs, id: &str, area: &FrozenArea) -> Option<([f64; 2], usize)> {
+    let [low, high] = area.terms.supply_voltage_pu?;
+    let row = inputs.grid.row(inputs.bus(id)?);
+    let bus = &inputs.grid.case().buses[row];
+    ((low - bus.v_max).max(bus.v_min - high) > ROUNDING_PU).then_some(([low, high], row))
+}
+
+/// How far each area is from a supply that the solve wasn't given.
+fn missed_supplies(inputs: &Inputs, frozen: &Frozen, outcome: &Outcome) -> Vec<Violation> {
+    let mut all = Vec::new();
+    for (id, area) in &frozen.areas {
+        let Some(([low, high], row)) = forbidden_supply(inputs, id, area) else {
+            continue;
+        };
+        for (period, state) in (0..).zip(&outcome.periods) {
+            let voltage = state.voltages[row].norm();
+            let sides = [
+                (Kind::LowVoltage, low - voltage),
+                (Kind::HighVoltage, voltage - high),
+            ];
+            let missed = sides.into_iter().filter(|it| it.1 > 0.0);
+            all.extend(missed.map(|(kind, excess)| Violation {
+                kind,
+                element: Element::Area(id.clone()),
+                period,
+                excess,
+            }));
+        }
+    }
+    all
 }
 
 /// The schedule as the registry can take it, if it can't as it is.
@@ -170,6 +214,7 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
     let violations: Vec<_> = outcome
         .each_violation()
         .chain(unplaced(inputs, &parts))
+        .chain(missed_supplies(inputs, frozen, outcome))
         .collect();
     let ending = match outcome.ending {
         Ending::Optimal => summary::Ending::Optimal,
@@ -240,7 +285,8 @@ fn connect<'a>(
             set,
             prices,
         });
-        let supply_pu = area.terms.supply_voltage_pu;
+        let is_allowed = forbidden_supply(inputs, &part.area, area).is_none();
+        let supply_pu = area.terms.supply_voltage_pu.filter(|_| is_allowed);
         Some((
             index,
             Area {
@@ -264,6 +310,10 @@ mod tests {
 
     /// A day on which one area must take this much less than its plan.
     fn congested_by(mw: f64) -> (Arc<Inputs>, Frozen, Sets) {
+        with_outages(mw, "")
+    }
+
+    fn with_outages(mw: f64, rows: &str) -> (Arc<Inputs>, Frozen, Sets) {
         let start = "2027-06-01T18:00:00Z".parse().unwrap();
         let summary = synthetic::summaries::stand_in("a", 20.0, start, 1, 1);
         let (folder, rating) = (
@@ -278,6 +328,8 @@ mod tests {
             mpc.gencost = [2 0 0 2 20 0];"
         );
         std::fs::write(folder.path().join("transmission.m"), case).unwrap();
+        let outages = format!("element,row,from,until\n{rows}");
+        std::fs::write(folder.path().join("outages.csv"), outages).unwrap();
         std::fs::write(
             folder.path().join("interfaces.csv"),
             "area,bus\na,2\nb,1\nc,2\n",
@@ -342,6 +394,63 @@ mod tests {
             }
             let alarms = schedule(&inputs, &frozen, plan.parts, &plan.outcome).alarms();
             assert_eq!(alarms.is_empty(), is_kept, "{ranges:?}: {alarms:?}");
+        }
+    }
+
+    fn scheduled(inputs: &Inputs, frozen: &Frozen, sets: &Sets) -> (Plan, Vec<Violation>) {
+        let plan = plan(inputs, frozen, sets, &Leads::default(), 1, &|| Haste::None).unwrap();
+        let schedule = schedule(inputs, frozen, plan.parts.clone(), &plan.outcome);
+        let (_, violations) = listings::decode(schedule.grid().unwrap()).unwrap();
+        (plan, violations.unwrap())
+    }
+
+    #[test]
+    fn a_supply_outside_its_buss_limits_moves_no_voltage_and_is_its_own_areas_violation() {
+        for (range, kind) in [
+            ([1.09, 1.12], Kind::LowVoltage),
+            ([0.88, 0.91], Kind::HighVoltage),
+        ] {
+            for is_flexible in [true, false] {
+                let (inputs, mut frozen, sets) = congested_by(-100.0);
+                let area = frozen.areas.get_mut("a").unwrap();
+                let basis = area.basis;
+                (area.basis, area.fallback) = (Basis::Fallback(FallbackReason::Unusable), [9.0; 2]);
+                let (without, _) = scheduled(&inputs, &frozen, &sets);
+                let area = frozen.areas.get_mut("a").unwrap();
+                area.terms.supply_voltage_pu = Some(range);
+                if is_flexible {
+                    area.basis = basis;
+                }
+                let (plan, violations) = scheduled(&inputs, &frozen, &sets);
+                let voltages = &plan.outcome.periods[0].voltages;
+                assert_eq!(*voltages, without.outcome.periods[0].voltages);
+                assert_eq!(plan.parts[0].basis, without.parts[0].basis);
+                let [miss] = &violations[..] else {
+                    panic!("{violations:?}")
+                };
+                assert_eq!(
+                    (miss.kind, &miss.element),
+                    (kind, &Element::Area("a".into()))
+                );
+                let [low, high] = range.map(|end| (end - voltages[1].norm()).abs());
+                assert_eq!(miss.excess, low.min(high));
+            }
+        }
+    }
+
+    #[test]
+    fn an_area_on_a_dead_bus_is_on_fallback_and_its_exchange_is_unserved() {
+        for supply in [None, Some([0.92, 1.08])] {
+            let (inputs, mut frozen, sets) = with_outages(-100.0, "branch,1,,\n");
+            let area = frozen.areas.get_mut("a").unwrap();
+            (area.terms.supply_voltage_pu, area.fallback) = (supply, [7.0, 2.0]);
+            frozen.areas.insert("b".into(), frozen.areas["a"].clone());
+            let (plan, _) = scheduled(&inputs, &frozen, &sets);
+            let reasons = [0, 1].map(|at| plan.parts[at].basis.reason());
+            assert_eq!(reasons, [Some(FallbackReason::Unusable), None]);
+            assert_eq!(plan.unusable, ["a (no generator reaches its bus)"]);
+            let left = plan.outcome.violations;
+            assert_eq!([left.unserved_mw, left.unserved_mvar], [7.0, 2.0]);
         }
     }
 

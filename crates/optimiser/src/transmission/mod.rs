@@ -212,6 +212,12 @@ impl Transmission {
         self.by_id.get(&id).copied().map(Bus)
     }
 
+    /// Its row in the case, from 0.
+    pub fn row(&self, bus: Bus) -> usize {
+        let row = self.numbers.iter().position(|it| *it == Some(bus.0));
+        row.expect("it is one of the case's")
+    }
+
     /// The row of the generator whose capability curve this bus stands for.
     pub(crate) fn curve_at(&self, bus: usize) -> usize {
         let row = self.supplies.iter().find_map(|supply| match supply.owner {

@@ -203,8 +203,14 @@ impl Reader for Desk {
         Ok(files.clone())
     }
 
-    fn admit(&self, name: &str, files: &Files, _: Option<&Files>) -> Result<(), String> {
+    fn admit(&self, name: &str, files: &Files, last: Option<&Files>) -> Result<(), String> {
         let (mut trial, now) = (self.state().clone(), self.now());
+        // Until it has seen inputs in the registry, those in force are its own last good ones.
+        if let Some(last) = last.filter(|_| trial.receipts.seen.is_empty())
+            && let Ok(inputs) = Inputs::parse(last, None)
+        {
+            trial.reader.parse(files, Some((last, &inputs)))?;
+        }
         trial.note(files, now);
         let (mut set, _) = trial.proposal(now);
         set.value?;

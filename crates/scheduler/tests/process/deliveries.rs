@@ -120,3 +120,55 @@ async fn outages_that_came_before_a_case_that_moves_their_rows_are_refused() {
     })
     .await;
 }
+
+/// Saves a folder's files with no receipts, as release 0.3.0 did.
+struct Keeper;
+
+impl inbox::Reader for Keeper {
+    type Value = ();
+
+    fn names(&self, _: &inbox::Files) -> Vec<String> {
+        let names = ["transmission.m", "interfaces.csv", "profiles.csv", OUTAGES];
+        names.map(String::from).into()
+    }
+
+    fn absence(&self, _: &str) -> inbox::Absence {
+        inbox::Absence::Mistaken
+    }
+
+    fn parse(&self, _: &inbox::Files, _: Option<(&inbox::Files, &())>) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn with_an_empty_registry_a_case_that_moves_an_outage_is_judged_by_the_saved_files() {
+    let (rig, health) = (Rig::new().await, free_address());
+    fs::write(rig.path(OUTAGES), outage(2)).unwrap();
+    fs::create_dir(rig.path("one")).unwrap();
+    inbox::Inbox::open(&rig.path(""), &rig.path("one"), Keeper)
+        .sync()
+        .unwrap();
+    let deliver = |text: &str| {
+        fs::write(rig.path("draft"), text).unwrap();
+        fs::rename(rig.path("draft"), rig.path("transmission.m")).unwrap();
+    };
+    let right = rig.text("transmission.m").await;
+    let mut case = grid::matpower::Case::parse("", right.as_bytes()).unwrap();
+    case.generators.rotate_left(1);
+    deliver(&case.to_text("turned"));
+
+    rig.scheduler("one", |config| config.metrics = Some(health));
+    let first = rig.client("admin:admin").watch_inputs(0).await.unwrap();
+    assert_eq!(
+        first.files["transmission.m"].digest,
+        Some(Digest::of(right.as_bytes()))
+    );
+    let says = async |text: &str| {
+        let said = http(health, "GET /health", "", "").await;
+        said.contains(text).then_some(())
+    };
+    eventually(async || says("it would move an outage").await).await;
+    deliver(&right);
+    eventually(async || says(" 200 ").await).await;
+}
