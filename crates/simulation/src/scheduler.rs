@@ -53,7 +53,7 @@ async fn solve(
             point[0] += REACH * random.random_range(-1.03..1.03);
             setpoints.fill(point.into());
             // A real area's has columns for its stores too.
-            if !summary.links.is_empty() {
+            if summary.periods[0].columns.len() > point.len() {
                 setpoints = dispatcher::complete(&summary, &vec![point; setpoints.len()])
                     .unwrap_or_default();
             }
