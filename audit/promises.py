@@ -103,7 +103,9 @@ def staleness_means_fallback(record: Record) -> Iterator[str]:
                 for c in record.calls("heartbeat", area)
                 if c.ok and sent < c.sent and c.done < end
             )
-            unheard = max(later - earlier for earlier, later in pairwise([sent, *beats, end]))
+            # A silence that ended well before the gate excuses nothing.
+            gaps = pairwise([sent, *beats, end])
+            unheard = max(last - first for first, last in gaps if last >= min(closing, end) - 30e9)
             if (
                 str(part["reason"]).startswith("no replica ")
                 and end - sent >= 60e9

@@ -225,7 +225,7 @@ impl fmt::Display for Report {
         }
         match self.promises_broken {
             0 => write!(f, "All eight promises held."),
-            broken => write!(f, "Promises broken: {broken} of 7."),
+            broken => write!(f, "Promises broken: {broken} of 8."),
         }?;
         match (self.grid_violations.len(), self.cycles.len()) {
             (0, _) => Ok(()),

@@ -46,6 +46,13 @@ impl Window {
         self.earliest_ns >= at_ns
     }
 
+    pub fn later_by(self, ns: u64) -> Self {
+        Self {
+            earliest_ns: self.earliest_ns.saturating_add(ns),
+            latest_ns: self.latest_ns.saturating_add(ns),
+        }
+    }
+
     /// The longest time that can have passed from this write to the other.
     pub fn longest_until_ns(self, other: Self) -> u64 {
         other.latest_ns.saturating_sub(self.earliest_ns)
@@ -162,12 +169,19 @@ impl<'a> Timeline<'a> {
     }
 
     /// The longest time between two writes in which no heartbeat of the area surely arrived.
-    pub fn longest_unheard_ns(&self, area: &str, first: Window, last: Window) -> u64 {
+    /// Only gaps whose end `counts` do.
+    pub fn longest_unheard_ns(
+        &self,
+        area: &str,
+        [first, last]: [Window; 2],
+        counts: impl Fn(Window) -> bool,
+    ) -> u64 {
         let beats = self.heartbeats.get(area).into_iter().flatten().copied();
         let mut beats = Vec::from_iter(beats.filter(|it| first.precedes(*it) && it.precedes(last)));
         beats.sort_by_key(|it| it.earliest_ns);
         let all = [&[first], &beats[..], &[last]].concat();
-        let gaps = all.windows(2).map(|pair| pair[0].longest_until_ns(pair[1]));
+        let pairs = all.windows(2).filter(|pair| counts(pair[1]));
+        let gaps = pairs.map(|pair| pair[0].longest_until_ns(pair[1]));
         gaps.max().unwrap_or(0)
     }
 

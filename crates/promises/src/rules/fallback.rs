@@ -96,10 +96,14 @@ fn needless<'a>(
         return None;
     }
     let published = timeline.publication(schedule);
+    let is_recent = |end: Window| {
+        !end.later_by(MINUTE_NS / 2)
+            .precedes(timeline.gate(schedule))
+    };
     // Half of the minute may be heartbeats whose replicas failed before they could pass them on.
     if (entry.reason.as_ref()).is_some_and(|it| it.starts_with(SILENT))
         && last.window.longest_until_ns(published) >= MINUTE_NS
-        && timeline.longest_unheard_ns(area, last.window, published) >= MINUTE_NS / 2
+        && timeline.longest_unheard_ns(area, [last.window, published], is_recent) >= MINUTE_NS / 2
     {
         return None;
     }

@@ -93,5 +93,10 @@ fn an_area_is_silent_only_after_a_minute_and_a_gap_in_its_heartbeats() {
     let mut story = called_silent_after(65);
     let beat = serde_json::json!({"op": "heartbeat", "area": "a"});
     story.ok(20 * SECOND, beat.clone()).keeps_every_promise();
+    let mut heard_again = called_silent_after(200);
+    for second in (70..200).step_by(10) {
+        heard_again.ok(second * SECOND, beat.clone());
+    }
+    heard_again.breaks(Fallback, "was current");
     story.ok(45 * SECOND, beat).breaks(Fallback, "was current");
 }
