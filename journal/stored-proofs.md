@@ -61,7 +61,7 @@ A calm cycle writes only a page or a few, and the wiring is as large as one. So 
 
 Files that differ from the stored day have either been edited, or are read otherwise now. The first must be refused if the set no longer holds, and the second only
 warned of. So `summarize` records the files' digest. An archive holds the files themselves. We first gave both the warning of an old edition. A reviewer, a model, forged an easier day and showed that an audit would pass.
-Nothing can tell such a day from one that an earlier reader made. So it has its own warning, and `audit --proof` and `dispatch` refuse it.
+Nothing can tell such a day from one that an earlier reader made. So every command refuses it, with a message of its own. No honest evidence meets that today. A later reader that is stricter will make some do so, and must then settle it.
 
 ## The outer bound
 

@@ -32,8 +32,13 @@ impl Proving {
     }
 }
 
-/// Warns of whatever a safe set's other verdicts leave in doubt.
-pub fn warn_of(verdict: &Verdict) {
+/// Warns of whatever a safe set's other verdicts leave in doubt. It fails if only the evidence's own
+/// word makes the set safe, since anyone can store an easier day.
+pub fn conclude(verdict: &Verdict) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        verdict.standing != grid::Standing::Untied,
+        "its set holds for the day in its evidence, but not for the area's files as they are read today"
+    );
     if let Some(caveat) = verdict.standing.caveat() {
         eprintln!("warning: {caveat}");
     }
@@ -43,4 +48,5 @@ pub fn warn_of(verdict: &Verdict) {
             verdict.outer
         );
     }
+    Ok(())
 }

@@ -178,3 +178,30 @@ fn a_log_that_cannot_be_written_harms_nothing() {
     assert_eq!(code("generate --areas 2 --buses 40 --out fleet"), Some(0));
     assert_eq!(code("drill fleet --replicas 1"), Some(0));
 }
+
+#[test]
+fn a_proof_of_an_easier_day_is_refused_though_it_claims_these_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    assert!(flexgate(folder, "generate --areas 1 --buses 40 --out fleet").0);
+    assert!(flexgate(folder, "summarize fleet/areas/a001 --periods 2 --out saved").0);
+    let (area, file) = (
+        folder.join("fleet/areas/a001"),
+        folder.join("saved/evidence.bin"),
+    );
+    let settings = std::fs::read_to_string(area.join("area.toml")).unwrap();
+    std::fs::write(
+        area.join("area.toml"),
+        settings + "[forecast_error]\nload = 0.9\n",
+    )
+    .unwrap();
+    let evidence = certificate::Evidence::from_bytes(&std::fs::read(&file).unwrap(), None).unwrap();
+    let forged = evidence.read_from(&grid::AreaFiles::read(&area).unwrap());
+    std::fs::write(file, forged.to_bytes().unwrap()).unwrap();
+    let (is_proved, said) = flexgate(folder, "check fleet/areas/a001 --summary saved");
+    assert!(
+        !is_proved && said.contains("but not for the area's files"),
+        "{said}"
+    );
+    assert!(!said.contains("Proved"), "{said}");
+}

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use summary::{Basis, Digest, Part, Schedule, ScheduleId, Summary};
 
 use super::cluster::Cluster;
-use crate::proving::{Proving, warn_of};
+use crate::proving::{Proving, conclude};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -147,13 +147,7 @@ impl Evidence {
 /// Returns the area whose summary it proved.
 fn prove_again(schedule: &Schedule, proof: &Path, proving: &Proving) -> Result<String> {
     let (verdict, digest) = proving.run(|options| area::reprove_with(proof, options))?;
-    // An auditor can't take the area's word for what its files meant.
-    ensure!(
-        verdict.standing != grid::Standing::Untied,
-        "{} holds only for the day in its evidence, and not for the inputs archived with it",
-        proof.display()
-    );
-    warn_of(&verdict);
+    conclude(&verdict)?;
     let (summary, _) = verdict.certified.into_parts();
     ensure!(
         schedule.part(&summary.area).and_then(named) == Some(digest),

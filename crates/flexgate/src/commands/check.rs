@@ -4,7 +4,7 @@ use anstream::println;
 use grid::Standing;
 use recheck::Outer;
 
-use crate::proving::{Proving, warn_of};
+use crate::proving::{Proving, conclude};
 use crate::saved::{self, Folders};
 
 #[derive(clap::Args)]
@@ -17,10 +17,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let verdict = args.proving.run(|options| args.folders.prove(options))?;
+    conclude(&verdict)?;
     println!("Proved {}", saved::describe(verdict.certified.summary()));
     if (verdict.outer, verdict.standing) == (Outer::Confirmed, Standing::Current) {
         println!("Its {}", verdict.outer);
     }
-    warn_of(&verdict);
     Ok(())
 }

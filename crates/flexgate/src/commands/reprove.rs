@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 
-use crate::proving::{Proving, warn_of};
+use crate::proving::{Proving, conclude};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,7 +18,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (verdict, digest) = args
         .proving
         .run(|options| area::reprove_with(&args.file, options))?;
-    warn_of(&verdict);
+    conclude(&verdict)?;
     let summary = verdict.certified.summary();
     println!(
         "proved {} periods of {} from {}, with digest {digest}",
