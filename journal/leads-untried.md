@@ -13,3 +13,10 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | Mended outputs of later periods pass a power flow, but have no proved room for forecast error | Reading |
 | | An area with no flexible device has a standing alarm in the console, for an error of 2.3 kVA | Seen |
 | Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
+| Inputs | A tap controller whose dead band is narrower than a step is accepted, and hunts in pandapower | Seen |
+| | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
+| | A file that loses its tap changer keeps a stated supply that is wider than its band | Reading |
+| Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning | Reading |
+| | The referee reads no `chp`, and calls every point of a regulated split substation unsafe | Seen |
+| Optimiser | Seed 1829 of the ignored test `so_do_thousands_more` ends unproven, so that test fails | Seen |
+| Clients | An idle console lost the cluster when all its replicas were replaced within seconds. With 40 s between them it followed | Seen |

@@ -19,7 +19,7 @@ what spare use it needs. If that is too much in all, the costliest are proved ag
 ## What it costs
 
 Against `59979ae` on one thread, the nine areas' mean size at full `energy_use` moved by −0.2 to +0.2%. With the energy spread over the day, it moved by −2.7 to +5%.
-The four samples took the same CPU time. Strained areas took longer: long low-voltage mains 2.5 to 3.8 s, a wide band 2.7 to 4.2 s, and the town mesh 16.5 to 23.8 s.
+The four samples took the same CPU time. Strained areas took longer: long low-voltage mains 2.5 to 3.8 s, a wide band 2.7 to 4.2 s, and the town mesh 16.5 to 23.8 s. An earlier form of this change made some take 95% longer.
 Those are single runs on a very busy machine, before the cure below. The speed on many cores was not measured.
 
 - A leg was too short to learn what its periods usually keep, so it retried too often. Now its first periods count alike. That alone took the wide band from 298 proofs to 217.

@@ -11,12 +11,16 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
+| [fixed-export-refused](fixed-export-refused.md) | 2 | open |
+| [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
+| [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -63,6 +67,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
 | [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | fixed |
 | [first-copy-needs-name-server](first-copy-needs-name-server.md) | 1 | fixed |
+| [first-release-holds-plant-below-least](first-release-holds-plant-below-least.md) | 1 | fixed |
 | [first-release-ignores-fixed-solar](first-release-ignores-fixed-solar.md) | 1 | fixed |
 | [first-release-proofs-refused](first-release-proofs-refused.md) | 1 | fixed |
 | [fixed-solar-has-no-error](fixed-solar-has-no-error.md) | 1 | fixed |
@@ -70,6 +75,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [folder-gone-drops-outages](folder-gone-drops-outages.md) | 1 | fixed |
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
 | [forced-removed-replica-forks](forced-removed-replica-forks.md) | 1 | fixed |
+| [forged-day-proved](forged-day-proved.md) | 1 | fixed |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | fixed for clients that saw the cluster grow |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
@@ -172,6 +178,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
 | [self-formed-replica-erases](self-formed-replica-erases.md) | 1 | fixed |
 | [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
+| [short-downtime-overloads-line](short-downtime-overloads-line.md) | 1 | fixed |
 | [shortage-passes-capability-curve](shortage-passes-capability-curve.md) | 1 | fixed |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | fixed |
 | [slight-overload-unproven](slight-overload-unproven.md) | 1 | fixed |
@@ -286,6 +293,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-answers-lift-deadline](held-answers-lift-deadline.md) | 2 | fixed |
 | [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
+| [held-firm-below-least](held-firm-below-least.md) | 2 | fixed |
 | [held-up-cycle-takes-older-reading](held-up-cycle-takes-older-reading.md) | 2 | fixed |
 | [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
@@ -330,6 +338,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
+| [old-date-hides-cut](old-date-hides-cut.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
