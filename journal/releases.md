@@ -21,3 +21,18 @@ Release 0.1.0 (`fc1ba1d`) ran in turn with it on the same fleet, three times eac
 The summaries' energy columns make the solve slower than 0.1.0's.
 
 The first version, `fc6136e`, took 96 to 136 s for the plain storm of seed 2701, and 17 to 26 s for the next cycle, with no outputs. In turn with it, `593b3d2` took 9.7 to 9.9 s and 3.4 to 3.7 s.
+
+## After the wrong answers were mended
+
+`7fa23e2` ran in turn with 0.3.0 (`59979ae`), three times each, on 32 cores that ran nothing else. The fleet was 0.3.0's `generate --areas 380 --seed 1`. No area fell back, was coarse or failed.
+
+| | `7fa23e2` | 0.3.0 |
+| --- | --- | --- |
+| storm cycle, s | 25.0, 25.2, 24.4 | 22.3, 26.8, 21.9 |
+| next cycle, s | 9.6, 9.2, 8.3 | 7.6, 10.5, 7.0 |
+| the areas' CPU s in all | 1,702, 1,638, 1,662 | 1,538, 1,796, 1,497 |
+| the replicas' CPU s | 91, 89, 89 | 74, 112, 75 |
+| the slowest area's wait from its result to its outputs, s | 10.8, 3.9, 0.09 | 0.12, 0.13, 0.04 |
+
+The median storm is 12% longer, which is within 0.3.0's own range. We didn't time the changes one by one. The route that makes [threads](threads.md) agree is the likeliest cause.
+The last row is a new tail, perhaps of [the station](station.md), and was not traced.
