@@ -95,7 +95,7 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
 
 
 def may_be_unscheduled(folder: Path, output: Json, part: Json, input_changed: bool) -> bool:
-    """They follow a failed fallback, a lack of room for error, unsafe plans, or new input."""
+    """They follow a failed fallback, no room for error, unsafe plans, new input or a stop."""
     if part["result"] == "failed" and part["version"] is None:
         return True
     log = (folder.parent / "log").read_text().splitlines()
@@ -108,7 +108,8 @@ def may_be_unscheduled(folder: Path, output: Json, part: Json, input_changed: bo
         )
     alarms = [it for it in log if f"the outputs for {output['start']} are withdrawn" in it]
     is_replaced = any("The safest outputs stand" in it for it in alarms)
-    return part["result"] == "passed" and input_changed and is_replaced
+    has_stopped = any("unless the stores hold what was recorded" in it for it in alarms)
+    return part["result"] == "passed" and (input_changed or has_stopped) and is_replaced
 
 
 def table_faults(folder: Path, output: Json, tables: dict[str, list[Json]]) -> Iterator[str]:

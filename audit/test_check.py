@@ -256,6 +256,51 @@ def test_outputs_that_end_early_for_no_stated_cause_are_caught(record, tmp_path,
     assert any(cause in finding for finding in stores.outputs_match_schedules(record))
 
 
+NINE = "2027-06-01T09:00:00Z"
+PLANS = f"the schedule for {NINE} failed, and the plans would break a limit"
+NO_ROOM = "reported cycle=1 failed: no room for the stated forecast error"
+REPLACED = f"the outputs for {NINE} are withdrawn: a limit. The safest outputs stand"
+STOPPED = REPLACED.replace(". The", ", unless the stores hold what was recorded. The")
+
+
+def unscheduled_faults(
+    tmp_path, result, is_fallback=False, periods=1, mark="1", *, log="", settings="", changed=True
+):
+    folder, start = tmp_path / "outputs", NINE
+    for path, text in {
+        folder / "now.csv": f"time,id,p_mw,q_mvar,unscheduled\n{start},store,1,0,{mark}",
+        folder / "devices.csv": f"time,id,p_mw,q_mvar\n{start},store,1,0",
+        tmp_path / "input/area.toml": settings,
+        tmp_path / "log": log,
+    }.items():
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(text)
+    output = {"cycle": 1, "start": start, "schedule_id": None, "setpoints": []}
+    output["outputs"] = [[[1, 0]]] * periods
+    named = {"result": result, "version": None if is_fallback else 1}
+    return list(stores.output_faults(folder, output, {}, named, changed))
+
+
+@pytest.mark.parametrize(
+    ("result", "log", "settings", "changed", "is_allowed"),
+    [
+        ("failed", PLANS, "", False, True),
+        ("failed", PLANS.replace("09:00", "09:15"), "", False, False),
+        ("failed", NO_ROOM, "forecast_error", False, True),
+        ("failed", NO_ROOM, "", False, False),
+        ("passed", REPLACED, "", True, True),
+        ("passed", REPLACED, "", False, False),
+        ("passed", STOPPED, "", False, True),
+        ("unverifiable", STOPPED, "", True, False),
+    ],
+)
+def test_a_logged_cause_excuses_only_the_outputs_that_it_fits(
+    tmp_path, result, log, settings, changed, is_allowed
+):
+    found = unscheduled_faults(tmp_path, result, log=log, settings=settings, changed=changed)
+    assert found == ([] if is_allowed else ["hold the exchange, but have outputs"])
+
+
 @pytest.mark.parametrize(
     ("result", "is_fallback", "periods", "mark", "cause"),
     [
@@ -271,19 +316,7 @@ def test_outputs_that_end_early_for_no_stated_cause_are_caught(record, tmp_path,
 def test_outputs_with_no_schedule_need_their_cause_and_their_mark(
     tmp_path, result, is_fallback, periods, mark, cause
 ):
-    folder, start = tmp_path / "outputs", "2027-06-01T09:00:00Z"
-    for path, text in {
-        folder / "now.csv": f"time,id,p_mw,q_mvar,unscheduled\n{start},store,1,0,{mark}",
-        folder / "devices.csv": f"time,id,p_mw,q_mvar\n{start},store,1,0",
-        tmp_path / "input/area.toml": "",
-        tmp_path / "log": "",
-    }.items():
-        path.parent.mkdir(exist_ok=True)
-        path.write_text(text)
-    output = {"cycle": 1, "start": start, "schedule_id": None, "setpoints": []}
-    output["outputs"] = [[[1, 0]]] * periods
-    named = {"result": result, "version": None if is_fallback else 1}
-    found = list(stores.output_faults(folder, output, {}, named, input_changed=True))
+    found = unscheduled_faults(tmp_path, result, is_fallback, periods, mark)
     assert [cause in it for it in found] == [True] if cause else not found
 
 

@@ -22,6 +22,8 @@ use crate::turns::{Claim, Urgency};
 /// How long a replica gets to tell the time, and how often it is asked while all is well.
 const ANSWER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_mins(1);
+/// How often it asks which copy is active. If another takes over, this much more is in doubt.
+const CONFIRM_EVERY: Duration = Duration::from_secs(10);
 
 impl Station {
     pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
@@ -31,6 +33,7 @@ impl Station {
             never = self.keep_stepping() => never,
             never = self.do_jobs(jobs, client, &ask_time) => never,
             never = self.keep_time(client, &ask_time) => never,
+            never = self.keep_confirming(client) => never,
             never = self.watch_certificate() => never,
             never = self.write_status() => never,
         }
@@ -47,6 +50,18 @@ impl Station {
                 _ = wake.changed() => continue,
             }
             self.blocking(|station| station.step(|_| ())).await;
+        }
+    }
+
+    /// A heartbeat won't do, since a replica that lags may acknowledge a displaced copy's.
+    async fn keep_confirming(&self, client: &Client) -> Infallible {
+        loop {
+            sleep(CONFIRM_EVERY).await;
+            let asked = self.now().steady;
+            if let Ok(view) = client.view(&self.area).await {
+                self.post
+                    .send(Event::Active(view.status.incarnation, asked));
+            }
         }
     }
 

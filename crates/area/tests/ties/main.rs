@@ -260,8 +260,10 @@ async fn reports_that_disagree_withdraw_the_outputs_with_an_alarm_in_the_registr
         "ties.csv",
         format!("time,tie,feeder\n{},t,a", before_noon(1)),
     );
-    rig.view_once(|it| it.status.alarms.keys().all(|it| it == "generous"))
+    let view = rig
+        .view_once(|it| it.status.alarms.keys().eq(["generous"]))
         .await;
+    assert!(view.status.may_be_generous() && !view.status.is_in_alarm());
     rig.status_once(|it| it.saved.is_some() && it.alarm.is_none())
         .await;
     assert!(is_told());

@@ -94,7 +94,9 @@ impl Journal {
         record: &Record,
     ) -> io::Result<()> {
         // To lose a heartbeat only makes the next start's gap longer.
-        let is_heartbeat = entries.iter().all(|it| matches!(it, Entry::Until(_)));
+        let is_heartbeat = entries
+            .iter()
+            .all(|it| matches!(it, Entry::Until(_) | Entry::Active(_)));
         if let Some((mut log, first)) = self.log.take()
             && log.length() < 2 * first + GROWTH_BYTES
             && log.append_unsynced(disk, &lines(entries)).is_ok()

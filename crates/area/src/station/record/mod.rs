@@ -38,6 +38,9 @@ pub struct Record {
     /// It has every change of outputs until then. `None` if an earlier release, which kept no such
     /// time, would have believed it.
     pub until: Option<Timestamp>,
+    /// When the registry last had the writer as the active copy. One that is cut off runs on, so `until`
+    /// may be long after another has taken over.
+    pub active: Option<Timestamp>,
     /// Oldest first. A gate closes ahead of its period, so the orders before the newest run on.
     pub orders: Vec<Arc<Orders>>,
     /// The rows that stand for each live period.
@@ -79,6 +82,7 @@ pub enum Entry {
     Switches(Vec<Switch>),
     Pins(Pins),
     Quota(Timestamp, u64),
+    Active(Timestamp),
 }
 
 impl Default for Record {
@@ -86,6 +90,7 @@ impl Default for Record {
         Self {
             writer: 0,
             until: Some(Timestamp::MIN),
+            active: None,
             orders: Vec::new(),
             told: BTreeMap::new(),
             account: Account::default(),
@@ -103,6 +108,7 @@ impl Record {
         match entry {
             Entry::Writer(incarnation) => self.writer = incarnation,
             Entry::Until(time) => self.until = time,
+            Entry::Active(time) => self.active = Some(time),
             Entry::Orders(orders) => {
                 self.orders.retain(|it| it.runs_on_beside(&orders));
                 self.orders.push(orders);
@@ -139,6 +145,7 @@ impl Record {
         let told = self.told.iter();
         entries.extend(told.map(|(start, rows)| Entry::Told(*start, Some(rows.clone()))));
         entries.extend(self.account.entries().chain(self.recall.entries()));
+        entries.extend(self.active.map(Entry::Active));
         entries.push(Entry::Until(self.until));
         entries
     }

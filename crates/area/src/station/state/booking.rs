@@ -64,6 +64,9 @@ impl State {
         let first_written = self.booking.first_written.map(|it| self.time_at(it));
         if let Some(began) = self.booking.began.take() {
             self.booking.are_files_known |= self.record.until.is_none();
+            if self.record.active.is_none() {
+                self.note(Entry::Active(self.time_at(began)));
+            }
             self.close_gap(&heard, self.time_at(began));
             if let Some(time) = first_written {
                 self.book_live(&heard, time);
@@ -115,6 +118,27 @@ impl State {
             self.add_gap(since.max(span.start)..until.min(span.end));
         }
         self.note(Entry::Until(Some(until)));
+    }
+
+    /// Notes that no other copy had taken over when the registry was `asked`.
+    pub(super) fn confirm(&mut self, incarnation: u64, asked: Duration) {
+        let is_own = incarnation == self.record.writer;
+        if is_own && self.is_booking() && self.horizon.clock.is_sure(self.now) {
+            self.note(Entry::Active(self.time_at(asked)));
+        }
+    }
+
+    /// Another process has run, perhaps while this record was still being kept.
+    pub(super) fn doubt_unconfirmed(&mut self) {
+        if let Some((active, until)) = self.record.active.zip(self.record.until)
+            && self
+                .heard
+                .as_ref()
+                .is_some_and(|it| it.is_live && it.reported.is_some())
+        {
+            let ends = self.record.account.gaps.iter().map(|it| it.end);
+            self.add_gap(active..ends.fold(until, Timestamp::max));
+        }
     }
 
     pub(super) fn add_gap(&mut self, gap: Range<Timestamp>) {

@@ -26,6 +26,8 @@ pub enum Event {
     /// This cycle is open, though an earlier one may have yet to be verified, with its own forecast.
     Opened(Box<Setting>),
     StandBy(Option<String>),
+    /// The registry's incarnation of the area, and when it was asked, by the boot clock.
+    Active(u64, Duration),
     Time(Answers),
     /// A verification failed, and its result is about to be sent.
     Failed(Box<Checked>),

@@ -201,10 +201,14 @@ impl State {
             Event::Opened(setting) if self.horizon.cycle.is_none() => self.horizon.note(&setting),
             Event::Opened(_) => {}
             Event::StandBy(cause) if cause != self.standby => {
+                if cause.is_none() {
+                    self.booking.took_over = Some(self.now.steady);
+                }
                 self.standby = cause;
                 self.change();
             }
             Event::StandBy(_) => {}
+            Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
             Event::Time(answers) => self.take_time(&answers),
             Event::Failed(checked) => self.failed = Some(*checked),
             Event::Decided(checked) => self.take_orders(*checked),
@@ -275,6 +279,7 @@ impl State {
                 self.note(Entry::Until(Some(Timestamp::MIN)));
             }
             if has_run_elsewhere {
+                self.doubt_unconfirmed();
                 self.booking.took_over = Some(self.now.steady);
             }
             self.note(Entry::Writer(setting.incarnation));

@@ -43,6 +43,7 @@ async fn it_has_one_after_its_proof_is_lost_too() {
     fs::remove_dir_all(&plant.rig.station.solver.pages).unwrap();
     plant.restart();
     assert!(shortfall(&plant).is_some() && !plant.is_scheduled(0));
+    assert!(plant.loading(0, false) < 1.0);
 }
 
 #[tokio::test]

@@ -361,7 +361,7 @@ async fn a_dropped_row_is_the_last_that_was_in_force_however_briefly() {
 
 #[tokio::test]
 async fn a_registry_whose_time_jumps_ahead_and_back_costs_no_period() {
-    let mut plant = draining([2.0; 2]).await;
+    let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 10.0);
     plant.pass_fallback(1.0).await;
     for (minutes, expected) in [(10, 0.0), (0, 1.0)] {

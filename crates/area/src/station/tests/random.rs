@@ -157,6 +157,10 @@ impl Run {
                 !is_scheduled || self.passed.contains(&period),
                 format!("period {period} did not pass"),
             )?;
+            ensure(
+                is_scheduled || !self.passed.contains(&period) || self.is_alarmed(period),
+                format!("period {period} passed, and is off its schedule with no alarm"),
+            )?;
             let loading = plant.loading(period, is_scheduled);
             ensure(
                 // The plant's own flow leaves out the losses of the narrow one's second branch.
@@ -197,11 +201,11 @@ impl Run {
             tally.passes += 1;
         }
         let period = self.plant.period();
-        let is_followed = |plant: &Plant| !plant.orders(period).is_empty();
-        let was_followed = is_followed(&self.plant);
+        let grade = |it: &Plant| (!it.orders(period).is_empty(), it.is_scheduled(period));
+        let before = grade(&self.plant);
         let is_harmless = self.disturb();
         let alarm = self.plant.rig.guard();
-        if is_harmless && was_followed && !is_followed(&self.plant) {
+        if is_harmless && grade(&self.plant) < before {
             return Err(format!("the outputs were withdrawn for nothing: {alarm:?}"));
         }
         self.check(tally)

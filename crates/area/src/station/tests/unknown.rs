@@ -242,6 +242,7 @@ async fn a_quick_restart_costs_only_its_seconds_however_many_starts_the_registry
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 5.0);
     let before = plant.orders(0);
+    confirm(&plant, 1);
     plant.run_unwatched(at(0, 5.05));
     plant.registry.incarnation += 3;
     plant.restart();
@@ -374,6 +375,59 @@ async fn a_copy_that_has_waited_counts_on_nothing_that_the_active_one_did_meanwh
     plant.registry.incarnation += 2;
     plant.study();
     assert_eq!(plant.rig.guard(), None);
+    assert_bounds(&plant);
+}
+
+/// The registry says which incarnation is the active one.
+fn confirm(plant: &Plant, incarnation: u64) {
+    let station = &plant.rig.station;
+    let asked = station.now().steady;
+    station.post.send(Event::Active(incarnation, asked));
+    plant.rig.guard();
+}
+
+#[tokio::test]
+async fn a_copy_that_was_cut_off_counts_on_nothing_that_its_twin_did_meanwhile() {
+    for (has_twin, minutes) in [(true, 12.5), (true, 15.5), (false, 12.5)] {
+        let mut plant = draining([2.0; 2]).await;
+        plant.go_to(0, 5.0);
+        plant.pass_fallback(1.5).await;
+        confirm(&plant, 1);
+        plant.go_to(0, 12.0);
+        plant.mwh[0] -= 0.15 * f64::from(has_twin);
+        plant.registry.incarnation += u64::from(has_twin);
+        plant.go_to(0, minutes);
+        confirm(&plant, plant.registry.incarnation);
+        let cut_off = plant.now().duration_since(at(0, 5.0)).as_secs_f64() / 3600.0;
+        for _ in 0..2 {
+            plant.registry.incarnation += 1;
+            plant.restart();
+            assert_bounds(&plant);
+            assert!(plant.believed("a").is_some());
+            // Only that time is in doubt, at the battery's 2 MW either way.
+            let spread = plant.study().conditions.spreads.get("a").copied();
+            let width: f64 = spread.unwrap_or_default().iter().sum();
+            assert!(
+                width < 0.01 + 4.1 * cut_off * f64::from(has_twin),
+                "{width}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_active_ones_state_counts_on_nothing_from_its_wait() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.start();
+    plant.rig.station.stand_by(Some("another is active".into()));
+    plant.wait(PATIENCE);
+    plant.go_to(0, 7.0);
+    plant.mwh[0] -= 0.2;
+    plant.rig.station.stand_by(None);
+    plant.registry.incarnation += 1;
+    plant.study();
+    plant.rig.guard();
     assert_bounds(&plant);
 }
 
