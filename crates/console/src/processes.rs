@@ -32,6 +32,17 @@ fn unlisted(survey: &Survey) -> impl Iterator<Item = &Member> {
     })
 }
 
+/// Whether every member is at some other address, so that this one's silence is no loss.
+fn is_no_members(survey: &Survey, address: &str) -> bool {
+    let is_elsewhere = |member: &Member| {
+        let is_asked = survey.0.iter().any(|(at, _)| *at == member.address);
+        member.address != address && (is_asked || answers(survey).any(|it| it.id == member.id))
+    };
+    survey
+        .best()
+        .is_some_and(|best| best.members.iter().all(is_elsewhere))
+}
+
 pub fn replicas(survey: &Survey) -> Vec<Value> {
     let listed = survey.0.iter().map(|(address, answer)| {
         let state = match answer {
@@ -41,6 +52,7 @@ pub fn replicas(survey: &Survey) -> Vec<Value> {
             Ok(health) if !votes(health) => "not voting",
             Ok(_) => "follower",
             Err(error) if is_turned_away(error) => "turns the console away",
+            Err(_) if is_no_members(survey, address) => "not a member",
             Err(_) => "not answering",
         };
         (address, state)
@@ -86,6 +98,7 @@ pub fn alarms(survey: &Survey, failure: Option<&Error>) -> Vec<String> {
             Ok(health) if survey.excludes(health.id) => "is not a member",
             Ok(health) if !health.serving => "is catching up, or has no leader",
             Ok(health) if !votes(health) => "doesn't vote until `admin add-replica` succeeds",
+            Err(_) if is_no_members(survey, address) => continue,
             Err(error) if !is_turned_away(error) => "is not answering",
             _ => continue,
         };
@@ -151,6 +164,19 @@ mod tests {
         let silent = Error::Unavailable("connection refused".into());
         let texts = alarms(&survey(|_| Err(silent.clone())), Some(&silent));
         assert!(texts[0].contains("no leader") && texts.len() == 4);
+    }
+
+    #[test]
+    fn a_silent_address_is_an_alarm_unless_it_can_be_no_members() {
+        let silent = || Err(Error::Unavailable("connection refused".into()));
+        let mut survey = survey(Ok);
+        survey.0.push(("removed".into(), silent()));
+        assert_eq!(alarms(&survey, None), [""; 0]);
+        assert_eq!(replicas(&survey)[3]["state"], "not a member");
+        survey.0[2].1 = silent();
+        assert_eq!(alarms(&survey, None), ["Replica r3 is not answering"]);
+        survey.0[2].0 = "relay".into();
+        assert!(alarms(&survey, None).contains(&"Replica relay is not answering".into()));
     }
 
     #[test]
