@@ -50,6 +50,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
 | [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 1 | fixed |
 | [dispatch-refuses-inside](dispatch-refuses-inside.md) | 1 | fixed |
+| [displaced-copy-trusts-its-account](displaced-copy-trusts-its-account.md) | 1 | fixed |
 | [down-over-gate-drops-running](down-over-gate-drops-running.md) | 1 | fixed |
 | [drill-deletes-users-files](drill-deletes-users-files.md) | 1 | fixed |
 | [early-machine-sets-the-time](early-machine-sets-the-time.md) | 1 | fixed |
@@ -70,6 +71,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [first-release-holds-plant-below-least](first-release-holds-plant-below-least.md) | 1 | fixed |
 | [first-release-ignores-fixed-solar](first-release-ignores-fixed-solar.md) | 1 | fixed |
 | [first-release-proofs-refused](first-release-proofs-refused.md) | 1 | fixed |
+| [first-start-moves-outage](first-start-moves-outage.md) | 1 | fixed |
 | [fixed-solar-has-no-error](fixed-solar-has-no-error.md) | 1 | fixed |
 | [fixed-taps-band-not-kept](fixed-taps-band-not-kept.md) | 1 | fixed |
 | [folder-gone-drops-outages](folder-gone-drops-outages.md) | 1 | fixed |
@@ -210,6 +212,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
+| [unkeepable-supply-breaks-grid](unkeepable-supply-breaks-grid.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
 | [unknown-plant-taken-for-chp](unknown-plant-taken-for-chp.md) | 1 | fixed |
 | [unlike-controllers-run-apart](unlike-controllers-run-apart.md) | 1 | fixed |
@@ -257,6 +260,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
 | [dead-area-gets-setpoints](dead-area-gets-setpoints.md) | 2 | fixed |
+| [dead-bus-area-dispatched](dead-bus-area-dispatched.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | rarer, and the rest is [a limit](../limits.md) |
@@ -524,6 +528,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
 | [rehearsal-learner-blocks-restart](rehearsal-learner-blocks-restart.md) | 3 | fixed |
 | [released-area-called-revoked](released-area-called-revoked.md) | 3 | fixed |
+| [removed-replica-called-lost](removed-replica-called-lost.md) | 3 | fixed |
 | [removed-replica-ousts-by-relay](removed-replica-ousts-by-relay.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
