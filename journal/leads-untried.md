@@ -20,3 +20,4 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | The referee reads no `chp`, and calls every point of a regulated split substation unsafe | Seen |
 | Optimiser | Seed 1829 of the ignored test `so_do_thousands_more` ends unproven, so that test fails | Seen |
 | Clients | An idle console lost the cluster when all its replicas were replaced within seconds. With 40 s between them it followed | Seen |
+| | A revoked console at times calls a replica "not answering", probably as its connection is closed in mid-call | Seen |

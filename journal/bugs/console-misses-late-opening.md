@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** It had its own copy of when a gate closes, which a fix to the scheduler outdated.
 - **Fix:** It asks the scheduler's own rule, and raises the three alarms that `status` shows.
 - **Cost:** None.
-- **Test:** `test_the_countdown_follows_the_quarter_hours` and `test_a_replica_that_was_added_since_its_start_is_named` in `crates/console/browser/test_surroundings.py`, seen to fail without the fix.
+- **Test:** `test_the_countdown_follows_the_quarter_hours` and `test_a_replica_that_was_added_since_its_start_is_watched` in `crates/console/browser/test_surroundings.py`. The first, and a predecessor of the second, were seen to fail without the fix.

@@ -149,10 +149,12 @@ def test_many_pages_stay_within_a_viewers_allowance(cluster):
     )
 
 
-def test_a_replica_that_was_added_since_its_start_is_named(cluster, page):
+def test_a_replica_that_was_added_since_its_start_is_watched(cluster, page):
     cluster.start_replica(4, {**dict(cluster.numbered()), 4: cluster.spare})
     cluster.run(f"admin add-replica 4 {cluster.spare} --timeout 180")
-    expect(page.get_by_text(f"{cluster.spare} is a member, but not in the")).to_be_visible()
+    row = page.get_by_role("row").filter(has_text=cluster.spare)
+    expect(row.get_by_role("cell", name="follower")).to_be_visible()
+    expect(page.get_by_text("is a member, but not in the")).to_have_count(0)
 
 
 def test_one_missing_result_is_an_alarm_once_it_is_due(cluster, page):
@@ -178,5 +180,5 @@ def test_a_revoked_console_says_so_and_blames_no_replica(cluster, page):
     expect(page.locator(".tile")).to_have_count(1)
     cluster.run("admin revoke viewer:v --ca ca --note test")
     expect(page.get_by_text("The registry refuses the console's certificate")).to_be_visible()
-    expect(page.get_by_role("cell", name="turns the console away")).to_have_count(3)
+    expect(page.get_by_role("cell", name="turns the console away")).to_have_count(4)
     expect(page.get_by_text(re.compile("no leader|not answering"))).to_have_count(0)
