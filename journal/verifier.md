@@ -32,7 +32,7 @@ in a lattice fourfold.
 | One set of gains for all terms with the same star | 2.4 | 5.0 | 18 |
 | Starting an edge's high end from its low end, and a tube wide enough to need no third round | 1.5 | 3.4 | 10.5 |
 
-The tighter bounds below came later, and weren't timed one by one. With the shared hull, a whole day of `city-mesh` had taken 1,817 CPU seconds when its run was cut off. The targets are a minute on eight
+The tighter bounds below came later, and weren't timed one by one. With the shared hull, a whole day of `city-mesh` took 2,170 CPU seconds, and 292 s on eight busy cores. The targets are a minute on eight
 cores for a radial day, and five for that one. `urban` meets its own, at 164 CPU seconds. Weak feeders of 2,670 buses miss it, at 679. A rough first round might save a third. It
 wasn't built, because it widens the tube at quiet buses.
 
@@ -47,7 +47,7 @@ The first version confirmed the first period of all 523 summaries in the corpus.
 | A lower voltage limit in a street grid, by 3% of an edge's term | Sparse magnitudes, or stopping at 1% | The second effort |
 | An upper voltage limit under both kinds of error, by 2% of an edge's term | One region round a disc plus a segment | Two terms. Judging each end of the band by itself gave half of what was needed, and the second effort nothing |
 
-In the end 518 of the 523 were confirmed in all their periods: 276 of 0.2.0 and 242 of 0.3.0. The other five hadn't finished. About 290 ran before the last two changes. Of the prover with
+In the end 519 of the 523 were confirmed in all their periods: 276 of 0.2.0 and 243 of 0.3.0. The other four hadn't finished. About 290 ran before the last two changes. Of the prover with
 the tighter bound on forecast error, it confirmed all 972 random small areas, and four periods each of 26 generated ones.
 
 ## The review
