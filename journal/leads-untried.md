@@ -21,3 +21,4 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Optimiser | Seed 1829 of the ignored test `so_do_thousands_more` ends unproven, so that test fails | Seen |
 | Clients | An idle console lost the cluster when all its replicas were replaced within seconds. With 40 s between them it followed | Seen |
 | | A revoked console at times calls a replica "not answering", probably as its connection is closed in mid-call | Seen |
+| Scheduler | With 380 small areas on 6,470 buses, a drill published after 77 s on 32 cores, at just the cost on plan | Seen |

@@ -36,3 +36,6 @@ The first version, `fc6136e`, took 96 to 136 s for the plain storm of seed 2701,
 
 The median storm is 12% longer, which is within 0.3.0's own range. We didn't time the changes one by one. The route that makes [threads](threads.md) agree is the likeliest cause.
 The last row is a new tail, perhaps of [the station](station.md), and was not traced.
+
+With forecast errors of 5% for load and 10% for sun, on 80 areas of seed 4107, `fdea186` was the faster. Its storms took 10.4, 10.3 and 10.4 s, against 14.0, 15.7 and 14.1.
+But its slowest verification took 1.5 s against 0.35, so the last result came 1.7 to 1.8 s after the gate, against 0.6 to 0.7.

@@ -11,6 +11,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [folder-swap-loses-put](folder-swap-loses-put.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | open |
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | open |
