@@ -18,7 +18,7 @@ use axum::routing::put;
 use disk::{Disk, RealDisk};
 use tokio::net::TcpListener;
 
-use crate::{Inbox, Reader};
+use crate::{Effect, Inbox, Reader};
 
 /// The name of the token's file in a role's state folder.
 pub const TOKEN_FILE: &str = "api-token";
@@ -100,10 +100,12 @@ async fn deliver<R: Reader>(
     extract::Path(name): extract::Path<String>,
     body: Bytes,
 ) -> (StatusCode, String) {
-    let deliver = move || (inbox.deliver(&name, &body)).map(|()| inbox.reader().confirm(&name));
+    let deliver =
+        move || (inbox.deliver(&name, &body)).map(|()| inbox.reader().confirm(&name, &body));
     match tokio::task::spawn_blocking(deliver).await {
-        Ok(Ok(Ok(()))) => (StatusCode::OK, "accepted\n".into()),
-        Ok(Ok(Err(cause))) => (StatusCode::ACCEPTED, format!("{cause}\n")),
+        Ok(Ok(Effect::Full)) => (StatusCode::OK, "accepted\n".into()),
+        Ok(Ok(Effect::Pending(cause))) => (StatusCode::ACCEPTED, format!("{cause}\n")),
+        Ok(Ok(Effect::Replaced(cause))) => (StatusCode::CONFLICT, format!("{cause}\n")),
         Ok(Err(cause)) => (StatusCode::UNPROCESSABLE_ENTITY, format!("{cause}\n")),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
     }

@@ -105,13 +105,23 @@ pub trait Reader: Send + Sync + 'static {
         None
     }
 
-    /// Waits a while for a sent file to have its full effect. An error says why it has not yet.
-    fn confirm(&self, _name: &str) -> Result<(), String> {
-        Ok(())
+    /// Waits a while for a sent file to have its full effect.
+    fn confirm(&self, _name: &str, _sent: &[u8]) -> Effect {
+        Effect::Full
     }
 
     /// Is given every snapshot, in order, just before it is published. It must not block.
     fn take(&self, _snapshot: &Arc<Snapshot<Self::Value>>) {}
+}
+
+/// What has come of a file that was sent and accepted. Each text is for its sender.
+#[derive(Debug, PartialEq)]
+pub enum Effect {
+    Full,
+    /// It is kept, and will have its effect later.
+    Pending(&'static str),
+    /// Another took its place first.
+    Replaced(&'static str),
 }
 
 /// How a file came into the folder.

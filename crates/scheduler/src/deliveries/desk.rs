@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use inbox::{Absence, Arrival, File, Files, Reader, Snapshot};
+use inbox::{Absence, Arrival, Effect, File, Files, Reader, Snapshot};
 use jiff::Timestamp;
 use ledger::InputFile;
 use serde::{Deserialize, Serialize};
+use summary::Digest;
 use tokio::sync::watch;
 
 use super::receipt::{Now, Receipt, Sighting, Standing};
@@ -144,6 +145,20 @@ impl State {
         (inbox::accept(&self.reader, &files, &self.shared.set), dates)
     }
 
+    fn effect(&self, name: &str, sent: Option<Digest>, now: Now) -> Effect {
+        let version = &self.shared.version;
+        let receipt = self.receipts.own.get(name).filter(|it| it.digest == sent);
+        if receipt.is_some_and(|it| it.standing(name, version, now) == Standing::Due) {
+            Effect::Pending("accepted, but only this scheduler has it until the registry takes it")
+        } else if receipt.is_some_and(Receipt::was_saved)
+            || version.files.get(name).is_some_and(|it| it.digest == sent)
+        {
+            Effect::Full
+        } else {
+            Effect::Replaced("another file has taken its place. Send it again if it is still meant")
+        }
+    }
+
     fn note(&mut self, files: &Files, now: Now) {
         let arrival = |name: &String, file: &File| match self.arrivals.get(name) {
             Some(&(date, arrival)) if date == file.delivered => arrival,
@@ -211,7 +226,15 @@ impl Reader for Desk {
         {
             trial.reader.parse(files, Some((last, &inputs)))?;
         }
+        let waiting = trial.receipts.own.get(name).cloned();
         trial.note(files, now);
+        if let Some(waiting) = waiting.filter(|_| !trial.misfits.contains_key(name))
+            && waiting.outranks(&trial.receipts.own[name], name, &trial.shared.version, now)
+        {
+            return Err(format!(
+                "{name}: the one here may be an old copy, so the delivery before it stands"
+            ));
+        }
         let (mut set, _) = trial.proposal(now);
         set.value?;
         set.refused.remove(name).map_or(Ok(()), Err)
@@ -228,18 +251,12 @@ impl Reader for Desk {
         file.map(|it| it.bytes.clone())
     }
 
-    fn confirm(&self, name: &str) -> Result<(), String> {
-        let waits = |state: &mut State| {
-            let mut standing = state.having(Standing::Due, self.now());
-            standing.any(|it| it.0 == name)
-        };
+    fn confirm(&self, name: &str, sent: &[u8]) -> Effect {
+        let sent = Some(Digest::of(sent));
+        let effect = |state: &State| state.effect(name, sent, self.now());
+        let waits = |state: &mut State| matches!(effect(state), Effect::Pending(_));
         let waited = (self.settled).wait_timeout_while(self.state(), CONFIRM_PATIENCE, waits);
-        match waited.expect("no holder panics").1.timed_out() {
-            true => {
-                Err("accepted, but only this scheduler has it until the registry takes it".into())
-            }
-            false => Ok(()),
-        }
+        effect(&waited.expect("no holder panics").0)
     }
 
     fn take(&self, snapshot: &Arc<Snapshot<Files>>) {
@@ -258,3 +275,6 @@ impl Reader for Desk {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -158,6 +158,22 @@ impl Receipt {
         }
     }
 
+    pub fn was_saved(&self) -> bool {
+        self.origin == Origin::Saved
+    }
+
+    /// Whether it is a delivery on its way to the registry, which `next` couldn't undo once it is there.
+    pub fn outranks(&self, next: &Self, name: &str, version: &Version, now: Now) -> bool {
+        let is_due = |it: &Self, version| it.standing(name, version, now) == Standing::Due;
+        let mut delivered = version.clone();
+        let file = delivered.files.entry(name.into()).or_default();
+        (file.digest, file.dated) = (self.digest, self.date(now));
+        self.origin == Origin::Watched
+            && self.digest != next.digest
+            && is_due(self, version)
+            && !(is_due(next, version) && is_due(next, &delivered))
+    }
+
     pub fn standing(&self, name: &str, version: &Version, now: Now) -> Standing {
         use {Origin::*, Standing::*};
         let Some(saved) = version.files.get(name) else {

@@ -1,0 +1,79 @@
+//! A real folder, while the registry takes nothing.
+
+use std::fs;
+
+use inbox::Inbox;
+use synthetic::transmission::{Demand, generate};
+use tempfile::TempDir;
+
+use super::*;
+use crate::inputs::{CASE, OUTAGES};
+
+fn outage(row: u32) -> Vec<u8> {
+    format!("element,row,from,until\ngenerator,{row},,\n").into()
+}
+
+/// The registry has what is in `live`, and `old` is a copy of that.
+fn settled() -> (TempDir, Arc<Inbox<Desk>>) {
+    let root = TempDir::new().unwrap();
+    let demands = ["a", "b", "c"].map(|area| Demand {
+        area: area.into(),
+        peak_mva: 20.0,
+    });
+    let made = generate(&demands, &[Timestamp::UNIX_EPOCH], 1);
+    for folder in ["live", "old"].map(|it| root.path().join(it)) {
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join(CASE), &made.case).unwrap();
+        fs::write(folder.join("interfaces.csv"), &made.interfaces).unwrap();
+        fs::write(folder.join(OUTAGES), outage(1)).unwrap();
+    }
+    let desk = Desk::new(Receipts::default(), Time::default());
+    let inbox = Inbox::open(&root.path().join("live"), root.path(), desk);
+    save(inbox.reader());
+    (root, inbox)
+}
+
+/// The registry takes all that is due.
+fn save(desk: &Desk) {
+    desk.settle();
+    let state = desk.state().clone();
+    let ((set, dates), mut version) = (state.proposal(desk.now()), state.shared.version.clone());
+    for (name, dated) in dates {
+        let digest = Some(Digest::of(&set.files[&name].bytes));
+        let file = version.files.entry(name).or_default();
+        (file.digest, file.dated) = (digest, dated);
+    }
+    desk.learn(Shared { version, set }.into());
+    desk.settle();
+}
+
+#[test]
+fn an_old_folder_undoes_no_delivery_that_is_on_its_way() {
+    let (root, inbox) = settled();
+    inbox.deliver(OUTAGES, &outage(2)).unwrap();
+    for (from, to) in [("live", "gone"), ("old", "live")] {
+        fs::rename(root.path().join(from), root.path().join(to)).unwrap();
+    }
+    inbox.scan();
+    save(inbox.reader());
+    let saved = inbox.reader().state().shared.clone();
+    assert_eq!(*saved.set.files[OUTAGES].bytes, outage(2));
+    assert_eq!(inbox.reader().confirm(OUTAGES, &outage(2)), Effect::Full);
+
+    inbox.judge_again();
+    let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
+    assert_eq!(state.having(Standing::Due, now).count(), 0);
+    assert_eq!(state.having(Standing::Doubtful, now).count(), 1);
+}
+
+#[test]
+fn a_file_that_was_replaced_before_the_registry_had_it_is_not_confirmed() {
+    let (_root, inbox) = settled();
+    for row in [2, 3] {
+        inbox.deliver(OUTAGES, &outage(row)).unwrap();
+    }
+    save(inbox.reader());
+    let [first, second] = [2, 3].map(|row| inbox.reader().confirm(OUTAGES, &outage(row)));
+    assert!(matches!(first, Effect::Replaced(_)), "{first:?}");
+    assert_eq!(second, Effect::Full);
+}
