@@ -121,6 +121,7 @@ impl Answer {
             stored_energy_prices,
             bound_voltages: found.bound.voltages,
             violations,
+            security: Default::default(),
             doubtful_areas: found.doubtful_areas,
             steps: found.steps,
             rounds: found.rounds,

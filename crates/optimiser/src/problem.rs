@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use grid::Complex;
-use summary::{Costs, Violation};
+use summary::{Costs, Security, Violation};
 
 use crate::{AreaSet, Bus, GridState, Violations};
 
@@ -103,6 +103,7 @@ pub struct Outcome {
     /// For each period and bus, where the AC equations are linearised in the lower bound's model.
     pub bound_voltages: Vec<Vec<Complex>>,
     pub violations: Violations,
+    pub security: Security,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
     pub doubtful_areas: Vec<usize>,
     /// Newton steps of the whole day in all solves, and conjugate-gradient rounds within them.

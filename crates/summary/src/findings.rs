@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, Kind, PERIOD, Violation, Violations};
+use crate::{Header, Kind, PERIOD, Studied, Violation, Violations};
 
 /// A branch that is only full may pass its rating by this much.
 const ROUNDING_MVA: f64 = 1e-3;
@@ -20,6 +20,8 @@ pub struct Findings {
     pub totals: Violations,
     /// The largest of each kind. The grid's own schedule has them all.
     pub worst: Vec<Violation>,
+    #[serde(default)]
+    pub security: Studied,
 }
 
 /// What is proved of a schedule. In every case its setpoints lie in their sets, its AC equations
@@ -49,6 +51,7 @@ impl Findings {
             penalty,
             totals: Violations::of(violations),
             worst: worst.into_values().cloned().collect(),
+            security: Studied::default(),
         }
     }
 }
@@ -56,14 +59,17 @@ impl Findings {
 /// Each goes on from "The schedule".
 pub fn alarms(header: &Header, findings: Option<&Findings>) -> Vec<String> {
     let totals = findings.map_or_else(|| totals_in(header), |it| it.totals);
+    let time_of = |period: u32| {
+        let after = PERIOD.checked_mul(period.try_into().ok()?)?;
+        header.start.checked_add(after).ok()
+    };
     let mut found = Vec::new();
     let mut note = |amount: f64, decimals: usize, what: &str, kinds: &[Kind]| {
         let worst = findings.iter().flat_map(|it| &it.worst);
         let worst = (worst.filter(|it| kinds.contains(&it.kind)))
             .max_by(|a, b| a.excess.abs().total_cmp(&b.excess.abs()));
         let place = worst.and_then(|it| {
-            let after = PERIOD.checked_mul(it.period.try_into().ok()?)?;
-            let time = header.start.checked_add(after).ok()?;
+            let time = time_of(it.period)?;
             Some(format!(", most at {} at {time}", it.element))
         });
         if amount > 0.0 {
@@ -80,6 +86,22 @@ pub fn alarms(header: &Header, findings: Option<&Findings>) -> Vec<String> {
     note(totals.unserved_mvar, 2, unbalanced, &[Kind::UnservedQ]);
     note(totals.overload_mva, 2, "overloads the grid", &overloads);
     note(totals.voltage_pu, 4, outside, &voltages);
+    note(totals.ramp_mw, 2, "passes a ramp limit", &[Kind::Ramp]);
+    if let Some(studied) = findings
+        .map(|it| &it.security)
+        .filter(|it| it.unsecured > 0)
+    {
+        let worst = studied.worst.first().and_then(|it| {
+            let time = time_of(it.period)?;
+            Some(format!(": {} {} at {time}", it.contingency, it.trouble))
+        });
+        found.push(format!(
+            "is not secure against {} of {} contingencies{}",
+            studied.unsecured,
+            studied.contingencies,
+            worst.unwrap_or_default()
+        ));
+    }
     if findings.is_some_and(|it| it.ending == Ending::Unproven) {
         found.push("is unproven: another schedule may break the limits less, or not at all".into());
     }
@@ -102,6 +124,6 @@ fn totals_in(header: &Header) -> Violations {
         overload_mva,
         voltage_pu: costs.voltage_excess_pu,
         unserved_mw: costs.unserved_mw,
-        unserved_mvar: 0.0,
+        ..Violations::default()
     }
 }

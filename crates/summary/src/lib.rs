@@ -14,6 +14,7 @@ mod merkle;
 mod packing;
 pub mod polygon;
 mod schedule;
+mod security;
 mod stored_part;
 mod summary;
 mod table;
@@ -30,5 +31,6 @@ pub use grid::limits::PERIODS as MAX_PERIODS;
 pub use schedule::{
     Basis, Congestion, Costs, Delivery, FallbackReason, Header, Part, Schedule, ScheduleId,
 };
+pub use security::{Loading, Security, Split, Studied, Trouble, Verdict};
 pub use summary::{Invalid, JsonFormat, Link, MAX_COLUMNS, Period, Quality, Summary, Term};
 pub use violation::{Element, Kind, Violation, Violations};

@@ -26,12 +26,14 @@ pub enum Kind {
     Angle,
     LowVoltage,
     HighVoltage,
+    /// A generator's change into this period.
+    Ramp,
 }
 
 impl Kind {
     pub fn unit(self) -> &'static str {
         match self {
-            Self::UnservedP | Self::Angle => "MW",
+            Self::UnservedP | Self::Angle | Self::Ramp => "MW",
             Self::UnservedQ => "Mvar",
             Self::Overload => "MVA",
             Self::LowVoltage | Self::HighVoltage => "pu",
@@ -76,6 +78,7 @@ pub struct Violations {
     /// The worst element's. An angle past its limit counts as the MW that the excess drives.
     pub overload_mva: f64,
     pub voltage_pu: f64,
+    pub ramp_mw: f64,
     /// The sums over all elements of what fails to balance, either way.
     pub unserved_mw: f64,
     pub unserved_mvar: f64,
@@ -100,6 +103,7 @@ impl Violations {
             Kind::UnservedQ => self.unserved_mvar += excess.abs(),
             Kind::Overload | Kind::Angle => self.overload_mva = self.overload_mva.max(excess),
             Kind::LowVoltage | Kind::HighVoltage => self.voltage_pu = self.voltage_pu.max(excess),
+            Kind::Ramp => self.ramp_mw = self.ramp_mw.max(excess),
         }
     }
 
@@ -112,6 +116,7 @@ impl Violations {
         Self {
             overload_mva: self.overload_mva.max(other.overload_mva),
             voltage_pu: self.voltage_pu.max(other.voltage_pu),
+            ramp_mw: self.ramp_mw.max(other.ramp_mw),
             unserved_mw: self.unserved_mw.max(other.unserved_mw),
             unserved_mvar: self.unserved_mvar.max(other.unserved_mvar),
         }

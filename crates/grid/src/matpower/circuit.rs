@@ -39,7 +39,8 @@ impl Case {
         for (branch, row) in self.branches.iter().zip(1..) {
             let mut link = self.link(branch, row);
             // What it may not carry in an emergency, it may not carry for good.
-            if let Some(mva) = branch.emergency_mva
+            let stated = branch.rate_b_mva.into_iter().chain(branch.rate_c_mva);
+            if let Some(mva) = stated.reduce(f64::min)
                 && meaning.indirect_limits
                 && !link.branch.is_rated()
             {

@@ -105,8 +105,9 @@ pub struct Branch {
     pub charging: f64,
     /// `rateA`. Zero means no limit.
     pub rate_mva: f64,
-    /// The lesser of `rateB` and `rateC`, of those that are stated.
-    pub emergency_mva: Option<f64>,
+    /// The emergency ratings, if they are stated.
+    pub rate_b_mva: Option<f64>,
+    pub rate_c_mva: Option<f64>,
     /// Zero means 1.
     pub ratio: f64,
     pub shift_degrees: f64,

@@ -305,9 +305,8 @@ fn branch(row: &Row, positions: &HashMap<u64, usize>) -> Result<Branch> {
         impedance: row.complex(3)?,
         charging: row.finite(5)?,
         rate_mva: if rate.is_finite() { rate } else { 0.0 },
-        emergency_mva: (row.cells.iter().skip(6).take(2).copied())
-            .filter(|it| *it > 0.0)
-            .reduce(f64::min),
+        rate_b_mva: row.cells.get(6).copied().filter(|it| *it > 0.0),
+        rate_c_mva: row.cells.get(7).copied().filter(|it| *it > 0.0),
         ratio: row.checked(9, "0 or a tap ratio from 0.001 to 1000", fits)?,
         shift_degrees: row.finite(10)?,
         in_service: row.checked(11, "a status of 0 or 1", status)?,

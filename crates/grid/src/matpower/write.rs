@@ -75,8 +75,8 @@ impl Case {
             [
                 &start[..],
                 &[
-                    0.0,
-                    0.0,
+                    it.rate_b_mva.unwrap_or(0.0),
+                    it.rate_c_mva.unwrap_or(0.0),
                     it.ratio,
                     it.shift_degrees,
                     it.in_service.into(),

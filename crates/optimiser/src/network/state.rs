@@ -46,7 +46,7 @@ impl GridState {
     pub(super) fn note(&mut self, kind: Kind, excess: f64, element: impl FnOnce() -> Element) {
         let is_real = match kind {
             Kind::UnservedP | Kind::UnservedQ => excess.abs() > 2.0 * TOLERANCE,
-            Kind::Overload | Kind::Angle => excess > TOLERANCE,
+            Kind::Overload | Kind::Angle | Kind::Ramp => excess > TOLERANCE,
             Kind::LowVoltage | Kind::HighVoltage => excess > TOLERANCE / PER_PU,
         };
         if is_real {
