@@ -9,7 +9,7 @@ use crate::crew::Crew;
 use crate::joint::Joint;
 use crate::network::{CLEAR_SHARE, Dispatch, GridIterate, Model, Site, weighed};
 use crate::transmission::Conditions;
-use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Transmission, Violations};
+use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Rules, Transmission, Violations};
 
 /// No bound for the whole day can speak for a period with less than this share of its penalty.
 const SLIGHT_SHARE: f64 = 1e-3;
@@ -156,6 +156,7 @@ impl<'a> Day<'a> {
     pub fn new(
         crew: &'a Crew,
         grid: &'a Transmission,
+        rules: &'a Rules,
         outlooks: &'a [Conditions<'a>],
         areas: &[Area<'a>],
         strictness: f64,
@@ -198,7 +199,7 @@ impl<'a> Day<'a> {
                 }
             }
         }
-        let model = Model::new(grid, sites, area_prices(areas).median, strictness);
+        let model = Model::new(grid, rules, sites, area_prices(areas).median, strictness);
         for area in &mut flexible {
             area.tariff.off_plan = area.tariff.off_plan.map(|price| price / model.money);
         }

@@ -15,7 +15,7 @@ use crate::search::search;
 use crate::standing::Standing;
 use crate::starts::Starts;
 use crate::transmission::Conditions;
-use crate::{Area, Haste, Hurry, Leads, Offer, Outcome, Outlook, Transmission};
+use crate::{Area, Haste, Hurry, Leads, Offer, Outcome, Outlook, Rules, Transmission};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
 const BUSES_A_THREAD: usize = 20;
@@ -40,6 +40,7 @@ pub fn optimise(
     optimise_from(
         &Leads::default(),
         grid,
+        &Rules::default(),
         outlooks,
         areas,
         most_threads,
@@ -47,10 +48,11 @@ pub fn optimise(
     )
 }
 
-/// The same, but a period that breaks a limit also starts from where earlier solves' searches ended.
+/// The same within these rules. A period that breaks a limit also starts from where earlier solves' searches ended.
 pub fn optimise_from(
     leads: &Leads,
     grid: &Transmission,
+    rules: &Rules,
     outlooks: &[Outlook],
     areas: &[Area],
     most_threads: usize,
@@ -58,7 +60,7 @@ pub fn optimise_from(
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         let solve = |outlooks: &[Conditions]| {
-            let day = Day::new(crew, grid, outlooks, areas, 1.0);
+            let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
             let (on_plan, starts) = day.on_plan();
             let first = search(
                 &day,
@@ -105,7 +107,14 @@ fn lessen_violation(
     let prices = area_prices(areas);
     let spread = prices.dearest / reference_prices(ordinary.grid, prices.median).1;
     let strictness = STRICTNESS.max(STRICTNESS_FOR_DEAREST * spread);
-    let strict = Day::new(day.crew, ordinary.grid, day.outlooks, areas, strictness);
+    let strict = Day::new(
+        day.crew,
+        ordinary.grid,
+        ordinary.rules,
+        day.outlooks,
+        areas,
+        strictness,
+    );
     let raised = |it: &Candidate| it.clone().repriced(ordinary, &strict.model);
     let Some(mut starts) = Starts::new(day, &strict, raised(answer.schedule()), haste) else {
         return;

@@ -32,6 +32,6 @@ pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
 pub use leads::Leads;
 pub use least::{optimise, optimise_from};
 pub use network::{Breach, GridState};
-pub use problem::{Area, Ending, Haste, Hurry, Offer, Outcome, Prices};
+pub use problem::{Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Ramp, Rules};
 pub use summary::Violations;
 pub use transmission::{Bus, Outlook, Transmission};

@@ -8,6 +8,37 @@ use summary::{Costs, Security, Violation};
 
 use crate::{AreaSet, Bus, GridState, Violations};
 
+/// What a schedule must keep to, besides each period's own limits. Rows count from 0.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Rules {
+    /// At most one for each generator.
+    pub ramps: Vec<Ramp>,
+    /// By generator's row, its weight in sharing the imbalance after a contingency. It may stop short.
+    pub responses: Vec<f64>,
+    pub contingencies: Vec<Contingency>,
+    /// What the last schedule's security study left for the next, and how many periods later this one starts.
+    pub carried: Option<(Vec<u8>, usize)>,
+}
+
+/// A generator that is out counts as being at its `Pmin`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ramp {
+    pub generator: usize,
+    /// The most change from one period to the next, either way.
+    pub mw: f64,
+    /// Its output in the period before the first, if that is known.
+    pub before_mw: Option<f64>,
+}
+
+/// Elements that may trip together.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Contingency {
+    pub name: String,
+    pub branches: Vec<usize>,
+    pub generators: Vec<usize>,
+    pub dc_lines: Vec<usize>,
+}
+
 /// One area, as the scheduler sees it. It has one period for each outlook.
 #[derive(Clone, Copy)]
 pub struct Area<'a> {

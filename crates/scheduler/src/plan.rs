@@ -40,8 +40,17 @@ pub fn plan(
     haste: Hurry,
 ) -> anyhow::Result<Plan> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
-    let solve =
-        |areas: &[Area]| optimise_from(leads, &inputs.grid, &outlooks, areas, threads, haste);
+    let solve = |areas: &[Area]| {
+        optimise_from(
+            leads,
+            &inputs.grid,
+            &Default::default(),
+            &outlooks,
+            areas,
+            threads,
+            haste,
+        )
+    };
     plan_by(inputs, frozen, sets, &solve, haste)
 }
 

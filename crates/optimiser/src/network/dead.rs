@@ -36,7 +36,7 @@ impl Model<'_> {
         }
         for (id, (row, bus)) in dead {
             let here = exchanges.clone().filter(|it| it.0 == Bus(bus));
-            let own = self.grid.buses[bus].load * outlook.load;
+            let own = self.grid.buses[bus].load * outlook.load_scale(row);
             let powers = here.map(|it| it.1).chain([own]);
             for side in [f64::max, f64::min] {
                 let part = |it: Complex| Complex::new(side(it.re, 0.0), side(it.im, 0.0));

@@ -23,7 +23,7 @@ impl Model<'_> {
         islands: &Islands,
         barrier: f64,
     ) -> Vec<Nodes> {
-        let buses = &self.grid.buses;
+        let (buses, loads) = (&self.grid.buses, self.grid.loads(outlook));
         let mut ranges = self.voltage_ranges();
         ranges.resize(islands.len(), ANY_RANGE);
         for (range, island) in ranges.iter_mut().zip(islands) {
@@ -37,9 +37,8 @@ impl Model<'_> {
             let unloaded = pairs_by_lane(|lane| self.grid.unloaded[first + lane]);
             let mut nodes = Nodes::new(unloaded, range, price, self.penalties, barrier);
             let live = |lane: usize| islands[first + lane].and(bus(lane));
-            nodes.load = pairs_by_lane(|lane| {
-                live(lane).map_or(Complex::ZERO, |bus| bus.load * outlook.load)
-            });
+            nodes.load =
+                pairs_by_lane(|lane| live(lane).map_or(Complex::ZERO, |_| loads[first + lane]));
             nodes.shunt =
                 pairs_by_lane(|lane| live(lane).map_or(Complex::ZERO, |bus| bus.shunt.conj()));
             nodes.is_anchor = std::array::from_fn(|lane| {
@@ -80,14 +79,17 @@ impl Model<'_> {
     ) -> Vec<Outputs<'_>> {
         let is_live = |supply: &&Supply| islands[supply.feeds[0].bus].is_some();
         let running: Vec<_> = self.grid.running(outlook).filter(is_live).collect();
-        let loads = self.grid.buses.iter().map(|bus| bus.load.re * outlook.load);
-        let demand: f64 = loads.chain(exchanges.iter().map(|s| s.re)).sum();
+        let loads = self.grid.loads(outlook);
+        let demand: f64 = loads.iter().chain(exchanges).map(|s| s.re).sum();
         let active = running.iter().filter(|supply| supply.is_generation());
-        let capacity: f64 = active.map(|supply| supply.limits[1].max(0.0)).sum();
+        let capacity: f64 = active
+            .map(|supply| supply.limits_in(outlook)[1].max(0.0))
+            .sum();
         let outputs = running.chunks(LANES).map(|supplies| {
             let supply = |lane: usize| supplies.get(lane).copied().unwrap_or(&self.grid.idle);
             Outputs::new(
                 std::array::from_fn(supply),
+                outlook,
                 demand / capacity.max(1.0),
                 self.money,
                 barrier,

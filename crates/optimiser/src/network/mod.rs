@@ -19,8 +19,8 @@ pub(crate) use saved::Saved;
 pub(crate) use state::weighed;
 pub use state::{Breach, GridState};
 
-use crate::Transmission;
 use crate::lanes::LANES;
+use crate::{Rules, Transmission};
 
 /// A solve has its own unit of money, in which the price that sets the penalties is this. Its floors,
 /// dampings and first barriers then mean the same, whatever unit the case and the areas use.
@@ -57,6 +57,7 @@ impl Penalties {
 /// What all periods share.
 pub(crate) struct Model<'a> {
     pub grid: &'a Transmission,
+    pub rules: &'a Rules,
     pub sites: Vec<Site>,
     pub penalties: Penalties,
     /// The case's money in each of the solve's own.
@@ -76,7 +77,13 @@ pub(crate) fn reference_prices(grid: &Transmission, area_price: f64) -> (f64, f6
 
 impl<'a> Model<'a> {
     /// `area_price` is what most areas ask for leaving their plans, in the case's money.
-    pub fn new(grid: &'a Transmission, sites: Vec<Site>, area_price: f64, strictness: f64) -> Self {
+    pub fn new(
+        grid: &'a Transmission,
+        rules: &'a Rules,
+        sites: Vec<Site>,
+        area_price: f64,
+        strictness: f64,
+    ) -> Self {
         let (dearest, reference) = reference_prices(grid, area_price);
         let money = reference / REFERENCE_PRICE * (strictness / MOST_STRICTNESS).max(1.0);
         let overload_per_mva = 50.0 * strictness * reference / money;
@@ -87,6 +94,7 @@ impl<'a> Model<'a> {
         };
         Self {
             grid,
+            rules,
             sites,
             penalties,
             money,

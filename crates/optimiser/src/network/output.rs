@@ -7,7 +7,7 @@ use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Hard;
 use crate::sparse::Pattern;
-use crate::transmission::Supply;
+use crate::transmission::{Outlook, Supply};
 
 /// Gives an output whose limits are equal an inside, in MW.
 const LEAST_ROOM: f64 = 1e-6;
@@ -25,15 +25,22 @@ pub struct Outputs<'a> {
     high: Hard,
 }
 
-/// The outputs, and their two limits.
-pub type Levels = (F64s, [Hard; 2]);
+/// The outputs' two limits, whose slacks say where they are.
+pub type Levels = [Hard; 2];
 
 impl<'a> Outputs<'a> {
     /// Generation starts as near this share of its limit, and all else as near zero, as stays well
     /// inside the limits.
-    pub fn new(supplies: [&'a Supply; LANES], share: f64, money: f64, barrier: f64) -> Self {
-        let least = by_lane(|lane| supplies[lane].limits[0]).0;
-        let most = by_lane(|lane| supplies[lane].limits[1].max(least[lane] + LEAST_ROOM)).0;
+    pub fn new(
+        supplies: [&'a Supply; LANES],
+        outlook: &Outlook,
+        share: f64,
+        money: f64,
+        barrier: f64,
+    ) -> Self {
+        let limits = supplies.map(|supply| supply.limits_in(outlook));
+        let least = by_lane(|lane| limits[lane][0]).0;
+        let most = by_lane(|lane| limits[lane][1].max(least[lane] + LEAST_ROOM)).0;
         let value = by_lane(|lane| {
             let inset = (0.2 * (most[lane] - least[lane])).min(100.0);
             let wanted = share * most[lane] * f64::from(supplies[lane].is_generation());
@@ -50,13 +57,22 @@ impl<'a> Outputs<'a> {
     }
 
     pub fn levels(&self) -> Levels {
-        (self.value, [self.low, self.high])
+        [self.low, self.high]
     }
 
-    /// `scale` multiplies the multipliers.
-    pub fn set_levels(&mut self, (value, limits): &Levels, scale: f64) {
-        self.value = *value;
-        [self.low, self.high] = limits.map(|it| it.repriced(scale, 0.0));
+    /// `scale` multiplies the multipliers. Each output takes the same share of its own range.
+    pub fn set_levels(&mut self, limits: &Levels, scale: f64) {
+        let room = |[low, high]: &Levels, lane: usize| low.slack.0[lane] + high.slack.0[lane];
+        let own = self.levels();
+        [self.low, self.high] = limits.map(|it| {
+            let slack = by_lane(|lane| it.slack.0[lane] * room(&own, lane) / room(limits, lane));
+            Hard::centred(
+                slack,
+                by_lane(|lane| scale * it.dual.0[lane] * it.slack.0[lane]),
+            )
+        });
+        self.value =
+            by_lane(|lane| self.value.0[lane] - own[0].slack.0[lane] + self.low.slack.0[lane]);
     }
 
     /// Sets each supply's price to its own, and this much more.

@@ -4,16 +4,18 @@
 
 mod branch;
 mod cost;
+mod outlook;
 mod supply;
 mod unloaded;
 
-use std::borrow::Cow;
 use std::collections::{HashMap, VecDeque};
 
 use grid::matpower::{self, BusKind, Case};
 use grid::{Complex, Error, Problem};
 
 pub(crate) use branch::{AngleLimits, Branch, Branches};
+pub(crate) use outlook::Conditions;
+pub use outlook::Outlook;
 pub(crate) use supply::{Owner, Supply, Way};
 
 use crate::lanes::LANES;
@@ -44,82 +46,6 @@ pub struct Transmission {
 
 /// For each bus, spare ones too, the bus that stands for its island, if any generator reaches it.
 pub(crate) type Islands = [Option<usize>];
-
-/// What is expected of the grid in one period. Rows count from 0.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Outlook {
-    /// Scales every bus's own load.
-    pub load: f64,
-    pub branches_out: Vec<usize>,
-    pub generators_out: Vec<usize>,
-    pub dc_lines_out: Vec<usize>,
-}
-
-impl Outlook {
-    pub fn intact(load: f64) -> Self {
-        Self {
-            load,
-            branches_out: Vec::new(),
-            generators_out: Vec::new(),
-            dc_lines_out: Vec::new(),
-        }
-    }
-}
-
-/// An outlook, and the way that each DC line may not run, if that has been settled.
-pub(crate) struct Conditions<'a> {
-    outlook: Cow<'a, Outlook>,
-    pub dc_ways_closed: Vec<Way>,
-}
-
-impl Conditions<'_> {
-    /// Whether the two differ only in their load.
-    pub fn has_equipment_of(&self, other: &Conditions) -> bool {
-        let unloaded = |it: &Outlook| Outlook {
-            load: 0.0,
-            ..it.clone()
-        };
-        self.dc_ways_closed == other.dc_ways_closed && unloaded(self) == unloaded(other)
-    }
-
-    /// Of these, the nearest in load that has the same equipment.
-    pub fn nearest<'c, T>(
-        &self,
-        others: impl Iterator<Item = (&'c Conditions<'c>, T)>,
-    ) -> Option<T> {
-        let twins = others.filter(|it| self.has_equipment_of(it.0));
-        let distance = |other: &Outlook| (other.load - self.load).abs();
-        Some(
-            twins
-                .min_by(|a, b| distance(a.0).total_cmp(&distance(b.0)))?
-                .1,
-        )
-    }
-
-    pub fn owned(&self) -> Conditions<'static> {
-        Conditions {
-            outlook: Cow::Owned(Outlook::clone(self)),
-            dc_ways_closed: self.dc_ways_closed.clone(),
-        }
-    }
-}
-
-impl<'a> From<&'a Outlook> for Conditions<'a> {
-    fn from(outlook: &'a Outlook) -> Self {
-        Self {
-            outlook: Cow::Borrowed(outlook),
-            dc_ways_closed: Vec::new(),
-        }
-    }
-}
-
-impl std::ops::Deref for Conditions<'_> {
-    type Target = Outlook;
-
-    fn deref(&self) -> &Outlook {
-        &self.outlook
-    }
-}
 
 impl Transmission {
     /// `file` names the case in messages.
@@ -255,6 +181,17 @@ impl Transmission {
             })
     }
 
+    /// Each bus's own load.
+    pub(crate) fn loads(&self, outlook: &Outlook) -> Vec<Complex> {
+        let mut loads = vec![Complex::ZERO; self.buses.len()];
+        for (row, bus) in self.numbers.iter().enumerate() {
+            if let Some(bus) = *bus {
+                loads[bus] = self.buses[bus].load * outlook.load_scale(row);
+            }
+        }
+        loads
+    }
+
     pub(crate) fn running(&self, outlook: &Conditions) -> impl Iterator<Item = &Supply> {
         self.supplies.iter().filter(|supply| match &supply.owner {
             Owner::Generator(row) | Owner::Curve(row) => !outlook.generators_out.contains(row),
@@ -278,7 +215,9 @@ impl Transmission {
             }
         }
         let mut islands = vec![None; self.pattern.size()];
-        let sources = self.running(outlook).filter(|supply| supply.is_source());
+        let sources = self
+            .running(outlook)
+            .filter(|supply| supply.is_source(outlook));
         let mut roots: VecDeque<_> = sources.map(|supply| supply.feeds[0].bus).collect();
         // A DC line makes its far end live, as a generator does its capability curve.
         let mut beyond = vec![Vec::new(); self.buses.len()];

@@ -8,6 +8,7 @@
 use grid::Complex;
 use grid::matpower::{Cost, DcLine, Generator};
 
+use super::Outlook;
 use super::cost::pieces;
 use crate::lanes::along;
 
@@ -21,6 +22,8 @@ pub struct Supply {
     pub feeds: Vec<Feed>,
     /// The least and the most.
     pub limits: [f64; 2],
+    /// If it is a piece of a generator's P, the outputs between which it fills.
+    span: Option<[f64; 2]>,
     /// The cost of an hour, from the constant upwards.
     pub cost: [f64; 3],
 }
@@ -70,13 +73,22 @@ impl Supply {
         if ratio.is_some() && q_cost.is_some_and(|cost| !is_free(cost)) {
             return Err("a dispatchable load's reactive cost isn't modelled".into());
         }
-        let active = offer(Complex::new(1.0, ratio.unwrap_or(0.0)), p, Some(cost));
+        // A forecast may take it under Pmin.
+        let widest = [p[0].min(0.0), p[1]];
+        let active = offer(Complex::new(1.0, ratio.unwrap_or(0.0)), widest, Some(cost));
         let mut supplies = active.map_err(|cause| format!("its {cause}"))?;
+        let mut filled = None;
+        for piece in &mut supplies {
+            let end = filled.unwrap_or(0.0) + piece.limits[1];
+            let span = [filled.replace(end).unwrap_or(f64::NEG_INFINITY), end];
+            (piece.span, piece.limits) = (Some(span), part_within(span, p));
+        }
         if ratio.is_none() {
             let reactive = offer(Complex::I, q, q_cost);
             supplies.extend(reactive.map_err(|cause| format!("its reactive {cause}"))?);
         }
-        if let Some([upper, lower]) = binding_curve(unit, p, q)? {
+        binding_curve(unit, p, q)?;
+        if let Some([upper, lower]) = binding_curve(unit, widest, q)? {
             let bus = new_bus();
             for supply in &mut supplies {
                 let given = supply.feeds[0].power;
@@ -148,6 +160,7 @@ impl Supply {
             owner: Owner::Nobody,
             feeds: vec![Feed { bus, power }],
             limits: [-1.0, 1.0],
+            span: None,
             cost: [0.0; 3],
         }
     }
@@ -158,8 +171,17 @@ impl Supply {
     }
 
     /// Whether it can keep an island live. A load or a condenser can't.
-    pub fn is_source(&self) -> bool {
-        self.is_generation() && self.limits[1] > 0.0
+    pub fn is_source(&self, outlook: &Outlook) -> bool {
+        self.is_generation() && self.limits_in(outlook)[1] > 0.0
+    }
+
+    /// The least and the most, with its generator's forecast.
+    pub fn limits_in(&self, outlook: &Outlook) -> [f64; 2] {
+        let (Owner::Generator(row), Some(span)) = (self.owner, self.span) else {
+            return self.limits;
+        };
+        let forecast = outlook.forecast_range(row).and_then(range);
+        forecast.map_or(self.limits, |range| part_within(span, range))
     }
 
     pub fn buses_joined(&self) -> Option<(usize, usize)> {
@@ -183,6 +205,7 @@ impl Supply {
             owner,
             feeds: feeds.to_vec(),
             limits,
+            span: None,
             cost,
         };
         Ok(pieces(cost, range)?.into_iter().map(supply).collect())
@@ -191,6 +214,12 @@ impl Supply {
 
 fn range(limits: [f64; 2]) -> Option<[f64; 2]> {
     (limits[0] <= limits[1]).then(|| limits.map(|limit| limit.clamp(-MOST_OUTPUT, MOST_OUTPUT)))
+}
+
+/// A piece's part of each end of a range. Each but the first counts from its own start.
+fn part_within([start, end]: [f64; 2], range: [f64; 2]) -> [f64; 2] {
+    let origin = if start.is_finite() { start } else { 0.0 };
+    range.map(|limit| limit.clamp(start, end) - origin)
 }
 
 fn is_free(cost: &Cost) -> bool {

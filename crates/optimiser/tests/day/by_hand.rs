@@ -44,6 +44,7 @@ pub fn pair(rate_mva: f64, loads: &[f64]) -> Fleet {
             branches: vec![line],
             ..Case::default()
         },
+        rules: Default::default(),
         outlooks: loads.iter().copied().map(Outlook::intact).collect(),
         is_held: false,
         members: vec![Member {

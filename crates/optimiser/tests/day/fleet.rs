@@ -1,7 +1,7 @@
 //! Problems to solve.
 
 use flexgate_optimiser::{
-    Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Transmission,
+    Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Rules, Transmission,
     optimise_from,
 };
 use grid::matpower::Case;
@@ -12,6 +12,7 @@ use synthetic::transmission::{self, Demand};
 
 pub struct Fleet {
     pub case: Case,
+    pub rules: Rules,
     pub outlooks: Vec<Outlook>,
     pub members: Vec<Member>,
     /// Whether every area is on a fallback, which is its plan.
@@ -62,6 +63,7 @@ impl Fleet {
         let load = |period: usize| 0.8 + 0.2 * (period as f64).sin();
         Self {
             case: Case::parse("case", files.case.as_bytes()).unwrap(),
+            rules: Rules::default(),
             outlooks: (0..periods).map(load).map(Outlook::intact).collect(),
             is_held: false,
             members: (0..)
@@ -112,7 +114,15 @@ impl Fleet {
             },
         };
         let areas: Vec<_> = self.members.iter().enumerate().map(area).collect();
-        let outcome = optimise_from(leads, &grid, &self.outlooks, &areas, threads, haste);
+        let outcome = optimise_from(
+            leads,
+            &grid,
+            &self.rules,
+            &self.outlooks,
+            &areas,
+            threads,
+            haste,
+        );
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
             if !self.is_held {
                 member.summary.contains(setpoints).unwrap();

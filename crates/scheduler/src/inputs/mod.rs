@@ -64,6 +64,8 @@ impl Inputs {
             };
             Outlook {
                 load: loads.map_or(1.0, |loads| loads[index]),
+                loads: Vec::new(),
+                outputs: Vec::new(),
                 branches_out: out(Part::Branches),
                 generators_out: out(Part::Generators),
                 dc_lines_out: out(Part::DcLines),
