@@ -8,8 +8,9 @@ use summary::Costs;
 use crate::day::{Candidate, Day};
 use crate::network::Model;
 use crate::search::Found;
+use crate::secure::report;
 use crate::standing::SAVINGS_LEFT;
-use crate::{Area, Ending, Outcome, Violations};
+use crate::{Area, Ending, Hurry, Outcome, Violations};
 
 pub struct Answer {
     found: Found,
@@ -70,7 +71,7 @@ impl Answer {
         self.cost_on_plan = self.cost_on_plan.max(strict_plans.cost);
     }
 
-    pub fn into_outcome(self, day: &Day, areas: &[Area]) -> Outcome {
+    pub fn into_outcome(self, day: &Day, areas: &[Area], haste: Hurry) -> Outcome {
         let (found, to_money) = (self.found, PERIOD_HOURS * day.model.money);
         let best = found.best;
         // A strict solve measures its savings at its own penalties, which make them look larger.
@@ -82,7 +83,13 @@ impl Answer {
             Ending::Optimal if !(self.is_strict && is_loose) => Ending::Optimal,
             _ => Ending::Stopped,
         };
-        let (cost, spent, penalty) = (best.cost, best.spent, best.penalty());
+        let security = report(day, &best, haste);
+        let insecurity = best.periods.iter().map(|it| it.insecurity);
+        let insecurity = security
+            .unsecured()
+            .next()
+            .map_or(0.0, |_| insecurity.sum());
+        let (cost, spent, penalty) = (best.cost, best.spent, best.penalty() + insecurity);
         // The plans' violations are charged at least what their relief costs. If no area can leave
         // its plan, a cheaper schedule is only a better solve of the plan.
         let cost_on_plan = if day.flexible.is_empty() {
@@ -121,7 +128,7 @@ impl Answer {
             stored_energy_prices,
             bound_voltages: found.bound.voltages,
             violations,
-            security: Default::default(),
+            security,
             doubtful_areas: found.doubtful_areas,
             steps: found.steps,
             rounds: found.rounds,

@@ -8,6 +8,7 @@ use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::joint::Joint;
 use crate::network::{CLEAR_SHARE, Dispatch, GridIterate, Model, Site, weighed};
+use crate::secure::secure_plans;
 use crate::transmission::Conditions;
 use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Rules, Transmission, Violations};
 
@@ -241,13 +242,14 @@ impl<'a> Day<'a> {
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
-    pub fn on_plan(&self) -> (Candidate, Vec<GridIterate<'_>>) {
+    pub fn on_plan(&self, haste: Hurry) -> (Candidate, Vec<GridIterate<'_>>) {
         let warmth = Joint::warmth(self);
         let solve =
             |(outlook, exchanges): (_, Vec<_>)| self.model.dispatch(outlook, &exchanges, warmth);
-        let solved = self
+        let mut solved = self
             .crew
             .map(self.outlooks.iter().zip(self.exchanges_with(&[])), solve);
+        secure_plans(self, &mut solved, warmth, haste);
         let (periods, starts) = solved.into_iter().unzip();
         let costs = self
             .crew

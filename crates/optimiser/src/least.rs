@@ -12,6 +12,7 @@ use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::network::reference_prices;
 use crate::search::search;
+use crate::secure::set_watches;
 use crate::standing::Standing;
 use crate::starts::Starts;
 use crate::transmission::Conditions;
@@ -61,7 +62,7 @@ pub fn optimise_from(
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         let solve = |outlooks: &[Conditions]| {
             let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
-            let (on_plan, starts) = day.on_plan();
+            let (on_plan, starts) = day.on_plan(haste);
             let first = search(
                 &day,
                 &on_plan,
@@ -73,9 +74,10 @@ pub fn optimise_from(
             if !answer.schedule().is_lawful() {
                 lessen_violation(&day, areas, &on_plan, &mut answer, leads, haste);
             }
-            answer.into_outcome(&day, areas)
+            answer.into_outcome(&day, areas, haste)
         };
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
+        set_watches(crew, grid, rules, &mut outlooks);
         let either_way = solve(&outlooks);
         if !hold_to_one_way(grid, &mut outlooks, &either_way.periods) {
             return either_way;

@@ -6,6 +6,7 @@
 //!
 //! From the top down: `least` puts violation before cost, `search` decides when to stop, the `roster` puts the areas in teams,
 //! `joint` takes a step of the whole `day`, and `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
+//! `secure` guards the day against contingencies, whose power flows `outage` solves.
 
 mod answer;
 mod area;
@@ -20,9 +21,11 @@ mod leads;
 mod least;
 mod limit;
 mod network;
+mod outage;
 mod problem;
 mod roster;
 mod search;
+mod secure;
 mod sparse;
 mod standing;
 mod starts;

@@ -187,6 +187,21 @@ impl Soft {
         }
     }
 
+    /// Takes over one of another's limits, but for its value.
+    pub fn copy_lane(&mut self, lane: usize, other: &Self, from: usize) {
+        for (own, other) in [
+            (&mut self.under, &other.under),
+            (&mut self.over, &other.over),
+        ] {
+            (own.slack.0[lane], own.dual.0[lane]) = (other.slack.0[from], other.dual.0[from]);
+        }
+    }
+
+    #[inline(always)]
+    pub fn lane_dual(&self, lane: usize) -> f64 {
+        self.under.dual.0[lane]
+    }
+
     #[inline(always)]
     pub fn dual<S: Simd>(&self, simd: S) -> F64<S> {
         self.under.dual.load(simd)

@@ -4,6 +4,7 @@ use crate::day::{Candidate, Day};
 use crate::joint::{Bound, Joint};
 use crate::network::{GridIterate, PENALTY_LEFT};
 use crate::roster::Roster;
+use crate::secure::audit;
 use crate::standing::Standing;
 use crate::{Ending, Haste, Hurry};
 
@@ -21,6 +22,14 @@ const LATE_AREA_STEPS: usize = 10_000;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
 const GAP_MULTIPLES: [f64; 2] = [1.5, 0.7];
+
+/// Guards are reviewed whenever the gap has fallen to this share of what it was, and before a proof.
+const REVIEW_FALL: f64 = 0.03;
+/// The most times that they may put off a proof, and that a whole check may put off the end.
+const MOST_REVIEWS: usize = 8;
+const MOST_AUDITS: usize = 4;
+/// Each of those allows so many more steps.
+const STEPS_A_REVIEW: usize = 5;
 
 /// How one solve of the day ended, in its own money and penalties.
 pub struct Found {
@@ -50,8 +59,11 @@ pub fn search(
         wanted_gap: 0.0,
         areas: day.flexible.len(),
         haste: Haste::None,
+        reviewed_gap: (!day.model.rules.contingencies.is_empty()).then_some(f64::NAN),
+        reviews: 0,
+        audits: 0,
     };
-    search.run(&mut joint, haste);
+    search.run(day, &mut joint, haste);
     let (ending, best, bound) = search.standing.finish();
     Found {
         ending,
@@ -73,6 +85,10 @@ struct Search {
     /// How many are flexible.
     areas: usize,
     haste: Haste,
+    /// If there are contingencies, the gap when the guards were last reviewed.
+    reviewed_gap: Option<f64>,
+    reviews: usize,
+    audits: usize,
 }
 
 #[derive(PartialEq)]
@@ -84,7 +100,7 @@ enum Halt {
 }
 
 impl Search {
-    fn run(&mut self, joint: &mut Joint, haste: Hurry) {
+    fn run(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
         for fewest_steps in STEPS_BEFORE_PROOFS {
@@ -96,13 +112,47 @@ impl Search {
             let bound = joint.lower_bound(allowance);
             let is_done = self.standing.update(found, bound);
             let is_enough = self.haste > Haste::None && self.standing.is_solved();
-            let is_last = joint.steps >= MOST_STEPS || halt == Halt::LastProof;
-            if is_done || is_enough || is_last {
+            let is_last = joint.steps >= self.most_steps() || halt == Halt::LastProof;
+            if is_last || (is_done || is_enough) && self.passes_audit(day, joint, haste) {
                 break;
             }
             joint.tighten();
             multiple = least_multiple.max(0.7 * multiple);
         }
+    }
+
+    fn most_steps(&self) -> usize {
+        MOST_STEPS + STEPS_A_REVIEW * (self.reviews + self.audits)
+    }
+
+    /// Whether the best schedule's guards foresaw what every contingency does. If not, the solve learns of it.
+    fn passes_audit(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) -> bool {
+        if self.reviewed_gap.is_none() {
+            return true;
+        }
+        let surprises = audit(day, self.standing.best_mut(), true, haste);
+        let surprise: f64 = surprises.iter().sum();
+        if surprise == 0.0 || self.audits == MOST_AUDITS || haste() >= Haste::Utmost {
+            return true;
+        }
+        self.audits += 1;
+        joint.take_guards(surprise);
+        false
+    }
+
+    /// Reviews the guards if that is due. Returns whether a proof may rest on them.
+    fn review(&mut self, joint: &mut Joint, gap: f64, wants_proof: bool, haste: Hurry) -> bool {
+        let Some(last) = &mut self.reviewed_gap else {
+            return true;
+        };
+        *last = last.max(gap);
+        if !wants_proof && gap > REVIEW_FALL * *last || self.reviews == MOST_REVIEWS {
+            return true;
+        }
+        *last = gap;
+        let is_changed = joint.review(haste);
+        self.reviews += usize::from(is_changed && wants_proof);
+        !is_changed
     }
 
     /// Steps until another proof is worth trying.
@@ -113,8 +163,8 @@ impl Search {
         gap_multiple: f64,
         haste: Hurry,
     ) -> Halt {
-        let before = joint.steps;
-        while joint.steps < MOST_STEPS {
+        let mut before = joint.steps;
+        while joint.steps < self.most_steps() {
             if let Some(halt) = self.heed(haste(), joint) {
                 return halt;
             }
@@ -130,8 +180,11 @@ impl Search {
             let is_ready = gap <= self.wanted_gap && taken >= fewest_steps;
             let is_due = steps >= PATIENT_STEPS
                 || self.haste > Haste::None && gap <= HASTY_GAP * joint.penalty();
-            if is_ready || (is_due && taken >= STEPS_A_LATE_PROOF) {
-                return Halt::Proof;
+            let wants_proof = is_ready || (is_due && taken >= STEPS_A_LATE_PROOF);
+            match (wants_proof, self.review(joint, gap, wants_proof, haste)) {
+                (true, true) => return Halt::Proof,
+                (true, false) => before = steps,
+                _ => {}
             }
         }
         Halt::Proof

@@ -53,17 +53,36 @@ impl Pattern {
         self.size() + column.start + above
     }
 
+    /// Of each column in turn.
     #[inline(always)]
-    fn column(&self, index: usize) -> std::ops::Range<usize> {
+    pub fn rows(&self) -> &[u32] {
+        &self.rows
+    }
+
+    #[inline(always)]
+    pub fn column(&self, index: usize) -> std::ops::Range<usize> {
         self.starts[index] as usize..self.starts[index + 1] as usize
     }
 
     /// The first place from `from` on that holds `row`. Fill guarantees that the column has it.
     #[inline(always)]
-    fn seek(&self, from: usize, row: u32) -> usize {
+    pub fn seek(&self, from: usize, row: u32) -> usize {
         let skipped = self.rows[from..].iter().take_while(|&&found| found != row);
         from + skipped.count()
     }
+}
+
+/// An order with little fill, by approximate minimum degree.
+pub fn elimination_order(size: usize, pairs: impl Iterator<Item = (usize, usize)>) -> Vec<usize> {
+    let mut entries: Vec<_> = pairs.chain((0..size).map(|bus| (bus, bus))).collect();
+    entries.sort_unstable();
+    entries.dedup();
+    let starts: Vec<usize> = (0..=size)
+        .map(|column| entries.partition_point(|e| e.0 < column))
+        .collect();
+    let rows: Vec<usize> = entries.iter().map(|entry| entry.1).collect();
+    let ordered = amd::order(size, &starts, &rows, &amd::Control::default());
+    ordered.expect("the pattern is square and sorted").0
 }
 
 /// What a factored matrix needs of its entries to solve.

@@ -62,6 +62,10 @@ impl Standing {
         self.bound = bound(&self.best);
     }
 
+    pub fn best_mut(&mut self) -> &mut Candidate {
+        &mut self.best
+    }
+
     pub fn ask_for_less(&mut self) {
         self.savings_left = SAVINGS_LEFT[1];
     }

@@ -10,6 +10,7 @@ mod coupling;
 mod pace;
 mod period;
 mod proof;
+mod review;
 mod surplus;
 mod team;
 

@@ -1,8 +1,11 @@
 //! Solves one period on its own, with every area's exchange given.
 
+use std::sync::Arc;
+
 use grid::Complex;
 
 use super::{GridIterate, GridState, Model};
+use crate::secure::Checked;
 use crate::transmission::Conditions;
 
 const MOST_STEPS: usize = 100;
@@ -39,14 +42,17 @@ pub struct Dispatch {
     pub state: GridState,
     /// For an hour.
     pub cost: f64,
-    /// The parts of that which are for generation and for violations. The rest is for rounding.
+    /// The parts of that which are for generation, insecurity and violations. The rest is for rounding.
     generation_cost: f64,
+    pub insecurity: f64,
     pub penalty: f64,
     /// With these exchanges, no hour costs less if losses are linear, and they earn no more than this.
     pub lower_bound: f64,
     pub gain_from_losses: f64,
     pub is_balanced: bool,
     pub site_prices: Vec<Complex>,
+    /// What every contingency would do to it, if that is known.
+    pub checked: Option<Arc<Checked>>,
 }
 
 impl Dispatch {
@@ -54,13 +60,20 @@ impl Dispatch {
         self.is_balanced && self.state.violations.is_none()
     }
 
+    pub fn charge_insecurity(&mut self, more: f64) {
+        self.insecurity += more;
+        self.cost += more;
+    }
+
     /// In another model's money, and at its penalties. Its bound doesn't carry over.
     pub fn repriced(mut self, from: &Model, to: &Model) -> Self {
         let (unit, rise) = (from.money / to.money, to.penalties.over(from.penalties));
-        let rounding = self.cost - self.generation_cost - self.penalty;
+        let rounding = self.cost - self.generation_cost - self.insecurity - self.penalty;
         self.generation_cost *= unit;
+        self.insecurity *= unit;
         self.penalty *= rise;
-        self.cost = self.generation_cost + self.penalty + rounding * rise.min(unit);
+        self.cost =
+            self.generation_cost + self.insecurity + self.penalty + rounding * rise.min(unit);
         self.lower_bound = f64::NEG_INFINITY;
         self.site_prices.iter_mut().for_each(|price| *price *= unit);
         if self.penalty > 0.0 {
@@ -126,9 +139,31 @@ pub fn keep_better<'a>(best: &mut Solved<'a>, found: Solved<'a>) {
 impl Model<'_> {
     /// Solves from a flat start. The iterate is from when the barrier fell to `warmth` MW.
     pub fn dispatch(&self, outlook: &Conditions, exchanges: &[Complex], warmth: f64) -> Solved<'_> {
+        self.dispatch_from(None, outlook, exchanges, warmth)
+    }
+
+    /// Solves a period again from its warm iterate, with its latest guards.
+    pub fn dispatch_again<'a>(
+        &'a self,
+        outlook: &Conditions,
+        solved: &mut Solved<'a>,
+        warmth: f64,
+    ) {
+        let mut start = solved.1.clone();
+        start.take_guards(outlook, None);
+        *solved = self.dispatch_from(Some(start), outlook, &solved.1.exchanges, warmth);
+    }
+
+    fn dispatch_from<'a>(
+        &'a self,
+        start: Option<GridIterate<'a>>,
+        outlook: &Conditions,
+        exchanges: &[Complex],
+        warmth: f64,
+    ) -> Solved<'a> {
         let flat =
             |mw: f64| GridIterate::new(self, outlook, exchanges.to_vec(), mw * self.dearest_mwh);
-        let (period, warm) = self.step_boldly(flat, warmth);
+        let (period, warm) = self.step_boldly(start, flat, warmth);
         let mut best = (period.dispatch(), warm.unwrap_or_else(|| period.clone()));
         if !best.0.is_solved() {
             keep_better(&mut best, period.resume(warmth));
@@ -176,15 +211,17 @@ impl Model<'_> {
     /// Returns the last iterate, and the warm one.
     fn step_boldly<'a>(
         &self,
+        start: Option<GridIterate<'a>>,
         flat: impl Fn(f64) -> GridIterate<'a>,
         warmth: f64,
     ) -> (GridIterate<'a>, Option<GridIterate<'a>>) {
         let [first, second] = FIRST_BARRIERS_MW;
-        let (first, mut higher) = match self.strictness > 1.0 {
+        let (first, higher) = match self.strictness > 1.0 {
             true => (second * self.strictness, None),
             false => (first, Some(second)),
         };
-        let (mut period, mut warm) = (flat(first), Warm::at(warmth));
+        let mut restarts = start.as_ref().map(|_| first).into_iter().chain(higher);
+        let (mut period, mut warm) = (start.unwrap_or_else(|| flat(first)), Warm::at(warmth));
         let (mut steps, mut short_steps) = (0, 0);
         while steps < MOST_STEPS {
             steps += 1;
@@ -207,7 +244,9 @@ impl Model<'_> {
                 0
             };
             let is_broken = !gap.after.is_finite();
-            if let Some(barrier) = higher.take_if(|_| short_steps >= JAM.0 || is_broken) {
+            if (short_steps >= JAM.0 || is_broken)
+                && let Some(barrier) = restarts.next()
+            {
                 (period, warm) = (flat(barrier), Warm::at(warmth));
                 (steps, short_steps) = (0, 0);
             } else if is_broken {
@@ -277,6 +316,8 @@ impl<'a> GridIterate<'a> {
             state,
             cost: self.cost() + leftover,
             generation_cost: self.generation_cost(),
+            insecurity: self.insecurity(),
+            checked: None,
             lower_bound: self.lower_bound(),
             gain_from_losses: self.gain_from_losses(),
             is_balanced,

@@ -11,6 +11,7 @@ use super::turn::Turns;
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Soft;
+use crate::outage::{End, Pair};
 use crate::transmission::Branches;
 
 /// The most that one step may change the angle across a branch by.
@@ -31,6 +32,8 @@ pub struct Flows<'a> {
     across: [C64s; 2],
     /// The reciprocal of each end's voltage.
     reciprocals: [F64s; 2],
+    /// What guards add to the price of `power`.
+    tolls: Option<Box<[C64s; 2]>>,
 }
 
 impl<'a> Flows<'a> {
@@ -45,7 +48,26 @@ impl<'a> Flows<'a> {
             limits: [Soft::new(unloaded, 0.0, penalty, barrier); 2],
             across: [C64s::ZERO; 2],
             reciprocals: [F64s::splat(1.0); 2],
+            tolls: None,
         }
+    }
+
+    /// The power into one end, and its slopes in the angle and the voltage there and at the far end.
+    pub fn end(&self, lane: usize, end: usize) -> (Complex, [Pair; 2]) {
+        let (power, across) = (self.power[end].lane(lane), self.across[end].lane(lane));
+        let [mut near, mut far] = End { power, across }.slopes();
+        near[VOLTAGE] *= self.reciprocals[end].0[lane];
+        far[VOLTAGE] *= self.reciprocals[1 - end].0[lane];
+        (power, [near, far])
+    }
+
+    pub fn clear_tolls(&mut self) {
+        self.tolls.iter_mut().for_each(|it| **it = [C64s::ZERO; 2]);
+    }
+
+    pub fn add_toll(&mut self, lane: usize, end: usize, toll: Complex) {
+        let tolls = &mut self.tolls.get_or_insert_default()[end];
+        tolls.set_lane(lane, tolls.lane(lane) + toll);
     }
 
     /// On the power at each end, and on the angle.
@@ -275,7 +297,12 @@ impl<'a> Flows<'a> {
     /// To first order, a limit with this multiplier only adds to the price of the power.
     #[inline(always)]
     fn price<S: Simd>(&self, simd: S, end: usize, prices: &[Complex], dual: F64<S>) -> C64<S> {
-        gather_pairs(simd, &self.branches.buses[end], prices) + self.loading(simd, end) * dual
+        let price =
+            gather_pairs(simd, &self.branches.buses[end], prices) + self.loading(simd, end) * dual;
+        match &self.tolls {
+            Some(tolls) => price + tolls[end].load(simd),
+            None => price,
+        }
     }
 
     #[inline(always)]

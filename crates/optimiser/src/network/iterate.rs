@@ -9,17 +9,21 @@
 //! [ J  −E ] [ Δλ ] = [ −mismatch ]
 //! ```
 
+use std::cell::Cell;
+
 use grid::Complex;
 
 use super::Model;
 use super::block::{Block, PRICE, Vector};
 use super::flow::{EVEN_WEIGHT, Flows};
+use super::guard::Guards;
 use super::node::Nodes;
 use super::output::Outputs;
+use super::wide::Spot;
 use crate::area::Elasticity;
 use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
-use crate::sparse::{Matrix, Operator};
+use crate::sparse::{Matrix, Operator, Pattern};
 use crate::transmission::Conditions;
 
 const LEAST_PRICE: f64 = 1e-9;
@@ -33,12 +37,18 @@ const DAMPING_RISE: f64 = 4.0;
 const SHORT_STEP: f64 = 0.3;
 const RAISED_DAMPINGS: [f64; 2] = [1e-5, 0.2];
 
+thread_local! {
+    /// Where the grid's own part of a matrix with guards is put together.
+    static NARROW: Cell<Vec<Block>> = const { Cell::new(Vec::new()) };
+}
+
 #[derive(Clone)]
 pub struct GridIterate<'a> {
     pub(super) model: &'a Model<'a>,
     pub(super) nodes: Vec<Nodes>,
     pub(super) flows: Vec<Flows<'a>>,
     pub(super) outputs: Vec<Outputs<'a>>,
+    pub(super) guards: Option<Guards>,
     /// For each bus, copied from its node.
     pub(super) prices: Vec<Complex>,
     /// For each site.
@@ -65,16 +75,23 @@ impl<'a> GridIterate<'a> {
         barrier: f64,
     ) -> Self {
         let islands = model.grid.islands(outlook);
-        let size = islands.len();
+        let guards = outlook
+            .watch
+            .as_ref()
+            .map(|it| Guards::new(model, it.guards(), None));
+        let size = guards
+            .as_ref()
+            .map_or(islands.len(), |_| model.grid.all_nodes());
         let mut iterate = Self {
             model,
             nodes: model.flat_nodes(outlook, &islands, barrier),
             flows: model.flat_flows(outlook, &islands, barrier),
             outputs: model.flat_outputs(outlook, &islands, &exchanges, barrier),
+            guards,
             prices: Vec::new(),
             elasticities: vec![[0.0; 3]; exchanges.len()],
             exchanges,
-            matrix: Matrix::zero(&model.grid.pattern),
+            matrix: Matrix::default(),
             rough: Matrix::default(),
             aim: Aim::default(),
             pull: vec![[0.0; 4]; size],
@@ -83,7 +100,31 @@ impl<'a> GridIterate<'a> {
             least_damping: 0.0,
         };
         iterate.measure();
+        iterate.start_guards(barrier, None);
         iterate
+    }
+
+    /// Takes the period's latest guards. New ones start at this barrier, or else at the outputs'.
+    pub fn take_guards(&mut self, outlook: &Conditions, barrier: Option<f64>) {
+        if let (Some(watch), Some(last)) = (&outlook.watch, self.guards.take()) {
+            self.guards = Some(Guards::new(self.model, watch.guards(), Some(&last)));
+            self.measure();
+            self.start_guards(barrier.unwrap_or_else(|| self.barrier()), Some(&last));
+        }
+    }
+
+    pub(super) fn start_guards(&mut self, barrier: f64, last: Option<&Guards>) {
+        if let Some(guards) = &mut self.guards {
+            guards.start(self.model, barrier, last);
+            self.measure();
+        }
+    }
+
+    /// The mean product of the outputs' slacks and multipliers.
+    pub fn barrier(&self) -> f64 {
+        let limits = self.outputs.iter().flat_map(Outputs::levels);
+        let products = limits.flat_map(|it| by_lane(|lane| it.slack.0[lane] * it.dual.0[lane]).0);
+        products.sum::<f64>() / (2 * LANES * self.outputs.len()).max(1) as f64
     }
 
     pub fn set_exchanges(&mut self, exchanges: Vec<Complex>) {
@@ -163,6 +204,9 @@ impl<'a> GridIterate<'a> {
             for flows in &mut self.flows {
                 flows.respond(direction, aim, &mut tally);
             }
+            if let Some(guards) = &mut self.guards {
+                guards.respond(direction, aim, &mut tally);
+            }
             tally.reach()
         })
     }
@@ -177,6 +221,9 @@ impl<'a> GridIterate<'a> {
         for flows in &self.flows {
             flows.pull(simd, &self.prices, aim, pull);
         }
+        if let Some(guards) = &self.guards {
+            guards.pull(simd, self.model.grid.hub(), aim, pull);
+        }
     }
 
     pub(super) fn phasors(&self) -> Vec<Complex> {
@@ -190,7 +237,7 @@ impl<'a> GridIterate<'a> {
     /// Evaluates the exact AC equations, and every limit, at the present point.
     pub(super) fn measure(&mut self) {
         let phasors = self.phasors();
-        let mut drawn = vec![Complex::ZERO; phasors.len()];
+        let mut drawn = vec![Complex::ZERO; self.pull.len()];
         for (site, exchange) in self.model.sites.iter().zip(&self.exchanges) {
             drawn[site.bus] += exchange;
         }
@@ -208,14 +255,23 @@ impl<'a> GridIterate<'a> {
                 self.prices.extend((0..LANES).map(|lane| prices.lane(lane)));
             }
         });
+        if let Some(guards) = &mut self.guards {
+            guards.measure(&mut self.flows, &drawn, &mut self.prices);
+        }
     }
 
     /// Of a diagonal block, only the lower triangle counts.
     #[inline(always)]
     fn assemble<S: Simd>(&mut self, simd: S) {
         let share = self.damping / self.mean_price().max(LEAST_PRICE);
-        let blocks = &mut self.matrix.entries[..];
-        blocks[self.pull.len()..].fill(Block::default());
+        let (grid, mut narrow) = (self.model.grid, NARROW.take());
+        let blocks = if self.guards.is_some() {
+            &mut narrow
+        } else {
+            &mut self.matrix.entries
+        };
+        blocks.truncate(grid.pattern.size());
+        blocks.resize(grid.pattern.entries(), Block::default());
         let base_mva = self.model.grid.case().base_mva;
         for (nodes, blocks) in self.nodes.iter().zip(blocks.as_chunks_mut().0) {
             nodes.assemble(simd, EVEN_WEIGHT * share * base_mva, blocks);
@@ -223,8 +279,8 @@ impl<'a> GridIterate<'a> {
         for flows in &self.flows {
             flows.assemble(simd, &self.prices, share, blocks);
         }
-        for outputs in &self.outputs {
-            outputs.assemble(simd, &self.model.grid.pattern, blocks);
+        for outputs in self.outputs.iter().filter(|_| self.guards.is_none()) {
+            outputs.assemble(simd, |a, b| Spot::narrow(&grid.pattern, a, b), blocks);
         }
         for (site, &[pp, pq, qq]) in self.model.sites.iter().zip(&self.elasticities) {
             let block = &mut blocks[site.bus].0;
@@ -232,6 +288,20 @@ impl<'a> GridIterate<'a> {
             block[PRICE + 1][PRICE] -= pq;
             block[PRICE + 1][PRICE + 1] -= qq;
         }
+        if let Some(guards) = &self.guards {
+            let (wide, blocks) = (guards.wide(), &mut self.matrix.entries);
+            wide.copy(&narrow, blocks);
+            guards.assemble(simd, grid, blocks);
+            for outputs in &self.outputs {
+                outputs.assemble(simd, |a, b| wide.spot(a, b), blocks);
+            }
+        }
+        NARROW.set(narrow);
+    }
+
+    fn pattern(&self) -> &Pattern {
+        let wide = self.guards.as_ref().map(Guards::wide);
+        wide.map_or(&self.model.grid.pattern, |it| &it.pattern)
     }
 
     fn solve(
@@ -244,7 +314,11 @@ impl<'a> GridIterate<'a> {
             x[site.bus][PRICE] -= change.re;
             x[site.bus][PRICE + 1] -= change.im;
         }
-        dispatch!(simd => matrix.solve(simd, &self.model.grid.pattern, x));
+        let solve = |x: &mut [Vector]| dispatch!(simd => matrix.solve(simd, self.pattern(), x));
+        match &self.guards {
+            Some(guards) => guards.wide().in_order(x, solve),
+            None => solve(x),
+        }
     }
 
     fn read_prices(&self, x: &[Vector], rises: &mut [Complex]) {
@@ -281,7 +355,9 @@ impl<'a> GridIterate<'a> {
         self.damping = self.damping.max(self.least_damping);
         loop {
             dispatch!(simd => self.assemble(simd));
-            let negatives = dispatch!(simd => self.matrix.factor(simd, &self.model.grid.pattern));
+            let mut matrix = std::mem::take(&mut self.matrix);
+            let negatives = dispatch!(simd => matrix.factor(simd, self.pattern()));
+            self.matrix = matrix;
             if negatives <= 2 * self.pull.len() || self.damping > MOST_DAMPING {
                 break;
             }
@@ -305,6 +381,9 @@ impl<'a> GridIterate<'a> {
             }
             for outputs in &mut self.outputs {
                 outputs.advance(simd, step);
+            }
+            if let Some(guards) = &mut self.guards {
+                guards.advance(simd, &self.direction[self.model.grid.hub()], step);
             }
         });
         self.measure();

@@ -6,12 +6,14 @@ mod descent;
 mod dispatch;
 mod flat;
 mod flow;
+mod guard;
 mod iterate;
 mod node;
 mod output;
 mod saved;
 mod state;
 mod turn;
+mod wide;
 
 pub(crate) use dispatch::{CLEAR_SHARE, Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
@@ -32,6 +34,9 @@ const MOST_STRICTNESS: f64 = 1e3;
 const UNSERVED_WEIGHT: f64 = 10.0;
 const VOLTAGE_WEIGHT: f64 = 500.0;
 
+/// A guard's penalty, as a multiple of the price that sets the others.
+const INSECURE_PRICES: f64 = 10.0;
+
 /// A bus where areas connect.
 pub(crate) struct Site {
     pub bus: usize,
@@ -46,6 +51,8 @@ pub(crate) struct Penalties {
     pub overload_per_mva: f64,
     pub unserved_per_mw: f64,
     pub voltage_per_pu: f64,
+    /// For each guard. It counts as a real cost, which a strict solve doesn't raise, so it never justifies a violation.
+    pub insecure_per_mva: f64,
 }
 
 impl Penalties {
@@ -91,6 +98,7 @@ impl<'a> Model<'a> {
             overload_per_mva,
             unserved_per_mw: UNSERVED_WEIGHT * overload_per_mva,
             voltage_per_pu: VOLTAGE_WEIGHT * overload_per_mva,
+            insecure_per_mva: INSECURE_PRICES * reference / money,
         };
         Self {
             grid,

@@ -3,10 +3,10 @@
 use grid::Complex;
 
 use super::block::{Block, PRICE};
+use super::wide::Spot;
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Hard;
-use crate::sparse::Pattern;
 use crate::transmission::{Outlook, Supply};
 
 /// Gives an output whose limits are equal an inside, in MW.
@@ -98,15 +98,17 @@ impl<'a> Outputs<'a> {
 
     /// Subtracts the elasticities from the prices' part of the matrix.
     #[inline(always)]
-    pub fn assemble<S: Simd>(&self, simd: S, pattern: &Pattern, blocks: &mut [Block]) {
+    pub fn assemble<S: Simd>(
+        &self,
+        simd: S,
+        spot: impl Fn(usize, usize) -> Spot,
+        blocks: &mut [Block],
+    ) {
         for (supply, elasticity) in self.supplies.iter().zip(self.elasticity(simd).to_array()) {
             for row in &supply.feeds {
                 for column in supply.feeds.iter().filter(|feed| feed.bus <= row.bus) {
-                    let block = &mut blocks[pattern.position(row.bus, column.bus)].0;
-                    for (axis, part) in [row.power.re, row.power.im].into_iter().enumerate() {
-                        block[PRICE + axis][PRICE] -= elasticity * part * column.power.re;
-                        block[PRICE + axis][PRICE + 1] -= elasticity * part * column.power.im;
-                    }
+                    let [a, b] = [row, column].map(|it| [it.power.re, it.power.im]);
+                    spot(row.bus, column.bus).add(blocks, PRICE, |i, j| -elasticity * a[i] * b[j]);
                 }
             }
         }

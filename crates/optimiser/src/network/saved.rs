@@ -63,6 +63,7 @@ impl Model<'_> {
             outputs.set_levels(levels, scale);
         }
         it.measure();
+        it.start_guards(it.barrier(), None);
         it
     }
 }

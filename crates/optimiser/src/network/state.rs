@@ -6,6 +6,7 @@ use summary::{Element, Kind, Violations};
 
 use super::block::{ANGLE, VOLTAGE, Vector};
 use super::flow::Flows;
+use super::guard::Guards;
 use super::node::PER_PU;
 use super::{GridIterate, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
 use crate::lanes::*;
@@ -15,13 +16,15 @@ use crate::transmission::Owner;
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
 const VOLTAGE_RADIUS: f64 = 0.1;
+/// And for a reserve within so many MW.
+const RESERVE_RADIUS: f64 = 1e3;
 /// No ordinary price is as far below zero as this.
 const SURPLUS_PRICE: f64 = 3.0 * REFERENCE_PRICE;
 /// Smaller violations than these are rounding, in MW and in thousandths of a per unit.
 const TOLERANCE: f64 = 1e-3;
 
 /// One period's AC power flow. Each list has the case's own rows, with zero for what is off.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct GridState {
     pub voltages: Vec<Complex>,
     /// What one more MWh would cost at each bus.
@@ -89,9 +92,14 @@ pub struct Breach {
 }
 
 impl GridIterate<'_> {
-    /// The cost of an hour: generation, and the penalty for every violation.
+    /// The cost of an hour: generation, insecurity, and the penalty for every violation.
     pub fn cost(&self) -> f64 {
-        self.generation_cost() + self.penalty()
+        self.generation_cost() + self.insecurity() + self.penalty()
+    }
+
+    pub(super) fn insecurity(&self) -> f64 {
+        let mva = |it: &Guards| dispatch!(simd => it.excess(simd));
+        self.guards.as_ref().map_or(0.0, mva) * self.model.penalties.insecure_per_mva
     }
 
     pub(super) fn generation_cost(&self) -> f64 {
@@ -155,7 +163,10 @@ impl GridIterate<'_> {
 
     pub(super) fn limits(&self) -> impl Iterator<Item = &Soft> {
         let voltages = self.nodes.iter().flat_map(|nodes| &nodes.limits);
-        voltages.chain(self.flows.iter().flat_map(Flows::all_limits))
+        let guards = self.guards.iter().flat_map(|it| &it.limits);
+        voltages
+            .chain(self.flows.iter().flat_map(Flows::all_limits))
+            .chain(guards)
     }
 
     pub fn mean_price(&self) -> f64 {
@@ -200,7 +211,10 @@ impl GridIterate<'_> {
         dispatch!(simd => self.gradient(simd, None, &mut pull));
         let doubt =
             |left: &Vector| ANGLE_RADIUS * left[ANGLE].abs() + VOLTAGE_RADIUS * left[VOLTAGE].abs();
-        pull.iter().map(doubt).sum()
+        let reserve = pull
+            .get(self.model.grid.hub())
+            .map_or(0.0, |it| it[0].abs() + it[1].abs());
+        pull.iter().map(doubt).sum::<f64>() + RESERVE_RADIUS * reserve
     }
 
     /// The same for other exchanges, which only shift it by what they pay.
@@ -273,7 +287,7 @@ impl GridIterate<'_> {
                     Owner::Generator(row) => generation[row] += supply.feeds[0].power * value,
                     Owner::DcLine(row, _) => {
                         let to = grid.numbers[case.dc_lines[row].buses[1]];
-                        for feed in &supply.feeds {
+                        for feed in supply.feeds.iter().filter(|it| it.bus < grid.hub()) {
                             dc_flows[row][usize::from(Some(feed.bus) == to)] -= feed.power * value;
                         }
                     }

@@ -23,8 +23,8 @@ pub struct Branch {
     angle_limits: [Option<f64>; 2],
     /// The logarithm of the first end's voltage over the second's, when it carries nothing.
     pub log_tap: Complex,
-    own: [Complex; 2],
-    across: [Complex; 2],
+    pub own: [Complex; 2],
+    pub across: [Complex; 2],
 }
 
 /// `slope · angle ≤ most`, in MW. The slope is zero where there is no limit.

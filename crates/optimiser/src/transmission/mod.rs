@@ -19,7 +19,7 @@ pub use outlook::Outlook;
 pub(crate) use supply::{Owner, Supply, Way};
 
 use crate::lanes::LANES;
-use crate::sparse::Pattern;
+use crate::sparse::{Pattern, elimination_order};
 
 /// Stands in for a `Vmax` that is infinite.
 const MOST_VOLTAGE_PU: f64 = 1e3;
@@ -36,7 +36,9 @@ pub struct Transmission {
     /// The branches in service, and the same in lanes.
     pub(crate) branches: Vec<Branch>,
     pub(crate) groups: Vec<Branches>,
-    supplies: Vec<Supply>,
+    pub(crate) supplies: Vec<Supply>,
+    /// The same, each also feeding its [port](Self::port).
+    ported: Vec<Supply>,
     pub(crate) idle: Supply,
     pub(crate) pattern: Pattern,
     /// Each of the case's buses' place in `buses`, by row and by ID.
@@ -113,7 +115,8 @@ impl Transmission {
         let groups = branches.chunks(LANES);
         numbers.truncate(case.buses.len());
         let ids = case.buses.iter().map(|bus| bus.id).zip(&numbers);
-        Ok(Self {
+        let mut grid = Self {
+            ported: Vec::new(),
             groups: groups
                 .map(|group| Branches::new(group, spare, &pattern))
                 .collect(),
@@ -126,7 +129,13 @@ impl Transmission {
             branches,
             supplies,
             pattern,
-        })
+        };
+        let ported = grid
+            .supplies
+            .iter()
+            .map(|it| it.with_port(grid.port(it.owner)));
+        grid.ported = ported.collect();
+        Ok(grid)
     }
 
     pub fn case(&self) -> &Case {
@@ -193,7 +202,12 @@ impl Transmission {
     }
 
     pub(crate) fn running(&self, outlook: &Conditions) -> impl Iterator<Item = &Supply> {
-        self.supplies.iter().filter(|supply| match &supply.owner {
+        let all = if outlook.watch.is_some() {
+            &self.ported
+        } else {
+            &self.supplies
+        };
+        all.iter().filter(|supply| match &supply.owner {
             Owner::Generator(row) | Owner::Curve(row) => !outlook.generators_out.contains(row),
             Owner::DcLine(row, way) => {
                 let is_closed = way.is_some() && outlook.dc_ways_closed.get(*row) == way.as_ref();
@@ -222,7 +236,7 @@ impl Transmission {
         // A DC line makes its far end live, as a generator does its capability curve.
         let mut beyond = vec![Vec::new(); self.buses.len()];
         for supply in self.running(outlook) {
-            if let Some((a, b)) = supply.buses_joined() {
+            if let Some((a, b)) = supply.buses_joined().filter(|it| it.1 < self.hub()) {
                 beyond[a].push(b);
                 if matches!(supply.owner, Owner::DcLine(..)) {
                     beyond[b].push(a);
@@ -279,17 +293,4 @@ fn supplies(
         }
     }
     supplies
-}
-
-/// An order with little fill, by approximate minimum degree.
-fn elimination_order(size: usize, pairs: impl Iterator<Item = (usize, usize)>) -> Vec<usize> {
-    let mut entries: Vec<_> = pairs.chain((0..size).map(|bus| (bus, bus))).collect();
-    entries.sort_unstable();
-    entries.dedup();
-    let starts: Vec<usize> = (0..=size)
-        .map(|column| entries.partition_point(|e| e.0 < column))
-        .collect();
-    let rows: Vec<usize> = entries.iter().map(|entry| entry.1).collect();
-    let ordered = amd::order(size, &starts, &rows, &amd::Control::default());
-    ordered.expect("the pattern is square and sorted").0
 }

@@ -1,10 +1,12 @@
 //! What is expected of the grid in one period.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use grid::matpower::Case;
 
 use super::Way;
+use crate::secure::Watch;
 
 /// Rows count from 0. A list by row may stop short.
 #[derive(Clone, Debug, PartialEq)]
@@ -55,6 +57,8 @@ pub struct Conditions<'a> {
     /// The mean of the buses' scales.
     level: f64,
     pub dc_ways_closed: Vec<Way>,
+    /// If there are contingencies.
+    pub watch: Option<Arc<Watch>>,
 }
 
 impl Conditions<'_> {
@@ -88,6 +92,7 @@ impl Conditions<'_> {
             outlook: Cow::Owned(Outlook::clone(self)),
             level: self.level,
             dc_ways_closed: self.dc_ways_closed.clone(),
+            watch: self.watch.clone(),
         }
     }
 }
@@ -99,6 +104,7 @@ impl<'a> From<&'a Outlook> for Conditions<'a> {
             outlook: Cow::Borrowed(outlook),
             level: (0..rows).map(|row| outlook.load_scale(row)).sum::<f64>() / rows as f64,
             dc_ways_closed: Vec::new(),
+            watch: None,
         }
     }
 }

@@ -17,6 +17,7 @@ const MOST_OUTPUT: f64 = 1e6;
 /// A side of a capability curve that is nearer than this to an axis is weighted as if it weren't.
 const LEAST_TILT: f64 = 0.05;
 
+#[derive(Clone)]
 pub struct Supply {
     pub owner: Owner,
     pub feeds: Vec<Feed>,
@@ -163,6 +164,14 @@ impl Supply {
             span: None,
             cost: [0.0; 3],
         }
+    }
+
+    /// It also gives a port what it gives its first bus. Of a DC line that counts only the transfer.
+    pub fn with_port(&self, port: Option<usize>) -> Self {
+        let (mut supply, power) = (self.clone(), self.feeds[0].power);
+        let counts = matches!(self.owner, Owner::Generator(_)) || self.feeds.len() > 1;
+        (supply.feeds).extend(port.filter(|_| counts).map(|bus| Feed { bus, power }));
+        supply
     }
 
     /// Whether it is a generator's P.

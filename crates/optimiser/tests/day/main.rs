@@ -1,12 +1,14 @@
 //! The optimiser, judged from outside: by hand, by another solver and by another power flow.
 
 mod ac;
+mod aftermath;
 mod by_hand;
 mod bypass;
 mod equipment;
 mod fleet;
 mod haste;
 mod monolithic;
+mod secure;
 mod seeded;
 mod sets;
 mod spoilers;

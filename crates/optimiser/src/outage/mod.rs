@@ -1,0 +1,21 @@
+//! The AC power flow after each contingency, as a change from one period's dispatch.
+//!
+//! Only the part with the most buses stays live. Loads, areas and DC lines keep their power, a bus
+//! keeps its voltage while a generator can hold it, and each generator gives its weight times one
+//! *response*, which takes the place of a slack bus.
+//!
+//! `topology` says what each contingency takes away, and `point` what that changes in one period.
+//! The `sweep` solves sixteen such trials at once on the intact grid's `jacobian`, each with its own
+//! `correction`, and leaves to `newton` those that it can't.
+
+mod correction;
+mod jacobian;
+mod newton;
+mod point;
+mod sweep;
+mod topology;
+
+pub use jacobian::{End, Pair, apply};
+pub use point::{Point, Trial, Unit};
+pub use sweep::{Sweep, TRIALS};
+pub use topology::{Outage, Topology};

@@ -1,0 +1,78 @@
+//! One trial by Newton's method in double precision, on its own grid.
+
+use grid::Complex;
+
+use super::jacobian::{Equations, Factor, Powers};
+use super::{Point, Trial};
+
+const MOST_STEPS: usize = 20;
+/// It gives up once so many steps have not lowered the mismatch.
+const MOST_SETBACKS: usize = 2;
+const TOLERANCE_MVA: f64 = 1e-3;
+
+/// Each bus's change in voltage, as a share of it, and the response.
+pub fn solve(point: &Point, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
+    let (grid, equations) = (point.grid, equations(point, trial));
+    let (mut voltages, mut response) = (point.voltages.clone(), 0.0);
+    let (mut least, mut setbacks) = (f64::INFINITY, 0);
+    for step in 0..MOST_STEPS {
+        let powers = Powers::at(grid, &equations, &voltages);
+        let mismatch = |bus: usize| match equations.is_live[bus] {
+            true => powers.drawn[bus] - point.powers.drawn[bus] - equations.weights[bus] * response,
+            false => Complex::ZERO,
+        };
+        let mut x: Vec<_> = (0..voltages.len()).map(mismatch).collect();
+        for (bus, power) in &trial.drawn {
+            x[*bus] += power;
+        }
+        for (mismatch, _) in x.iter_mut().zip(&equations.is_held).filter(|it| *it.1) {
+            mismatch.im = 0.0;
+        }
+        let size = x.iter().map(Complex::norm_sqr).sum::<f64>().sqrt();
+        if size <= TOLERANCE_MVA {
+            let changes = voltages.iter().zip(&point.voltages);
+            return Some((
+                changes.map(|(new, old)| new / old - 1.0).collect(),
+                response,
+            ));
+        }
+        setbacks += usize::from(size >= least);
+        if !size.is_finite() || setbacks > MOST_SETBACKS {
+            break;
+        }
+        if step > 0 {
+            least = least.min(size);
+        }
+        let factor = Factor::new(grid, &equations, &powers);
+        factor.solve(grid, &mut x);
+        response -= std::mem::take(&mut x[factor.root].re);
+        for (voltage, change) in voltages.iter_mut().zip(x) {
+            *voltage *= Complex::from_polar(1.0 - change.im, -change.re);
+        }
+    }
+    None
+}
+
+fn equations(point: &Point, trial: &Trial) -> Equations {
+    let (mut it, outage) = (point.equations.clone(), trial.outage);
+    for &bus in &outage.lost {
+        it.is_live[bus] = false;
+    }
+    let beyond = outage
+        .lost
+        .iter()
+        .flat_map(|bus| &point.topology.ends[*bus]);
+    for &place in outage.branches.iter().chain(beyond.map(|it| &it.0)) {
+        it.is_closed[place] = false;
+    }
+    for &bus in &trial.released {
+        it.is_held[bus] = false;
+    }
+    it.weights.fill(0.0);
+    for (row, unit) in point.units.iter().enumerate() {
+        if let Some(unit) = unit.filter(|_| !outage.generators.contains(&row)) {
+            it.weights[unit.bus] += unit.weights[trial.weighting];
+        }
+    }
+    it
+}

@@ -1,0 +1,170 @@
+//! One period's dispatch as a contingency finds it, and what one changes.
+
+use grid::Complex;
+
+use super::jacobian::{Equations, Powers};
+use super::{Outage, Topology};
+use crate::{GridState, Outlook, Transmission};
+
+/// Stands in for a limit that is infinite.
+const MOST_OUTPUT: f64 = 1e6;
+
+pub struct Point<'a> {
+    pub grid: &'a Transmission,
+    pub topology: &'a Topology,
+    pub state: &'a GridState,
+    /// By row, those that run in the main part.
+    pub units: Vec<Option<Unit>>,
+    pub voltages: Vec<Complex>,
+    pub(super) equations: Equations,
+    pub(super) powers: Powers,
+    /// How many generators hold each bus's voltage, and how many have a weight.
+    holders: Vec<usize>,
+    responders: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Unit {
+    pub bus: usize,
+    pub output: Complex,
+    /// The least and the most MW.
+    pub range: [f64; 2],
+    /// Its share of the response, and its share once every generator with one of those is lost.
+    pub weights: [f64; 2],
+    pub holds_voltage: bool,
+}
+
+/// One power flow to solve.
+#[derive(Clone)]
+pub struct Trial<'a> {
+    pub outage: &'a Outage,
+    /// What is drawn at these buses besides.
+    pub drawn: Vec<(usize, Complex)>,
+    /// The buses that no longer keep their voltage.
+    pub released: Vec<usize>,
+    /// Which of each unit's weights counts.
+    pub weighting: usize,
+    /// The weight that these buses lose.
+    pub(super) unweighted: Vec<(usize, f64)>,
+}
+
+impl<'a> Point<'a> {
+    /// `responses` has the generators' stated weights.
+    pub fn new(
+        (grid, topology): (&'a Transmission, &'a Topology),
+        outlook: &Outlook,
+        responses: &[f64],
+        state: &'a GridState,
+    ) -> Self {
+        let (case, size) = (grid.case(), grid.pattern.size());
+        let unit = |(row, unit): (usize, &grid::matpower::Generator)| {
+            let runs = unit.in_service && !outlook.generators_out.contains(&row);
+            let bus = grid.numbers[unit.bus].filter(|bus| runs && topology.is_live[*bus])?;
+            let range = outlook.output_range(case, row);
+            let range = range.map(|mw| mw.clamp(-MOST_OUTPUT, MOST_OUTPUT));
+            Some(Unit {
+                bus,
+                output: state.generation[row],
+                range,
+                weights: [*responses.get(row).unwrap_or(&0.0), range[1] - range[0]],
+                holds_voltage: unit.q_max > unit.q_min,
+            })
+        };
+        let mut units: Vec<_> = case.generators.iter().enumerate().map(unit).collect();
+        let sums = [0, 1].map(|kind| units.iter().flatten().map(|it| it.weights[kind]).sum());
+        let [stated, ranges]: [f64; 2] = sums;
+        let (mut weights, mut holders) = (vec![0.0; size], vec![0; size]);
+        for unit in units.iter_mut().flatten() {
+            let by_range = unit.weights[1] / ranges.max(f64::MIN_POSITIVE);
+            unit.weights = match stated > 0.0 {
+                true => [unit.weights[0] / stated, by_range],
+                false => [by_range; 2],
+            };
+            weights[unit.bus] += unit.weights[0];
+            holders[unit.bus] += usize::from(unit.holds_voltage);
+        }
+        let mut voltages = vec![Complex::ONE; size];
+        for (bus, voltage) in grid.numbers.iter().zip(&state.voltages) {
+            if let Some(bus) = bus.filter(|bus| topology.is_live[*bus]) {
+                voltages[bus] = *voltage;
+            }
+        }
+        let equations = Equations {
+            is_live: topology.is_live.clone(),
+            is_closed: topology.is_closed.clone(),
+            is_held: holders.iter().map(|count| *count > 0).collect(),
+            weights,
+        };
+        Self {
+            grid,
+            topology,
+            state,
+            responders: units
+                .iter()
+                .flatten()
+                .filter(|it| it.weights[0] > 0.0)
+                .count(),
+            units,
+            powers: Powers::at(grid, &equations, &voltages),
+            voltages,
+            equations,
+            holders,
+        }
+    }
+
+    /// With their rows.
+    pub fn running(&self) -> impl Iterator<Item = (usize, &Unit)> {
+        let units = self.units.iter().enumerate();
+        units.filter_map(|(row, unit)| Some((row, unit.as_ref()?)))
+    }
+
+    /// The power that enters each end of a branch.
+    pub fn flow(&self, place: usize) -> [Complex; 2] {
+        self.powers.ends[place].map(|end| end.power)
+    }
+
+    /// Whether a bus is still live after this outage.
+    pub fn keeps(&self, outage: &Outage, bus: usize) -> bool {
+        self.topology.is_live[bus] && !outage.loses(bus)
+    }
+
+    /// The branch ends that this outage takes from the buses that stay live: place, end and bus.
+    pub fn opened(&self, outage: &Outage) -> impl Iterator<Item = (usize, usize, usize)> {
+        let places = outage.branches.iter();
+        let ends =
+            places.flat_map(|&at| [0, 1].map(|end| (at, end, self.grid.branches[at].buses[end])));
+        ends.filter(|it| !outage.loses(it.2))
+    }
+
+    pub fn trial(&self, contingency: usize) -> Trial<'a> {
+        let outage = &self.topology.outages[contingency];
+        let lost = || outage.generators.iter().filter_map(|row| self.units[*row]);
+        let responders = lost().filter(|it| it.weights[0] > 0.0).count();
+        let mut trial = Trial {
+            outage,
+            drawn: Vec::new(),
+            released: Vec::new(),
+            weighting: usize::from(responders == self.responders),
+            unweighted: Vec::new(),
+        };
+        for unit in lost().filter(|it| !outage.loses(it.bus)) {
+            trial.drawn.push((unit.bus, unit.output));
+            if unit.weights[0] > 0.0 {
+                trial.unweighted.push((unit.bus, unit.weights[0]));
+            }
+            let holders = lost().filter(|it| it.bus == unit.bus && it.holds_voltage);
+            let is_last = unit.holds_voltage && holders.count() == self.holders[unit.bus];
+            if is_last && !trial.released.contains(&unit.bus) {
+                trial.released.push(unit.bus);
+            }
+        }
+        for &row in &outage.dc_lines {
+            let buses = self.grid.case().dc_lines[row].buses.into_iter();
+            for (bus, power) in buses.zip(self.state.dc_flows[row]) {
+                let bus = self.grid.numbers[bus].filter(|bus| self.keeps(outage, *bus));
+                trial.drawn.extend(bus.map(|bus| (bus, -power)));
+            }
+        }
+        trial
+    }
+}

@@ -1,0 +1,114 @@
+//! The guards that one cycle's schedule leaves to the next cycle's solve, in whichever scheduler.
+//!
+//! They are only a start: each is checked and fitted again, so a stale one costs steps and nothing else.
+
+use grid::Complex;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+use super::check::{AIMED, NOTED, rating};
+use super::guard::{Fit, Guard, Key, Source, Subject};
+use super::watch::Learnt;
+use crate::outage::Point;
+use crate::{Rules, Transmission};
+
+#[derive(Serialize, Deserialize)]
+pub struct Carried {
+    suspects: Vec<usize>,
+    fits: Vec<Packed>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    key: Key,
+    terms: Vec<(Source, [[f32; 2]; 2])>,
+    offset: [f32; 2],
+}
+
+/// Of this form, and of all that its places and rows refer to.
+fn fingerprint(grid: &Transmission, rules: &Rules) -> Digest {
+    let branches = Vec::from_iter(grid.branches.iter().map(|it| (it.row, it.buses)));
+    let contingencies = rules.contingencies.iter();
+    let contingencies =
+        Vec::from_iter(contingencies.map(|it| (&it.branches, &it.generators, &it.dc_lines)));
+    let counts = [grid.case().generators.len(), grid.case().dc_lines.len()];
+    Digest::of(&to_bytes(&("guards 1", branches, contingencies, counts)))
+}
+
+fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("numbers always encode")
+}
+
+pub fn encode(grid: &Transmission, rules: &Rules, periods: &[Carried]) -> Vec<u8> {
+    to_bytes(&(fingerprint(grid, rules), periods))
+}
+
+/// By the last schedule's periods. There are none if the grid or the list has changed.
+pub fn decode(grid: &Transmission, rules: &Rules, bytes: &[u8]) -> Vec<Carried> {
+    match postcard::take_from_bytes::<Digest>(bytes) {
+        Ok((digest, rest)) if digest == fingerprint(grid, rules) => {
+            postcard::from_bytes(rest).unwrap_or_default()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Carried {
+    /// Guards that are far from binding are dropped, so that they don't gather from cycle to cycle.
+    pub fn new(learnt: &Learnt, point: &Point) -> Self {
+        let single = |it: Complex| [it.re as f32, it.im as f32];
+        let matters = |it: &&Guard| match (it.key.1, it.radius) {
+            _ if !learnt.suspects.contains(&it.key.0) => false,
+            (Subject::Flow(..), Some(radius)) => it.fit.at(point).norm() > NOTED * radius,
+            (subject, _) => matches!(subject, Subject::Need(_)),
+        };
+        let fits = learnt.fitted.values().filter(matters).map(|it| Packed {
+            key: it.key,
+            terms: it
+                .fit
+                .terms
+                .iter()
+                .map(|it| (it.0, it.1.map(single)))
+                .collect(),
+            offset: single(it.fit.offset),
+        });
+        Self {
+            suspects: learnt.suspects.iter().copied().collect(),
+            fits: fits.collect(),
+        }
+    }
+
+    pub fn teach(&self, learnt: &mut Learnt, point: &Point) {
+        let (grid, count) = (point.grid, point.topology.outages.len());
+        let exists = |source: Source| match source {
+            Source::End(place, end) => {
+                end < 2 && point.topology.is_closed.get(place) == Some(&true)
+            }
+            Source::Generator(row) => row < point.units.len(),
+            Source::DcLine(row) => row < grid.case().dc_lines.len(),
+            Source::Reserve => false,
+        };
+        let double = |[re, im]: [f32; 2]| Complex::new(re.into(), im.into());
+        learnt
+            .suspects
+            .extend(self.suspects.iter().filter(|it| **it < count));
+        for Packed { key, terms, offset } in &self.fits {
+            let radius = match key.1 {
+                Subject::Flow(place, end) if exists(Source::End(place, end)) => {
+                    Some(AIMED * rating(grid, place))
+                }
+                Subject::Need(_) => None,
+                _ => continue,
+            };
+            let fit = Fit {
+                terms: terms.iter().map(|it| (it.0, it.1.map(double))).collect(),
+                offset: double(*offset),
+            };
+            let is_whole = key.0 < count && terms.iter().all(|it| exists(it.0));
+            if is_whole && radius.is_none_or(f64::is_finite) && fit.at(point).is_finite() {
+                learnt.fitted.insert(*key, Guard::new(*key, fit, radius));
+            }
+        }
+        learnt.post_guards(point);
+    }
+}

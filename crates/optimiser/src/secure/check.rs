@@ -1,0 +1,140 @@
+//! What some contingencies would do to one period's dispatch.
+
+use std::collections::BTreeMap;
+
+use grid::Complex;
+
+use super::guard::{Key, Subject};
+use super::reserve::Room;
+use crate::outage::{Point, Sweep, TRIALS, Trial};
+use crate::{Haste, Hurry, Transmission};
+
+/// Shares of a rating: from which a loading is noted, and listed; which a guard aims at; and past which it is an overload.
+pub const NOTED: f64 = 0.85;
+pub const LISTED: f64 = 0.98;
+pub const AIMED: f64 = 0.9995;
+pub const SECURE: f64 = 1.002;
+/// A contingency that adds less than this share of the rating leaves a branch as it was.
+pub const AS_IT_WAS: f64 = 1e-3;
+/// The most loadings that one period lists.
+pub const MOST_LISTED: usize = 2000;
+
+/// After a contingency. It is infinite if there is none.
+pub fn rating(grid: &Transmission, place: usize) -> f64 {
+    let branch = &grid.branches[place];
+    let stated = grid.case().branches[branch.row].rate_c_mva;
+    stated.or(branch.rating).unwrap_or(f64::INFINITY)
+}
+
+pub fn loading([first, second]: [Complex; 2]) -> f64 {
+    first.norm_sqr().max(second.norm_sqr()).sqrt()
+}
+
+#[derive(Clone, Copy)]
+pub struct Hit {
+    pub contingency: u32,
+    pub place: u32,
+    /// Of the rating.
+    pub share: f32,
+}
+
+pub struct Response {
+    pub contingency: usize,
+    pub mw: f64,
+    /// The generator that it takes furthest past a limit, if any, and by how many MW.
+    pub excess: Option<(usize, f64)>,
+}
+
+#[derive(Default)]
+pub struct Checked {
+    /// By branch, and then from the worst.
+    pub hits: Vec<Hit>,
+    /// Whether they leave out branches that were as full already.
+    pub is_abridged: bool,
+    /// From the largest.
+    pub responses: Vec<Response>,
+    /// Those with no power flow.
+    pub unsolved: Vec<usize>,
+    /// The true values of the subjects that were asked for.
+    pub values: BTreeMap<Key, Complex>,
+}
+
+pub fn value(sweep: &Sweep, lane: usize, subject: Subject) -> Option<Complex> {
+    match subject {
+        _ if !sweep.is_solved[lane] => None,
+        Subject::Flow(place, end) => Some(sweep.flow(lane, place)[end]),
+        Subject::Need(_) => Some(sweep.response(lane).into()),
+        _ => None,
+    }
+}
+
+/// `asked` is in order. Once the time is spent, a contingency that is hard to solve counts as having no power flow.
+pub fn check(
+    point: &Point,
+    sweep: &mut Sweep,
+    contingencies: impl Iterator<Item = usize>,
+    asked: &[Key],
+    haste: Hurry,
+) -> Checked {
+    let mut all: Vec<_> = contingencies.map(|it| (it, point.trial(it))).collect();
+    all.sort_by_cached_key(|it| likeness(point, &it.1));
+    let (contingencies, trials): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+    let places = 0..point.grid.branches.len();
+    let ratings: Vec<_> = places.clone().map(|it| rating(point.grid, it)).collect();
+    let shares: Vec<_> = places
+        .map(|it| loading(point.flow(it)) / ratings[it] + AS_IT_WAS)
+        .collect();
+    let full = shares.iter().filter(|it| **it > LISTED).count();
+    let mut found = Checked {
+        is_abridged: full * point.topology.outages.len() > MOST_LISTED,
+        ..Checked::default()
+    };
+    let most = if found.is_abridged { SECURE } else { LISTED };
+    let marks = shares.iter().zip(&ratings);
+    let marks: Vec<_> = marks
+        .map(|(share, mva)| (share.clamp(NOTED, most) * mva) as f32)
+        .collect();
+    let room = Room::new(point);
+    for (contingencies, trials) in contingencies.chunks(TRIALS).zip(trials.chunks(TRIALS)) {
+        match haste() {
+            Haste::Cancelled => break,
+            Haste::Spent => sweep.solve_easy(trials),
+            _ => sweep.solve(trials),
+        }
+        sweep.scan(trials, &marks, |lane, place, mva| {
+            found.hits.push(Hit {
+                contingency: contingencies[lane] as u32,
+                place: place as u32,
+                share: mva / ratings[place] as f32,
+            });
+        });
+        for (lane, (&contingency, trial)) in contingencies.iter().zip(trials).enumerate() {
+            if !sweep.is_solved[lane] {
+                found.unsolved.push(contingency);
+                continue;
+            }
+            let mw = sweep.response(lane);
+            found.responses.push(Response {
+                contingency,
+                mw,
+                excess: room.excess(trial, mw),
+            });
+            let asked = asked[asked.partition_point(|it| it.0 < contingency)..].iter();
+            let asked = asked.take_while(|it| it.0 == contingency);
+            (found.values).extend(asked.filter_map(|key| Some((*key, value(sweep, lane, key.1)?))));
+        }
+    }
+    (found.hits).sort_by(|a, b| a.place.cmp(&b.place).then(b.share.total_cmp(&a.share)));
+    found.responses.sort_by(|a, b| b.mw.total_cmp(&a.mw));
+    found
+}
+
+/// Sixteen take as many steps as their hardest, and share more of their work if they are near each
+/// other. So they are in order of about how much they move, and then of where.
+fn likeness(point: &Point, trial: &Trial) -> (u32, usize) {
+    let opened = point.opened(trial.outage);
+    let opened = opened.map(|(place, end, bus)| (bus, point.flow(place)[end]));
+    let moved = opened.chain(trial.drawn.iter().copied());
+    let (bus, mva) = moved.fold((0, 0.0), |sum, it| (it.0, sum.1 + it.1.l1_norm()));
+    ((mva as u64).max(1).ilog2(), bus)
+}

@@ -1,0 +1,113 @@
+//! A limit on the intact grid that stands for one after a contingency.
+
+use grid::Complex;
+use serde::{Deserialize, Serialize};
+
+use crate::outage::{Pair, Point, apply};
+
+/// A power in the intact grid. Branches are by their places in the grid's list, and the rest by row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    /// What enters this end of a branch.
+    End(usize, usize),
+    Generator(usize),
+    /// The MW that it gives to its from bus.
+    DcLine(usize),
+    /// The response that every generator has room for: upwards, and as the imaginary part, downwards.
+    Reserve,
+}
+
+impl Source {
+    pub fn at(self, point: &Point) -> Complex {
+        match self {
+            Self::End(place, end) => point.flow(place)[end],
+            Self::Generator(row) => point.state.generation[row],
+            Self::DcLine(row) => (-point.state.dc_flows[row][0].re).into(),
+            Self::Reserve => Complex::ZERO,
+        }
+    }
+}
+
+/// A sum of shares of sources.
+#[derive(Clone, Debug, Default)]
+pub struct Fit {
+    pub terms: Vec<(Source, Pair)>,
+    pub offset: Complex,
+}
+
+pub const WHOLE: Pair = [Complex::ONE, Complex::I];
+
+impl Fit {
+    pub fn at(&self, point: &Point) -> Complex {
+        let terms = self
+            .terms
+            .iter()
+            .map(|(source, shares)| apply(shares, source.at(point)));
+        self.offset + terms.sum::<Complex>()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Side {
+    Up,
+    Down,
+}
+
+impl Side {
+    pub fn sign(self) -> f64 {
+        match self {
+            Self::Up => 1.0,
+            Self::Down => -1.0,
+        }
+    }
+}
+
+/// What a guard limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The power into this end of a branch.
+    Flow(usize, usize),
+    /// What trips, to as much as still leaves a power flow.
+    Transfer(Source),
+    /// The response, to the reserve.
+    Need(Side),
+    /// One generator's output with its share of the response, or with no contingency, of the reserve.
+    Room(Side, usize),
+    /// The reserve, from this side.
+    Reserve(Side, Side),
+}
+
+/// A contingency's place in the list, and a subject.
+pub type Key = (usize, Subject);
+
+#[derive(Clone, Debug)]
+pub struct Guard {
+    pub key: Key,
+    pub fit: Fit,
+    /// The most that the sum's size may be. With none, its real part may not be positive.
+    pub radius: Option<f64>,
+    /// Its share of the penalty for insecurity, and the MVA that lowering that took off its cost.
+    pub weight: f64,
+    pub sunk: f64,
+}
+
+impl Guard {
+    pub fn new(key: Key, fit: Fit, radius: Option<f64>) -> Self {
+        Self {
+            key,
+            fit,
+            radius,
+            weight: 1.0,
+            sunk: 0.0,
+        }
+    }
+
+    /// How far this sum is past the limit. Within a radius it is a parabola, which is smooth at zero.
+    pub fn excess(&self, sum: Complex) -> f64 {
+        match self.radius {
+            None => sum.re,
+            Some(radius) if sum.norm_sqr() > radius * radius => sum.norm_sqr().sqrt() - radius,
+            Some(radius) => 0.5 * (sum.norm_sqr() / radius - radius),
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! Keeps a schedule secure against the listed contingencies.
+//!
+//! The solve never holds their equations. A [`check`] finds by AC power flow what each would do to a
+//! dispatch, and each period's [`Watch`] turns what comes near a limit into [`Guard`]s: soft limits
+//! on the intact grid's own flows and outputs. Those are [`fit`]ted to the AC result, and fitted
+//! again as the dispatch moves. The [`report`] rests only on a check of the schedule itself.
+
+mod carry;
+mod check;
+mod fit;
+mod guard;
+mod report;
+mod reserve;
+mod rounds;
+mod watch;
+
+pub use check::Checked;
+pub use guard::{Guard, Source};
+pub use report::report;
+pub use rounds::{audit, secure_plans, set_watches};
+pub use watch::Watch;

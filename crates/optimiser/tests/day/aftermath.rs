@@ -1,0 +1,159 @@
+//! A second power flow after a contingency: dense, from the case's raw numbers, and with numerical derivatives.
+
+use flexgate_optimiser::{Contingency, Outcome};
+use grid::Complex;
+use grid::matpower::{Bus, Case};
+use summary::{Element, Kind};
+
+use crate::ac::{branch_powers, drawn};
+use crate::fleet::Fleet;
+
+pub struct Aftermath {
+    /// By branch's row, with zero for one that carries nothing.
+    pub loadings_mva: Vec<f64>,
+    /// The furthest that any generator's share takes it past a limit.
+    pub excess_mw: f64,
+    pub buses_lost: usize,
+}
+
+fn largest_part(case: &Case) -> Vec<bool> {
+    let mut labels = Vec::from_iter(0..case.buses.len());
+    for branch in case
+        .branches
+        .iter()
+        .cycle()
+        .take(labels.len() * case.branches.len())
+    {
+        let least = labels[branch.from].min(labels[branch.to]);
+        (labels[branch.from], labels[branch.to]) = (least, least);
+    }
+    let size = |label: &usize| labels.iter().filter(|it| *it == label).count();
+    let largest = (0..labels.len()).rev().max_by_key(size);
+    labels.iter().map(|it| Some(*it) == largest).collect()
+}
+
+fn newton(mut x: Vec<f64>, equations: impl Fn(&[f64]) -> Vec<f64>) -> Option<Vec<f64>> {
+    for _ in 0..20 {
+        let left = equations(&x);
+        if left.iter().all(|it| it.abs() < 1e-6) {
+            return Some(x);
+        }
+        let mut rows = vec![Vec::new(); x.len()];
+        for column in 0..x.len() {
+            let mut moved = x.clone();
+            moved[column] += 1e-7;
+            for (row, (new, old)) in rows.iter_mut().zip(equations(&moved).iter().zip(&left)) {
+                row.push((new - old) / 1e-7);
+            }
+        }
+        rows.iter_mut().zip(left).for_each(|(row, it)| row.push(it));
+        for at in 0..x.len() {
+            let best =
+                (at..x.len()).max_by(|a, b| rows[*a][at].abs().total_cmp(&rows[*b][at].abs()));
+            rows.swap(at, best?);
+            let pivot = rows[at].clone();
+            for (_, row) in rows.iter_mut().enumerate().filter(|it| it.0 != at) {
+                let share = row[at] / pivot[at];
+                row.iter_mut()
+                    .zip(&pivot)
+                    .for_each(|(it, by)| *it -= share * by);
+            }
+        }
+        for (at, (x, row)) in x.iter_mut().zip(&rows).enumerate() {
+            *x -= row[rows.len()] / row[at];
+        }
+    }
+    None
+}
+
+/// `None` if it finds no power flow.
+pub fn aftermath(
+    fleet: &Fleet,
+    outcome: &Outcome,
+    period: usize,
+    trips: &Contingency,
+) -> Option<Aftermath> {
+    let (whole, outlook, state) = (
+        &fleet.case,
+        &fleet.outlooks[period],
+        &outcome.periods[period],
+    );
+    let is_closed =
+        |row: &usize| !outlook.branches_out.contains(row) && !trips.branches.contains(row);
+    let mut case = whole.clone();
+    let closed = (0..whole.branches.len()).filter(is_closed);
+    case.branches = closed.map(|row| whole.branches[row].clone()).collect();
+    let (is_live, size) = (largest_part(&case), case.buses.len());
+    let runs = |row: &usize| {
+        let is_out = outlook.generators_out.contains(row) || trips.generators.contains(row);
+        !is_out && is_live[case.generators[*row].bus]
+    };
+    let running = Vec::from_iter((0..case.generators.len()).filter(runs));
+    let stated = |row: usize| fleet.rules.responses.get(row).copied().unwrap_or(0.0);
+    let weight = |row: usize| match running.iter().any(|it| stated(*it) > 0.0) {
+        true => stated(row),
+        false => outlook.output_range(&case, row)[1] - outlook.output_range(&case, row)[0],
+    };
+    let (mut given, mut is_held) = (vec![Complex::ZERO; size], vec![false; size]);
+    let mut weights = vec![0.0; size];
+    for &row in &running {
+        let unit = &case.generators[row];
+        given[unit.bus] += state.generation[row];
+        weights[unit.bus] += weight(row);
+        is_held[unit.bus] |= unit.q_max > unit.q_min;
+    }
+    for (row, (line, flows)) in case.dc_lines.iter().zip(&state.dc_flows).enumerate() {
+        if !trips.dc_lines.contains(&row) && line.buses.iter().all(|bus| is_live[*bus]) {
+            line.buses
+                .iter()
+                .zip(flows)
+                .for_each(|(bus, flow)| given[*bus] -= flow);
+        }
+    }
+    for (member, setpoints) in fleet.members.iter().zip(&outcome.setpoints) {
+        given[member.bus] -= Complex::new(setpoints[period][0], setpoints[period][1]);
+    }
+    // What was unserved stays so.
+    for breach in &state.breaches {
+        let is_here = |bus: &Bus| breach.element == Element::Bus(bus.id);
+        match (breach.kind, case.buses.iter().position(is_here)) {
+            (Kind::UnservedP, Some(bus)) => given[bus].re += breach.excess,
+            (Kind::UnservedQ, Some(bus)) => given[bus].im += breach.excess,
+            _ => {}
+        }
+    }
+    let polar = state.voltages.iter().flat_map(|it| [it.arg(), it.norm()]);
+    let (first, reference) = (
+        Vec::from_iter(polar.chain([0.0])),
+        is_live.iter().position(|it| *it)?,
+    );
+    let x = newton(first.clone(), |x| {
+        let mut left = drawn(&case, outlook.load, &x[..2 * size]);
+        for (bus, left) in left.chunks_mut(2).enumerate() {
+            left[0] -= given[bus].re + weights[bus] * x[2 * size];
+            left[1] -= given[bus].im;
+            for axis in [0, 1]
+                .into_iter()
+                .filter(|it| !is_live[bus] || *it == 1 && is_held[bus])
+            {
+                left[axis] = x[2 * bus + axis] - first[2 * bus + axis];
+            }
+        }
+        left.push(x[2 * reference] - first[2 * reference]);
+        left
+    })?;
+    let loading = |(row, branch)| {
+        let [from, to] = branch_powers(&case, branch, &x);
+        from.norm().max(to.norm()) * f64::from(is_closed(&row) && is_live[branch.from])
+    };
+    let excess = |&row: &usize| {
+        let [least, most] = outlook.output_range(&case, row);
+        let output = state.generation[row].re + weight(row) * x[2 * size];
+        (output - most).max(least - output)
+    };
+    Some(Aftermath {
+        loadings_mva: whole.branches.iter().enumerate().map(loading).collect(),
+        excess_mw: running.iter().map(excess).fold(0.0, f64::max),
+        buses_lost: is_live.iter().filter(|it| !**it).count(),
+    })
+}

@@ -1,0 +1,296 @@
+//! Contingencies, judged by a second power flow.
+
+use std::ops::Range;
+
+use flexgate_optimiser::{Contingency, Haste, Outcome, Outlook};
+use grid::Complex;
+use grid::matpower::{Branch, Bus, DcLine, Generator};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use summary::Trouble;
+
+use crate::aftermath::aftermath;
+use crate::by_hand::{pair, plant};
+use crate::fleet::{Fleet, assert_near};
+use crate::is_proven;
+
+fn tripping(branches: &[usize], generators: &[usize], dc_lines: &[usize]) -> Contingency {
+    Contingency {
+        name: format!("{branches:?}{generators:?}{dc_lines:?}"),
+        branches: branches.to_vec(),
+        generators: generators.to_vec(),
+        dc_lines: dc_lines.to_vec(),
+    }
+}
+
+/// Whether all that is reported is true, and all that is true is reported.
+fn check_report(fleet: &Fleet, outcome: &Outcome) -> Result<(), String> {
+    let security = &outcome.security;
+    for (index, trips) in (0..).zip(&fleet.rules.contingencies) {
+        let (name, mut surely, mut maybe, mut lost) = (&trips.name, 0, 0, 0);
+        for period in 0..fleet.outlooks.len() {
+            let listed = |branch: usize| {
+                let key = (period as u32, index, branch as u32);
+                let row = security
+                    .loadings
+                    .iter()
+                    .find(|it| (it.period, it.contingency, it.branch) == key);
+                row.map(|it| f64::from(it.loading_mva))
+            };
+            let found = aftermath(fleet, outcome, period, trips);
+            if found.is_none() != listed(0).is_some() {
+                return Err(format!("{name} in {period}: only one found a power flow"));
+            }
+            let (mut worst, excess) = (0.0, found.as_ref().map_or(1.0, |it| it.excess_mw));
+            for (row, mva) in found.iter().flat_map(|it| &it.loadings_mva).enumerate() {
+                let branch = &fleet.case.branches[row];
+                let rating = branch.rate_c_mva.unwrap_or(branch.rate_mva);
+                let rating = if rating > 0.0 { rating } else { f64::INFINITY };
+                let said = listed(row + 1).unwrap_or(mva.min(0.98 * rating));
+                if (said - mva).abs() > 1e-3 * rating {
+                    return Err(format!(
+                        "{name} in {period}: row {row} has {mva}, not {said}"
+                    ));
+                }
+                worst = f64::max(worst, mva / rating);
+            }
+            surely += u32::from(worst > 1.003 || excess > 0.08);
+            maybe += u32::from(worst > 1.001 || excess > 0.02);
+            lost = lost.max(found.map_or(0, |it| it.buses_lost));
+        }
+        let verdict = security.verdicts.iter().find(|it| it.contingency == *name);
+        if !(surely..=maybe).contains(&verdict.map_or(0, |it| it.unsecured_periods)) {
+            return Err(format!(
+                "{name} isn't secure in {surely} periods: {verdict:?}"
+            ));
+        }
+        if lost > 0 && !security.splits.iter().any(|it| it.contingency == *name) {
+            return Err(format!("{name} cuts off {lost} buses"));
+        }
+    }
+    Ok(())
+}
+
+/// A ring with chords, spurs, a phase shifter and a DC line. Every bus has a dear plant that could
+/// carry its own load, so some dispatch is secure against everything.
+fn meshed(seed: u64) -> Fleet {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let (ring, mut fleet) = (random.random_range(5..10), pair(0.0, &[0.7, 1.0, 0.9]));
+    let (size, case) = (ring + 3, &mut fleet.case);
+    let bus = |id: u64| Bus {
+        id,
+        load: Complex::new(1.0, 0.3) * random.random_range(10.0..90.0),
+        shunt: Complex::new(0.0, random.random_range(-5.0..5.0)),
+        v_min: 0.94,
+        v_max: 1.06,
+        ..Bus::default()
+    };
+    case.buses = (1..=size as u64).map(bus).collect();
+    case.generators.clear();
+    for index in 0..size + 3 {
+        let (bus, mw, prices) = match index < size {
+            true => (index, 150.0, 40.0..90.0),
+            false => (random.random_range(0..size), 300.0, 10.0..25.0),
+        };
+        let mvar = 80.0 * f64::from(index % 3 != 1);
+        case.generators.push(Generator {
+            q_min: -mvar,
+            q_max: mvar,
+            ..plant(bus, mw, random.random_range(prices))
+        });
+    }
+    let ends = (0..ring).map(|at| (at, (at + 1) % ring));
+    let spurs = [(1, ring), (ring + 1, ring), (ring + 2, 3), (3, ring + 2)];
+    let branch = |(from, to)| {
+        let (x, rate_mva) = (
+            random.random_range(0.02..0.15),
+            random.random_range(90.0..200.0),
+        );
+        Branch {
+            from,
+            to,
+            impedance: Complex::new(0.15 * x, x),
+            charging: 0.3 * x,
+            rate_mva,
+            rate_c_mva: random.random_bool(0.7).then_some(1.15 * rate_mva),
+            in_service: true,
+            ..Branch::default()
+        }
+    };
+    case.branches = ends
+        .chain([(0, 2), (ring - 1, 2)])
+        .chain(spurs)
+        .map(branch)
+        .collect();
+    (case.branches[ring].ratio, case.branches[ring].shift_degrees) = (1.02, 2.0);
+    case.dc_lines.push(DcLine {
+        buses: [random.random_range(0..3), random.random_range(3..size)],
+        in_service: true,
+        p_range: [-80.0, 80.0],
+        q_ranges: [[0.0; 2], [-10.0, 10.0]],
+        losses: [0.0, 0.02],
+        cost: None,
+    });
+    let rules = &mut fleet.rules;
+    let branches = (0..case.branches.len()).map(|row| tripping(&[row], &[], &[]));
+    let generators = (0..size + 3).map(|row| tripping(&[], &[row], &[]));
+    rules.contingencies = branches.chain(generators).collect();
+    rules.contingencies.extend([
+        tripping(&[], &[], &[0]),
+        tripping(&[0, 1], &[], &[]),
+        tripping(&[ring + 4, ring + 5], &[], &[]),
+        tripping(&[2, ring], &[size], &[0]),
+        tripping(&[], &[size + 1, size + 2], &[]),
+    ]);
+    if seed.is_multiple_of(2) {
+        rules.responses = (0..size + 3).map(|row| (row % 4) as f64).collect();
+    }
+    (
+        fleet.outlooks[2].branches_out,
+        fleet.outlooks[0].generators_out,
+    ) = (vec![ring + 1], vec![size]);
+    fleet.is_held = seed.is_multiple_of(5);
+    fleet
+}
+
+fn judge_all(seeds: Range<u64>, judge: impl Fn(u64) -> Result<(), String> + Sync) {
+    let fault = |seed| Some(format!("seed {seed}: {}", judge(seed).err()?));
+    let faults: Vec<_> = seeds.into_par_iter().filter_map(fault).collect();
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+fn is_secured(seed: u64) -> Result<(), String> {
+    let fleet = meshed(seed);
+    let outcome = fleet.solve_with(1, &|| Haste::None);
+    check_report(&fleet, &outcome)?;
+    match outcome.security.unsecured().next() {
+        None if outcome.violations.is_none() && is_proven(outcome.ending) => Ok(()),
+        worst => Err(format!("{worst:?}\n{outcome}")),
+    }
+}
+
+/// With weak lines and little plant near the loads, some contingencies overload, and some collapse.
+fn is_reported(seed: u64) -> Result<(), String> {
+    let mut fleet = meshed(seed);
+    for branch in &mut fleet.case.branches {
+        branch.impedance *= 1.0 + (seed % 3) as f64;
+    }
+    for unit in fleet.case.generators.iter_mut().filter(|it| it.bus % 3 > 0) {
+        unit.p_max *= 0.2;
+    }
+    let outcome = fleet.solve_with(1, &|| Haste::None);
+    check_report(&fleet, &outcome)?;
+    fleet.rules.contingencies.clear();
+    let plain = fleet.solve_with(1, &|| Haste::None);
+    match outcome.violations.is_none() || !plain.violations.is_none() {
+        true => Ok(()),
+        false => Err(format!("it broke a limit for security: {outcome}")),
+    }
+}
+
+#[test]
+fn every_kind_of_contingency_is_secured_where_it_can_be() {
+    judge_all(0..24, is_secured);
+}
+
+#[test]
+fn what_cannot_be_secured_is_named_and_breaks_no_limit_of_the_intact_grid() {
+    judge_all(0..24, is_reported);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn so_it_is_on_hundreds_more() {
+    judge_all(24..400, |seed| is_secured(seed).and(is_reported(seed)));
+}
+
+/// Two lines of 100 MVA, or `emergency_mva`, carry a load of 60 MW and an area of 10 to 50.
+fn double_line(emergency_mva: f64) -> Fleet {
+    let mut fleet = pair(100.0, &[1.0]);
+    fleet.case.branches[0].rate_c_mva = Some(emergency_mva);
+    fleet.case.branches.push(fleet.case.branches[0].clone());
+    fleet.rules.contingencies = vec![tripping(&[0], &[], &[])];
+    fleet
+}
+
+#[test]
+fn an_area_gives_just_the_relief_that_an_outage_would_need() {
+    let outcome = double_line(80.0).solve();
+    assert_near(outcome.setpoints[0][0][0], 20.0, 0.1);
+    assert_eq!(
+        (outcome.security.studied().unsecured, outcome.penalty),
+        (0, 0.0)
+    );
+}
+
+#[test]
+fn an_overload_that_no_dispatch_prevents_is_lessened_but_sheds_no_load() {
+    let outcome = double_line(50.0).solve();
+    assert!(
+        outcome.violations.is_none() && is_proven(outcome.ending),
+        "{outcome}"
+    );
+    let Trouble::Loading {
+        branch: 2,
+        loading_mva,
+        ..
+    } = outcome.security.verdicts[0].trouble
+    else {
+        panic!("{:?}", outcome.security.verdicts);
+    };
+    assert_near(loading_mva, 70.0, 0.1);
+}
+
+#[test]
+fn a_transfer_is_held_to_what_still_leaves_a_power_flow() {
+    let mut fleet = double_line(1e4);
+    fleet.outlooks = vec![Outlook::intact(2.0)];
+    for branch in &mut fleet.case.branches {
+        (branch.impedance.im, branch.rate_mva) = (0.5, 0.0);
+    }
+    let local = Generator {
+        q_min: 0.0,
+        q_max: 0.0,
+        ..plant(1, 200.0, 25.0)
+    };
+    fleet.case.generators.push(local);
+    let (outcome, trips) = (fleet.solve(), fleet.rules.contingencies.remove(0));
+    assert!(aftermath(&fleet, &fleet.solve(), 0, &trips).is_none());
+    assert!(aftermath(&fleet, &outcome, 0, &trips).is_some());
+    assert!(outcome.periods[0].generation[0].re > 100.0, "{outcome}");
+}
+
+#[test]
+fn with_no_time_to_secure_anything_the_report_is_still_true() {
+    let fleet = meshed(1);
+    let outcome = fleet.solve_with(2, &|| Haste::Spent);
+    assert!(outcome.security.studied().unsecured > 0);
+    check_report(&fleet, &outcome).unwrap();
+}
+
+#[test]
+fn carried_guards_secure_even_a_solve_that_has_no_time_and_others_do_no_harm() {
+    let mut fleet = meshed(5);
+    let carried = fleet.solve().security.carried;
+    fleet.outlooks.remove(0);
+    fleet.members[0].summary.periods.remove(0);
+    fleet.rules.carried = Some((carried.clone(), 1));
+    let hurried = fleet.solve_with(2, &|| Haste::Spent).security;
+    assert_eq!(hurried.unsecured().next(), None);
+    for bytes in [
+        carried.clone(),
+        carried[..carried.len() / 2].to_vec(),
+        vec![255; 99],
+    ] {
+        let mut other = meshed(6);
+        other.rules.carried = Some((bytes, 0));
+        assert_eq!(other.solve().security, meshed(6).solve().security);
+    }
+}
+
+#[test]
+fn the_schedule_is_the_same_on_any_number_of_threads() {
+    let [one, three] = [1, 3].map(|threads| meshed(3).solve_with(threads, &|| Haste::None));
+    assert_eq!((one.periods, one.security), (three.periods, three.security));
+}
