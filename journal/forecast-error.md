@@ -65,7 +65,7 @@ A tester's generator then showed eight more refusals, most at noon where fixed r
 
 ## What is still loose
 
-- The other four are [still refused](bugs/fixed-export-refused.md).
+- The other four have [their own account](bugs/fixed-export-refused.md).
 - The town mesh keeps 629 of 977 at noon, up from 160, where firm periods keep 943.
 - On `sunny`, the proof lets a shortfall raise a squared voltage by 0.045, where the truth should be near 0. Sums of segments lie in an ellipse that
   the existing centre and radius give for free, but on paper that removes only half. The rest is the gains, which hold over all witnesses. It was not built.

@@ -1,11 +1,20 @@
 # fixed-export-refused
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, with its own generator.
-- **How it showed:** Four of 36 areas are refused at noon, though the worst stated errors take a branch that exports fixed generation to only 94 to 99% of its rating. The message says that only the error's room is lacking.
-- **Cause:** The proof bounds the branch's flow and its voltage apart. So it takes the plants' whole output together with the fall of voltage that their shortfall would cause.
-- **Fix:** None. It needs one bound on both, in the verifier too. Keeping a shortfall's direction through a lateral's losses took only 0.003 to 0.008 off an excess of about 0.025
-  ([the patch](../alternatives/shortfall-keeps-its-direction.patch)). Trying the plan itself as the centre changed nothing.
-- **Cost:** None.
-- **Test:** None.
+- **How it showed:** Four of 36 areas were refused at noon, though the worst stated errors seemed to take a branch that exports fixed generation to only 94 to 99% of its rating.
+- **Cause:** We had blamed one loose bound, and there were three. Their sizes are in squared shares of the rating, at the branch that reaches 94%.
+
+  | loose bound | size |
+  | --- | --- |
+  | A flow inside a lateral took all that the voltages do to the whole lateral's losses. Here that was a 50 kVA transformer among over 130 buses | 0.13 |
+  | Its voltage took the fall of the lateral's worst bus | 0.006 |
+  | It took the plants' whole output together with the fall that their shortfall would cause | 0.005 |
+
+- **Fix:** Each is now the rating's own, and the verifier has the third too. That area certifies. Another was rightly refused: half an hour later its worst error reaches 100.8%.
+  The last two reach 99.1 and 99.4%, and are still refused: the proof needs about 2% of a rating at their errors of 7 to 9% and 17 to 21%. That is the loads' error, whose flow and voltage are still
+  bounded apart, and the losses of both errors, which have no sign. Keeping a shortfall's direction through those losses gains 0.003 to 0.008
+  ([the patch](../alternatives/shortfall-keeps-its-direction.patch)), where those two lack 0.016 and 0.018.
+- **Cost:** A rating with a shortfall below it is judged twice.
+- **Test:** `fixed_generation_may_export_nearly_all_that_its_cable_carries`, in `crates/summariser/tests/summaries/forecast_error.rs`.

@@ -2,6 +2,7 @@
 
 use std::f64::consts::TAU;
 
+use certificate::{Method, check_by};
 use dispatcher::{complete, dispatch, verify};
 use grid::testing::newton;
 use grid::{AreaFiles, Complex};
@@ -197,4 +198,27 @@ mpc.branch = [1 2 0.01 0.05 0 1 0 0 0 0 1 -360 360; 1 3 0.001 0.001 0 5 0 0 0 0 
     };
     let [roomy, tight] = [0.8, 0.96].map(size);
     assert!(tight > 0.98 * roomy, "{tight} of {roomy} MVA²");
+}
+
+/// The roofs' shortfall would lower their voltage by 3%, but only as it relieves their cable.
+#[test]
+fn fixed_generation_may_export_nearly_all_that_its_cable_carries() {
+    let mut files = stating(
+        "{ load = 0.02, solar = 0.4 }",
+        &["roofs,4,load,-3.5,0,,,,,sun,", CHARGER],
+    );
+    let network = String::from_utf8(files.network).unwrap();
+    files.network = (network
+        .replace("1.05 0.95", "1.15 0.9")
+        .replace("2 3 0.05", "2 3 0.2"))
+    .into();
+    let mut day = feeder::day_of(&files);
+    let noon = day.period(8);
+    assert!(noon.shortfall[3] > 0.1);
+    let mut injections = day.injections(&noon, &noon.plan);
+    injections[3] += noon.uncertainty[3];
+    let worst = newton(&day.network, &injections, day.band[0]).unwrap();
+    day.network.branches[2].limits = worst.currents[2].map(|it| it / 0.97);
+    let (summary, evidence) = full(&day).unwrap().into_parts();
+    check_by(Method::VerifierOnly, &day, summary, evidence, &|_| ()).unwrap();
 }

@@ -100,8 +100,14 @@ impl<'a> Blends<'a> {
             }
         }
         let mut ratings = watched.ratings.iter().enumerate();
-        let broken = ratings
-            .find(|&(place, it)| !self.keeps_current(it, &effects.map(|it| it.ratings[place])));
+        let broken = ratings.find(|&(place, rating)| {
+            let y = effects.map(|it| it.ratings[place]);
+            let keeps = |y: &ByTerm<_>| self.keeps_current(rating, y);
+            !(keeps(&y)
+                || self
+                    .outcomes(rating, &y)
+                    .is_some_and(|it| it.iter().all(keeps)))
+        });
         broken.map(|(_, rating)| Limit::Current(rating.branch))
     }
 

@@ -5,6 +5,7 @@ mod estimate;
 mod exchange;
 mod gains;
 mod limits;
+mod relief;
 mod state;
 mod sweep;
 mod terms;

@@ -112,8 +112,6 @@ impl Blends<'_> {
     ///
     /// What a plant may lack is convex in what it is asked, so a blend lacks at most the blend of these.
     pub fn error_terms(&self, k: usize) -> [Term; 2] {
-        let [low, high] = &self.witnesses[k].outputs;
-        let shortfall = (self.day).shortfall_within(self.index, |it| max(low[it].re, high[it].re));
         let term = |sizes: &[f64], shape: fn(f64) -> Region| {
             let mut term = Term::none(self.network.len());
             for (bus, &size) in sizes.iter().enumerate() {
@@ -126,8 +124,14 @@ impl Blends<'_> {
         let segment = |lack| Region::segment(-Disc::ONE, Interval::new(0.0, lack));
         [
             term(&self.period.uncertainty, disc),
-            term(&shortfall, segment),
+            term(&self.shortfall(k), segment),
         ]
+    }
+
+    /// By bus, the most that a witness's plants may lack.
+    pub fn shortfall(&self, k: usize) -> Vec<f64> {
+        let [low, high] = &self.witnesses[k].outputs;
+        (self.day).shortfall_within(self.index, |it| max(low[it].re, high[it].re))
     }
 
     pub fn misfit_term(&self) -> Term {

@@ -6,7 +6,7 @@ use super::sum::{Discs, Interval, Span, Sum, interval};
 use crate::physics::lanes::{fused, prefetch_one, size};
 use crate::physics::model::Model;
 use crate::physics::terms::{Sums, Terms, unpack};
-use crate::physics::tube::{Doubts, Gain, Tube};
+use crate::physics::tube::{Doubts, Gain, Inside, Tube};
 
 /// The lanes that follow rounding, and forecast error, if the sweep has them.
 pub const NOISE: usize = 1;
@@ -205,23 +205,21 @@ impl Sources<'_> {
         lost
     }
 
-    /// How far a flow inside a lateral deviates. `most_loss` and `doubts` are its row's own.
+    /// How far a flow inside a lateral deviates.
     #[inline(always)]
-    pub fn in_lateral<S: Simd>(
-        &self,
-        simd: S,
-        lateral: usize,
-        most_loss: f32,
-        doubts: Doubts,
-    ) -> Discs {
-        let (gain, [own, given]) = (&self.tube.laterals[lateral], self.lost(simd, lateral).sizes);
+    pub fn in_lateral<S: Simd>(&self, simd: S, lateral: usize, inside: &Inside) -> Discs {
+        let (gain, own) = (
+            &self.tube.laterals[lateral],
+            self.lost(simd, lateral).sizes[0],
+        );
         let mut found = match self.group {
             Some(_) => Discs::default(),
-            None => steady_flow(simd, gain.noise[0], doubts).disc,
+            None => steady_flow(simd, gain.noise[0], inside.doubts).disc,
         };
+        let given = self.swing(simd, self.model.rows.len() + lateral) * inside.per_square;
         found
             .radius
-            .accumulate((own.min(most_loss) + given) * gain.growth);
+            .accumulate((own.min(inside.most_loss) + given) * gain.growth);
         found
     }
 

@@ -83,10 +83,10 @@ impl Sweeper {
             .iter()
             .take_while(|_| sources.reads_currents);
         for (watched, flow) in watched.zip(&mut found.flows) {
-            let Place::Lateral { most_loss, doubts } = watched.place else {
+            let Place::Lateral(inside) = watched.place else {
                 break;
             };
-            *flow = sources.in_lateral(simd, watched.node - first, most_loss, doubts);
+            *flow = sources.in_lateral(simd, watched.node - first, &inside);
         }
     }
 

@@ -11,7 +11,8 @@
 //! are smaller, and stand in.
 //!
 //! Forecast error moves F by a blend of one point in each witness's own disc. So it counts as a move of
-//! each witness's F, which changes both the first term and the variance.
+//! each witness's F, which changes both the first term and the variance. The shortfall below the rating
+//! moves F and w together, so it is taken out of those discs, and judged at each end of its range.
 
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
@@ -26,8 +27,18 @@ pub struct Meter {
     per_flow: f32,
     per_swing: f32,
     per_fall: f32,
-    /// Discs that hold what forecast error adds to the scaled F, at an exposure of 0 and of 1.
+    /// With none of the shortfall below it, and with all. If that is 0, only the first counts.
+    outcomes: [Outcome; 2],
+    count: usize,
+}
+
+/// What forecast error may do to a rating, at an exposure of 0 and of 1.
+#[derive(Clone, Copy, Debug)]
+pub struct Outcome {
+    /// Discs that hold what it adds to the scaled F.
     doubts: [Disc; 2],
+    /// How much less it lowers the rating's w than its node's.
+    pub spared: [f32; 2],
 }
 
 type Disc = (Complex32, f32);
@@ -64,12 +75,36 @@ impl Meter {
         let plain = [2.0 / least.sqrt(), 1.0 / least];
         let [per_current, per_fall] =
             if own[0] < plain[0] { own } else { plain }.map(|it| it * round_up);
+        let (relief, share) = (watched.relief, 0.999 / round_up);
+        let outcome = |lacked: f32| {
+            let doubt = |kind: usize| {
+                let ((centre, radius), own) = (doubts[kind], share * relief.shortfalls[kind]);
+                (
+                    centre + rating.scale.value * (own * (0.5 - lacked)),
+                    radius * (1.0 + FORMULA_ROUNDING) - rating.scale.size * (0.5 * own),
+                )
+            };
+            let per_shortfall = 2.0 * share * share * relief.resistance * (1.0 - lacked);
+            let spared =
+                |kind: usize| relief.spared[kind] + per_shortfall * relief.shortfalls[kind];
+            Outcome {
+                doubts: [doubt(0), doubt(1)],
+                spared: [spared(0), spared(1)],
+            }
+        };
         Self {
             per_flow: per_current * rating.scale.size,
             per_swing: per_current * idle,
             per_fall,
-            doubts,
+            outcomes: [outcome(0.0), outcome(1.0)],
+            count: 1 + usize::from(relief.shortfalls[1] > 0.0),
         }
+    }
+
+    /// The limit is convex, so it holds under any error if it does in each of these.
+    #[inline(always)]
+    pub fn outcomes(&self) -> &[Outcome] {
+        &self.outcomes[..self.count]
     }
 
     /// Its F deviates by at most `flow`, and its w within a span.
@@ -82,7 +117,9 @@ impl Meter {
             fused(fall.max(rise), self.per_swing, fall * self.per_fall),
         )
     }
+}
 
+impl Outcome {
     /// How far a batch is beyond the rating at each end of the band, under forecast error.
     #[inline(always)]
     pub fn excesses<S: Simd>(
@@ -140,8 +177,8 @@ impl Meter {
         let apart = |end: usize| {
             let (v, w) = (one[4 + end], other[4 + end]);
             let centres = change(end) * scale + (a.0 / v - b.0 / w);
-            // Each disc holds 0, so its radius bounds its centre.
-            let rounded = FORMULA_ROUNDING * (a.1 / v + b.1 / w);
+            let most = |(centre, radius): Disc| centre.l1_norm() + radius;
+            let rounded = FORMULA_ROUNDING * (most(a) / v + most(b) / w);
             (centres.norm_sqr().sqrt() - (a.1 / v - b.1 / w).abs() - rounded).max(0.0)
         };
         0.999 * least * apart(0).min(apart(1)).powi(2)

@@ -121,12 +121,7 @@ impl Judge {
             }
         }
         for ((place, watched), excess) in watchlist.ratings.iter().enumerate().zip(excesses) {
-            let (meter, spans) = (self.meters[place], &found.voltages[watched.node]);
-            let own = meter.excesses(
-                watched,
-                &watchlist.states[place * self.batches + batch],
-                exposures,
-            );
+            let (meter, spans) = (&self.meters[place], &found.voltages[watched.node]);
             let added = meter.added(
                 found.flows[place].most(simd),
                 [spans[0].load(simd), spans[1].load(simd)],
@@ -136,10 +131,22 @@ impl Judge {
                 true => scene.witnesses.misfits,
                 false => scene.witnesses.lateral_misfits,
             };
-            let fall = exposed(exposures, steady(watched.node, 0)) + misfits[0];
+            let [firm, whole] = steady(watched.node, 0);
             let rise = exposed(exposures, steady(watched.node, 1)) + misfits[1];
             let flow = F32::splat(simd, noise.flows[place].0.l1_norm() + noise.flows[place].1);
-            excess.store(peak(own, added) + meter.added(flow, [fall, rise]));
+            let (state, mut most) = (
+                &watchlist.states[place * self.batches + batch],
+                F32::splat(simd, f32::MIN),
+            );
+            for outcome in meter.outcomes() {
+                let falls = [firm - outcome.spared[0], whole - outcome.spared[1]];
+                let fall = exposed(exposures, falls) + misfits[0];
+                let own = outcome.excesses(watched, state, exposures);
+                let own = peak(own, added) + meter.added(flow, [fall, rise]);
+                // A maximum would drop what isn't a number.
+                most = own.simd_lt(most).select(most, own);
+            }
+            excess.store(most);
         }
     }
 
@@ -236,7 +243,9 @@ impl Judge {
                 Judged::Current(place) => {
                     let states = &watchlist.states[place * self.batches..];
                     let (watched, ends) = (&watchlist.ratings[place], skeleton.edges[edge].ends);
-                    self.meters[place].variance(watched, (states, witnesses), ends)
+                    let outcomes = self.meters[place].outcomes().iter();
+                    let each = outcomes.map(|it| it.variance(watched, (states, witnesses), ends));
+                    each.fold(f32::MAX, f32::min)
                 }
                 Judged::Voltage { .. } => 0.0,
             };

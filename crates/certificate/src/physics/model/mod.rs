@@ -227,8 +227,13 @@ fn rows_of_buses(
     estimates: &[Estimate],
 ) -> Result<Vec<Row>, Unproven> {
     let mut below = vec![Complex::ZERO; estimates.len()];
+    let mut resistances = vec![0.0; estimates.len()];
     for &bus in &layout.order[1..] {
         below[layout.parents[bus]] += estimates[bus].loss;
+        if layout.mesh_of[bus].is_none() {
+            let z = layout.impedances[bus];
+            resistances[bus] = resistances[layout.parents[bus]] + (z.centre.re - z.radius);
+        }
     }
     let row = |bus: usize| {
         let (z, parent) = (layout.impedances[bus], layout.feeder(bus));
@@ -244,6 +249,7 @@ fn rows_of_buses(
             bus: bus as u32,
             z: Factor::new(z)?,
             bow,
+            resistance: resistances[bus].max(0.0) as f32,
             slack: sums as f32 * UNIT as f32,
             limits: circuit.voltage_limits(day, bus).map(|it| (it * it) as f32),
             axis: axis.unwrap_or(Complex32::ONE),

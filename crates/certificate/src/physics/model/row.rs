@@ -31,6 +31,8 @@ pub struct Row {
     pub outlet: Outlet,
     pub z: Factor,
     pub bow: f32,
+    /// The sum of r over it and the branches above it, as far as the first mesh.
+    pub resistance: f32,
     /// How much it and its parent's sum may round what it passes on, as a share of that.
     pub slack: f32,
     /// The least and the most w.

@@ -66,9 +66,37 @@ impl Tube<'_> {
                     .collect(),
             });
         }
-        let of_rating = |place: usize| self.current_quadratic(place, vertices, edges, doubt);
-        quadratics.extend((0..self.blends.network.ratings.len()).map(of_rating));
+        for place in 0..self.blends.network.ratings.len() {
+            let outcomes = [0.0, 1.0].map(|share| self.outcome(place, doubt, share));
+            quadratics
+                .extend(outcomes.map(|it| self.current_quadratic(place, vertices, edges, &it)));
+        }
         quadratics
+    }
+
+    /// What forecast error does to a rating, if the buses below it lack this share of their shortfall.
+    fn outcome(&self, place: usize, doubt: &Deviation, share: f64) -> Deviation {
+        let (network, mut own) = (self.blends.network, doubt.clone());
+        let (layout, rating) = (&network.layout, &network.ratings[place]);
+        let RatedFlow::Branch(alpha) = rating.flow else {
+            return own;
+        };
+        let path = |bus: usize| {
+            let buses = std::iter::successors(Some(bus), |&it| Some(layout.parents[it]));
+            buses.take_while(|&it| it != 0 && layout.mesh_of[it].is_none())
+        };
+        let below = (0..layout.parents.len()).filter(|&bus| path(bus).any(|it| it == rating.frame));
+        let half: Complex = below.map(|bus| self.blends.doubts(bus)[1].centre).sum();
+        let (whole, part) = (doubt.rated[place], alpha * half);
+        own.rated[place] = Set::disc(
+            whole.centre + part * (2.0 * share - 1.0),
+            whole.radius - part.norm(),
+        );
+        let resistance: f64 = path(rating.frame)
+            .map(|it| layout.impedances[it].centre.re)
+            .sum();
+        own.voltages[rating.frame][0] += 4.0 * resistance.max(0.0) * half.norm() * (1.0 - share);
+        own
     }
 
     fn current_quadratic(

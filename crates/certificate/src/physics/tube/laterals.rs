@@ -4,9 +4,9 @@ use grid::lanes::dispatch;
 
 use super::gain::{Bounds, TREE_RISE};
 use super::steady::{Doubt, Doubts, Scene, WHOLE};
-use super::watch::{Place, Watched, Watchlist};
+use super::watch::{Inside, Place, Relief, Watched, Watchlist};
 use crate::physics::lanes::{UNIT, refill};
-use crate::physics::model::{Lateral, places};
+use crate::physics::model::{Lateral, Line, places};
 use crate::physics::terms::per_loss;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,8 +33,12 @@ pub struct Below {
     stray: f32,
     /// The greatest sum of |z γ| on the way up.
     feedback: f32,
+    /// The sums of |z| times the greatest l of a witness, and times η.
+    losses: [f32; 2],
     doubts: Doubts,
     doubt_steps: [[f32; 2]; 2],
+    /// The part of the first of those steps that is its own branch's. In the end it has all above it too.
+    falls: [f32; 2],
 }
 
 /// Finds the gains of the lateral that the witnesses have just solved, and watches its ratings.
@@ -50,6 +54,7 @@ pub fn fit(
     // |u|² is l/w.
     let per_current = range.squares[0].sqrt().recip();
     refill(below, 1 + lateral.rows.len());
+    let first = watchlist.len();
     let rows = model.lateral_rows[lateral.rows.clone()].iter();
     for (place, (row, line)) in rows
         .zip(&model.lines[lateral.rows.clone()])
@@ -71,13 +76,22 @@ pub fn fit(
             for &rating in &model.ratings[places(&row.ratings)] {
                 let watched = Watched {
                     rating,
-                    place: Place::Lateral {
-                        most_loss: own.stray * dispatch!(simd => per_loss(simd, range)),
+                    place: Place::Lateral(Inside {
+                        row: 1 + place,
+                        most_loss: own.losses[0]
+                            * round_up
+                            * dispatch!(simd => per_loss(simd, range)),
+                        per_square: own.losses[1] * round_up,
                         doubts: own.doubts,
-                    },
+                    }),
                     node: model.rows.len() + index,
                     bounds,
                     stray: stray * round_up,
+                    relief: Relief {
+                        shortfalls: own.doubts.map(|it| it.shortfall),
+                        resistance: row.resistance,
+                        spared: [0.0; 2],
+                    },
                 };
                 let batches = 0..scene.witnesses.batches();
                 watchlist.push(
@@ -97,6 +111,8 @@ pub fn fit(
         gain.noise[0] += noise + row.z.size * bounds.loss_noise();
         let above = &mut below[usize::from(line.parent)];
         above.stray += stray + row.z.size * loss;
+        above.losses[0] += own.losses[0] + row.z.size * bounds.loss();
+        above.losses[1] += own.losses[1] + row.z.size * ratio * ratio;
         above.feedback = above.feedback.max(own.feedback + 2.0 * ratio * row.z.size);
         if scene.has_doubt() {
             for (kind, doubt) in own.doubts.into_iter().enumerate() {
@@ -107,11 +123,35 @@ pub fn fit(
                 *most = [0, 1].map(|way| most[way].max(below[way] + steps[way]));
                 above.doubts[kind].shortfall += doubt.shortfall;
                 above.doubts[kind].radius += doubt.radius + lost;
+                own.falls[kind] = steps[0];
             }
+            below[1 + place].falls = own.falls;
         }
+    }
+    if scene.has_doubt() && first < watchlist.len() {
+        let lines = &model.lines[lateral.rows.clone()];
+        spare(lines, below, &mut watchlist.ratings[first..]);
     }
     gain.finish(lateral, below[0], range.squares[1], round_up);
     gain
+}
+
+/// A lateral's node has the fall of its worst bus, which may be far beyond a rating's own.
+fn spare(lines: &[Line], below: &mut [Below], ratings: &mut [Watched]) {
+    for (place, line) in lines.iter().enumerate() {
+        let (above, own) = (
+            below[usize::from(line.parent)].falls,
+            &mut below[1 + place].falls,
+        );
+        *own = [own[0] + above[0], own[1] + above[1]];
+    }
+    for watched in ratings {
+        if let Place::Lateral(Inside { row, .. }) = watched.place {
+            let spared =
+                |kind: usize| below[0].doubt_steps[kind][0] - 1.001 * below[row].falls[kind];
+            watched.relief.spared = [spared(0).max(0.0), spared(1).max(0.0)];
+        }
+    }
 }
 
 impl LateralGain {

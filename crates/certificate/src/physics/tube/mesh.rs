@@ -231,6 +231,7 @@ pub fn terminals(
                     node,
                     bounds,
                     stray,
+                    relief: Default::default(),
                 },
                 batches.iter().map(of),
             );

@@ -29,7 +29,7 @@ pub use ring::RingGain;
 use steady::WHOLE;
 pub use steady::{Doubts, Scene};
 pub use strands::StrandGain;
-pub use watch::{Place, Watched, Watchlist};
+pub use watch::{Inside, Place, Relief, Watched, Watchlist};
 pub use widths::Widths;
 
 /// Keeps every sum far from overflow.
@@ -62,6 +62,8 @@ pub struct Tube {
     pub rounded: f32,
     /// For each row, the most that what its children pass on strays from a blend's.
     strays: Vec<f32>,
+    /// For each row, the shortfalls that reach it through branches alone.
+    shortfalls: Vec<[f32; 2]>,
     below: Vec<Below>,
     slots: Vec<F32s>,
 }
@@ -89,11 +91,16 @@ impl Tube {
         self.gains.iter_mut().for_each(|gains| refill(gains, rows));
         refill(&mut self.steady, rows);
         refill(&mut self.strays, rows);
+        refill(&mut self.shortfalls, rows);
         refill(&mut self.meshes, model.meshes.len());
         refill(&mut self.buses, model.meshed());
         for (lateral, gain) in model.laterals.iter().zip(&self.laterals) {
             (gain.growth + gain.stray < MOST_LOSS).then_some(())?;
             self.strays[lateral.parent] += gain.stray;
+            add(
+                &mut self.shortfalls[lateral.parent],
+                gain.doubts.map(|it| it.shortfall),
+            );
         }
         let bounds = |row: usize| bounds_of(scene, terms, row, widths.fall);
         for part in &model.parts {
@@ -133,6 +140,9 @@ impl Tube {
         // Its l is never negative, so it strays by no more than its greatest value.
         let loss = bounds.most_current(stray).powi(2);
         self.strays[row.parent as usize] += stray + row.z.size * loss;
+        add(&mut self.shortfalls[index], doubts.map(|it| it.shortfall));
+        let shortfalls = self.shortfalls[index];
+        add(&mut self.shortfalls[row.parent as usize], shortfalls);
 
         let first = self.watchlist.len();
         if bounds.could_bind(row.screen, stray) {
@@ -144,6 +154,11 @@ impl Tube {
                     node: index,
                     bounds,
                     stray,
+                    relief: Relief {
+                        shortfalls,
+                        resistance: row.resistance,
+                        spared: [0.0; 2],
+                    },
                 };
                 self.watchlist
                     .push(watched, batches.map(|it| it.trunk.states[index]));
@@ -242,6 +257,10 @@ impl Tube {
         self.meshes[index] = gain;
         (contraction < 0.95).then_some(())
     }
+}
+
+fn add(sums: &mut [f32; 2], [firm, whole]: [f32; 2]) {
+    *sums = [sums[0] + firm, sums[1] + whole];
 }
 
 fn bounds_of(scene: Scene, terms: &Terms, row: usize, fall: f32) -> Bounds {

@@ -11,11 +11,18 @@ pub enum Place {
     Row,
     /// Its place among its mesh's terminals.
     Terminal(usize),
-    /// No term loses more than `most_loss` below it, before the gains.
-    Lateral {
-        most_loss: f32,
-        doubts: Doubts,
-    },
+    Lateral(Inside),
+}
+
+/// A row of a lateral, and what comes from below it before the gains.
+#[derive(Clone, Copy, Debug)]
+pub struct Inside {
+    /// Among its lateral's, from 1.
+    pub row: usize,
+    /// The most that any term loses, and the sum of |z| times η.
+    pub most_loss: f32,
+    pub per_square: f32,
+    pub doubts: Doubts,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +34,18 @@ pub struct Watched {
     pub bounds: Bounds,
     /// The most that its F strays.
     pub stray: f32,
+    pub relief: Relief,
+}
+
+/// A shortfall below a rating lowers its w only as far as it moves its F. Each pair is by kind of [`Doubts`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Relief {
+    /// What reaches its row through branches alone.
+    pub shortfalls: [f32; 2],
+    /// Its row's.
+    pub resistance: f32,
+    /// How much less forecast error lowers its own w than its node's.
+    pub spared: [f32; 2],
 }
 
 #[derive(Clone, Debug, Default)]
