@@ -228,3 +228,18 @@ aren't numbers. In 20,000 such networks of up to 14 buses, and over 800 with eac
 
 The slack for evidence 4 is a share of the largest exchange, not of the polygon's width, and the user's manual didn't state it. It does now. The checker finds that polygon itself, and the claim must
 hold it, so evidence can't buy more slack. The slack is by facet, so on a polygon thinner than twice the slack, nearly parallel facets could cut off more along its length. The fixed slack always allowed that.
+
+## Stopping the careful pass sooner
+
+With forecast errors the pass was 11% of a fleet's time. The hints then leave room that `outer` doesn't, so the gap never fell to 4% and all ten stages ran.
+We recorded every stage of 14 areas. These are mean gaps, in percent of the diameter:
+
+| stages | 0 | 1 | 2 | 3 | 5 | 10 |
+| --- | --- | --- | --- | --- | --- | --- |
+| a generated street mesh | 14.6 | 7.5 | 7.2 | 7.1 | 7.0 | 6.9 |
+| `weak-feeders` | 9.7 | 6.3 | 5.7 | 5.5 | 5.3 | 5.1 |
+| `wide-band` | 3.85 | 3.8 | 3.5 | 3.46 | 3.45 | 3.39 |
+| its second pass | 3.39 | 3.39 | 3.36 | 3.36 | 3.34 | 3.34 |
+
+So a stage must now close the gap to earn another, and the second pass is only for far aims. Whole summaries of ten strained areas took 3 to 53% less time, and their mean `error_mva` grew by
+0.5 to 6% of itself, and once by 14%. The pass also starts at a slack of 1.5%, not 0.6%. On a rural area between the two, that saved 28% of the time, and took the median error from 2.0 to 2.9% of the diameter.

@@ -44,13 +44,14 @@ const LANES: usize = F32s::LANES;
 /// would save a fifth of the first pass's time, but add up to 0.3% after the careful pass.
 const LATERAL_SHARE: f64 = 0.05;
 /// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
-/// takes several times as long. They cost 0.1 to 0.4% on ordinary networks, and 1 to 11% on strained ones.
-const MOST_SLACK: f64 = 0.006;
+/// takes several times as long. They cost 0.1 to 1.5% on ordinary networks, and up to 13% on strained ones.
+const MOST_SLACK: f64 = 0.015;
 /// The careful pass needs this many only where the hints leave out a whole side of the region.
 const MOST_STAGES: usize = 10;
 /// Across a wider band a hint's own end may reach well beyond what the other does, which hides a gap.
-/// So each end gets a careful pass, and half of its stages run whatever they gain.
+/// So it always gets the careful pass, and that runs this many stages whatever they gain.
 const WIDE_BAND: f64 = 0.045;
+const WIDE_STAGES: usize = 3;
 
 /// Spare lanes repeat the last hint.
 #[inline(always)]
@@ -168,6 +169,10 @@ impl<'a> Bounder<'a> {
         } {
             let mut aims = aims::widest(hints, &outline.0, &hull);
             // Far from any hint, the other end of the band may be the one that binds.
+            let is_far = aims::any_is_far(&aims, hints);
+            if pass == 1 && !is_far {
+                break;
+            }
             aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
             let mut stages = 0;
@@ -175,8 +180,8 @@ impl<'a> Bounder<'a> {
                 let cut = polygon::cut(hull.clone(), curves);
                 let before = std::mem::replace(&mut hull, cut);
                 stages += 1;
-                (is_wide && stages < MOST_STAGES / 2)
-                    || aims::is_worth_more([&before, &hull], &outline)
+                (is_wide && stages < WIDE_STAGES)
+                    || aims::is_worth_more([&before, &hull], &outline, is_far)
             });
         }
         for pass in (0..=usize::from(is_wide)).filter(|_| !disputed.is_empty()) {

@@ -12,9 +12,11 @@ const ALIKE: f64 = 0.9999;
 
 /// A stage pays if it takes this share off the hull's area.
 const LEAST_AREA: f64 = 0.01;
-/// While the hull is this share of its diameter beyond the hints' outline, it goes on whatever it gains.
-/// Prices that start far off take several stages to gain anything.
+/// While the hull is this share of its diameter beyond the hints' outline, so does one that takes the second share off that gap.
 const WIDE_GAP: f64 = 0.04;
+const LEAST_OF_GAP: f64 = 0.025;
+/// An aim starts far off if its cosine with every hint is below this. Its prices take several stages to gain anything.
+const NEAR: f64 = 0.7;
 
 /// The directions in which the hull reaches furthest beyond the hints' exchanges, each with the hint
 /// to start from. They are the hints' own, and those from the exchanges' outline to the hull's corners.
@@ -75,10 +77,21 @@ pub fn towards<'a>(
 
 /// Whether a further stage is worth its time, when the last has cut one hull down to another.
 /// The `outline` has the hints' exchanges.
-pub fn is_worth_more([before, after]: [&Polygon; 2], outline: &Polygon) -> bool {
-    let ways = after.0.iter().filter_map(|&it| outwards(&outline.0, it));
+pub fn is_worth_more([before, after]: [&Polygon; 2], outline: &Polygon, is_far: bool) -> bool {
+    let gap = |Polygon(corners): &Polygon| {
+        let ways = corners.iter().filter_map(|&it| outwards(&outline.0, it));
+        ways.map(abs).fold(0.0, f64::max)
+    };
+    let left = gap(after);
     after.area() < (1.0 - LEAST_AREA) * before.area()
-        || ways.map(abs).fold(0.0, f64::max) > WIDE_GAP * after.diameter()
+        || left > WIDE_GAP * after.diameter()
+            && (is_far || left < (1.0 - LEAST_OF_GAP) * gap(before))
+}
+
+/// Whether some aim has no hint that faces about its way.
+pub fn any_is_far(aims: &[(Hint, &[Complex32])], hints: &[Hinted]) -> bool {
+    let is_far = |aim: Complex| hints.iter().all(|it| dot(it.0.unit(), aim) < NEAR);
+    aims.iter().any(|it| is_far(it.0.unit()))
 }
 
 /// The shortest way from a closed path to a point.

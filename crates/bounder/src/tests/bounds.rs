@@ -152,7 +152,7 @@ pub fn random_prices(random: &mut impl Rng) -> Vec<(Limit, f32)> {
 }
 
 #[test]
-fn the_careful_pass_goes_on_while_a_gap_is_wide_though_it_gains_nothing() {
+fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_aims_started_far_off() {
     let spiked = |tip: f64| {
         let corners = [
             (0.0, 0.0),
@@ -165,8 +165,12 @@ fn the_careful_pass_goes_on_while_a_gap_is_wide_though_it_gains_nothing() {
         ];
         Polygon(corners.map(|(p, q)| Complex::new(p, q)).into())
     };
-    let goes_on = |tips: [f64; 2]| is_worth_more(tips.map(spiked).each_ref(), &spiked(0.0));
-    assert!(goes_on([0.2, 0.2]) && goes_on([0.07, 0.07]) && !goes_on([0.05, 0.04]));
+    let goes_on =
+        |tips: [f64; 2], is_far| is_worth_more(tips.map(spiked).each_ref(), &spiked(0.0), is_far);
+    assert!(
+        goes_on([0.2, 0.2], true) && goes_on([0.07, 0.07], true) && !goes_on([0.05, 0.04], true)
+    );
+    assert!(goes_on([0.2, 0.19], false) && !goes_on([0.2, 0.199], false));
 }
 
 /// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.
