@@ -74,7 +74,7 @@ macro_rules! calls {
 calls! {
     Start(Start) -> Done;
     Claim(Claim) -> Done;
-    Heartbeat(Heartbeat) -> Done;
+    Heartbeat(Heartbeat) -> Health;
     Declare(Declare) -> Done;
     Withdraw(Withdraw) -> Done;
     Submit(Upload) -> Done;
@@ -145,7 +145,7 @@ plain! {
     ReadInputs { version: Option<u64>, after: u64, wait_ms: u32 }
     Ping {}
     ListRevocations {}
-    Revocations { notices: Vec<String> }
+    Revocations { notices: Vec<String>, health: Option<Health> }
     Watch { area: String, after: u64, wait_ms: u32 }
     WatchFleet { after: u64, wait_ms: u32, gate_only: bool, changed_only: bool }
     ReadFrozen { cycle: u64 }

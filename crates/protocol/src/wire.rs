@@ -224,7 +224,7 @@ structs! {
         time_is_doubtful, era, members_since, scheduler_alarms
     }
     ListRevocations = ListRevocationsRequest {}
-    Revocations = Revocations { notices }
+    Revocations = Revocations { notices, health }
     Watch = WatchRequest { area, after, wait_ms }
     WatchFleet = WatchFleetRequest { after, wait_ms, gate_only, changed_only }
     ReadFrozen = ReadFrozenRequest { cycle }

@@ -35,7 +35,8 @@ impl Handler for Replica {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         let reply = if method == ListRevocations::METHOD {
             let notices = self.notices.lock().unwrap().clone();
-            Revocations { notices }.encode()
+            let health = None;
+            Revocations { notices, health }.encode()
         } else {
             self.pings.fetch_add(1, Relaxed);
             Health::default().encode()

@@ -21,16 +21,18 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::{Call, Message, Ping, Receive, Watch};
+use crate::calls::{Call, HEARTBEAT, Heartbeat, Message, Ping, Receive, Watch};
 use crate::{Error, Flow, Health, Transport};
 
-/// How long a call waits before its replica is pinged, and the time between pings.
+/// How long a call waits before its replica is pinged.
 const PING_AFTER: Duration = Duration::from_millis(150);
-/// The same for an area's poll. The whole fleet is always in one, so these pings add up. But
-/// until one goes unanswered, an area at a silent replica can't hear of its schedule.
+/// The same for an area's poll, and the time between its pings.
 const PING_POLL_AFTER: Duration = Duration::from_secs(1);
-/// The same for an area that waits for a schedule, as the whole fleet does during a solve.
-const PING_RECEIVE_AFTER: Duration = Duration::from_millis(600);
+/// The whole fleet is always in a poll, so it sends no ping while heartbeats do that job.
+const BEAT_VOUCHES_FOR: Duration = HEARTBEAT.saturating_add(Duration::from_millis(500));
+/// The time between pings doubles up to this, or a slow cluster would be sent mostly pings. An area
+/// that waits for a schedule starts there, since the whole fleet does so during a solve.
+const PING_SLOWLY: Duration = Duration::from_millis(600);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
 const PATIENCE: Duration = Duration::from_millis(170);
 /// Sooner than the others are, so that after an election a client usually stays where it is.
@@ -61,6 +63,8 @@ pub struct Replicas {
     left: watch::Sender<String>,
     /// For each address, when a transfer was last seen to hold up a ping.
     crossing_at: Mutex<HashMap<String, Instant>>,
+    /// Where a heartbeat was last served, and when.
+    last_beat: Mutex<Option<(String, Instant)>>,
     random: Mutex<StdRng>,
 }
 
@@ -83,6 +87,7 @@ impl Replicas {
         Self {
             transport,
             crossing_at: Mutex::default(),
+            last_beat: Mutex::default(),
             configured: addresses,
             home: Mutex::new(order[0].clone()),
             order: Mutex::new(order),
@@ -113,6 +118,13 @@ impl Replicas {
         C::Reply::decode(reply.await?)
     }
 
+    /// One attempt, at whichever replica other than the usual one has this `turn`.
+    pub async fn call_elsewhere<C: Call>(&self, turn: u64, call: C) -> Option<C::Reply> {
+        let others = self.others(&self.home());
+        let address = &others[(turn as usize).checked_rem(others.len())?];
+        self.call_at(address, call).await.ok()
+    }
+
     /// Repeats a call until a replica gives a final answer, or `limit` has passed.
     pub async fn call(&self, method: &'static str, body: Bytes, limit: Duration) -> Answer {
         let mut last = Error::Unknown("no replica answered in time".into());
@@ -127,6 +139,9 @@ impl Replicas {
                     Ok(Err(error)) if error.is_transient() => error,
                     Ok(reply) => {
                         in_doubt = before;
+                        if method == Heartbeat::METHOD {
+                            self.note_beat(home, reply.clone().and_then(Health::decode));
+                        }
                         return reply;
                     }
                     Err(next) => {
@@ -154,6 +169,16 @@ impl Replicas {
         Answer { reply, in_doubt }
     }
 
+    fn note_beat(&self, address: &str, reply: Result<Health, Error>) {
+        let beat = (reply.is_ok_and(|it| it.serving)).then(|| (address.into(), Instant::now()));
+        *self.last_beat.lock().expect("no holder panics") = beat;
+    }
+
+    fn takes_beats(&self, address: &str) -> bool {
+        let last = self.last_beat.lock().expect("no holder panics");
+        (last.as_ref()).is_some_and(|(at, when)| at == address && when.elapsed() < BEAT_VOUCHES_FOR)
+    }
+
     /// The replica's answer, or else the address to move to.
     async fn attempt(
         &self,
@@ -163,11 +188,6 @@ impl Replicas {
         moves: u32,
     ) -> Result<Result<Bytes, Error>, String> {
         let stretch = 1 << moves.min(4);
-        let ping_after = match method {
-            Watch::METHOD => PING_POLL_AFTER,
-            Receive::METHOD => PING_RECEIVE_AFTER,
-            _ => PING_AFTER,
-        };
         let mut left = self.left.subscribe();
         let has_been_left =
             async { while left.changed().await.is_ok() && *left.borrow() != home {} };
@@ -180,7 +200,7 @@ impl Replicas {
         tokio::select! {
             biased;
             reply = self.transport.call(home, method, body) => Ok(reply),
-            next = self.find_better(home, ping_after, PATIENCE * stretch) => {
+            next = self.find_better(home, method, PATIENCE * stretch) => {
                 self.move_home(home, &next);
                 self.left.send_replace(home.to_owned());
                 Err(next)
@@ -192,9 +212,18 @@ impl Replicas {
 
     /// Waits until another replica says that it serves before the home replica does, though that
     /// one has a head start. A cluster that is slow all over therefore moves no one.
-    async fn find_better(&self, home: &str, every: Duration, head_start: Duration) -> String {
+    async fn find_better(&self, home: &str, method: &str, head_start: Duration) -> String {
+        let mut pause = match method {
+            Watch::METHOD => PING_POLL_AFTER,
+            Receive::METHOD => PING_SLOWLY,
+            _ => PING_AFTER,
+        };
         loop {
-            sleep(every).await;
+            sleep(pause).await;
+            pause = (2 * pause).min(PING_SLOWLY).max(pause);
+            if method == Watch::METHOD && self.takes_beats(home) {
+                continue;
+            }
             let has_stopped = AtomicBool::new(false);
             let note_stop = || has_stopped.store(true, Relaxed);
             let is_held_up = |before| !has_stopped.load(Relaxed) && self.is_crossing(home, before);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use ledger::{
     AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp,
     Start, Verification, Withdraw,
@@ -16,8 +16,8 @@ use serde_json::json;
 use summary::{Digest, ScheduleId};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::calls::{Call, Done, HEARTBEAT, Heartbeat, Upload, With};
-use crate::{Client, Error, Submission};
+use crate::calls::{Call, HEARTBEAT, Heartbeat, Upload, With};
+use crate::{Client, Error, Health, Submission};
 
 const BEAT_LIMIT: Duration = HEARTBEAT.saturating_mul(3);
 /// A history gets one heartbeat in this many, which is enough to show that an area was not silent.
@@ -85,27 +85,35 @@ impl Session {
         let mut under_way = FuturesUnordered::new();
         let mut due = interval(HEARTBEAT);
         due.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut count = 0_u64;
+        let (mut sent, mut answered) = (0_u64, 0);
         loop {
             tokio::select! {
                 biased;
                 _ = due.tick() => {
-                    count += 1;
-                    let beat = self.beat(count.is_multiple_of(RECORD_EVERY));
-                    under_way.push(timeout(BEAT_LIMIT, beat));
+                    // On a narrow link, the last may be queued behind a summary.
+                    if answered < sent {
+                        let beat = self.client.replicas.call_elsewhere(sent, self.heartbeat());
+                        under_way.push(timeout(BEAT_LIMIT, beat.map(|_| 0).boxed()));
+                    }
+                    sent += 1;
+                    let beat = self.beat(sent.is_multiple_of(RECORD_EVERY));
+                    under_way.push(timeout(BEAT_LIMIT, beat.map(move |_| sent).boxed()));
                 }
-                Some(_) = under_way.next() => {}
+                Some(done) = under_way.next() => answered = answered.max(done.unwrap_or(0)),
             }
         }
     }
 
-    async fn beat(&self, is_recorded: bool) -> Result<Done, Error> {
+    fn heartbeat(&self) -> Heartbeat {
         let (area, incarnation) = (self.area.clone(), self.incarnation);
-        let beat = Heartbeat { area, incarnation };
+        Heartbeat { area, incarnation }
+    }
+
+    async fn beat(&self, is_recorded: bool) -> Result<Health, Error> {
         let line = || json!({"op": "heartbeat", "area": self.area});
         match is_recorded {
-            true => self.client.write(line(), beat).await,
-            false => self.client.call(beat).await,
+            true => self.client.write(line(), self.heartbeat()).await,
+            false => self.client.call(self.heartbeat()).await,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A thief would hide its own revocation, so the client asks the other replicas too: a majority
 //! before its first call, and then all of them again and again. It believes only what the authority
-//! has signed. It then asks those that it trusts who the members are.
+//! has signed. It then believes those that it trusts on who the members are.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -15,9 +15,9 @@ use tokio::time::{Instant, timeout};
 
 use super::roster::Roster;
 use super::{Connection, SILENCE};
-use crate::calls::{Call, ListRevocations, Message, Ping, Revocations};
+use crate::calls::{Call, Heartbeat, ListRevocations, Message, Ping, Revocations};
 use crate::memo::Memo;
-use crate::{Credentials, Error, Flow, Grpc, Health, Membership, Revoked, Transport, pki};
+use crate::{Caller, Credentials, Error, Flow, Grpc, Health, Membership, Revoked, Transport, pki};
 
 /// A client that can reach only one replica must still be able to use it.
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(1);
@@ -30,7 +30,6 @@ type Enquiry = Shared<BoxFuture<'static, ()>>;
 
 /// A transport that learns of revocations and members for as long as it is used.
 pub struct Vetted {
-    grpc: Grpc,
     enquirer: Arc<Enquirer>,
     /// When the replicas were last asked, and the last enquiry that calls must wait for.
     asked: Mutex<Option<(Instant, Enquiry)>>,
@@ -39,16 +38,18 @@ pub struct Vetted {
 }
 
 struct Enquirer {
+    grpc: Grpc,
     credentials: Credentials,
     revoked: Revoked,
     roster: Mutex<Roster>,
     memo: Memo,
 }
 
-/// A replica that has told of its revocations, and the connection to it.
+/// A replica that has told of its revocations.
 struct Contact {
     address: String,
-    grpc: Grpc,
+    holder: Arc<Caller>,
+    health: Option<Health>,
 }
 
 type Contacting = Shared<BoxFuture<'static, Option<Arc<Contact>>>>;
@@ -56,14 +57,15 @@ type Contacting = Shared<BoxFuture<'static, Option<Arc<Contact>>>>;
 impl Vetted {
     pub fn new(connection: &Connection) -> anyhow::Result<Self> {
         let memo = Memo::new(&connection.identity, "members-1");
+        let revoked = Revoked::default();
         let enquirer = Enquirer {
+            grpc: Grpc::new(&connection.identity, SILENCE)?.refusing(revoked.clone()),
             credentials: connection.identity.clone(),
-            revoked: Revoked::default(),
+            revoked,
             roster: Mutex::new(Roster::resume(&connection.replicas, memo.read())),
             memo,
         };
         Ok(Self {
-            grpc: Grpc::new(&connection.identity, SILENCE)?.refusing(enquirer.revoked.clone()),
             enquirer: Arc::new(enquirer),
             asked: Mutex::default(),
             rumour: Mutex::default(),
@@ -81,7 +83,7 @@ impl Vetted {
         awaited.clone()
     }
 
-    /// Members can be replaced faster than enquiries fall due, and any ping shows that.
+    /// Members can be replaced faster than enquiries fall due, and any ping or heartbeat shows that.
     fn ask_if_changed(&self, health: &Health) {
         let theirs = Membership::of(health);
         if health.serving && theirs != self.enquirer.roster().seen {
@@ -116,9 +118,9 @@ impl Transport for Vetted {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
             self.ask_if_due().await;
-            let seen = self.enquirer.roster().seen;
-            let reply = (self.grpc.call_having_seen(seen, address, method, request)).await?;
-            if method == Ping::METHOD {
+            let (grpc, seen) = (&self.enquirer.grpc, self.enquirer.roster().seen);
+            let (reply, _) = (grpc.call_having_seen(seen, address, method, request)).await?;
+            if matches!(method, Ping::METHOD | Heartbeat::METHOD) {
                 self.ask_if_changed(&Health::decode(reply.clone())?);
             }
             Ok(reply)
@@ -126,7 +128,7 @@ impl Transport for Vetted {
     }
 
     fn flow(&self, address: &str) -> Option<Flow> {
-        self.grpc.flow(address)
+        self.enquirer.grpc.flow(address)
     }
 
     fn members(&self) -> Option<Vec<String>> {
@@ -139,18 +141,21 @@ impl Enquirer {
         self.roster.lock().expect("no holder panics")
     }
 
-    /// Uses a connection of its own, so that no replica has to keep one open for every client.
-    async fn contact(self: Arc<Self>, address: String) -> anyhow::Result<Arc<Contact>> {
-        let grpc = Grpc::new(&self.credentials, SILENCE)?;
-        let request = ListRevocations {}.encode();
-        let reply = grpc.call(&address, ListRevocations::METHOD, request);
-        for notice in Revocations::decode(reply.await?)?.notices {
+    async fn contact(self: Arc<Self>, address: String) -> Result<Arc<Contact>, Error> {
+        let (seen, request) = (Membership::default(), ListRevocations {}.encode());
+        let call = (self.grpc).call_having_seen(seen, &address, ListRevocations::METHOD, request);
+        let (reply, holder) = call.await?;
+        let Revocations { notices, health } = Revocations::decode(reply)?;
+        for notice in notices {
             if let Err(error) = pki::read_notice(&self.credentials, &notice, &self.revoked) {
                 tracing::warn!(address, "a revocation is ignored: {error:#}");
             }
         }
-        let grpc = grpc.refusing(self.revoked.clone());
-        Ok(Arc::new(Contact { address, grpc }))
+        Ok(Arc::new(Contact {
+            address,
+            holder,
+            health,
+        }))
     }
 
     async fn until_majority(self: Arc<Self>, contacts: Vec<Contacting>) {
@@ -164,12 +169,7 @@ impl Enquirer {
 
     /// Concludes from a majority's answers too, since a short command may not outlast the rest.
     async fn ask_for_members(self: Arc<Self>, contacts: Vec<Contacting>) {
-        let ask = |contact: Contacting| async move {
-            let Contact { address, grpc } = &*contact.await?;
-            let reply = grpc.call(address, Ping::METHOD, Ping {}.encode());
-            let reply = timeout(ASK_EVERY, reply).await.ok()?;
-            Some((address.clone(), reply.and_then(Health::decode).ok()?))
-        };
+        let ask = |contact| self.health_of(contact);
         let mut pending = FuturesUnordered::from_iter(contacts.into_iter().map(ask));
         let (mut answers, mut had_majority) = (Vec::new(), false);
         while let Some(answer) = pending.next().await {
@@ -180,6 +180,20 @@ impl Enquirer {
             }
             had_majority = has_majority;
         }
+    }
+
+    async fn health_of(&self, contact: Contacting) -> Option<(String, Health)> {
+        let contact = contact.await.filter(|it| !self.revoked.shuns(&it.holder))?;
+        let health = match contact.health.clone() {
+            Some(health) => health,
+            // A replica that has yet to be upgraded.
+            None => {
+                let reply = (self.grpc).call(&contact.address, Ping::METHOD, Ping {}.encode());
+                let reply = timeout(ASK_EVERY, reply).await.ok()?;
+                reply.and_then(Health::decode).ok()?
+            }
+        };
+        Some((contact.address.clone(), health))
     }
 
     fn conclude(self: &Arc<Self>, answers: &[(String, Health)]) {

@@ -110,14 +110,15 @@ impl<C: Carrier> Dialler<C> {
         Ok(Caller::clone(&line.map_err(Error::Unavailable)?.holder))
     }
 
-    /// One attempt, which a replica turns away if it has earlier members than `seen`.
+    /// One attempt, which a replica turns away if it has earlier members than `seen`. It also
+    /// says who answered.
     pub(crate) async fn call_having_seen(
         &self,
         seen: Membership,
         address: &str,
         method: &'static str,
         request: Bytes,
-    ) -> Result<Bytes, Error> {
+    ) -> Result<(Bytes, Arc<Caller>), Error> {
         let tls = self.tls.current();
         let line = self.line(address, tls.clone());
         let Line {
@@ -131,7 +132,7 @@ impl<C: Carrier> Dialler<C> {
         trusted().map_err(Error::Unavailable)?;
         let reply = carrier.call(seen, method, request).await;
         trusted().map_err(Error::Unknown)?;
-        reply.map_err(|error| match error {
+        reply.map(|it| (it, holder)).map_err(|error| match error {
             // A poll can outlast its certificate, which is revoked after a rotation.
             Error::Denied(cause) if !Arc::ptr_eq(&tls, &self.tls.current()) => {
                 Error::Unavailable(cause)
@@ -177,7 +178,8 @@ impl<C: Carrier> Transport for Dialler<C> {
         method: &'static str,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
-        Box::pin(self.call_having_seen(Membership::default(), address, method, request))
+        let call = self.call_having_seen(Membership::default(), address, method, request);
+        call.map_ok(|it| it.0).boxed()
     }
 
     fn flow(&self, address: &str) -> Option<Flow> {

@@ -1,5 +1,6 @@
 //! A client's calls, as gRPC over HTTP/2.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +19,11 @@ use crate::calls::MAX_MESSAGE_BYTES;
 use crate::{Error, Flow, Membership};
 
 #[derive(Clone)]
-pub struct Http2(SendRequest<Body>);
+pub struct Http2 {
+    sender: SendRequest<Body>,
+    /// Each call under way holds a strong reference.
+    calls: Weak<()>,
+}
 
 impl Carrier for Http2 {
     const PROTOCOL: &[u8] = b"h2";
@@ -30,19 +35,21 @@ impl Carrier for Http2 {
             .keep_alive_interval(silence / 2)
             // Its ping queues behind an upload, so the silence is judged at the socket.
             .keep_alive_timeout(CALL_LIMIT)
-            .keep_alive_while_idle(true)
             .initial_stream_window_size(STREAM_WINDOW)
             .initial_connection_window_size(CONNECTION_WINDOW)
             .max_frame_size(FRAME_BYTES)
             .handshake(TokioIo::new(stream))
             .await?;
         tokio::spawn(connection);
-        tokio::spawn(hang_up_when_silent(gauge, silence));
-        Ok(Self(sender))
+        let counter = Arc::new(());
+        let calls = Arc::downgrade(&counter);
+        let has_calls = move || Arc::strong_count(&counter) > 1;
+        tokio::spawn(hang_up_when_silent(gauge, silence, has_calls));
+        Ok(Self { sender, calls })
     }
 
     fn is_closed(&self) -> bool {
-        self.0.is_closed()
+        self.sender.is_closed()
     }
 
     async fn call(
@@ -51,7 +58,8 @@ impl Carrier for Http2 {
         method: &'static str,
         request: Bytes,
     ) -> Result<Bytes, Error> {
-        let service = tower::service_fn(|request| self.0.send_request(request));
+        let _counted = self.calls.upgrade();
+        let service = tower::service_fn(|request| self.sender.send_request(request));
         let origin = Uri::from_static("https://registry.flexgate");
         let path = PathAndQuery::from_static(method);
         let mut request = tonic::Request::new(request);
@@ -68,8 +76,9 @@ impl Carrier for Http2 {
 }
 
 /// Hangs up `silence` after a ping was due, if nothing has crossed. Looks are counted and not
-/// timed, so that this process's own pause doesn't count as the far end's.
-async fn hang_up_when_silent(gauge: Gauge, silence: Duration) {
+/// timed, so that this process's own pause doesn't count as the far end's. With no call there is no ping,
+/// since a fleet keeps thousands of idle connections.
+async fn hang_up_when_silent(gauge: Gauge, silence: Duration, has_calls: impl Fn() -> bool) {
     let (mut before, mut quiet_for) = (Flow::default(), Duration::ZERO);
     while let Some(now) = gauge.flow() {
         if now.progress_since(std::mem::replace(&mut before, now)) > 0 {
@@ -77,7 +86,9 @@ async fn hang_up_when_silent(gauge: Gauge, silence: Duration) {
         } else if quiet_for >= silence + silence / 2 {
             return gauge.hang_up();
         }
+        if has_calls() || now.is_sending {
+            quiet_for += silence / 4;
+        }
         sleep(silence / 4).await;
-        quiet_for += silence / 4;
     }
 }

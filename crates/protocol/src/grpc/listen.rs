@@ -14,7 +14,7 @@ use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -33,8 +33,8 @@ use crate::room::{Place, Room};
 use crate::{Caller, Credentials, Error, Handler, Identity, Membership, Role};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
-/// Frees the connections of callers that vanished.
-const KEEP_ALIVE: Duration = Duration::from_secs(20);
+/// Frees the connections of callers that vanished. A client's enquiries come sooner, and spare the ping.
+const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const MAX_STREAMS: u32 = 1024;
 const REVOKED_STREAMS: u32 = 16;
 const LEAST_WINDOW: u32 = 65_535;
@@ -61,6 +61,8 @@ struct Port {
     handler: Arc<dyn Handler>,
     clients: Room<Identity>,
     quotas: Mutex<BTreeMap<Identity, Quota>>,
+    /// Each connection's caller. The sender is dropped once that is revoked.
+    unrevoked: Mutex<Vec<(Arc<Caller>, oneshot::Sender<Infallible>)>>,
 }
 
 /// Answers calls until the future is dropped. It fails only if the credentials can't be read.
@@ -79,8 +81,10 @@ pub async fn serve(
         handler,
         clients: Room::with_share(CLIENTS_SHARE, MOST_CLIENTS),
         quotas: Mutex::default(),
+        unrevoked: Mutex::default(),
     });
     let mut connections = tokio::task::JoinSet::new();
+    connections.spawn(port.clone().find_revoked());
     loop {
         while connections.try_join_next().is_some() {}
         let (socket, place) = strangers.accept(&listener).await;
@@ -125,14 +129,23 @@ impl Port {
         tokio::select! {
             ended = talk(stream, caller.clone(), self.handler.clone(), quota) => ended,
             Some(()) = evicted => bail!("its place was needed"),
-            () = self.until_revoked(&caller) => bail!("its certificate was revoked"),
+            () = self.until_revoked(caller.clone()) => bail!("its certificate was revoked"),
         }
     }
 
-    async fn until_revoked(&self, caller: &Caller) {
-        while !self.handler.has_revoked(caller) {
+    /// One task looks at all, since to wake each connection would cost more than its calls do.
+    async fn find_revoked(self: Arc<Self>) {
+        loop {
             sleep(RECHECK).await;
+            (self.unrevoked.lock().expect("no holder panics"))
+                .retain(|(caller, open)| !open.is_closed() && !self.handler.has_revoked(caller));
         }
+    }
+
+    async fn until_revoked(&self, caller: Arc<Caller>) {
+        let (open, revoked) = oneshot::channel();
+        (self.unrevoked.lock().expect("no holder panics")).push((caller, open));
+        _ = revoked.await;
         sleep(LAST_WORDS).await;
     }
 }

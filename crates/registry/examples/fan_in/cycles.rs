@@ -18,6 +18,7 @@ use crate::fleet::{self, Area, Fleet, START};
 
 /// The scheduler's pause between looks at the fleet.
 const PREFETCH_PAUSE: Duration = Duration::from_millis(200);
+const SETTLE: Duration = Duration::from_secs(3);
 const SCHEDULERS: usize = 2;
 
 #[derive(clap::Args)]
@@ -27,6 +28,9 @@ pub struct Cycles {
     /// How long the areas of one cycle take to save their summaries, one after another
     #[arg(long, default_value_t = 5.0)]
     storm_s: f64,
+    /// How long the fleet is left idle before the first cycle
+    #[arg(long, default_value_t = 30.0)]
+    idle_s: f64,
 }
 
 impl Cycles {
@@ -50,6 +54,10 @@ impl Cycles {
         for _ in 0..SCHEDULERS {
             pollers.spawn(prefetch(scheduler.clone()));
         }
+        sleep(SETTLE).await;
+        let before = servers.cpu_ms()?;
+        sleep(Duration::from_secs_f64(self.idle_s)).await;
+        let idle = (servers.cpu_ms()? - before) / self.idle_s;
         let (before, mut gates, mut results) = (servers.cpu_ms()?, Vec::new(), Vec::new());
         let mut halfway = 0.0;
         for cycle in 1..=self.count {
@@ -80,6 +88,7 @@ impl Cycles {
         }
         let cpu_ms = (servers.cpu_ms()? - before) / f64::from(self.count);
         let figures = vec![
+            ("their idle CPU, ms a second", idle),
             ("all replicas' CPU a cycle, ms", cpu_ms),
             ("gate to published, ms", quantile(&mut gates, 0.5)),
             ("gate to the last result, ms", quantile(&mut results, 0.5)),

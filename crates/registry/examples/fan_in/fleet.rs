@@ -2,7 +2,7 @@
 
 use std::f64::consts::TAU;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -153,11 +153,37 @@ async fn enrol(admin: Client, client: Client, name: String) -> Result<Area> {
     };
     admin.call(enrol).await?;
     let session = client.start(&name).await?;
-    Ok(Area {
+    let area = Area {
         name,
         client,
         session,
-    })
+    };
+    tokio::spawn(stay_in_touch(area.clone()));
+    Ok(area)
+}
+
+/// What an area always sends, apart from its poll.
+async fn stay_in_touch(
+    Area {
+        name,
+        client,
+        session,
+    }: Area,
+) {
+    tokio::join!(
+        every(2.0, || session.keep_claim()),
+        every(10.0, || client.view(&name)),
+        every(60.0, || client.survey(Duration::from_secs(2))),
+    );
+}
+
+async fn every<F: Future>(seconds: f64, call: impl Fn() -> F) {
+    let mut pause = seconds * rand::random::<f64>();
+    loop {
+        tokio::time::sleep(Duration::from_secs_f64(pause)).await;
+        call().await;
+        pause = seconds;
+    }
 }
 
 pub async fn time_burst(areas: &[Area], summaries: &[Bytes]) -> Result<Figures> {

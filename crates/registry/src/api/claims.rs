@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::{Claim, Command, Ledger, Rule};
 use protocol::calls::{Done, Heartbeat};
-use protocol::{Error, Role};
+use protocol::{Error, Health, Role};
 use tokio::time::{Instant, sleep};
 
 use super::Visit;
@@ -33,7 +33,7 @@ impl Visit<'_> {
 
     /// It fails where the leader wouldn't come to hear of it, which sends the area elsewhere. But it
     /// sits out an election, or the whole fleet would dial every replica.
-    pub async fn heartbeat(self, beat: Heartbeat) -> Result<Done, Error> {
+    pub async fn heartbeat(self, beat: Heartbeat) -> Result<Health, Error> {
         self.check_is(&beat.area)?;
         self.check_certificate()?;
         let pulse = self.replica.peek(|ledger| ledger.pulse(&beat.area));
@@ -49,7 +49,7 @@ impl Visit<'_> {
             }
             sleep(LOOK_EVERY).await;
         }
-        Ok(Done {})
+        Ok(self.replica.health())
     }
 
     /// Any call will do for an area that began with a plain start.

@@ -36,7 +36,10 @@ impl Visit<'_> {
             self.service.schedulers.set_alarms(scheduler, alarms);
         }
         let alarms = self.reads_all().then(|| self.service.schedulers.alarms());
-        let mut ending = self.replica.vitals.endings.list();
+        let mut ending = match identity.role {
+            Role::Area => Vec::from_iter(self.replica.vitals.endings.of(identity)),
+            _ => self.replica.vitals.endings.list(),
+        };
         ending.retain(|(holder, _)| match holder.role {
             Role::Area => self.replica.peek(|it| self.may_read(it, &holder.name)),
             _ => self.reads_all() || holder == identity,
@@ -62,7 +65,8 @@ impl Visit<'_> {
     /// Any caller may have these, since a client needs them before it can trust a replica.
     pub async fn list_revocations(self, _: ListRevocations) -> Result<Revocations, Error> {
         let notices = self.replica.revoked.notices();
-        Ok(Revocations { notices })
+        let health = Some(self.replica.health());
+        Ok(Revocations { notices, health })
     }
 
     pub async fn watch(self, call: Watch) -> Result<AreaView, Error> {

@@ -25,6 +25,10 @@ impl Endings {
         };
     }
 
+    pub fn of(&self, identity: &Identity) -> Option<(Identity, Timestamp)> {
+        Some((identity.clone(), self.lock().get(identity)?.0))
+    }
+
     pub fn list(&self) -> Vec<(Identity, Timestamp)> {
         let mut all = self.lock();
         all.retain(|_, (_, called)| called.elapsed() < IN_USE_FOR);
