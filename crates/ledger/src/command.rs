@@ -86,6 +86,7 @@ pub enum Command {
     Deliver(crate::Deliver),
     /// With whether the leader has found the active copy unheard.
     Claim(crate::Claim, bool),
+    Renew(crate::Renewed),
     /// The leader's own.
     CallRoll(Vec<crate::Attendance>),
 }

@@ -20,6 +20,7 @@ mod owed;
 mod presence;
 mod published;
 mod record;
+mod renewal;
 mod revocation;
 mod snapshot;
 mod submit;
@@ -42,6 +43,7 @@ pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, Presence, Pulse};
 pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
+pub use renewal::Renewed;
 pub use revocation::{RevokeAll, describe_certificate};
 pub use submit::MAX_BYTES_PER_CYCLE;
 pub use terms::{ForecastError, Limits, MAX_PRICE, Terms};
@@ -78,6 +80,8 @@ pub struct Ledger {
     readings: BTreeMap<String, Reading>,
     /// By identity.
     revoked_identities: BTreeMap<String, Vec<RevokeAll>>,
+    /// By serial number, the digest and end of each renewal, the newest first.
+    renewals: BTreeMap<String, Vec<(summary::Digest, jiff::Timestamp)>>,
     /// Those that had switched, until one of the same name is added.
     removed_ties: BTreeMap<String, Tie>,
     inputs: Inputs,
@@ -124,6 +128,7 @@ impl Ledger {
             Command::SetStanding(change, seen) => self.change_standing(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
             Command::RevokeAll(order) => self.revoke_all(order, step),
+            Command::Renew(renewed) => self.renew(renewed, step),
             Command::Note(note) => {
                 step.announce(EventKind::Upkeep, note);
                 Ok(Reply::Done)

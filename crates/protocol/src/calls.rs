@@ -88,6 +88,7 @@ calls! {
     Skip(Skip) -> Done;
     Ping(Ping) -> Health;
     ListRevocations(ListRevocations) -> Revocations;
+    Renew(Renew) -> Certified;
     Watch(Watch) -> AreaView;
     WatchFleet(WatchFleet) -> Overview;
     ReadFrozen(ReadFrozen) -> Frozen;
@@ -146,6 +147,8 @@ plain! {
     Ping {}
     ListRevocations {}
     Revocations { notices: Vec<String>, health: Option<Health> }
+    Renew { request: String }
+    Certified { certificates: String }
     Watch { area: String, after: u64, wait_ms: u32 }
     WatchFleet { after: u64, wait_ms: u32, gate_only: bool, changed_only: bool }
     ReadFrozen { cycle: u64 }

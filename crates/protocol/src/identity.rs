@@ -97,11 +97,13 @@ impl FromStr for Identity {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Caller {
     pub identity: Identity,
-    /// In lower-case hex, with no leading zero.
+    /// In lower-case hex, with no leading zero. A renewal keeps this, and `issued`.
     pub serial: String,
     /// By the authority's clock.
     pub issued: Timestamp,
     pub expires: Timestamp,
+    /// `None` if the authority signed it.
+    pub renewal: Option<Box<crate::pki::Renewal>>,
 }
 
 impl Caller {
@@ -112,6 +114,7 @@ impl Caller {
             identity,
             issued: Timestamp::UNIX_EPOCH,
             expires: Timestamp::MAX,
+            renewal: None,
         }
     }
 
@@ -129,12 +132,14 @@ impl Caller {
     pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
         let (_, certificate) = X509Certificate::from_der(der)?;
         let valid_from = Timestamp::from_second(certificate.validity().not_before.timestamp())?;
-        Ok(Self {
+        let plain = Self {
             issued: valid_from.checked_add(crate::pki::BACKDATED)?,
             identity: Identity::from_subject(certificate.subject())?,
             serial: certificate.serial.to_str_radix(16),
             expires: Timestamp::from_second(certificate.validity().not_after.timestamp())?,
-        })
+            renewal: None,
+        };
+        plain.trace(&certificate, der)
     }
 }
 

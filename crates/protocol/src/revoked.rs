@@ -1,10 +1,11 @@
 //! The certificates that a process knows, or suspects, to be revoked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use ledger::{Ledger, RevokeAll};
+use summary::Digest;
 
 use crate::{Caller, read_serial};
 
@@ -27,6 +28,8 @@ struct List {
     /// Each with the authority's notice, if it has one.
     serials: BTreeMap<String, Option<String>>,
     identities: BTreeMap<String, Vec<RevokeAll>>,
+    /// The renewals that the log had by its last revocation.
+    recorded: HashSet<Digest>,
 }
 
 impl Revoked {
@@ -97,6 +100,8 @@ impl List {
         let orders = self.identities.get(&holder.identity.to_string());
         self.serials.contains_key(&holder.serial)
             || (orders.into_iter().flatten()).any(|it| it.covers(&holder.serial, holder.issued))
+            || (holder.renewal.as_ref())
+                .is_some_and(|it| !self.recorded.contains(&it.digest) && self.contains(&it.signer))
     }
 
     fn insert(&mut self, serial: String, notice: Option<String>) {
@@ -112,6 +117,7 @@ impl List {
     }
 
     fn learn(&mut self, ledger: &Ledger) {
+        self.recorded.extend(ledger.renewals());
         for revoke in ledger.revocations() {
             // Logs before version 5 have it as it was sent.
             if let Ok(serial) = read_serial(&revoke.serial) {

@@ -225,6 +225,8 @@ structs! {
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices, health }
+    Renew = RenewRequest { request }
+    Certified = Certified { certificates }
     Watch = WatchRequest { area, after, wait_ms }
     WatchFleet = WatchFleetRequest { after, wait_ms, gate_only, changed_only }
     ReadFrozen = ReadFrozenRequest { cycle }

@@ -67,7 +67,12 @@ impl Site {
     /// The three steps, as a company and the administrator take them.
     fn renew(&self, keys: &Credentials, identity: &str) -> anyhow::Result<Caller> {
         let request = pki::request(keys, &who(identity))?;
-        pki::accept(keys, &self.authority.sign(&request, &who(identity), 30)?)
+        pki::accept(
+            keys,
+            &self
+                .authority
+                .sign(&request, &who(identity), pki::DAY * 30)?,
+        )
     }
 }
 
@@ -259,7 +264,10 @@ async fn a_replica_dials_whatever_its_clock_says_but_no_peer_whose_certificate_e
     let (site, folder) = (Site::new(), TempDir::new().unwrap());
     let (brief, identity) = (Credentials(folder.path().into()), who("replica:1"));
     let request = pki::request(&brief, &identity).unwrap();
-    let signed = site.authority.sign(&request, &identity, 10).unwrap();
+    let signed = site
+        .authority
+        .sign(&request, &identity, pki::DAY * 10)
+        .unwrap();
     pki::accept(&brief, &signed).unwrap();
     let (address, keys) = (listen(brief).await, site.issue("replica:2"));
     let ask_in = async |keys, days: i64| {
@@ -294,14 +302,17 @@ fn only_the_requested_identity_and_key_are_certified() {
     let cause = |error: anyhow::Error| error.to_string();
 
     let greedy = pki::request(&keys, &who("admin:a")).unwrap();
-    let refusal = site.authority.sign(&greedy, &who("area:a"), 30);
+    let refusal = site.authority.sign(&greedy, &who("area:a"), pki::DAY * 30);
     assert_eq!(
         cause(refusal.unwrap_err()),
         "it asks for admin:a, not area:a"
     );
 
     let older = pki::request(&keys, &who("area:a")).unwrap();
-    let answer = site.authority.sign(&older, &who("area:a"), 30).unwrap();
+    let answer = site
+        .authority
+        .sign(&older, &who("area:a"), pki::DAY * 30)
+        .unwrap();
     pki::request(&keys, &who("area:a")).unwrap();
     assert!(cause(pki::accept(&keys, &answer).unwrap_err()).contains("last request"));
     assert!(cause(stranger.renew(&keys, "area:a").unwrap_err()).contains("another authority"));

@@ -75,7 +75,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     if let Some(address) = config.metrics {
         replica.vitals.serve_metrics(address).await?;
     }
-    let clients = crate::api::Service::new(replica.clone());
+    let clients = crate::api::Service::new(replica.clone()).renewing_with(config.identity.clone());
     let front = Arc::new(Front::new(replica.clone(), clients));
     let mut terminate = signal(SignalKind::terminate())?;
     let stop = async {

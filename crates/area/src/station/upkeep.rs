@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::SignedDuration;
 use tokio::time::{sleep, timeout};
 
 use super::Station;
@@ -14,8 +13,6 @@ use crate::agent::Site;
 
 /// How long the status file may lag while a summary is being worked on.
 const PASSING: Duration = Duration::from_millis(500);
-/// Time enough to ask an administrator for a new certificate.
-const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 
 impl Station {
     pub(super) fn warn(&self, topic: &str, text: Option<String>) {
@@ -27,7 +24,7 @@ impl Station {
         loop {
             if let Ok(holder) = self.config.registry.identity.holder() {
                 let end = holder.expires;
-                let is_near = end.duration_since(protocol::clock::now()) < CERTIFICATE_NOTICE;
+                let is_near = holder.is_ending(protocol::clock::now());
                 let text =
                     format!("its certificate ends at {end}, and then it can't reach the registry");
                 self.warn("certificate", is_near.then_some(text));

@@ -1,6 +1,7 @@
 //! Replica processes on real disks: what a wiped one may do, and whom a revoked one may serve.
 
 mod members;
+mod renewal;
 
 use std::fs;
 use std::path::PathBuf;

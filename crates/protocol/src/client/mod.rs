@@ -8,6 +8,7 @@ mod inputs;
 mod lists;
 mod members;
 mod reads;
+mod renewal;
 mod retry;
 mod roster;
 mod session;

@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout};
 
+use super::renewal::renew_if_due;
 use super::roster::Roster;
 use super::{Connection, SILENCE};
 use crate::calls::{Call, Heartbeat, ListRevocations, Message, Ping, Revocations};
@@ -28,7 +29,7 @@ const STALE_AFTER: Duration = Duration::from_secs(50);
 /// Ready once a majority has answered, or has been waited for.
 type Enquiry = Shared<BoxFuture<'static, ()>>;
 
-/// A transport that learns of revocations and members for as long as it is used.
+/// A transport that learns of revocations and members, and renews its certificate, for as long as it is used.
 pub struct Vetted {
     enquirer: Arc<Enquirer>,
     /// When the replicas were last asked, and the last enquiry that calls must wait for.
@@ -43,6 +44,8 @@ struct Enquirer {
     revoked: Revoked,
     roster: Mutex<Roster>,
     memo: Memo,
+    /// Why a renewal last failed, so that each cause is logged once.
+    unrenewed: Mutex<String>,
 }
 
 /// A replica that has told of its revocations.
@@ -64,6 +67,7 @@ impl Vetted {
             revoked,
             roster: Mutex::new(Roster::resume(&connection.replicas, memo.read())),
             memo,
+            unrenewed: Mutex::default(),
         };
         Ok(Self {
             enquirer: Arc::new(enquirer),
@@ -104,7 +108,9 @@ impl Vetted {
         let majority = own.clone().until_majority(contacts.clone());
         let enquiry = timeout(MAJORITY_PATIENCE, majority).map(drop);
         let enquiry = enquiry.boxed().shared();
-        tokio::spawn(enquiry.clone().then(|()| own.ask_for_members(contacts)));
+        tokio::spawn(enquiry.clone().then(async move |()| {
+            tokio::join!(own.clone().ask_for_members(contacts), own.renew());
+        }));
         enquiry
     }
 }
@@ -179,6 +185,18 @@ impl Enquirer {
                 self.conclude(&answers);
             }
             had_majority = has_majority;
+        }
+    }
+
+    async fn renew(&self) {
+        let Roster { seen, members, .. } = self.roster().clone();
+        let renewal = renew_if_due(self.credentials.clone(), &self.grpc, seen, members);
+        if let Err(error) = renewal.await {
+            let cause = format!("{error:#}");
+            let last = &mut *self.unrenewed.lock().expect("no holder panics");
+            if std::mem::replace(last, cause.clone()) != cause {
+                tracing::warn!("its certificate has not been renewed: {cause}");
+            }
         }
     }
 

@@ -90,9 +90,12 @@ impl Keys {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).context("ca.pem")?)?;
         let identity = identity.as_bytes();
+        let chain = CertificateDer::pem_slice_iter(identity).collect::<Result<Vec<_>, _>>();
+        let chain = chain.context("its certificate")?;
+        anyhow::ensure!(!chain.is_empty(), "its certificate is missing");
         Ok(Self {
             roots: Arc::new(roots),
-            chain: vec![CertificateDer::from_pem_slice(identity).context("its certificate")?],
+            chain,
             key: PrivateKeyDer::from_pem_slice(identity).context("its key")?,
         })
     }

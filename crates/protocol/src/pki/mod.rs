@@ -3,6 +3,7 @@
 //! A private key never leaves the folder that made it: [`request`] there, [`Authority::sign`] at
 //! the authority, then [`accept`] back there. Rotation is the same three steps.
 
+mod renewal;
 mod revocation;
 
 use std::fs;
@@ -22,6 +23,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
 use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
 
+pub use renewal::{Renewal, Successor, renew};
 pub use revocation::read_notice;
 
 use crate::{Caller, Credentials, Identity, Role};
@@ -29,9 +31,10 @@ use crate::{Caller, Credentials, Identity, Role};
 /// The name in every replica's certificate, so that a replica can move to any address.
 pub const SERVER_NAME: &str = "registry.flexgate";
 pub const DEFAULT_VALID_DAYS: u32 = 365;
+const DEFAULT_LIFE: Duration = DAY.saturating_mul(DEFAULT_VALID_DAYS);
 
 const AUTHORITY_VALID_DAYS: u32 = 30 * 365;
-const DAY: Duration = Duration::from_hours(24);
+pub const DAY: Duration = Duration::from_hours(24);
 /// How long before its issue a certificate is valid, for a machine whose clock is behind.
 pub(crate) const BACKDATED: Duration = DAY;
 const PRIVATE: u32 = 0o600;
@@ -49,7 +52,7 @@ impl Authority {
     pub fn create(folder: &Path) -> Result<Self> {
         let key_path = folder.join("ca.key");
         ensure!(!key_path.exists(), "{} exists", key_path.display());
-        let mut params = parameters("flexgate authority", AUTHORITY_VALID_DAYS);
+        let mut params = parameters("flexgate authority", DAY * AUTHORITY_VALID_DAYS);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key()?;
@@ -71,23 +74,17 @@ impl Authority {
     }
 
     /// Signs a request that asks for exactly `identity`, taking only the public key from it.
-    /// Returns the certificate, followed by the authority's own.
-    pub fn sign(&self, request: &str, identity: &Identity, valid_days: u32) -> Result<String> {
-        let der = CertificateSigningRequestDer::from_pem_slice(request.as_bytes())
-            .context("it is not a certificate request")?;
-        let (_, parsed) = X509CertificationRequest::from_der(&der)?;
-        let asked = Identity::from_subject(&parsed.certification_request_info.subject)?;
-        ensure!(asked == *identity, "it asks for {asked}, not {identity}");
-        let key = CertificateSigningRequestParams::from_der(&der)?.public_key;
-        Ok(self.certify(&key, identity, valid_days)? + &self.certificate)
+    /// Returns the certificate, the authority's own and, for a replica, the one by which it renews.
+    pub fn sign(&self, request: &str, identity: &Identity, life: Duration) -> Result<String> {
+        self.certify(&read_request(request, identity)?, identity, life)
     }
 
     /// All three steps at once, for an identity on the authority's own machine.
     pub fn issue(&self, identity: &Identity, folder: &Path) -> Result<Credentials> {
         let (key, credentials) = (new_key()?, Credentials(folder.to_owned()));
         check_replaces(&credentials, identity, &self.certificate)?;
-        let certificate = self.certify(&key, identity, DEFAULT_VALID_DAYS)?;
-        install(&credentials, &key, &certificate, &self.certificate)?;
+        let answer = self.certify(&key, identity, DEFAULT_LIFE)?;
+        install(&credentials, &key, &blocks(&answer))?;
         Ok(credentials)
     }
 
@@ -123,12 +120,17 @@ impl Authority {
         Ok(all)
     }
 
-    fn certify(&self, key: &impl PublicKeyData, identity: &Identity, days: u32) -> Result<String> {
+    fn certify(
+        &self,
+        key: &impl PublicKeyData,
+        identity: &Identity,
+        life: Duration,
+    ) -> Result<String> {
         ensure!(
-            (1..=AUTHORITY_VALID_DAYS).contains(&days),
-            "a certificate lasts 1 to {AUTHORITY_VALID_DAYS} days"
+            !life.is_zero() && life <= DAY * AUTHORITY_VALID_DAYS,
+            "a certificate lasts from a minute to {AUTHORITY_VALID_DAYS} days"
         );
-        let mut params = subject(identity, days)?;
+        let mut params = subject(identity, life)?;
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if identity.role == Role::Replica {
             let usages = &mut params.extended_key_usages;
@@ -142,31 +144,48 @@ impl Authority {
             }
         }
         let certificate = params.signed_by(key, &self.issuer)?;
-        let serial = Caller::from_certificate(certificate.der())?.serial;
-        let copy = self.folder.join(format!("issued/{serial}.pem"));
+        let holder = Caller::from_certificate(certificate.der())?;
+        let copy = self.folder.join(format!("issued/{}.pem", holder.serial));
         write(&copy, certificate.pem(), PUBLIC)?;
-        Ok(certificate.pem())
+        let mut answer = certificate.pem() + &self.certificate;
+        if identity.role == Role::Replica {
+            answer += &self.empower(key, &holder)?;
+        }
+        Ok(answer)
     }
+}
+
+/// The public key of a request that asks for exactly `identity`.
+fn read_request(request: &str, identity: &Identity) -> Result<impl PublicKeyData + use<>> {
+    let der = CertificateSigningRequestDer::from_pem_slice(request.as_bytes())
+        .context("it is not a certificate request")?;
+    let (_, parsed) = X509CertificationRequest::from_der(&der)?;
+    let asked = Identity::from_subject(&parsed.certification_request_info.subject)?;
+    ensure!(asked == *identity, "it asks for {asked}, not {identity}");
+    Ok(CertificateSigningRequestParams::from_der(&der)?.public_key)
 }
 
 /// Makes a new key beside any that is in use, and returns the request to send to the authority.
 pub fn request(credentials: &Credentials, identity: &Identity) -> Result<String> {
     let key = new_key()?;
-    let mut params = subject(identity, DEFAULT_VALID_DAYS)?;
-    params.serial_number = None;
-    let request = params.serialize_request(&key)?.pem()?;
+    let request = request_for(identity, &key)?;
     write(&pending_key(credentials), key.serialize_pem(), PRIVATE)?;
     Ok(request)
 }
 
+fn request_for(identity: &Identity, key: &KeyPair) -> Result<String> {
+    let mut params = subject(identity, DEFAULT_LIFE)?;
+    params.serial_number = None;
+    Ok(params.serialize_request(key)?.pem()?)
+}
+
 /// Starts using the answer to the last [`request`].
 pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
-    let blocks = answer.split_inclusive("-----END CERTIFICATE-----");
-    let [certificate, authority] = blocks.map(str::trim).take(2).collect::<Vec<_>>()[..] else {
+    let blocks = blocks(answer);
+    let [certificate, authority, ..] = blocks[..] else {
         anyhow::bail!("it should hold a certificate, followed by the authority's");
     };
     let ders = [decode(certificate)?, decode(authority)?];
-    let (_, own) = X509Certificate::from_der(&ders[0])?;
     ensure!(
         is_signed(&ders[0], &ders[1])?,
         "its certificate was not signed by its authority"
@@ -175,12 +194,12 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
     check_replaces(credentials, &holder.identity, authority)?;
     let key = read_key(&pending_key(credentials))?;
     ensure!(
-        own.public_key().raw == key.subject_public_key_info(),
+        certifies(certificate, &key)?,
         "it doesn't answer the last request made in {}",
         credentials.0.display()
     );
     check_dates(&holder)?;
-    install(credentials, &key, certificate, authority)?;
+    install(credentials, &key, &blocks)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
 }
@@ -196,6 +215,19 @@ fn check_dates(holder: &Caller) -> Result<()> {
         "its certificate is valid only from {from}: set this machine's clock, or the authority's"
     );
     Ok(())
+}
+
+/// The certificates in a text, each as PEM.
+fn blocks(text: &str) -> Vec<&str> {
+    const END: &str = "-----END CERTIFICATE-----";
+    let blocks = text.split_inclusive(END).filter(|it| it.ends_with(END));
+    blocks.map(str::trim).collect()
+}
+
+fn certifies(certificate: &str, key: &KeyPair) -> Result<bool> {
+    let der = decode(certificate)?;
+    let (_, parsed) = X509Certificate::from_der(&der)?;
+    Ok(parsed.public_key().raw == key.subject_public_key_info())
 }
 
 fn is_signed(certificate: &[u8], authority: &[u8]) -> Result<bool> {
@@ -216,6 +248,10 @@ pub fn read_certificate(path: &Path) -> Result<Caller> {
 /// fails, its areas all make one at once.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
+
+fn system_time(time: Timestamp) -> Result<SystemTime> {
+    Ok(SystemTime::UNIX_EPOCH + Duration::try_from(time.as_duration())?)
 }
 
 fn decode(pem: &str) -> Result<CertificateDer<'static>> {
@@ -250,27 +286,33 @@ fn check_replaces(credentials: &Credentials, identity: &Identity, authority: &st
     Ok(())
 }
 
-fn install(to: &Credentials, key: &KeyPair, certificate: &str, authority: &str) -> Result<()> {
-    write(&to.authority(), format!("{}\n", authority.trim()), PUBLIC)?;
-    let identity = format!("{}{}\n", key.serialize_pem(), certificate.trim());
+/// Takes the `blocks` of an answer of [`Authority::sign`].
+fn install(to: &Credentials, key: &KeyPair, blocks: &[&str]) -> Result<()> {
+    for (path, block) in [to.authority(), renewal::renewer_path(to)]
+        .iter()
+        .zip(&blocks[1..])
+    {
+        write(path, format!("{block}\n"), PUBLIC)?;
+    }
+    let identity = format!("{}{}\n", key.serialize_pem(), blocks[0]);
     write(&to.identity(), &identity, PRIVATE)
 }
 
-fn subject(identity: &Identity, valid_days: u32) -> Result<CertificateParams> {
+fn subject(identity: &Identity, life: Duration) -> Result<CertificateParams> {
     ledger::check_name(&identity.name)?;
-    let mut params = parameters(&identity.name, valid_days);
+    let mut params = parameters(&identity.name, life);
     let names = &mut params.distinguished_name;
     names.push(DnType::OrganizationalUnitName, identity.role.name());
     Ok(params)
 }
 
-fn parameters(name: &str, valid_days: u32) -> CertificateParams {
+fn parameters(name: &str, life: Duration) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
-    params.not_before = (SystemTime::now() - BACKDATED).into();
-    params.not_after = (SystemTime::now() + DAY * valid_days).into();
+    let now = SystemTime::now();
+    (params.not_before, params.not_after) = ((now - BACKDATED).into(), (now + life).into());
     params
 }
 

@@ -3,7 +3,7 @@
 //! The registry refuses revoked callers, but only clients can refuse a revoked replica. They can't
 //! take a replica's word for it, or a stolen key could revoke all the others.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
@@ -17,7 +17,7 @@ use rustls::pki_types::pem::PemObject;
 use x509_parser::extensions::{DistributionPointName, GeneralName, ParsedExtension};
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
-use super::{AUTHORITY_VALID_DAYS, Authority, DAY, decode, read};
+use super::{AUTHORITY_VALID_DAYS, Authority, DAY, decode, read, system_time};
 use crate::{Caller, Credentials, Identity, Revoked, Role};
 
 /// A list can name only serial numbers, so one for a whole replica says so as its distribution
@@ -54,8 +54,7 @@ impl Authority {
         }
         let keep = order.keep.as_deref().unwrap_or_default();
         let uris = vec![format!("{WHOLE_REPLICA}{}:{keep}", hex::encode(name))];
-        let since_epoch = Duration::try_from(order.issued_before.as_duration())?;
-        let mut list = empty_list(SystemTime::UNIX_EPOCH + since_epoch);
+        let mut list = empty_list(system_time(order.issued_before)?);
         list.issuing_distribution_point = Some(CrlIssuingDistributionPoint {
             distribution_point: CrlDistributionPoint { uris },
             scope: None,

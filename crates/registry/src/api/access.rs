@@ -13,6 +13,7 @@ fn roles(method: Method) -> &'static [Role] {
     match method {
         Ping | ListRevocations => &Role::ALL,
         Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | Report => &[Area],
+        Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
         Publish => &[Scheduler],
         DeliverInputs | Delay | Close | Skip => &[Scheduler, Admin],

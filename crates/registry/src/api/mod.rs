@@ -7,6 +7,7 @@ mod inputs;
 mod limits;
 mod lists;
 mod reads;
+mod renewal;
 mod revocation;
 mod schedulers;
 mod schedules;
@@ -18,7 +19,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledger::Command;
 use protocol::calls::{Call, Message, Method};
-use protocol::{Admission, Caller, Error, Handler};
+use protocol::{Admission, Caller, Credentials, Error, Handler};
 
 use crate::{Missing, Replica, Unavailable};
 use limits::{Limits, Use};
@@ -31,6 +32,7 @@ pub struct Service {
     limits: Limits,
     schedules: Schedules,
     schedulers: Schedulers,
+    keys: Option<Credentials>,
 }
 
 /// One call being answered.
@@ -48,7 +50,14 @@ impl Service {
             limits: Limits::default(),
             schedules: Schedules::default(),
             schedulers: Schedulers::default(),
+            keys: None,
         }
+    }
+
+    /// It then renews certificates, with the replica's own key.
+    pub fn renewing_with(self, keys: Credentials) -> Self {
+        let keys = Some(keys);
+        Self { keys, ..self }
     }
 }
 
@@ -112,6 +121,7 @@ impl<'a> Visit<'a> {
             Method::Skip => run(body, move |call| self.commit(call, Command::Skip)),
             Method::Ping => run(body, move |call| self.ping(call)),
             Method::ListRevocations => run(body, move |call| self.list_revocations(call)),
+            Method::Renew => run(body, move |call| self.renew(call)),
             Method::Watch => run(body, move |call| self.watch(call)),
             Method::WatchFleet => run(body, move |call| self.watch_fleet(call)),
             Method::ReadFrozen => run(body, move |call| self.read_frozen(call)),

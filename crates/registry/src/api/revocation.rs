@@ -1,6 +1,6 @@
 //! An administrator's revocations. One that could match no certificate is refused.
 
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use ledger::{Command, Revoke, RevokeAll};
 use protocol::calls::Done;
 use protocol::{Error, Identity, read_serial};
@@ -13,6 +13,8 @@ const MOST_AHEAD: SignedDuration = SignedDuration::from_mins(5);
 impl Visit<'_> {
     pub async fn revoke(self, mut order: Revoke) -> Result<Done, Error> {
         order.serial = read_serial(&order.serial)?;
+        // Its renewals have no last end.
+        order.expires = Timestamp::MAX;
         self.commit(order, Command::Revoke).await
     }
 

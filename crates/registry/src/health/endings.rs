@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use protocol::{Caller, Identity};
 use tokio::time::Instant;
 
-const NEAR: SignedDuration = SignedDuration::from_hours(30 * 24);
 /// A running client asks each replica for revocations more often than this.
 const IN_USE_FOR: Duration = Duration::from_mins(10);
 
@@ -19,7 +18,7 @@ impl Endings {
     /// An identity's latest call speaks for it, so a rotation ends the warning.
     pub fn note(&self, caller: &Caller, now: Timestamp) {
         let (identity, end) = (&caller.identity, caller.expires);
-        match end.duration_since(now) < NEAR {
+        match caller.is_ending(now) {
             true => self.lock().insert(identity.clone(), (end, Instant::now())),
             false => self.lock().remove(identity),
         };

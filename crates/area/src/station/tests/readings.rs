@@ -165,7 +165,13 @@ async fn a_certificate_that_is_near_its_end_is_warned_of() {
     let authority = pki::Authority::create(&rig.folder.path().join("authority")).unwrap();
     for (days, is_near) in [(90, false), (20, true)] {
         let request = pki::request(keys, &identity).unwrap();
-        pki::accept(keys, &authority.sign(&request, &identity, days).unwrap()).unwrap();
+        pki::accept(
+            keys,
+            &authority
+                .sign(&request, &identity, pki::DAY * days)
+                .unwrap(),
+        )
+        .unwrap();
         let station = rig.machine.start(&config).station;
         _ = futures::poll!(std::pin::pin!(station.watch_certificate()));
         assert_eq!(

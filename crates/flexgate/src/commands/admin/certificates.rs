@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
@@ -47,6 +48,9 @@ pub enum Command {
         /// For how many days it is valid
         #[arg(long, default_value_t = pki::DEFAULT_VALID_DAYS)]
         days: u32,
+        /// The same in minutes, for one that a running process renews often
+        #[arg(long, conflicts_with = "days", value_parser = clap::value_parser!(u32).range(2..))]
+        minutes: Option<u32>,
     },
     /// Install a signed certificate. A running process starts using it by itself
     Accept {
@@ -112,9 +116,11 @@ impl Command {
                 ca,
                 out,
                 days,
+                minutes,
             } => {
+                let life = minutes.map_or(pki::DAY * days, |it| Duration::from_mins(it.into()));
                 let authority = Authority::open(&ca)?;
-                let signed = with_text(&request, |text| authority.sign(text, &identity, days))?;
+                let signed = with_text(&request, |text| authority.sign(text, &identity, life))?;
                 save(&out, &signed)?;
                 show(&pki::read_certificate(&out)?);
             }

@@ -1,0 +1,106 @@
+//! Certificates that replicas renew, and what revokes those.
+
+use protocol::calls::Renew;
+use protocol::pki::{self, Successor};
+use protocol::{Caller, Error};
+
+use super::*;
+
+const LIFE: Duration = Duration::from_secs(40);
+
+impl Cluster {
+    /// Returns once it is due for renewal.
+    async fn short_lived(&self, identity: &str) -> Credentials {
+        let (keys, identity) = (
+            Credentials(self.folder.path().join(identity)),
+            identity.parse().unwrap(),
+        );
+        let request = pki::request(&keys, &identity).unwrap();
+        let signed = self.authority.sign(&request, &identity, LIFE).unwrap();
+        pki::accept(&keys, &signed).unwrap();
+        tokio::time::sleep(LIFE / 2).await;
+        keys
+    }
+
+    fn client_with(&self, keys: &Credentials) -> Client {
+        let connection = Connection {
+            replicas: self.members.iter().map(|it| it.address.clone()).collect(),
+            identity: keys.clone(),
+            history: None,
+            sync_history: false,
+        };
+        Client::connect(&connection).unwrap().giving_up_after(LIMIT)
+    }
+
+    /// Any use of a client renews its certificate.
+    async fn renewed(&self, keys: &Credentials) -> Caller {
+        let client = self.client_with(keys);
+        while keys.holder().unwrap().renewal.is_none() {
+            client.overview().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        keys.holder().unwrap()
+    }
+
+    async fn is_denied(&self, keys: &Credentials) -> bool {
+        match self.client_with(keys).overview().await {
+            Err(Error::Denied(_)) => true,
+            answer => answer.map(|_| false).unwrap(),
+        }
+    }
+}
+
+fn private_key(keys: &Credentials) -> String {
+    let text = fs::read_to_string(keys.identity()).unwrap();
+    text.split("-----END").next().unwrap().into()
+}
+
+#[tokio::test]
+async fn a_certificate_outlasts_its_end_with_a_replica_down_but_not_its_revocation() {
+    let mut cluster = Cluster::formed().await;
+    let keys = cluster.short_lived("scheduler:s").await;
+    let (first, first_key) = (keys.holder().unwrap(), private_key(&keys));
+    cluster.running[0] = None;
+    let renewed = cluster.renewed(&keys).await;
+    assert_ne!(private_key(&keys), first_key);
+    assert_eq!((&renewed.serial, renewed.life()), (&first.serial, LIFE));
+
+    let request = Successor::new(&keys).unwrap().request;
+    let early = cluster.client_with(&keys).call(Renew { request }).await;
+    assert!(early.unwrap_err().to_string().contains("not due"));
+    while Timestamp::now() < first.expires + Duration::from_secs(1) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(!cluster.is_denied(&keys).await);
+
+    let revoke = cluster.authority.revocation(&first, "stolen".into());
+    cluster
+        .client("admin:admin")
+        .call(revoke.unwrap())
+        .await
+        .unwrap();
+    assert!(cluster.is_denied(&keys).await);
+}
+
+#[tokio::test]
+async fn a_revoked_replicas_renewals_stand_but_not_what_a_thief_signs_with_its_key() {
+    let mut cluster = Cluster::formed().await;
+    let keys = cluster.short_lived("viewer:v").await;
+    let first = keys.holder().unwrap();
+    let signer = cluster.renewed(&keys).await.renewal.unwrap().signer;
+
+    let stolen = Credentials(cluster.folder.path().join(signer.identity.to_string()));
+    let forged = Credentials(cluster.folder.path().join("thief"));
+    cluster.authority.issue(&first.identity, &forged.0).unwrap();
+    let (held, successor) = (forged.holder().unwrap(), Successor::new(&forged).unwrap());
+    let (answer, _) = pki::renew(&stolen, &held, &successor.request, held.expires).unwrap();
+    successor.install(&answer).unwrap();
+    assert!(!cluster.is_denied(&forged).await);
+
+    assert_eq!(cluster.revoke(&signer.identity.to_string()), "");
+    for _ in 0..2 {
+        assert!(cluster.is_denied(&forged).await);
+        assert!(!cluster.is_denied(&keys).await);
+        (0..3).for_each(|index| cluster.start(index, 1));
+    }
+}

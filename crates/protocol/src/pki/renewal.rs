@@ -1,0 +1,219 @@
+//! Renewing a certificate while the authority's key stays offline.
+//!
+//! The authority lets each replica's key sign renewals, by a second certificate. A renewal keeps the
+//! serial number and date of issue of the authority's own, so whatever revokes that revokes it too.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PublicKeyData,
+};
+use serde::Serialize;
+use summary::Digest;
+use x509_parser::prelude::X509Certificate;
+use x509_parser::x509::X509Name;
+
+use super::{
+    Authority, BACKDATED, DEFAULT_LIFE, PRIVATE, blocks, certifies, decode, is_signed, new_key,
+    read, read_key, read_request, request_for, subject, system_time, write,
+};
+use crate::{Caller, Credentials, Identity, Role};
+
+/// The attribute `dnQualifier`. It holds the serial number, issue and end of the authority's certificate.
+const ORIGIN: [u64; 4] = [2, 5, 4, 46];
+
+/// What a renewed certificate says beyond its [`Caller`].
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Renewal {
+    /// The replica that signed it.
+    pub signer: Caller,
+    pub digest: Digest,
+    /// The end of the authority's own.
+    first_end: Timestamp,
+}
+
+impl Caller {
+    /// How long the authority's certificate lasted, and so each renewal does.
+    pub fn life(&self) -> Duration {
+        let end = self
+            .renewal
+            .as_ref()
+            .map_or(self.expires, |it| it.first_end);
+        end.duration_since(self.issued)
+            .try_into()
+            .unwrap_or_default()
+    }
+
+    /// A stolen replica must not make an administrator, or outlive its own revocation.
+    fn is_renewable(&self) -> bool {
+        !matches!(self.identity.role, Role::Admin | Role::Replica)
+    }
+
+    /// Half of its life is then left to ride out an outage.
+    pub fn is_due_for_renewal(&self, now: Timestamp) -> bool {
+        self.is_renewable() && self.left_at(now) < self.life() / 2
+    }
+
+    /// Whether someone should be told that it will end.
+    pub fn is_ending(&self, now: Timestamp) -> bool {
+        const NOTICE: Duration = Duration::from_hours(30 * 24);
+        let is_overdue = self.renewal.is_none() || self.left_at(now) < self.life() / 4;
+        is_overdue && self.left_at(now) < NOTICE
+    }
+
+    fn left_at(&self, now: Timestamp) -> Duration {
+        self.expires
+            .duration_since(now)
+            .try_into()
+            .unwrap_or_default()
+    }
+
+    /// Takes on the authority's certificate that this one descends from, if a replica signed it.
+    pub(crate) fn trace(self, certificate: &X509Certificate, der: &[u8]) -> Result<Self> {
+        let Some(signer) = origin_in(certificate.issuer())? else {
+            return Ok(self);
+        };
+        ensure!(
+            self.is_renewable(),
+            "only the authority certifies {}",
+            self.identity
+        );
+        let first = origin_in(certificate.subject())?.context("it names no first certificate")?;
+        let (digest, first_end) = (Digest::of(der), first.expires);
+        Ok(Self {
+            expires: self.expires,
+            renewal: Some(Box::new(Renewal {
+                signer,
+                digest,
+                first_end,
+            })),
+            ..first
+        })
+    }
+}
+
+fn naming_origin(holder: &Caller, until: Timestamp) -> Result<CertificateParams> {
+    let mut params = subject(&holder.identity, Duration::ZERO)?;
+    let [from, to] = [holder.issued, holder.issued + holder.life()].map(Timestamp::as_second);
+    let origin = format!("{} {from} {to}", holder.serial);
+    (params.distinguished_name).push(DnType::CustomDnType(ORIGIN.into()), origin);
+    params.not_before = system_time(holder.issued - BACKDATED)?.into();
+    params.not_after = system_time(until)?.into();
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    Ok(params)
+}
+
+fn origin_in(name: &X509Name) -> Result<Option<Caller>> {
+    let mut attributes = name.iter_attributes();
+    let Some(origin) = attributes.find(|it| it.attr_type().iter().is_some_and(|it| it.eq(ORIGIN)))
+    else {
+        return Ok(None);
+    };
+    let [serial, from, to] = Vec::from_iter(origin.as_str()?.split(' '))[..] else {
+        anyhow::bail!("its qualifier is not a serial number and two times");
+    };
+    Ok(Some(Caller {
+        identity: Identity::from_subject(name)?,
+        serial: serial.into(),
+        issued: Timestamp::from_second(from.parse()?)?,
+        expires: Timestamp::from_second(to.parse()?)?,
+        renewal: None,
+    }))
+}
+
+impl Authority {
+    /// The certificate by which a replica's key signs renewals. They are valid only while it is, so it
+    /// outlasts the replica's own.
+    pub(super) fn empower(&self, key: &impl PublicKeyData, replica: &Caller) -> Result<String> {
+        let mut params = naming_origin(replica, replica.expires + DEFAULT_LIFE)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(params.signed_by(key, &self.issuer)?.pem())
+    }
+}
+
+pub(super) fn renewer_path(credentials: &Credentials) -> PathBuf {
+    credentials.0.join("renewer.pem")
+}
+
+/// A replica's answer to a caller's request: the new certificate and its signer's, and what it says.
+pub fn renew(
+    replica: &Credentials,
+    caller: &Caller,
+    request: &str,
+    now: Timestamp,
+) -> Result<(String, Caller)> {
+    ensure!(caller.is_due_for_renewal(now), "it is not due for renewal");
+    let key = read_request(request, &caller.identity)?;
+    let own_key = read_key(&replica.identity())?;
+    let renewer = read(&renewer_path(replica)).ok();
+    let renewer = (renewer.filter(|it| certifies(it, &own_key).unwrap_or(false)))
+        .context("this replica's own certificate must be rotated before it can renew others")?;
+    let own_end = Caller::from_certificate(&decode(&renewer)?)?.expires;
+    let until = now.saturating_add(caller.life())?.min(own_end);
+    ensure!(
+        until > caller.expires,
+        "this replica can renew only until {own_end}"
+    );
+    let issuer = Issuer::from_ca_cert_pem(&renewer, own_key)?;
+    let signed = naming_origin(caller, until)?.signed_by(&key, &issuer)?;
+    Ok((
+        signed.pem() + &renewer,
+        Caller::from_certificate(signed.der())?,
+    ))
+}
+
+/// A new key. It is written only with its certificate, so a crash leaves the old pair.
+pub struct Successor {
+    credentials: Credentials,
+    replaces: Caller,
+    key: KeyPair,
+    pub request: String,
+}
+
+impl Successor {
+    pub fn new(credentials: &Credentials) -> Result<Self> {
+        // Or each try would add a renewal to the log.
+        tempfile::tempfile_in(&credentials.0)
+            .with_context(|| format!("can't write in {}", credentials.0.display()))?;
+        let (replaces, key) = (credentials.holder()?, new_key()?);
+        Ok(Self {
+            credentials: credentials.clone(),
+            request: request_for(&replaces.identity, &key)?,
+            replaces,
+            key,
+        })
+    }
+
+    /// A wrong answer must not cost the key that works.
+    pub fn install(&self, answer: &str) -> Result<Caller> {
+        let [certificate, renewer] = blocks(answer)[..] else {
+            anyhow::bail!("it should hold a certificate, followed by its signer's");
+        };
+        let authority = read(&self.credentials.authority())?;
+        let [own, signer, authority] =
+            [decode(certificate)?, decode(renewer)?, decode(&authority)?];
+        let (new, old) = (Caller::from_certificate(&own)?, &self.replaces);
+        ensure!(
+            is_signed(&own, &signer)?
+                && is_signed(&signer, &authority)?
+                && certifies(certificate, &self.key)?
+                && new.renewal.is_some()
+                && (&new.identity, &new.serial, new.issued)
+                    == (&old.identity, &old.serial, old.issued)
+                && new.expires > old.expires,
+            "the answer doesn't renew this certificate"
+        );
+        ensure!(
+            self.credentials.holder()? == *old,
+            "another certificate has been installed meanwhile"
+        );
+        let identity = format!("{}{certificate}\n{renewer}\n", self.key.serialize_pem());
+        write(&self.credentials.identity(), identity, PRIVATE)?;
+        Ok(new)
+    }
+}
