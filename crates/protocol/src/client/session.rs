@@ -8,18 +8,20 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use jiff::Timestamp;
 use ledger::{
     AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp,
     Start, Verification, Withdraw,
 };
 use serde_json::json;
 use summary::{Digest, ScheduleId};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::calls::{Call, HEARTBEAT, Heartbeat, Upload, With};
-use crate::{Client, Error, Health, Submission};
+use crate::{Client, Error, Submission};
 
 const BEAT_LIMIT: Duration = HEARTBEAT.saturating_mul(3);
+const PROMPT: Duration = Duration::from_millis(150);
 /// A history gets one heartbeat in this many, which is enough to show that an area was not silent.
 const RECORD_EVERY: u64 = 5;
 
@@ -93,13 +95,17 @@ impl Session {
                     // On a narrow link, the last may be queued behind a summary.
                     if answered < sent {
                         let beat = self.client.replicas.call_elsewhere(sent, self.heartbeat());
-                        under_way.push(timeout(BEAT_LIMIT, beat.map(|_| 0).boxed()));
+                        under_way.push(timeout(BEAT_LIMIT, beat.map(|_| (0, None)).boxed()));
                     }
                     sent += 1;
                     let beat = self.beat(sent.is_multiple_of(RECORD_EVERY));
-                    under_way.push(timeout(BEAT_LIMIT, beat.map(move |_| sent).boxed()));
+                    under_way.push(timeout(BEAT_LIMIT, beat.map(move |next| (sent, next)).boxed()));
                 }
-                Some(done) = under_way.next() => answered = answered.max(done.unwrap_or(0)),
+                Some(done) = under_way.next() => {
+                    let (number, next) = done.unwrap_or_default();
+                    answered = answered.max(number);
+                    next.into_iter().for_each(|it| due.reset_at(it));
+                }
             }
         }
     }
@@ -109,12 +115,17 @@ impl Session {
         Heartbeat { area, incarnation }
     }
 
-    async fn beat(&self, is_recorded: bool) -> Result<Health, Error> {
-        let line = || json!({"op": "heartbeat", "area": self.area});
-        match is_recorded {
+    /// Says when to send the next, if its answer was prompt enough to tell.
+    async fn beat(&self, is_recorded: bool) -> Option<Instant> {
+        let (sent, line) = (
+            Instant::now(),
+            || json!({"op": "heartbeat", "area": self.area}),
+        );
+        let health = match is_recorded {
             true => self.client.write(line(), self.heartbeat()).await,
             false => self.client.call(self.heartbeat()).await,
-        }
+        };
+        (sent.elapsed() < PROMPT).then_some(sent + until_in_step(health.ok()?.now))
     }
 
     /// Fails with [`Rule::Ties`] if a tie has switched since the view that gave `ties_revision`.
@@ -208,6 +219,16 @@ impl Session {
             counter: self.counter.fetch_add(1, Relaxed),
         }
     }
+}
+
+/// A wake-up costs a replica several times what a heartbeat does. So all areas aim theirs at the same
+/// ticks of its clock. This is the time from one that `arrived` then to the next.
+fn until_in_step(arrived: Timestamp) -> Duration {
+    let late = arrived
+        .as_millisecond()
+        .rem_euclid(HEARTBEAT.as_millis() as i64);
+    let until_tick = HEARTBEAT - Duration::from_millis(late as u64);
+    until_tick + HEARTBEAT * u32::from(until_tick < PROMPT)
 }
 
 /// A long explanation must never get a withdrawal or a result refused.

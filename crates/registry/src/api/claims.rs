@@ -49,7 +49,11 @@ impl Visit<'_> {
             }
             sleep(LOOK_EVERY).await;
         }
-        Ok(self.replica.health())
+        let now = (self.replica.clock.own)();
+        Ok(Health {
+            now,
+            ..self.replica.health()
+        })
     }
 
     /// Any call will do for an area that began with a plain start.

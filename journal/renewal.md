@@ -1,0 +1,34 @@
+# Renewing certificates with the authority's key offline
+
+## The problem
+
+Renewing 380 certificates took 1,520 commands a year, and one that was missed stopped its area. Something online must sign, yet a revocation must stay final,
+and revoking a stolen replica must not lock out the areas that it served honestly.
+
+## Who signs
+
+Only the chosen design was built.
+
+| option | why not, or why |
+| --- | --- |
+| Nobody: the log lists each identity's key | A restore from backup locks out every key made since, and two copies of an area can't check each other |
+| Each key signs its successor | The chain grows without end, and nothing ever expires |
+| One intermediate key, on every replica | One stolen disk means 380 new certificates by hand |
+| A service of its own, such as step-ca | Another port, process and setting for every operator, and it knows nothing of the log's revocations |
+| **Each replica's own key, by a second certificate from the authority** | Chosen. `admin sign` adds it to a replica's answer, so there is no new step |
+
+## Revocation
+
+A renewal keeps the serial number and date of issue of the authority's certificate. Both kinds of revocation then cover the whole line with no new rule, and `--keep` spares it.
+The ledger used to forget a revocation once its certificate had ended, so the registry now gives each no end.
+
+A thief with a replica's key can sign anything, with any date. So a renewal is handed over only once the log has its digest, and the log refuses one from a revoked replica.
+After that revocation, only the recorded ones stand. To require the record always would have been simpler, but then a replica that lags, or a restored one, would refuse honest areas.
+A restore followed by that replica's revocation still locks out those that it renewed since the backup.
+
+## What is not renewed
+
+Replicas and administrators. A key that could renew a replica could outlive its own revocation under another name, since clients can't read the log before they trust a replica.
+The authorities that exist also forbid any intermediate, by their path length. rustls takes no limits from a root, so replicas accept a renewed client. OpenSSL does, so the Python client would refuse a renewed replica.
+
+A stolen key that nobody notices used to end within a year, and now renews itself. Each renewal is on the timeline, where a second line of them shows.
