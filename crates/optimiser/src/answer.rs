@@ -106,6 +106,7 @@ impl Answer {
             });
             day.model.show_dead_buses(outlook, exchanges, state);
         }
+        day.slopes.show(&mut periods);
         let violations = periods.iter().map(|state| state.violations);
         let violations = violations.fold(Violations::default(), Violations::worst);
         let costs = Costs {

@@ -77,6 +77,15 @@ impl Reach {
         }
     }
 
+    /// Lets its step be no longer than another's, divided by this share.
+    pub fn held_by(self, other: &Self, share: f64) -> Self {
+        Self {
+            primal_use: self.primal_use.max(share * other.primal_use),
+            dual_use: self.dual_use.max(share * other.dual_use),
+            ..self
+        }
+    }
+
     pub fn step(&self) -> Step {
         Step {
             primal: (self.boundary_share / self.primal_use).min(1.0),
@@ -173,6 +182,11 @@ pub struct Gap {
 }
 
 impl Gap {
+    pub fn of_all<'r>(reaches: impl IntoIterator<Item = &'r Reach>) -> Self {
+        let gaps = reaches.into_iter().map(Reach::gap);
+        gaps.fold(Self::default(), Self::plus)
+    }
+
     pub fn plus(self, other: Self) -> Self {
         Self {
             limits: self.limits + other.limits,

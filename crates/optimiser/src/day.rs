@@ -7,7 +7,8 @@ use grid::Complex;
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::joint::Joint;
-use crate::network::{CLEAR_SHARE, Dispatch, GridIterate, Model, Site, weighed};
+use crate::network::{CLEAR_SHARE, Dispatch, Model, Site, weighed};
+use crate::ramp::{Chain, Slopes, Warm};
 use crate::secure::secure_plans;
 use crate::transmission::Conditions;
 use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Rules, Transmission, Violations};
@@ -21,6 +22,7 @@ pub struct Day<'a> {
     pub crew: &'a Crew,
     pub model: Model<'a>,
     pub outlooks: &'a [Conditions<'a>],
+    pub slopes: Slopes<'a>,
     /// In order of site. Their stored energy has no worth yet.
     pub flexible: Vec<Flexible<'a>>,
     /// What the other areas exchange, for each period and site.
@@ -72,6 +74,24 @@ impl Candidate {
             is_balanced: periods.iter().all(|period| period.is_balanced),
             periods,
         }
+    }
+
+    /// The same setpoints, carried by these dispatches.
+    pub fn with_periods(&self, periods: Vec<Dispatch>) -> Self {
+        Self {
+            moved: self.moved.clone(),
+            spent: self.spent,
+            ..Self::new(periods, self.of_areas)
+        }
+    }
+
+    /// As if its generators had no ramps, so that it compares with periods that are solved alone.
+    pub fn apart(mut self, model: &Model) -> Self {
+        let mut periods = std::mem::take(&mut self.periods);
+        periods
+            .iter_mut()
+            .for_each(|it| _ = it.forgive_ramps(model));
+        self.with_periods(periods)
     }
 
     /// The part of the cost that is for violations.
@@ -208,6 +228,7 @@ impl<'a> Day<'a> {
         flexible.sort_by_key(|area| area.site);
         Self {
             crew,
+            slopes: Slopes::new(&model, outlooks),
             model,
             outlooks,
             flexible,
@@ -242,7 +263,7 @@ impl<'a> Day<'a> {
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
-    pub fn on_plan(&self, haste: Hurry) -> (Candidate, Vec<GridIterate<'_>>) {
+    pub fn on_plan(&self, haste: Hurry) -> (Candidate, Warm<'_>) {
         let warmth = Joint::warmth(self);
         let solve =
             |(outlook, exchanges): (_, Vec<_>)| self.model.dispatch(outlook, &exchanges, warmth);
@@ -254,7 +275,12 @@ impl<'a> Day<'a> {
         let costs = self
             .crew
             .map(&self.flexible, |it| it.cost(it.set.nearest()));
-        (Candidate::new(periods, costs.iter().sum()), starts)
+        Chain::join(
+            self,
+            Candidate::new(periods, costs.iter().sum()),
+            starts,
+            haste,
+        )
     }
 
     /// Solves again each period in which the plans break a limit, if there is time.

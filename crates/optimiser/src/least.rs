@@ -125,7 +125,7 @@ fn lessen_violation(
     starts.try_others(haste);
     let on_plan = raised(on_plan);
     for round in 0..=DISTANT_ROUNDS {
-        let (held, iterates) = starts.schedule();
+        let (held, iterates) = starts.schedule(haste);
         let standing = Standing::strict(held, on_plan.cost, raised(answer.schedule()), strictness);
         answer.consider(
             search(&strict, &on_plan, standing, iterates, haste),

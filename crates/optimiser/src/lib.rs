@@ -23,6 +23,7 @@ mod limit;
 mod network;
 mod outage;
 mod problem;
+mod ramp;
 mod roster;
 mod search;
 mod secure;

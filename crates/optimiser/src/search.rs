@@ -2,7 +2,8 @@
 
 use crate::day::{Candidate, Day};
 use crate::joint::{Bound, Joint};
-use crate::network::{GridIterate, PENALTY_LEFT};
+use crate::network::PENALTY_LEFT;
+use crate::ramp::Warm;
 use crate::roster::Roster;
 use crate::secure::audit;
 use crate::standing::Standing;
@@ -48,7 +49,7 @@ pub fn search(
     day: &Day,
     on_plan: &Candidate,
     mut standing: Standing,
-    starts: Vec<GridIterate>,
+    starts: Warm,
     haste: Hurry,
 ) -> Found {
     let roster = Roster::new(day, on_plan);

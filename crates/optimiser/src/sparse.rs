@@ -158,6 +158,34 @@ impl<E: Operator> Matrix<E> {
         }
     }
 
+    /// The first half of a solve, for an `x` that is zero off the path from `first` to the root of the
+    /// elimination tree. It leaves `x` all zero, and gives each unknown on the path, its `L⁻¹x` and its `D⁻¹L⁻¹x`.
+    #[inline(always)]
+    pub fn climb<S: Simd>(
+        &self,
+        simd: S,
+        pattern: &Pattern,
+        mut first: Option<usize>,
+        x: &mut [E::Vector],
+    ) -> Vec<(usize, E::Vector, E::Vector)>
+    where
+        E::Vector: Default,
+    {
+        let ((diagonal, lower), mut path) = (self.entries.split_at(pattern.size()), Vec::new());
+        while let Some(index) = first {
+            let (known, column) = (std::mem::take(&mut x[index]), pattern.column(index));
+            for (entry, &row) in lower[column.clone()]
+                .iter()
+                .zip(&pattern.rows[column.clone()])
+            {
+                entry.subtract_product(simd, &known, &mut x[row as usize]);
+            }
+            path.push((index, known, diagonal[index].apply(simd, &known)));
+            first = pattern.rows[column].first().map(|&row| row as usize);
+        }
+        path
+    }
+
     /// Solves in place, once factored.
     #[inline(always)]
     pub fn solve<S: Simd>(&self, simd: S, pattern: &Pattern, x: &mut [E::Vector]) {

@@ -7,7 +7,8 @@ use crate::day::{Candidate, Day};
 use crate::distant::distant_dispatches;
 use crate::joint::Joint;
 use crate::leads::Ends;
-use crate::network::{GridIterate, Saved, Solved, keep_better};
+use crate::network::{Saved, Solved, keep_better};
+use crate::ramp::{Chain, Warm};
 use crate::{Haste, Hurry, Leads};
 
 /// The first barrier of a new start, in MW at the dearest price.
@@ -33,6 +34,7 @@ enum Start<'a> {
 impl<'a> Starts<'a> {
     /// Gives up once the time is spent.
     pub fn new(ordinary: &Day, day: &'a Day<'a>, held: Candidate, haste: Hurry) -> Option<Self> {
+        let held = held.apart(&day.model);
         let [planned, exchanges] = [&[][..], &held.moved].map(|moved| day.exchanges_with(moved));
         let warmth = Joint::warmth(day);
         let start = |period: usize| {
@@ -86,6 +88,7 @@ impl<'a> Starts<'a> {
 
     /// Holds the areas as in this schedule, and returns whether a distant dispatch has less violation.
     pub fn look_afar(&mut self, held: Candidate, round: u64, haste: Hurry) -> bool {
+        let held = held.apart(&self.day.model);
         let (day, exchanges) = (self.day, self.day.exchanges_with(&held.moved));
         let found = distant_dispatches(day, &held, &exchanges, round, haste);
         if found.is_empty() {
@@ -111,7 +114,7 @@ impl<'a> Starts<'a> {
     }
 
     /// The best that has been found with the areas held, and each period's warm start.
-    pub fn schedule(&self) -> (Candidate, Vec<GridIterate<'a>>) {
+    pub fn schedule(&self, haste: Hurry) -> (Candidate, Warm<'a>) {
         let (day, held) = (self.day, &self.held);
         let periods = day
             .crew
@@ -132,12 +135,7 @@ impl<'a> Starts<'a> {
                 }
             });
         let (periods, iterates) = periods.into_iter().unzip();
-        let schedule = Candidate {
-            moved: held.moved.clone(),
-            spent: held.spent,
-            ..Candidate::new(periods, held.of_areas)
-        };
-        (schedule, iterates)
+        Chain::join(day, held.with_periods(periods), iterates, haste)
     }
 
     pub fn leave_in(self, leads: &Leads) {

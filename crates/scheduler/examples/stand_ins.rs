@@ -8,7 +8,9 @@ use clap::Parser;
 use grid::Forecast;
 use grid::matpower::Case;
 use jiff::Timestamp;
-use optimiser::{Area, AreaSet, Haste, Offer, Outlook, Prices, Transmission, optimise};
+use optimiser::{
+    Area, AreaSet, Haste, Leads, Offer, Outlook, Prices, Ramp, Rules, Transmission, optimise_from,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -28,6 +30,9 @@ struct Args {
     /// Scales the grid's own load, to overload it
     #[arg(long, default_value_t = 1.0)]
     load: f64,
+    /// Two generators in five may move this share of their range a period, and two three times that
+    #[arg(long)]
+    ramp: Option<f64>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -89,9 +94,22 @@ fn main() -> anyhow::Result<()> {
             },
         });
     }
+    let mut rules = Rules::default();
+    for (generator, unit) in grid.case().generators.iter().enumerate() {
+        let times = [1.0, 3.0, 1.0, 3.0].get(generator % 5);
+        rules
+            .ramps
+            .extend(args.ramp.zip(times).map(|(share, times)| Ramp {
+                generator,
+                mw: share * times * (unit.p_max - unit.p_min),
+                before_mw: None,
+            }));
+    }
     let started = Instant::now();
-    let outcome = optimise(
+    let outcome = optimise_from(
+        &Leads::default(),
         &grid,
+        &rules,
         &outlooks,
         &areas,
         rayon::current_num_threads(),

@@ -9,7 +9,8 @@
 
 use grid::Complex;
 
-use super::period::{Period, rises};
+use super::period::Period;
+use super::periods::Periods;
 use super::team::TeamIterate;
 use crate::lanes::C64s;
 use crate::roster::Roster;
@@ -42,16 +43,12 @@ impl<'a> Changes<'a> {
 /// Each period must have taken aim, and is left to respond. `answers` is only room to work in.
 pub fn reconcile(
     teams: &[TeamIterate],
-    periods: &mut [Period],
+    periods: &mut Periods,
     answers: &mut Changes,
     (tolerance, most_rounds): (f64, usize),
 ) -> usize {
-    let crew = answers.roster.day.crew;
     ask(teams, periods, answers);
-    let mut errors = crew.map(&mut *periods, |period| {
-        period.begin_search(answers);
-        period.probe()
-    });
+    let mut errors = periods.probe_after(|period| period.begin_search(answers));
     let (mut last_error, mut curvature) = (f64::INFINITY, 0.0);
     for round in 0..most_rounds {
         // A period's part may be negative, since the AC equations aren't convex.
@@ -65,23 +62,21 @@ pub fn reconcile(
         if !length.is_finite() {
             return round;
         }
-        errors = crew.map(&mut *periods, |period| {
-            period.search(answers, keep, length);
-            // Nothing would use the last round's probe.
-            if round + 1 < most_rounds {
-                period.probe()
-            } else {
-                0.0
-            }
-        });
+        let search = |period: &mut Period| period.search(answers, keep, length);
+        // Nothing would use the last round's probe.
+        if round + 1 < most_rounds {
+            errors = periods.probe_after(search);
+        } else {
+            answers.roster.day.crew.map(&mut periods.all, search);
+        }
         last_error = error;
     }
     most_rounds
 }
 
 /// Sets the areas' answers to other periods' rises, and returns the sum of their products.
-fn ask(teams: &[TeamIterate], periods: &[Period], answers: &mut Changes) -> f64 {
-    let (crew, rises) = (answers.roster.day.crew, rises(periods));
+fn ask(teams: &[TeamIterate], periods: &Periods, answers: &mut Changes) -> f64 {
+    let (crew, rises) = (answers.roster.day.crew, periods.rises());
     let teams = teams.iter().zip(answers.of_each_team());
     let products = crew.map(teams, |(TeamIterate { team, response, .. }, answers)| {
         response.across_periods(&team.series(&rises), answers)

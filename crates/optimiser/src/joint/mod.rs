@@ -9,6 +9,7 @@
 mod coupling;
 mod pace;
 mod period;
+mod periods;
 mod proof;
 mod review;
 mod surplus;
@@ -16,19 +17,23 @@ mod team;
 
 use coupling::{Changes, reconcile};
 use pace::Pace;
-use period::{Period, rises};
+use period::Period;
+use periods::Periods;
 pub use proof::Bound;
 use team::TeamIterate;
 
 use crate::barrier::{Aim, Gap, Reach};
 use crate::day::Day;
 use crate::network::GridIterate;
+use crate::ramp::Warm;
 use crate::roster::Roster;
 
 /// The least first barrier of an area, in MW at the dearest price.
 const FIRST_BARRIER_MW: f64 = 0.005;
 /// The periods start from this barrier, times their weight.
 const WARMTH_MW: f64 = 0.015;
+/// Where ramps must first join them, they are left apart at this one.
+const APART_WARMTH_MW: f64 = 2.0;
 /// About the share to which a step brings the barrier, by which teams aim before it is known.
 const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;
@@ -38,7 +43,7 @@ const OWN_TARGET_SHARE: f64 = 0.85;
 pub struct Joint<'a> {
     roster: &'a Roster<'a>,
     teams: Vec<TeamIterate<'a>>,
-    periods: Vec<Period<'a>>,
+    periods: Periods<'a>,
     /// The areas' drifts, and while a search runs, their answers.
     changes: Changes<'a>,
     /// The target for each of the areas' products: of the last step, and of the next.
@@ -54,26 +59,37 @@ pub struct Joint<'a> {
 }
 
 impl<'a> Joint<'a> {
-    /// The barrier that the periods should start with, in MW at their prices.
+    /// The barrier at which to keep a period that is solved alone, in MW at its prices.
     pub fn warmth(day: &Day) -> f64 {
+        match day.slopes.can_bind {
+            true => APART_WARMTH_MW,
+            false => Self::own_warmth(day),
+        }
+    }
+
+    /// The one that the periods should start with here.
+    pub fn own_warmth(day: &Day) -> f64 {
         WARMTH_MW * grid_weight(day)
     }
 
-    pub fn new(roster: &'a Roster<'a>, starts: Vec<GridIterate<'a>>) -> Self {
+    pub fn new(roster: &'a Roster<'a>, starts: Warm<'a>) -> Self {
         let day = roster.day;
         let barrier = FIRST_BARRIER_MW * day.model.dearest_mwh;
         let pace = Pace::new(day.flexible.len());
-        let prices: Vec<_> = starts.iter().map(GridIterate::site_prices).collect();
+        let prices: Vec<_> = starts
+            .periods
+            .iter()
+            .map(GridIterate::site_prices)
+            .collect();
         let mut changes = Changes::new(roster);
         let teams = roster.teams.iter().zip(changes.of_each_team());
         let teams = day.crew.map(teams, |(team, drifts)| {
             TeamIterate::new(team, &prices, (barrier, pace.damping), drifts)
         });
-        let period = |(index, grid)| Period::new(index, grid, day.model.sites.len());
         Self {
             roster,
             teams,
-            periods: starts.into_iter().enumerate().map(period).collect(),
+            periods: Periods::new(day, starts),
             changes,
             barrier,
             reached: barrier,
@@ -88,14 +104,12 @@ impl<'a> Joint<'a> {
     /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
     pub fn improve(&mut self, wanted_gap: f64) -> f64 {
         let (roster, barrier) = (self.roster, self.grid_weight * self.barrier);
-        let reaches = roster.day.crew.map(&mut self.periods, |period| {
-            period.factor(roster, &self.teams);
-            period.take_aim(Aim::default(), &self.changes);
-            period.aim_corrector(barrier, &self.changes)
-        });
-        let mut of_grid = total(&reaches);
+        let reaches = self
+            .periods
+            .predict(roster, &self.teams, barrier, &self.changes);
+        let mut of_grid = Gap::of_all(&reaches);
         of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
-        let predicted = total(self.teams.iter().flat_map(|it| &it.predicted)).plus(of_grid);
+        let predicted = Gap::of_all(self.teams.iter().flat_map(|it| &it.predicted)).plus(of_grid);
         let limits = self.limits();
         let rounds = reconcile(&self.teams, &mut self.periods, &mut self.changes, limits);
 
@@ -113,23 +127,21 @@ impl<'a> Joint<'a> {
 
     /// The part of the cost that is for violations.
     pub fn penalty(&self) -> f64 {
-        self.periods.iter().map(|it| it.grid.penalty()).sum()
+        let own = self.periods.iter().map(|it| it.grid.penalty());
+        own.sum::<f64>() + self.periods.ramp_penalty()
     }
 
     /// Puts more into balance, since where only areas can restore it, settling is dear.
     pub fn tighten(&mut self) {
         self.pace.tighten();
-        self.periods.iter_mut().for_each(Period::tighten);
+        self.periods.all.iter_mut().for_each(Period::tighten);
     }
 
     /// Steps along the corrector, and returns the gap.
     fn advance(&mut self) -> f64 {
         let crew = self.roster.day.crew;
-        let periods = crew.map(&mut self.periods, |period| {
-            (period.advance(), period.grid.site_prices())
-        });
-        let (periods, prices): (Vec<_>, Vec<_>) = periods.into_iter().unzip();
-        let rises = rises(&self.periods);
+        let (periods, prices): (Vec<_>, Vec<_>) = self.periods.advance().into_iter().unzip();
+        let rises = self.periods.rises();
         let dampings = self.periods.iter().map(|it| it.surplus.area_damping());
         let damping = dampings.fold(self.pace.damping, f64::max);
         let next = (BARRIER_FALL * self.barrier, damping);
@@ -139,8 +151,8 @@ impl<'a> Joint<'a> {
         });
         let (reaches, costs): (Vec<_>, Vec<f64>) =
             areas.into_iter().flatten().chain(periods).unzip();
-        self.cost = costs.iter().sum();
-        total(&reaches).after
+        self.cost = costs.iter().sum::<f64>() + self.periods.ramp_penalty();
+        Gap::of_all(&reaches).after
     }
 
     /// The error that a search may leave, and its most rounds.
@@ -150,7 +162,7 @@ impl<'a> Joint<'a> {
 }
 
 /// Aims at the barrier, or higher for one that lags.
-fn corrector(predictor: &Reach, barrier: f64) -> Aim {
+pub fn corrector(predictor: &Reach, barrier: f64) -> Aim {
     predictor.corrector((OWN_TARGET_SHARE * predictor.gap().target(0.0)).max(barrier))
 }
 
@@ -163,9 +175,4 @@ fn grid_weight(day: &Day) -> f64 {
         .map(|area| area.set.shape.facets.count());
     let limits = day.model.limits() * day.outlooks.len();
     (facets.sum::<usize>() as f64 / limits as f64).clamp(1.0, MOST_GRID_WEIGHT)
-}
-
-fn total<'r>(reaches: impl IntoIterator<Item = &'r Reach>) -> Gap {
-    let gaps = reaches.into_iter().map(Reach::gap);
-    gaps.fold(Gap::default(), Gap::plus)
 }

@@ -34,21 +34,22 @@ pub struct Period<'a> {
     is_jammed: bool,
     give: f64,
     /// The change in prices from the last solve.
-    rises: Vec<Complex>,
+    pub rises: Vec<Complex>,
     /// The change in exchange at unchanged prices, and the further one that is being sought.
     drifts: Vec<Complex>,
     extras: Vec<Complex>,
     /// How far `extras` are from what the areas would do.
-    residuals: Vec<Complex>,
+    pub residuals: Vec<Complex>,
     /// The search direction as a change in `extras`, and the change in `residuals` that it makes.
     heading: Vec<[Complex; 2]>,
     /// Whether the grid's direction takes in all of `extras`.
     is_steered: bool,
 }
 
-/// For each period, the change in each site's prices from its last solve.
-pub fn rises<'p>(periods: &'p [Period]) -> Vec<&'p [Complex]> {
-    periods.iter().map(|period| &period.rises[..]).collect()
+impl<'a> crate::ramp::Period<'a> for Period<'a> {
+    fn grid(&mut self) -> &mut GridIterate<'a> {
+        &mut self.grid
+    }
 }
 
 impl<'a> Period<'a> {
@@ -103,14 +104,12 @@ impl<'a> Period<'a> {
         }
     }
 
-    /// Completes the predictor and aims at the barrier. Returns its reach along the first.
-    pub fn aim_corrector(&mut self, barrier: f64, drifts: &Changes) -> Reach {
-        let (reach, relief) = (
-            self.respond(),
-            if self.is_jammed { JAM_RELIEF } else { 1.0 },
-        );
-        self.take_aim(corrector(&reach, relief * barrier), drifts);
-        reach
+    /// Aims at the barrier, given the reach along the predictor.
+    pub fn corrector(&self, predictor: &Reach, barrier: f64) -> Aim {
+        corrector(
+            predictor,
+            if self.is_jammed { JAM_RELIEF } else { 1.0 } * barrier,
+        )
     }
 
     /// Readies a search.
@@ -131,6 +130,10 @@ impl<'a> Period<'a> {
     /// Finds the rise in prices that the residuals would cause, and returns what that would cost.
     pub fn probe(&mut self) -> f64 {
         self.grid.probe(&self.residuals, &mut self.rises);
+        self.error()
+    }
+
+    pub fn error(&self) -> f64 {
         let sites = self.residuals.iter().zip(&self.rises);
         sites.map(|(residual, rise)| along(*residual, *rise)).sum()
     }
@@ -158,18 +161,17 @@ impl<'a> Period<'a> {
     }
 
     /// Completes the grid's direction.
-    fn respond(&mut self) -> Reach {
+    pub fn respond(&mut self) -> Reach {
         self.end_search();
         self.grid.respond().within(BOUNDARY_SHARE)
     }
 
-    /// Steps along the corrector. Returns its reach, and the cost of an hour after it.
-    pub fn advance(&mut self) -> (Reach, f64) {
-        let reach = self.respond();
+    /// Steps along the corrector. Returns its reach, the cost of an hour after it, and the sites' prices.
+    pub fn advance(&mut self, reach: Reach) -> ((Reach, f64), Vec<Complex>) {
         self.grid.advance(reach.step());
         self.surplus.follow(reach.step());
         self.is_jammed = reach.step().shorter() < SHORT_STEP;
-        (reach, self.grid.cost())
+        ((reach, self.grid.cost()), self.grid.site_prices())
     }
 
     fn steer(&mut self) {

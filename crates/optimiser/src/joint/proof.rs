@@ -4,10 +4,12 @@ use grid::Complex;
 
 use super::Joint;
 use super::coupling::{Changes, reconcile};
-use super::period::{Period, rises};
+use super::period::Period;
 use crate::area::Care;
 use crate::barrier::Aim;
 use crate::day::Candidate;
+use crate::network::Dispatch;
+use crate::ramp::{Chain, Ramps};
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.25;
@@ -38,19 +40,16 @@ impl Joint<'_> {
     fn seek_balance(&mut self) {
         let (roster, mut changes) = (self.roster, Changes::new(self.roster));
         let aim = Aim::centre(self.grid_weight * self.reached);
-        roster.day.crew.map(&mut self.periods, |period| {
-            period.factor(roster, &self.teams);
-            period.take_aim(aim, &changes);
-        });
+        self.periods.begin(roster, &self.teams, aim, &changes);
         let limits = self.limits();
         self.rounds += reconcile(&self.teams, &mut self.periods, &mut changes, limits);
-        roster.day.crew.map(&mut self.periods, Period::end_search);
+        self.periods.end_search();
     }
 
     /// Nudges the areas towards balance, holds them there, and balances the grid around them.
     pub fn settle(&mut self) -> Candidate {
         self.seek_balance();
-        let (roster, day, rises) = (self.roster, self.roster.day, rises(&self.periods));
+        let (roster, day, rises) = (self.roster, self.roster.day, self.periods.rises());
         let teams = day.crew.map(&self.teams, |team| {
             let changes = team.areas.system.answer(&team.team.series(&rises));
             let members = team.team.members.iter().enumerate();
@@ -62,23 +61,39 @@ impl Joint<'_> {
             points.collect::<Vec<_>>()
         });
         let (costs, points): (Vec<f64>, Vec<_>) = teams.into_iter().flatten().unzip();
-        let settle = |Period { index, grid, .. }: &Period| {
-            let sites = roster.members().map(|it| it.site);
-            let exchanges = day.exchanges(*index, sites.zip(&points));
-            let settled = grid.settle(&exchanges, self.grid_weight * self.reached);
-            let mut dispatch = settled
-                .unwrap_or_else(|| day.model.dispatch(&day.outlooks[*index], &exchanges, 0.0).0);
-            // An area that is held can't set a price, as it does in the optimum.
-            dispatch.state.prices = grid.prices();
-            dispatch
-        };
-        let periods = day.crew.map(&self.periods, settle);
+        let exchanges = day.crew.map(0..day.outlooks.len(), |period| {
+            day.exchanges(period, roster.members().map(|it| it.site).zip(&points))
+        });
+        let periods = self.carry(&exchanges);
         let mut found = Candidate::new(periods, costs.iter().sum());
         for (area, point) in roster.members().zip(points) {
             found.spent += area.worth_on_plan() - area.tariff.stored * area.set.stored_mwh(&point);
             found.moved.push((area.index, point));
         }
         found
+    }
+
+    /// Balances each period around its exchanges.
+    fn carry(&self, exchanges: &[Vec<Complex>]) -> Vec<Dispatch> {
+        let (day, barrier) = (self.roster.day, self.grid_weight * self.reached);
+        let together = self.periods.ramps.clone().and_then(|ramps| {
+            let periods = day.crew.map(self.periods.iter(), |it| it.grid.clone());
+            Chain { periods, ramps }.settle(exchanges, barrier)
+        });
+        let alone = |(Period { index, grid, .. }, exchanges): (&Period, &Vec<_>)| {
+            let afresh = || day.model.dispatch(&day.outlooks[*index], exchanges, 0.0).0;
+            grid.settle(exchanges, barrier).unwrap_or_else(afresh)
+        };
+        let mut periods =
+            together.unwrap_or_else(|| day.crew.map(self.periods.iter().zip(exchanges), alone));
+        // An area that is held can't set a price, as it does in the optimum.
+        day.crew.map(
+            periods.iter_mut().zip(self.periods.iter()),
+            |(dispatch, period)| {
+                dispatch.state.prices = period.grid.prices();
+            },
+        );
+        day.slopes.charge(&day.model, periods)
     }
 
     /// The places among all areas of those whose own part of the bound was ever loose.
@@ -103,11 +118,12 @@ impl Joint<'_> {
         let teams = day
             .crew
             .map(&mut self.teams, |team| team.least_cost(&prices, care));
-        let periods = day.crew.map(&self.periods, |period| {
+        let periods = day.crew.map(self.periods.iter(), |period| {
             let bound = period.grid.lower_bound_with(&day.fixed[period.index]);
             (bound, period.grid.gain_from_losses())
         });
-        let others = periods.iter().map(|it| it.0).sum::<f64>();
+        let of_ramps = self.periods.ramps.as_ref().map_or(0.0, Ramps::lagrangian);
+        let others = periods.iter().map(|it| it.0).sum::<f64>() + of_ramps;
         let gain = periods.iter().map(|it| it.1).sum::<f64>();
         let floor = self.floor();
         let [cost, trusting] =
@@ -136,7 +152,7 @@ impl Joint<'_> {
 
     /// The bound with every price at zero, which is weak but can't break down.
     fn floor(&self) -> Bound {
-        let periods = (self.roster.day.crew).map(&self.periods, |Period { grid, .. }| {
+        let periods = (self.roster.day.crew).map(self.periods.iter(), |Period { grid, .. }| {
             (grid.least_generation_cost(), grid.voltages())
         });
         let (costs, voltages): (Vec<f64>, _) = periods.into_iter().unzip();

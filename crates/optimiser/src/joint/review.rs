@@ -39,7 +39,7 @@ impl Joint<'_> {
             .max(REOPENING * surprise * day.model.dearest_mwh / limits);
         let barrier = self.grid_weight * self.barrier;
         day.crew.map(
-            self.periods.iter_mut().zip(day.outlooks),
+            self.periods.all.iter_mut().zip(day.outlooks),
             |(period, outlook)| {
                 period.grid.take_guards(outlook, Some(barrier));
             },

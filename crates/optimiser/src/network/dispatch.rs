@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use grid::Complex;
+use summary::Kind;
 
 use super::{GridIterate, GridState, Model};
 use crate::secure::Checked;
@@ -86,6 +87,31 @@ impl Dispatch {
         self
     }
 
+    /// Adds the penalty for the ramps that its state shows passed.
+    pub fn charge_ramps(&mut self, model: &Model) {
+        let charge = self.ramp_penalty(model);
+        self.cost += charge;
+        self.penalty += charge;
+    }
+
+    /// Undoes that, and takes them out of its state.
+    pub fn forgive_ramps(&mut self, model: &Model) -> &mut GridState {
+        let charge = self.ramp_penalty(model);
+        self.state.forget_ramps();
+        self.cost -= charge;
+        self.penalty = (self.penalty - charge) * f64::from(!self.state.violations.is_none());
+        &mut self.state
+    }
+
+    fn ramp_penalty(&self, model: &Model) -> f64 {
+        let passed = self
+            .state
+            .breaches
+            .iter()
+            .filter(|it| it.kind == Kind::Ramp);
+        passed.map(|it| it.excess).sum::<f64>() * model.penalties.ramp_per_mw
+    }
+
     /// Whether it balances, and its bound shows that any violation is unavoidable nearby.
     fn is_solved(&self) -> bool {
         let unproven = self.cost - self.lower_bound;
@@ -115,9 +141,7 @@ impl<'a> Warm<'a> {
     }
 
     pub fn offer(&mut self, period: &GridIterate<'a>, barrier: f64) {
-        let is_strained = period.mean_price() > period.model.dearest_mwh;
-        let mw = self.mw * if is_strained { STRAINED_WARMTH } else { 1.0 };
-        if self.kept.is_none() && barrier <= mw * period.price_level() {
+        if self.kept.is_none() && period.is_warm(self.mw, barrier) {
             self.kept = Some(period.clone());
         }
     }
@@ -266,7 +290,13 @@ impl<'a> GridIterate<'a> {
         descend(self, barrier, warmth)
     }
 
-    pub(super) fn wanted_gap(&self) -> f64 {
+    /// Whether this barrier has fallen to so many MW at the period's prices.
+    pub fn is_warm(&self, mw: f64, barrier: f64) -> bool {
+        let is_strained = self.mean_price() > self.model.dearest_mwh;
+        barrier <= mw * if is_strained { STRAINED_WARMTH } else { 1.0 } * self.price_level()
+    }
+
+    pub fn wanted_gap(&self) -> f64 {
         ACCURACY * self.cost().abs().max(1.0)
     }
 
@@ -299,7 +329,7 @@ impl<'a> GridIterate<'a> {
             .then(|| period.dispatch())
     }
 
-    fn dispatch(&self) -> Dispatch {
+    pub fn dispatch(&self) -> Dispatch {
         let is_balanced = self.is_balanced();
         let leftover = if is_balanced {
             self.cost_of_mismatch()

@@ -54,12 +54,12 @@ pub struct GridIterate<'a> {
     /// For each site.
     pub(super) exchanges: Vec<Complex>,
     pub elasticities: Vec<Elasticity>,
-    matrix: Matrix<Block>,
+    pub(super) matrix: Matrix<Block>,
     /// The same factor in half the bytes, for probes.
     rough: Matrix<Block<f32>>,
-    aim: Aim,
-    pull: Vec<Vector>,
-    direction: Vec<Vector>,
+    pub(super) aim: Aim,
+    pub(super) pull: Vec<Vector>,
+    pub(super) direction: Vec<Vector>,
     /// The extra curvature that the last factorisation needed, as a price. Each bus and branch takes it
     /// in proportion to its own price, over the mean.
     pub damping: f64,
@@ -299,12 +299,12 @@ impl<'a> GridIterate<'a> {
         NARROW.set(narrow);
     }
 
-    fn pattern(&self) -> &Pattern {
+    pub(super) fn pattern(&self) -> &Pattern {
         let wide = self.guards.as_ref().map(Guards::wide);
         wide.map_or(&self.model.grid.pattern, |it| &it.pattern)
     }
 
-    fn solve(
+    pub(super) fn solve(
         &self,
         matrix: &Matrix<impl Operator<Vector = Vector>>,
         x: &mut [Vector],
@@ -321,7 +321,7 @@ impl<'a> GridIterate<'a> {
         }
     }
 
-    fn read_prices(&self, x: &[Vector], rises: &mut [Complex]) {
+    pub(super) fn read_prices(&self, x: &[Vector], rises: &mut [Complex]) {
         for (site, rise) in self.model.sites.iter().zip(rises) {
             *rise = Complex::new(x[site.bus][PRICE], x[site.bus][PRICE + 1]);
         }

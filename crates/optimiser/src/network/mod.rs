@@ -12,6 +12,7 @@ mod node;
 mod output;
 mod saved;
 mod state;
+mod tolls;
 mod turn;
 mod wide;
 
@@ -20,6 +21,7 @@ pub(crate) use iterate::GridIterate;
 pub(crate) use saved::Saved;
 pub(crate) use state::weighed;
 pub use state::{Breach, GridState};
+pub(crate) use tolls::{Tap, Tolled};
 
 use crate::lanes::LANES;
 use crate::{Rules, Transmission};
@@ -33,6 +35,8 @@ const MOST_STRICTNESS: f64 = 1e3;
 /// The MVA of overload that count as much as a MW unserved, and as a per unit of voltage.
 const UNSERVED_WEIGHT: f64 = 10.0;
 const VOLTAGE_WEIGHT: f64 = 500.0;
+/// The same for a MW past a ramp. Serving a MW may pass two, which must cost less than not serving it.
+const RAMP_WEIGHT: f64 = 3.0;
 
 /// A guard's penalty, as a multiple of the price that sets the others.
 const INSECURE_PRICES: f64 = 10.0;
@@ -53,6 +57,7 @@ pub(crate) struct Penalties {
     pub voltage_per_pu: f64,
     /// For each guard. It counts as a real cost, which a strict solve doesn't raise, so it never justifies a violation.
     pub insecure_per_mva: f64,
+    pub ramp_per_mw: f64,
 }
 
 impl Penalties {
@@ -99,6 +104,7 @@ impl<'a> Model<'a> {
             unserved_per_mw: UNSERVED_WEIGHT * overload_per_mva,
             voltage_per_pu: VOLTAGE_WEIGHT * overload_per_mva,
             insecure_per_mva: INSECURE_PRICES * reference / money,
+            ramp_per_mw: RAMP_WEIGHT * overload_per_mva,
         };
         Self {
             grid,

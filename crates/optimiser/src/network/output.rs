@@ -23,6 +23,10 @@ pub struct Outputs<'a> {
     cost: [F64s; 3],
     low: Hard,
     high: Hard,
+    /// What [ramps](crate::ramp) add to each price, to that along the direction, and to each curvature.
+    pub toll: F64s,
+    pub toll_rise: F64s,
+    pub drag: F64s,
 }
 
 /// The outputs' two limits, whose slacks say where they are.
@@ -50,6 +54,9 @@ impl<'a> Outputs<'a> {
             supplies,
             value,
             change: F64s::ZERO,
+            toll: F64s::ZERO,
+            toll_rise: F64s::ZERO,
+            drag: F64s::ZERO,
             cost: [0, 1, 2].map(|power| by_lane(|lane| supplies[lane].cost[power] / money)),
             low: Hard::centred(by_lane(|lane| value.0[lane] - least[lane]), barrier),
             high: Hard::centred(by_lane(|lane| most[lane] - value.0[lane]), barrier),
@@ -84,6 +91,7 @@ impl<'a> Outputs<'a> {
     #[inline(always)]
     pub fn price<S: Simd>(&self, simd: S, prices: &[Complex]) -> F64<S> {
         by_lane(|lane| self.supplies[lane].worth(|bus| prices[bus])).load(simd)
+            + self.toll.load(simd)
     }
 
     /// Calls `give` with each bus that these outputs would feed, and the power.
@@ -127,10 +135,11 @@ impl<'a> Outputs<'a> {
 
     /// How much the output rises for a unit rise in its price.
     #[inline(always)]
-    fn elasticity<S: Simd>(&self, simd: S) -> F64<S> {
+    pub fn elasticity<S: Simd>(&self, simd: S) -> F64<S> {
         (self.cost[2].load(simd) * 2.0
             + self.low.weight(simd)
             + self.high.weight(simd)
+            + self.drag.load(simd)
             + LEAST_CURVATURE)
             .recip()
     }
@@ -139,7 +148,8 @@ impl<'a> Outputs<'a> {
     #[inline(always)]
     pub fn change_at<S: Simd>(&self, price: F64<S>, aim: Aim) -> F64<S> {
         let simd = price.simd;
-        (self.profit(price) - self.high.force(simd, aim) + self.low.force(simd, aim))
+        (self.profit(price + self.toll_rise.load(simd)) - self.high.force(simd, aim)
+            + self.low.force(simd, aim))
             * self.elasticity(simd)
     }
 

@@ -8,7 +8,7 @@ use super::block::{ANGLE, VOLTAGE, Vector};
 use super::flow::Flows;
 use super::guard::Guards;
 use super::node::PER_PU;
-use super::{GridIterate, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
+use super::{GridIterate, RAMP_WEIGHT, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
 use crate::lanes::*;
 use crate::limit::Soft;
 use crate::transmission::Owner;
@@ -46,10 +46,11 @@ impl GridState {
     }
 
     /// Notes an excess, unless it is rounding.
-    pub(super) fn note(&mut self, kind: Kind, excess: f64, element: impl FnOnce() -> Element) {
+    pub(crate) fn note(&mut self, kind: Kind, excess: f64, element: impl FnOnce() -> Element) {
         let is_real = match kind {
             Kind::UnservedP | Kind::UnservedQ => excess.abs() > 2.0 * TOLERANCE,
-            Kind::Overload | Kind::Angle | Kind::Ramp => excess > TOLERANCE,
+            Kind::Overload | Kind::Angle => excess > TOLERANCE,
+            Kind::Ramp => excess > 3.0 * TOLERANCE,
             Kind::LowVoltage | Kind::HighVoltage => excess > TOLERANCE / PER_PU,
         };
         if is_real {
@@ -63,6 +64,11 @@ impl GridState {
         }
     }
 
+    pub(crate) fn forget_ramps(&mut self) {
+        self.breaches.retain(|it| it.kind != Kind::Ramp);
+        self.violations.ramp_mw = 0.0;
+    }
+
     pub(super) fn note_imbalance(&mut self, lacking: Complex, bus: u64) {
         self.note(Kind::UnservedP, lacking.re, || Element::Bus(bus));
         self.note(Kind::UnservedQ, lacking.im, || Element::Bus(bus));
@@ -72,7 +78,10 @@ impl GridState {
 /// The published figures together, weighted as their penalties are at first.
 pub(crate) fn weighed(it: &Violations) -> f64 {
     let unserved = it.unserved_mw + it.unserved_mvar;
-    it.overload_mva + UNSERVED_WEIGHT * unserved + VOLTAGE_WEIGHT * it.voltage_pu
+    it.overload_mva
+        + UNSERVED_WEIGHT * unserved
+        + VOLTAGE_WEIGHT * it.voltage_pu
+        + RAMP_WEIGHT * it.ramp_mw
 }
 
 fn beyond(value: f64, tolerance: f64) -> f64 {

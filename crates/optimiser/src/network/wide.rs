@@ -69,6 +69,11 @@ impl Wide {
         wide
     }
 
+    /// A node's place in the order of elimination.
+    pub fn rank(&self, node: usize) -> usize {
+        self.ranks[node] as usize
+    }
+
     /// Of the block whose rows are the first's.
     pub fn spot(&self, row: usize, column: usize) -> Spot {
         let (row, column) = (self.ranks[row] as usize, self.ranks[column] as usize);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use grid::matpower::Case;
 
-use super::Way;
+use super::supply::{Way, range};
 use crate::secure::Watch;
 
 /// Rows count from 0. A list by row may stop short.
@@ -44,6 +44,11 @@ impl Outlook {
     pub fn output_range(&self, case: &Case, row: usize) -> [f64; 2] {
         let unit = &case.generators[row];
         self.forecast_range(row).unwrap_or([unit.p_min, unit.p_max])
+    }
+
+    /// The same, as the solve holds it.
+    pub(crate) fn finite_output_range(&self, case: &Case, row: usize) -> [f64; 2] {
+        range(self.output_range(case, row)).unwrap_or_default()
     }
 
     pub(super) fn forecast_range(&self, row: usize) -> Option<[f64; 2]> {

@@ -221,7 +221,7 @@ impl Supply {
     }
 }
 
-fn range(limits: [f64; 2]) -> Option<[f64; 2]> {
+pub fn range(limits: [f64; 2]) -> Option<[f64; 2]> {
     (limits[0] <= limits[1]).then(|| limits.map(|limit| limit.clamp(-MOST_OUTPUT, MOST_OUTPUT)))
 }
 

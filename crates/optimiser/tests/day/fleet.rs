@@ -1,7 +1,7 @@
 //! Problems to solve.
 
 use flexgate_optimiser::{
-    Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Rules, Transmission,
+    Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Ramp, Rules, Transmission,
     optimise_from,
 };
 use grid::matpower::Case;
@@ -71,6 +71,22 @@ impl Fleet {
                 .map(member)
                 .collect(),
         }
+    }
+
+    /// Each generator may move this share of its range in a period.
+    pub fn with_ramps(mut self, share: f64) -> Self {
+        let ramps = self
+            .case
+            .generators
+            .iter()
+            .enumerate()
+            .map(|(generator, unit)| Ramp {
+                generator,
+                mw: share * (unit.p_max - unit.p_min),
+                before_mw: None,
+            });
+        self.rules.ramps = ramps.collect();
+        self
     }
 
     pub fn solve(&self) -> Outcome {

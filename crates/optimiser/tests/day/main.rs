@@ -8,6 +8,7 @@ mod equipment;
 mod fleet;
 mod haste;
 mod monolithic;
+mod ramps;
 mod secure;
 mod seeded;
 mod sets;

@@ -25,6 +25,8 @@ struct Program {
     quadratic: Vec<f64>,
     equal: Vec<Row>,
     at_most: Vec<Row>,
+    /// Each generator's P, period after period.
+    outputs: Vec<usize>,
 }
 
 impl Program {
@@ -130,6 +132,7 @@ impl Program {
                 unreachable!()
             };
             let (p, q) = (self.variable(cost[1], cost[2]), self.variable(0.0, 0.0));
+            self.outputs.push(p);
             balances[2 * unit.bus]
                 .0
                 .push((self.bound(p, unit.p_min, unit.p_max), -1.0));
@@ -206,13 +209,25 @@ fn optimum<'a>(
     for (t, voltages) in voltages.enumerate() {
         program.add_period(fleet, voltages, &areas, t);
     }
+    for ramp in &fleet.rules.ramps {
+        let outputs = program.outputs[ramp.generator..]
+            .iter()
+            .step_by(fleet.case.generators.len());
+        for (&before, &after) in outputs.clone().zip(outputs.skip(1)) {
+            let side = |sign: f64| (vec![(after, sign), (before, -sign)], ramp.mw);
+            program.at_most.extend([1.0, -1.0].map(side));
+        }
+    }
     program.minimum() * PERIOD_HOURS + worth_on_plan
 }
 
 #[test]
 fn the_bound_is_under_its_models_optimum_and_the_cost_is_near_its_own() {
-    for seed in 0..5 {
-        let fleet = Fleet::generated(3 + 3 * (seed % 5) as usize, 12, seed);
+    for seed in 0..8 {
+        let mut fleet = Fleet::generated(3 + 3 * (seed % 5) as usize, 12, seed);
+        if seed >= 5 {
+            fleet = fleet.with_ramps(0.1);
+        }
         let outcome = fleet.solve();
         let costs = outcome.costs;
         let bounded = optimum(&fleet, &outcome, outcome.bound_voltages.iter());

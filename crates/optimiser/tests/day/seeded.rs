@@ -8,7 +8,7 @@ use grid::matpower::{Branch, Bus, Cost, DcLine, Generator};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use summary::Costs;
+use summary::{Costs, Kind};
 
 use crate::ac::check_stated_violations;
 use crate::by_hand::plant;
@@ -228,6 +228,49 @@ fn equipped_day(seed: u64) -> (Fleet, String) {
     (fleet, name)
 }
 
+/// The same with ramps, a plant whose limit changes, and perhaps a meter that may be far off.
+fn ramped_day(seed: u64) -> (Fleet, String) {
+    let ((fleet, name), mut random) = (equipped_day(seed), ChaCha8Rng::seed_from_u64(seed << 32));
+    let share = [0.01, 0.05, 0.1, 0.3][random.random_range(0..4)];
+    let mut fleet = fleet.with_ramps(share);
+    let units = fleet.case.generators.clone();
+    let [metered, windy] = [(); 2].map(|()| random.random_range(0..units.len()));
+    fleet.rules.ramps[metered].before_mw = Some(units[metered].p_max * random.random::<f64>());
+    for outlook in some_periods(&mut fleet, &mut random) {
+        let most = units[windy].p_max * random.random_range(-0.1..1.0_f64).max(0.0);
+        outlook.outputs = vec![None; windy];
+        outlook
+            .outputs
+            .push(Some([units[windy].p_min.min(most), most]));
+    }
+    (fleet, format!("{name}, ramps of {share}"))
+}
+
+/// Whether the outputs keep their limits, and pass their ramps by what is stated.
+fn check_outputs(fleet: &Fleet, outcome: &Outcome) -> Result<(), String> {
+    let mut before = Vec::from_iter(fleet.rules.ramps.iter().map(|it| it.before_mw));
+    for (outlook, state) in fleet.outlooks.iter().zip(&outcome.periods) {
+        let mut worst = 0.0_f64;
+        for (ramp, before) in fleet.rules.ramps.iter().zip(&mut before) {
+            let (row, unit) = (ramp.generator, &fleet.case.generators[ramp.generator]);
+            let (mut mw, [least, most]) = (
+                state.generation[row].re,
+                outlook.output_range(&fleet.case, row),
+            );
+            if outlook.generators_out.contains(&row) {
+                mw = unit.p_min;
+            } else if !(least - 1e-4..most + 1e-4).contains(&mw) {
+                return Err(format!("generator {row} gives {mw} MW"));
+            }
+            worst = worst.max((mw - before.replace(mw).unwrap_or(mw)).abs() - ramp.mw);
+        }
+        if (worst - state.violations.ramp_mw).abs() > 4e-3 {
+            return Err(format!("a ramp is passed by {worst} MW: {outcome}"));
+        }
+    }
+    Ok(())
+}
+
 fn in_other_money(fleet: &mut Fleet, factor: f64) {
     for member in &mut fleet.members {
         member.q_price = Some(member.prices().per_mvarh * factor);
@@ -245,8 +288,10 @@ fn in_other_money(fleet: &mut Fleet, factor: f64) {
 /// The violations of all periods, in the MVA of overload that are penalised as much.
 fn excess(outcome: &Outcome) -> f64 {
     let periods = outcome.periods.iter().map(|state| state.violations);
+    let ramps = outcome.each_violation().filter(|it| it.kind == Kind::Ramp);
     periods
         .map(|it| it.overload_mva + 10.0 * unserved_mva(it) + 500.0 * it.voltage_pu)
+        .chain(ramps.map(|it| 3.0 * it.excess))
         .sum()
 }
 
@@ -264,6 +309,7 @@ fn judge(mut fleet: Fleet, factor: f64) -> Result<(), String> {
     require(outcome.ending != Ending::Failed, "no schedule")?;
     require(outcome.ending != Ending::Unproven, "no proof")?;
     check_stated_violations(&fleet, &outcome)?;
+    check_outputs(&fleet, &outcome)?;
     // Where losses pay there are many local optima, and rounding may choose among them.
     let mut prices = outcome.periods.iter().flat_map(|state| &state.prices);
     let is_plain = outcome.violations.is_none() && prices.all(|price| *price >= 0.0);
@@ -324,6 +370,11 @@ fn every_day_gets_a_true_schedule_in_any_unit_of_money() {
 #[test]
 fn so_does_every_day_with_rarer_equipment() {
     judge_all(100..200, equipped_day);
+}
+
+#[test]
+fn so_does_every_day_with_ramps() {
+    judge_all(0..100, ramped_day);
 }
 
 /// Closes in on the load at which a day first breaks a limit, or on the least output at which it
