@@ -12,12 +12,14 @@ use crate::files;
 /// It lists those of the [`NAMES`] that the drill has written, and is locked while that runs.
 const MARKER: &str = ".drill";
 pub const SUMMARIES: &str = "summaries";
+pub const SCHEDULES: &str = "schedules";
 /// What a drill may write. The first three come with every cluster.
-const NAMES: [&str; 7] = [
+const NAMES: [&str; 8] = [
     "cluster",
     "history",
     "probes.jsonl",
     SUMMARIES,
+    SCHEDULES,
     "final.json",
     "notes.json",
     "report.json",
@@ -103,6 +105,10 @@ fn find_other(root: &Path, name: &str) -> Result<Option<PathBuf>> {
             ("history", 1) => is_process(stem) && ["jsonl", "outputs", "metered"].contains(&ending),
             (SUMMARIES, 1) => is_folder,
             (SUMMARIES, _) => stem.parse::<u64>().is_ok() && ending == "json",
+            (SCHEDULES, 1) => is_folder && own.parse::<u64>().is_ok(),
+            (SCHEDULES, _) => {
+                scheduler::output_names().any(|it| it == own.trim_end_matches(".new"))
+            }
             _ => false,
         };
         if !is_own {

@@ -65,6 +65,11 @@ pub struct Control {
 }
 
 impl Control {
+    pub fn as_scheduler(&self) -> Result<Client> {
+        let layout = &self.host.layout;
+        Client::connect(&layout.acting_as(layout.folder(Node::Scheduler(0)), &self.replicas))
+    }
+
     pub fn connect(host: Arc<Host>, plant: Arc<Plant>, replicas: Vec<String>) -> Result<Self> {
         Ok(Self {
             client: Client::connect(&host.layout.admin(&replicas))?,

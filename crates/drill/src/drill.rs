@@ -14,7 +14,7 @@ use crate::events::{Action, Blow, Damage, Event, Fault, Milestone, Node};
 use crate::fleet::Fleet;
 use crate::host::Host;
 use crate::player::{Stage, play};
-use crate::readback::read_back;
+use crate::readback::{export_outputs, read_back};
 use crate::report::{Notes, Report};
 use crate::{Options, POLL, claim, files};
 
@@ -61,11 +61,22 @@ pub(crate) async fn take_notes(
 ) -> Result<()> {
     let host = &stage.control.host;
     let (folder, roles) = (host.layout.evidence(), host.usage().await);
-    let exported = export.then_some(claim::SUMMARIES);
+    let exported = [claim::SUMMARIES, claim::SCHEDULES]
+        .into_iter()
+        .filter(|_| export);
     for name in ["final.json", Notes::FILE].into_iter().chain(exported) {
         claim::note(&folder.0, name)?;
     }
-    let read = read_back(&stage.control.client, &folder, export);
+    let read = async {
+        if export {
+            export_outputs(
+                &stage.control.as_scheduler()?,
+                &folder.0.join(claim::SCHEDULES),
+            )
+            .await?;
+        }
+        read_back(&stage.control.client, &folder, export).await
+    };
     let (totals, outside) = match stage.patience.wait("reading back", read).await {
         Ok(read) => read,
         Err(error) => return Err(stalled.unwrap_or(error)),

@@ -7,7 +7,6 @@ use grid::Result;
 use grid::table::Row;
 
 use crate::fleet::{Fleet, SCHEDULERS};
-use crate::layout::TRANSMISSION_FILES;
 use crate::plant::Flaw;
 use crate::rogue::Rogue;
 
@@ -218,8 +217,8 @@ fn deliver(row: Row, fleet: &Fleet, file: PathBuf) -> Result<Action> {
     if !(0..SCHEDULERS).any(|it| target.may_be(Node::Scheduler(it))) {
         return Err(row.bad_cell("target", "but must be a scheduler, or *"));
     }
-    if !TRANSMISSION_FILES.iter().any(|name| file.ends_with(name)) {
-        let names = TRANSMISSION_FILES.join(", ");
+    if !scheduler::FILES.iter().any(|name| file.ends_with(name)) {
+        let names = scheduler::FILES.join(", ");
         return Err(row.bad_cell("value", format_args!("but must be named one of {names}")));
     }
     Ok(Action::Deliver(target, file))

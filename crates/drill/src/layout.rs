@@ -26,12 +26,6 @@ pub const OUTPUTS: &str = "outputs";
 pub const TOLD: &str = "told";
 pub const CLOCK: &str = "clock";
 
-pub const TRANSMISSION_FILES: [&str; 4] = [
-    "transmission.m",
-    "interfaces.csv",
-    "profiles.csv",
-    "outages.csv",
-];
 /// The forecasts set a drill's time, so no input grows old.
 const NO_AGE_LIMIT_S: u64 = 10 * 365 * 24 * 3600;
 const ADMIN: &str = "admin";
@@ -203,7 +197,7 @@ impl Layout {
                 Node::Replica(_) => Ok(()),
                 Node::Scheduler(_) => {
                     files::create_folder(&input)?;
-                    let files = TRANSMISSION_FILES.map(|name| (self.fleet.folder.join(name), name));
+                    let files = scheduler::FILES.map(|name| (self.fleet.folder.join(name), name));
                     for (file, name) in files.into_iter().filter(|(file, _)| file.exists()) {
                         files::replace(&input.join(name), grid::read_file(&file)?)?;
                     }

@@ -1,6 +1,7 @@
-//! Reads everything back from the registry, and writes `final.json` and the exported summaries.
+//! Reads everything back from the registry, and writes `final.json` and what is exported.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -59,6 +60,18 @@ pub async fn read_back(
     }
     files::write_json(&folder.end(), &end)?;
     Ok((totals, outside))
+}
+
+/// Writes every cycle's files as the schedulers do. Only their client may read what that takes.
+pub async fn export_outputs(client: &Client, folder: &Path) -> Result<()> {
+    let cycles = client.cycles(Span::ALL).await?;
+    for ended in cycles.iter().filter(|ended| ended.schedule.is_some()) {
+        let schedule = client.schedule(ended.cycle.number).await?;
+        if schedule.grid().is_some() {
+            scheduler::write_outputs(&folder.join(ended.cycle.number.to_string()), &schedule)?;
+        }
+    }
+    Ok(())
 }
 
 /// None if no replica has the bytes, or they are not the ones asked for.

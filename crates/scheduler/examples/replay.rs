@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
-use flexgate_scheduler::Inputs;
+use flexgate_scheduler::{Earlier, Inputs};
 use jiff::Timestamp;
-use optimiser::{Area, AreaSet, Haste, Offer, Outcome, Prices, optimise};
+use optimiser::{Area, AreaSet, Haste, Leads, Offer, Outcome, Prices, optimise_from};
 use rayon::prelude::*;
 use summary::{Basis, Digest, Header, Part, Quality, Schedule, Summary};
 
@@ -40,6 +40,7 @@ fn main() -> anyhow::Result<()> {
     let first = fleet.first().context("the fleet has no areas")?;
     let periods = Summary::decode(&first.payload)?.periods;
     let outlooks = inputs.outlooks(periods[0].start, periods.len())?;
+    let rules = inputs.rules(periods[0].start, &Earlier::default());
 
     let started = Instant::now();
     let prepare = |members: &[Member]| {
@@ -73,7 +74,15 @@ fn main() -> anyhow::Result<()> {
         let started = Instant::now();
         let time = args.hurry_s.map(Duration::from_secs_f64);
         let haste = || time.map_or(Haste::None, |time| Haste::after(started.elapsed(), time));
-        let outcome = optimise(&inputs.grid, &outlooks, &areas, threads, &haste);
+        let outcome = optimise_from(
+            &Leads::default(),
+            &inputs.grid,
+            &rules,
+            &outlooks,
+            &areas,
+            threads,
+            &haste,
+        );
         seconds.push(started.elapsed().as_secs_f64());
         outcome
     };

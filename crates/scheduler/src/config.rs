@@ -11,7 +11,7 @@ use crate::Clock;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Holds `transmission.m`, `interfaces.csv`, and perhaps `profiles.csv` and `outages.csv`.
+    /// Holds `transmission.m`, `interfaces.csv`, and any of the optional inputs.
     /// Live inputs are dropped into it.
     pub folder: PathBuf,
     /// Where it keeps the inputs in force, and the local API's token.

@@ -8,6 +8,7 @@ mod clock;
 mod config;
 mod congestion;
 mod deliveries;
+mod earlier;
 mod gate;
 mod heartbeat;
 mod inputs;
@@ -31,11 +32,14 @@ use tokio::task::JoinSet;
 
 pub use clock::Clock;
 pub use config::Config;
-pub use inputs::Inputs;
+pub use earlier::Earlier;
+pub use inputs::{FILES, Inputs};
 pub use memory::grow_heaps_in_large_steps;
+pub use outputs::{names as output_names, write as write_outputs};
 
 use alarms::Alarms;
 use deliveries::Deliveries;
+use earlier::Recall;
 use gate::Gate;
 use heartbeat::Heartbeat;
 use lookout::Lookout;
@@ -83,6 +87,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let solver = Arc::new(Solver::new(
         deliveries.clone(),
         Cache::new(client.clone(), threads)?,
+        Recall::new(client.clone(), deliveries.clone(), alarms.clone()),
         threads,
     ));
     let lookout = Lookout {

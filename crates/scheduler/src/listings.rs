@@ -6,7 +6,7 @@
 use grid::matpower::Case;
 use optimiser::GridState;
 use serde::{Deserialize, Serialize};
-use summary::Violation;
+use summary::{Security, Violation};
 
 /// Values are kept in millionths.
 const PER_UNIT: f64 = 1e6;
@@ -102,7 +102,12 @@ impl Element {
     }
 }
 
-pub fn encode(case: &Case, periods: &[GridState], violations: &[Violation]) -> Vec<u8> {
+pub fn encode(
+    case: &Case,
+    periods: &[GridState],
+    violations: &[Violation],
+    security: &Security,
+) -> Vec<u8> {
     let lists: Lists = LISTINGS.map(|listing| {
         let element = |(row, labels)| {
             let mut series = vec![(0_i64, Vec::new()); listing.series.len()];
@@ -122,13 +127,37 @@ pub fn encode(case: &Case, periods: &[GridState], violations: &[Violation]) -> V
             .map(element)
             .collect()
     });
-    postcard::to_stdvec(&(lists, violations)).expect("numbers always encode")
+    postcard::to_stdvec(&(lists, violations, security)).expect("numbers always encode")
 }
 
-/// Schedules of release 0.3.0 list no violations, though they may have had some.
-pub fn decode(bytes: &[u8]) -> postcard::Result<(Lists, Option<Vec<Violation>>)> {
-    match postcard::take_from_bytes(bytes)? {
-        (lists, []) => Ok((lists, None)),
-        (lists, rest) => Ok((lists, Some(postcard::from_bytes(rest)?))),
+pub struct Listed {
+    pub lists: Lists,
+    /// Schedules of release 0.3.0 list none, though they may have had some.
+    pub violations: Option<Vec<Violation>>,
+    pub security: Security,
+}
+
+impl Listed {
+    /// For each generator, its bus's number and its P.
+    pub fn outputs_mw(&self) -> impl Iterator<Item = (u64, Vec<f64>)> {
+        let output = |it: &Element| Some((*it.labels.get(1)?, it.series().into_iter().next()?));
+        self.lists[0].iter().map_while(output)
     }
+}
+
+pub fn decode(bytes: &[u8]) -> postcard::Result<Listed> {
+    let (lists, rest) = postcard::take_from_bytes(bytes)?;
+    let (violations, rest) = match rest {
+        [] => (None, rest),
+        _ => postcard::take_from_bytes(rest).map(|(all, rest)| (Some(all), rest))?,
+    };
+    let security = match rest {
+        [] => Security::default(),
+        _ => postcard::from_bytes(rest)?,
+    };
+    Ok(Listed {
+        lists,
+        violations,
+        security,
+    })
 }

@@ -41,6 +41,7 @@ impl Lookout {
     pub async fn follow(&self) -> anyhow::Result<Infallible> {
         let mut seen = self.client.overview().await?;
         let (mut areas, mut to_come) = (BTreeMap::new(), BTreeSet::new());
+        let mut recalled = None;
         let mut is_active = self.is_active.clone();
         let mut inputs = self.solver.deliveries.changes();
         loop {
@@ -78,8 +79,17 @@ impl Lookout {
                     time,
                 );
             }
-            let has_inputs = self.solver.deliveries.shared().inputs().is_ok();
-            (self.metrics.solving_ahead).set((is_open && is_ripe && has_inputs).into());
+            let shared = self.solver.deliveries.shared();
+            (self.metrics.solving_ahead)
+                .set((is_open && is_ripe && shared.inputs().is_ok()).into());
+            let now = (seen.cycle.number, shared.version.version);
+            if let Ok(inputs) = shared.inputs()
+                && recalled.replace(now) != Some(now)
+            {
+                // The solve asks again, and reports any failure.
+                let (recall, cycle) = (self.solver.recall.clone(), seen.cycle.clone());
+                tokio::spawn(async move { recall.before(&cycle, &inputs).await.ok() });
+            }
             // A coarse summary is left until then, because a full one usually replaces it.
             let bases = areas.values().map(|area| area.basis);
             let wanted = bases.filter(|basis| is_ripe || !is_open || !is_coarse(*basis));

@@ -1,4 +1,4 @@
-//! Keeps the files of the latest schedule's generation, flows, voltages and violations, as CSV and JSON.
+//! Keeps the files of the latest schedule's generation, flows, voltages, violations and security, as CSV and JSON.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,16 +13,17 @@ use grid::PERIOD;
 use grid::table::{Cell, Writer};
 use protocol::Client;
 use serde_json::{Map, Value, json};
-use summary::{Header, Schedule, ScheduleId, Violation};
+use summary::{Header, Schedule, ScheduleId, Security, Violation};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::alarms::Alarms;
-use crate::listings::{self, LISTINGS};
+use crate::listings::{self, LISTINGS, Listed};
 
 const JSON: &str = "schedule.json";
 const VIOLATIONS: &str = "violations.csv";
+const SECURITY: &str = "security.csv";
 const JSON_FORMAT: u32 = 1;
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(2);
 
@@ -72,9 +73,12 @@ async fn bring_up_to_date(folder: &Path, client: &Client, latest: &Latest) -> an
     spawn_blocking(work).await?
 }
 
-fn names() -> impl Iterator<Item = String> {
+pub fn names() -> impl Iterator<Item = String> {
     let tables = LISTINGS.iter().map(|it| format!("{}.csv", it.name));
-    [JSON.into(), VIOLATIONS.into()].into_iter().chain(tables)
+    [JSON, VIOLATIONS, SECURITY]
+        .map(String::from)
+        .into_iter()
+        .chain(tables)
 }
 
 fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()> {
@@ -88,9 +92,13 @@ fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()> {
 }
 
 /// Replaces each file atomically. The JSON file goes last, so once it names a cycle, all do.
-fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
+pub fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
     let lists = listings::decode(schedule.grid().unwrap_or_default());
-    let (lists, violations) = lists.context("the schedule's generation and flows can't be read")?;
+    let Listed {
+        lists,
+        violations,
+        security,
+    } = lists.context("the schedule's generation and flows can't be read")?;
     let (disk, header) = (RealDisk::open(folder)?, schedule.header());
     let mut whole = json!({
         "format": JSON_FORMAT,
@@ -104,8 +112,15 @@ fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
         whole["ending"] = json!(findings.ending);
         whole["costs"]["penalty"] = findings.penalty.into();
         whole["costs"]["unserved_mvar"] = findings.totals.unserved_mvar.into();
+        whole["costs"]["ramp_excess_mw"] = findings.totals.ramp_mw.into();
     }
     whole["alarms"] = schedule.alarms().into();
+    whole["security"] = security_json(&security);
+    // With nothing studied, a file with no rows would read as secure.
+    match security.names.is_empty() {
+        true => disk.remove(SECURITY)?,
+        false => disk::replace(&disk, SECURITY, &security_csv(header, &security)?)?,
+    }
     match violations {
         Some(all) => disk::replace(&disk, VIOLATIONS, &violations_csv(header, all)?)?,
         None => disk.remove(VIOLATIONS)?,
@@ -152,6 +167,45 @@ fn violations_csv(header: &Header, mut all: Vec<Violation>) -> anyhow::Result<Ve
             Cell::Text(violation.kind.unit()),
         ];
         csv.row(when(header, violation.period as usize).chain(cells))?;
+    }
+    Ok(csv.finish()?)
+}
+
+fn security_json(security: &Security) -> Value {
+    let studied = security.studied();
+    json!({
+        "statement": studied.to_string(),
+        "contingencies": studied.contingencies,
+        "unsecured": Vec::from_iter(security.unsecured().map(|it| &it.contingency)),
+        "verdicts": security.verdicts,
+        "splits": security.splits,
+        "is_abridged": security.is_abridged,
+    })
+}
+
+fn security_csv(header: &Header, security: &Security) -> anyhow::Result<Vec<u8>> {
+    let columns = [
+        "cycle",
+        "time",
+        "contingency",
+        "branch",
+        "loading_mva",
+        "rating_mva",
+    ];
+    let mut csv = Writer::new(Vec::new(), &columns)?;
+    let mva = |it: f32| Cell::Number((f64::from(it) * 1e3).round() / 1e3);
+    for it in &security.loadings {
+        let name = security
+            .names
+            .get(it.contingency as usize)
+            .context("a contingency has no name")?;
+        let cells = [
+            Cell::Text(name),
+            Cell::Number(it.branch.into()),
+            mva(it.loading_mva),
+            mva(it.rating_mva),
+        ];
+        csv.row(when(header, it.period as usize).chain(cells))?;
     }
     Ok(csv.finish()?)
 }

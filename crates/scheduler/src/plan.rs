@@ -11,7 +11,7 @@ use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Sche
 
 use crate::congestion::congested;
 use crate::sets::Sets;
-use crate::{Inputs, listings};
+use crate::{Earlier, Inputs, listings};
 
 /// With more of the grid's own schedule than this, the areas' might not fit in a message.
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -35,16 +35,17 @@ pub fn plan(
     inputs: &Inputs,
     frozen: &Frozen,
     sets: &Sets,
-    leads: &Leads,
+    (earlier, leads): (&Earlier, &Leads),
     threads: usize,
     haste: Hurry,
 ) -> anyhow::Result<Plan> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
+    let rules = inputs.rules(frozen.cycle.start, earlier);
     let solve = |areas: &[Area]| {
         optimise_from(
             leads,
             &inputs.grid,
-            &Default::default(),
+            &rules,
             &outlooks,
             areas,
             threads,
@@ -230,14 +231,22 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
         Ending::Stopped => summary::Ending::Stopped,
         Ending::Unproven | Ending::Failed => summary::Ending::Unproven,
     };
-    let findings = Findings::new(ending, outcome.penalty, &violations);
+    let findings = Findings {
+        security: outcome.security.studied(),
+        ..Findings::new(ending, outcome.penalty, &violations)
+    };
     let header = Header {
         cycle: frozen.cycle.number,
         start: frozen.cycle.start,
         costs: outcome.costs.with(findings.totals),
         congested: congested(inputs.grid.case(), &outcome.periods),
     };
-    let grid = listings::encode(inputs.grid.case(), &outcome.periods, &violations);
+    let grid = listings::encode(
+        inputs.grid.case(),
+        &outcome.periods,
+        &violations,
+        &outcome.security,
+    );
     Schedule::with_grid(header, parts, grid, findings)
 }
 
@@ -317,6 +326,22 @@ mod tests {
 
     use super::*;
 
+    fn first_plan(
+        inputs: &Inputs,
+        frozen: &Frozen,
+        sets: &Sets,
+        haste: Haste,
+    ) -> anyhow::Result<Plan> {
+        plan(
+            inputs,
+            frozen,
+            sets,
+            (&Earlier::default(), &Leads::default()),
+            1,
+            &|| haste,
+        )
+    }
+
     /// A day on which one area must take this much less than its plan.
     fn congested_by(mw: f64) -> (Arc<Inputs>, Frozen, Sets) {
         with_outages(mw, "")
@@ -388,10 +413,7 @@ mod tests {
             for (area, range) in frozen.areas.values_mut().zip(ranges) {
                 area.terms.supply_voltage_pu = Some(range);
             }
-            let plan = plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| {
-                Haste::None
-            })
-            .unwrap();
+            let plan = first_plan(&inputs, &frozen, &sets, Haste::None).unwrap();
             let (voltage, [low, high]) = (plan.outcome.periods[0].voltages[1].norm(), ranges[0]);
             assert!(
                 !is_kept || (low - 1e-6..high + 1e-6).contains(&voltage),
@@ -407,10 +429,10 @@ mod tests {
     }
 
     fn scheduled(inputs: &Inputs, frozen: &Frozen, sets: &Sets) -> (Plan, Vec<Violation>) {
-        let plan = plan(inputs, frozen, sets, &Leads::default(), 1, &|| Haste::None).unwrap();
+        let plan = first_plan(inputs, frozen, sets, Haste::None).unwrap();
         let schedule = schedule(inputs, frozen, plan.parts.clone(), &plan.outcome);
-        let (_, violations) = listings::decode(schedule.grid().unwrap()).unwrap();
-        (plan, violations.unwrap())
+        let listed = listings::decode(schedule.grid().unwrap()).unwrap();
+        (plan, listed.violations.unwrap())
     }
 
     #[test]
@@ -471,10 +493,7 @@ mod tests {
             ..frozen.areas["a"].clone()
         };
         frozen.areas.insert("stray".into(), stray);
-        let plan = plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| {
-            Haste::None
-        })
-        .unwrap();
+        let plan = first_plan(&inputs, &frozen, &sets, Haste::None).unwrap();
         let schedule = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
         let reasons = [0, 1].map(|at| schedule.parts()[at].basis.reason());
         assert_eq!(reasons, [None, Some(FallbackReason::Unlisted)]);
@@ -491,10 +510,7 @@ mod tests {
     fn an_avoidable_overload_is_left_only_when_time_is_spent_and_is_marked_unproven() {
         for mw in [0.5, 2.0] {
             let (inputs, frozen, sets) = congested_by(mw);
-            let spent = plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| {
-                Haste::Spent
-            })
-            .unwrap();
+            let spent = first_plan(&inputs, &frozen, &sets, Haste::Spent).unwrap();
             let schedule = schedule(&inputs, &frozen, spent.parts, &spent.outcome);
             assert_eq!(schedule.parts()[0].basis, frozen.areas["a"].basis);
             // So little as the first can be mended with no step at all.
@@ -504,7 +520,7 @@ mod tests {
             }
             for haste in [Haste::None, Haste::Some, Haste::Utmost] {
                 let Plan { parts, outcome, .. } =
-                    plan(&inputs, &frozen, &sets, &Leads::default(), 1, &|| haste).unwrap();
+                    first_plan(&inputs, &frozen, &sets, haste).unwrap();
                 assert!(outcome.violations.is_none(), "{haste:?}: {outcome}");
                 assert_eq!(parts[0].basis, frozen.areas["a"].basis, "{haste:?}");
             }

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::deliveries::Deliveries;
+use crate::earlier::Recall;
 use crate::plan::Plan;
 use crate::sets::{Cache, Effort};
 use crate::{Inputs, plan};
@@ -19,6 +20,7 @@ use crate::{Inputs, plan};
 pub struct Solver {
     pub deliveries: Arc<Deliveries>,
     pub cache: Cache,
+    pub recall: Arc<Recall>,
     threads: usize,
     ahead: Mutex<Ahead>,
     leads: Arc<Leads>,
@@ -47,11 +49,12 @@ pub struct Solved {
 }
 
 impl Solver {
-    pub fn new(deliveries: Arc<Deliveries>, cache: Cache, threads: usize) -> Self {
+    pub fn new(deliveries: Arc<Deliveries>, cache: Cache, recall: Recall, threads: usize) -> Self {
         let ahead = Mutex::default();
         Self {
             deliveries,
             cache,
+            recall: recall.into(),
             threads,
             ahead,
             leads: Arc::default(),
@@ -111,7 +114,8 @@ impl Solver {
     fn begin(&self, inputs: Arc<Inputs>, frozen: Arc<Frozen>, time: Duration) -> Job {
         let (sender, result) = oneshot::channel();
         let (cache, threads, began) = (self.cache.clone(), self.threads, Instant::now());
-        let (leads, is_latest) = (self.leads.clone(), self.supersede());
+        let (leads, recall, is_latest) =
+            (self.leads.clone(), self.recall.clone(), self.supersede());
         let job = Job {
             inputs: inputs.clone(),
             frozen: frozen.clone(),
@@ -119,10 +123,15 @@ impl Solver {
         };
         tokio::spawn(async move {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
-            let sets = cache.load(digests, Effort::All).await;
+            let given = tokio::try_join!(
+                cache.load(digests, Effort::All),
+                recall.before(&frozen.cycle, &inputs)
+            );
             spawn_blocking(move || {
-                let solve = |haste: Hurry| match &sets {
-                    Ok(sets) => plan::plan(&inputs, &frozen, sets, &leads, threads, haste),
+                let solve = |haste: Hurry| match &given {
+                    Ok((sets, earlier)) => {
+                        plan::plan(&inputs, &frozen, sets, (earlier, &leads), threads, haste)
+                    }
                     Err(error) => Err(anyhow!("{error:#}")),
                 };
                 let is_violating = |it: &anyhow::Result<Plan>| {

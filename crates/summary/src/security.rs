@@ -111,6 +111,25 @@ pub struct Studied {
     pub worst: Vec<Verdict>,
 }
 
+impl fmt::Display for Studied {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.contingencies, self.unsecured) {
+            (0, _) => {
+                return write!(
+                    f,
+                    "No outage was studied, so any one may overload the grid."
+                );
+            }
+            (all, 0) => write!(f, "Secure against every listed contingency, {all} in all.")?,
+            (all, some) => write!(f, "Not secure against {some} of {all} contingencies.")?,
+        }
+        match self.splitting {
+            0 => Ok(()),
+            some => write!(f, " {some} would cut buses off."),
+        }
+    }
+}
+
 impl Security {
     pub fn unsecured(&self) -> impl Iterator<Item = &Verdict> {
         self.verdicts.iter().filter(|it| it.unsecured_periods > 0)

@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use crate::Inputs;
 use crate::alarms::{Alarm, Alarms};
 use crate::gate::RETRY_PAUSE;
-use crate::inputs::{CASE, InputReader, OUTAGES};
+use crate::inputs::{CASE, InputReader, LISTS};
 use crate::time::Time;
 pub use desk::{Desk, Shared};
 use desk::{Receipts, undated};
@@ -202,10 +202,13 @@ impl Deliveries {
         if let Err(cause) = &set.value {
             set.refused = (dates.keys().map(|name| (name.clone(), cause.clone()))).collect();
         }
-        if let (Some(&dated), None, Ok(inputs)) = (dates.get(OUTAGES), dates.get(CASE), &set.value)
-            && let Some(cause) = self.moved_since(dated, inputs, &set.files).await?
-        {
-            set.refused.insert(OUTAGES.into(), cause);
+        for (name, _) in LISTS {
+            if let (Some(&dated), None, Ok(inputs)) = (dates.get(name), dates.get(CASE), &set.value)
+                && let Some(then) = self.with_earlier_case(dated).await?
+                && let Err(cause) = inputs.check_meant_for(&then, name, &set.files)
+            {
+                set.refused.insert(name.into(), cause);
+            }
         }
         dates.retain(|name, _| !set.refused.contains_key(name));
         self.desk().state().misfits = set.refused;
@@ -216,14 +219,9 @@ impl Deliveries {
         Ok(dates.into_iter().map(change).collect())
     }
 
-    /// Outages that came out of touch were written for the case of their own time. Says how a later
-    /// case has moved them, if one has.
-    async fn moved_since(
-        &self,
-        dated: Timestamp,
-        inputs: &Inputs,
-        files: &Files,
-    ) -> anyhow::Result<Option<String>> {
+    /// A list that came out of touch was written for the case of its own time. Gives the inputs that
+    /// had that case, if it has been replaced.
+    async fn with_earlier_case(&self, dated: Timestamp) -> anyhow::Result<Option<Arc<Inputs>>> {
         let shared = self.shared();
         let mut version = shared.version.clone();
         while let Some(case) = version
@@ -236,9 +234,13 @@ impl Deliveries {
         if version == shared.version {
             return Ok(None);
         }
-        let then = self.fetch(version, shared).await?.inputs().ok();
-        let list = files.get(OUTAGES).zip(then);
-        Ok(list.and_then(|(file, then)| inputs.check_meant_for(&then, &file.bytes).err()))
+        Ok(self.fetch(version, shared).await?.inputs().ok())
+    }
+
+    /// Any version of the registry's inputs.
+    pub async fn at(&self, version: u64) -> anyhow::Result<Arc<Shared>> {
+        self.fetch(self.client.inputs_at(version).await?, self.shared())
+            .await
     }
 
     /// Fetches and reads only what differs from the `known`.

@@ -1,9 +1,14 @@
-//! The scheduler's input files: its grid, where areas connect, the load forecast and outages.
+//! The scheduler's input files: its grid, where areas connect, forecasts, generators, outages and contingencies.
 
+mod contingencies;
+mod day;
 mod outages;
+mod profiles;
 mod reader;
+mod rows;
 #[cfg(test)]
 pub(crate) mod tests;
+mod units;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,19 +16,43 @@ use std::sync::Arc;
 
 use grid::matpower::{Case, Part};
 use grid::table::Table;
-use grid::{Error, Forecast, PERIOD};
+use grid::{Error, Forecast};
 use inbox::{Files, Inbox};
 use jiff::Timestamp;
-use optimiser::{Bus, Outlook, Transmission};
+use optimiser::{Bus, Transmission};
 
-use outages::{Catalogue, Outage};
+use contingencies::Contingencies;
+use outages::Outage;
 pub(crate) use reader::InputReader;
+use rows::{Catalogue, Mention};
+use units::{Reading, Unit};
 
 pub(crate) const CASE: &str = "transmission.m";
 const INTERFACES: &str = "interfaces.csv";
 const PROFILES: &str = "profiles.csv";
 pub(crate) const OUTAGES: &str = "outages.csv";
-const LOAD: &str = "load";
+const LOADS: &str = "loads.csv";
+const UNITS: &str = "units.csv";
+const METER: &str = "meter.csv";
+const CONTINGENCIES: &str = "contingencies.csv";
+/// Every input file. All but the first two are optional.
+pub const FILES: [&str; 8] = [
+    CASE,
+    INTERFACES,
+    PROFILES,
+    OUTAGES,
+    LOADS,
+    UNITS,
+    METER,
+    CONTINGENCIES,
+];
+/// The lists that name the case's rows, and what a row of each is.
+pub(crate) const LISTS: [(&str, &str); 4] = [
+    (OUTAGES, "an outage"),
+    (UNITS, "a unit"),
+    (METER, "a reading"),
+    (CONTINGENCIES, "a contingency"),
+];
 
 pub struct Inputs {
     pub grid: Arc<Transmission>,
@@ -31,6 +60,11 @@ pub struct Inputs {
     interfaces: BTreeMap<String, Bus>,
     forecast: Option<Arc<Forecast>>,
     outages: Vec<Outage>,
+    /// Each bus's own profile, by its row.
+    loads: Vec<Option<String>>,
+    units: Vec<Unit>,
+    meter: Vec<Reading>,
+    contingencies: Contingencies,
 }
 
 impl Inputs {
@@ -48,47 +82,47 @@ impl Inputs {
         self.interfaces.get(area).copied()
     }
 
-    /// An element is out in every period that its outage touches.
-    pub fn outlooks(&self, start: Timestamp, periods: usize) -> grid::Result<Vec<Outlook>> {
-        let loads = self.loads(start, periods)?;
-        let outlook = |index: usize| {
-            let from = start + PERIOD * index as i32;
-            let touches =
-                |outage: &&Outage| outage.during.start < from + PERIOD && from < outage.during.end;
-            let out = |part| {
-                let outages = self.outages.iter().filter(touches);
-                outages
-                    .filter(|outage| outage.part == part)
-                    .map(|outage| outage.row - 1)
-                    .collect()
-            };
-            Outlook {
-                load: loads.map_or(1.0, |loads| loads[index]),
-                loads: Vec::new(),
-                outputs: Vec::new(),
-                branches_out: out(Part::Branches),
-                generators_out: out(Part::Generators),
-                dc_lines_out: out(Part::DcLines),
-            }
-        };
-        Ok((0..periods).map(outlook).collect())
+    /// Whether the generator in this row is the one in that row of other inputs. Rows count from 0.
+    pub(crate) fn has_generator_of(&self, row: usize, other: &Self, other_row: usize) -> bool {
+        let [own, others] = [self, other].map(|it| it.catalogue.of(Part::Generators));
+        own.check(&(row + 1).into(), &others.identity(other_row + 1))
+            .is_ok()
     }
 
-    /// Refuses unless its `list` of outages names the same elements in the case of `then`.
-    pub(crate) fn check_meant_for(&self, then: &Self, list: &[u8]) -> Result<(), String> {
-        let Ok(meant) = outages::parse(list, &then.catalogue) else {
+    /// Refuses unless the list of this name means the same elements in the case of `then`.
+    pub(crate) fn check_meant_for(
+        &self,
+        then: &Self,
+        name: &str,
+        files: &Files,
+    ) -> Result<(), String> {
+        let only = |it: &str| {
+            files
+                .get(name)
+                .filter(|_| it == name)
+                .map(|file| &file.bytes[..])
+        };
+        let Ok(meant) = Self::on(
+            then.grid.clone(),
+            then.catalogue.clone(),
+            self.forecast.clone(),
+            only,
+        ) else {
             return Ok(());
         };
-        let (then, now) = (
-            (&meant[..], &*then.catalogue),
-            (&self.outages[..], &*self.catalogue),
-        );
-        outages::check_kept(then, now, Timestamp::MIN)
-            .map_err(|cause| format!("{OUTAGES}: it came before the {CASE} in force: {cause}"))
+        rows::check_kept(meant.mentions(name), self.mentions(name), Timestamp::MIN)
+            .map_err(|cause| format!("{name}: it came before the {CASE} in force: {cause}"))
     }
 
-    fn loads(&self, start: Timestamp, periods: usize) -> grid::Result<Option<&[f64]>> {
-        (self.forecast.as_ref()).map_or(Ok(None), |it| it.series(LOAD, start, periods))
+    /// Takes the name of one of the [`LISTS`].
+    fn mentions(&self, name: &str) -> (Vec<Mention<'_>>, &Catalogue) {
+        let mentions = match name {
+            OUTAGES => self.outages.iter().map(Outage::mention).collect(),
+            UNITS => self.units.iter().map(Unit::mention).collect(),
+            METER => self.meter.iter().map(Reading::mention).collect(),
+            _ => self.contingencies.mentions().collect(),
+        };
+        (mentions, &self.catalogue)
     }
 
     /// It reads no large file again that the `previous` set had.
@@ -106,19 +140,48 @@ impl Inputs {
                     (Arc::new(grid), Arc::new(catalogue))
                 }
             };
-            let outages = bytes(OUTAGES).map(|bytes| outages::parse(bytes, &catalogue));
-            grid::Result::Ok(Self {
-                interfaces: interfaces(required(INTERFACES)?, &grid)?,
-                forecast: match kept(PROFILES) {
-                    Some(kept) => kept.forecast.clone(),
-                    None => bytes(PROFILES).map(forecast).transpose()?.map(Arc::new),
-                },
-                outages: outages.transpose()?.unwrap_or_default(),
-                grid,
-                catalogue,
-            })
+            let forecast = match kept(PROFILES) {
+                Some(kept) => kept.forecast.clone(),
+                None => bytes(PROFILES)
+                    .map(profiles::forecast)
+                    .transpose()?
+                    .map(Arc::new),
+            };
+            required(INTERFACES)?;
+            Self::on(grid, catalogue, forecast, bytes)
         };
         parse().map_err(|error| error.to_string())
+    }
+
+    /// Reads the files that refer to these.
+    fn on<'f>(
+        grid: Arc<Transmission>,
+        catalogue: Arc<Catalogue>,
+        forecast: Option<Arc<Forecast>>,
+        bytes: impl Fn(&str) -> Option<&'f [u8]>,
+    ) -> grid::Result<Self> {
+        fn any<T: Default>(
+            bytes: Option<&[u8]>,
+            parse: impl Fn(&[u8]) -> grid::Result<T>,
+        ) -> grid::Result<T> {
+            bytes.map_or_else(|| Ok(T::default()), parse)
+        }
+        let (case, profiles) = (grid.case(), forecast.as_deref());
+        Ok(Self {
+            interfaces: any(bytes(INTERFACES), |it| interfaces(it, &grid))?,
+            outages: any(bytes(OUTAGES), |it| outages::parse(it, &catalogue))?,
+            loads: any(bytes(LOADS), |it| profiles::loads(it, case, profiles))?,
+            units: any(bytes(UNITS), |it| {
+                units::parse(it, case, &catalogue, profiles)
+            })?,
+            meter: any(bytes(METER), |it| units::meter(it, &catalogue))?,
+            contingencies: any(bytes(CONTINGENCIES), |it| {
+                Contingencies::parse(it, case, &catalogue)
+            })?,
+            grid,
+            catalogue,
+            forecast,
+        })
     }
 }
 
@@ -137,16 +200,4 @@ fn interfaces(bytes: &[u8], grid: &Transmission) -> grid::Result<BTreeMap<String
         }
     }
     Ok(interfaces)
-}
-
-fn forecast(bytes: &[u8]) -> grid::Result<Forecast> {
-    let forecast = Forecast::parse(PROFILES, bytes)?;
-    match forecast.series(LOAD, forecast.start, forecast.periods)? {
-        Some(_) => Ok(forecast),
-        None => Err(Error::new(
-            PROFILES,
-            "",
-            format_args!("it has no column {LOAD}"),
-        )),
-    }
 }

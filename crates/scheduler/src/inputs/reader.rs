@@ -7,11 +7,17 @@ use inbox::{Absence, Files, Reader};
 use jiff::Timestamp;
 use protocol::calls::MAX_MESSAGE_BYTES;
 
-use super::{CASE, INTERFACES, Inputs, OUTAGES, PROFILES, outages};
+use super::profiles::LOAD;
+use super::{
+    CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LISTS, LOADS, OUTAGES, PROFILES, UNITS, rows,
+};
 use crate::alarms::{Alarm, some_of};
 
 /// The files that change together go to the registry in one message.
 const MOST_NEW_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
+
+/// A plant's share of its rating is never this much.
+const DOUBTFUL_SHARE: f64 = 2.0;
 
 /// What is known of the exchange.
 #[derive(Clone, Default, PartialEq)]
@@ -44,10 +50,13 @@ impl InputReader {
                 "{CASE}: {lost}. To lift a limit, widen it, and a rating by twenty times at most"
             ));
         }
-        let [before, now] = [before, inputs].map(|it| (&it.outages[..], &*it.catalogue));
-        outages::check_kept(before, now, self.start).map_err(|cause| {
-            format!(
-                "{CASE}: it would move an outage: {cause}, with another row or name in {OUTAGES}"
+        LISTS.into_iter().try_for_each(|(name, noun)| {
+            rows::check_kept(before.mentions(name), inputs.mentions(name), self.start).map_err(
+                |cause| {
+                    format!(
+                        "{CASE}: it would move {noun}: {cause}, with another row or name in {name}"
+                    )
+                },
             )
         })
     }
@@ -66,6 +75,22 @@ impl InputReader {
             );
             alarms.push(Alarm::notice("unrated", text));
         }
+        let shares = BTreeSet::from_iter(
+            inputs
+                .units
+                .iter()
+                .flat_map(|it| it.profiles.iter().flatten()),
+        );
+        let is_large = |name: &&String| {
+            let series = inputs.series(name, self.start, self.periods).ok().flatten();
+            series.is_some_and(|it| it.iter().any(|share| *share > DOUBTFUL_SHARE))
+        };
+        if let Some(names) = some_of(shares.into_iter().filter(is_large)) {
+            let text = format!(
+                "{PROFILES}: {names} may be in percent or MW, and counts as all of Pmax wherever it is over 1"
+            );
+            alarms.push(Alarm::notice("shares", text));
+        }
         let Some(areas) = &self.areas else {
             return alarms;
         };
@@ -80,7 +105,7 @@ impl InputReader {
                 format!("{INTERFACES}: the flows leave out {names}, as retired or not enrolled");
             alarms.push(Alarm::notice("unenrolled", text));
         }
-        if let Err(error) = inputs.loads(self.start, self.periods) {
+        if let Err(error) = inputs.series(LOAD, self.start, self.periods) {
             let text = format!("{error}, so this cycle can't be scheduled yet");
             alarms.push(Alarm::notice("forecast", text));
         }
@@ -92,15 +117,13 @@ impl Reader for InputReader {
     type Value = Inputs;
 
     fn names(&self, _: &Files) -> Vec<String> {
-        [CASE, INTERFACES, PROFILES, OUTAGES]
-            .map(String::from)
-            .to_vec()
+        FILES.map(String::from).to_vec()
     }
 
     fn absence(&self, name: &str) -> Absence {
         match name {
-            PROFILES | OUTAGES => Absence::Meaningful,
-            _ => Absence::Mistaken,
+            CASE | INTERFACES => Absence::Mistaken,
+            _ => Absence::Meaningful,
         }
     }
 
@@ -108,6 +131,9 @@ impl Reader for InputReader {
         match name {
             INTERFACES => &["area"],
             OUTAGES => &["element", "row", "from"],
+            LOADS => &["bus"],
+            UNITS => &["generator"],
+            CONTINGENCIES => &["contingency", "element", "row"],
             _ => &[],
         }
     }

@@ -1,3 +1,5 @@
+mod lists;
+
 use inbox::{File, Reader};
 
 use super::*;
@@ -28,6 +30,10 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
         (INTERFACES, "area,bus\na,2"),
         (PROFILES, "time,load\n2027-06-01T12:00:00Z,0.5"),
         (OUTAGES, "element,row,from,until\ngenerator,2,,"),
+        (LOADS, "bus,profile\n2,load"),
+        (UNITS, "generator,ramp_mw\n1,5"),
+        (METER, "time,generator,p_mw\n2027-06-01T11:50:00Z,1,7"),
+        (CONTINGENCIES, "contingency,element,row\n*,branch,*"),
     ];
     let start = "2027-06-01T12:00:00Z".parse().unwrap();
     for (name, text) in good {
@@ -53,6 +59,12 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
             let outlook = inputs.outlooks(start, 1).unwrap().remove(0);
             assert!(inputs.bus("a").is_some());
             assert_eq!((outlook.load, outlook.generators_out), (0.5, vec![1]));
+            assert_eq!(outlook.loads, [None, Some(0.5)]);
+            let rules = inputs.rules(start, &Default::default());
+            assert_eq!(
+                (rules.ramps[0].before_mw, rules.contingencies.len()),
+                (Some(7.0), 1)
+            );
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The scheduler process, against a real registry.
 
 mod deliveries;
+mod ramps;
 mod rig;
 
 use flexgate_scheduler::{Clock, Inputs};

@@ -1,0 +1,174 @@
+//! What the last published schedule leaves for the next: where each generator stands, and what its
+//! study of outages learnt. It comes from the registry, so it is the same whoever published.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::Context;
+use grid::PERIOD;
+use ledger::{Cycle, Published};
+use optimiser::Transmission;
+use protocol::{Client, Span};
+use serde::{Deserialize, Serialize};
+use summary::{Schedule, ScheduleId};
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+
+use crate::alarms::{Alarm, Alarms};
+use crate::deliveries::Deliveries;
+use crate::{Inputs, listings};
+
+const TOPIC: &str = "ramps";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Earlier {
+    /// In the period before the cycle, by row of the present case.
+    pub outputs_mw: Vec<Option<f64>>,
+    pub carried: Option<(Vec<u8>, usize)>,
+}
+
+impl Earlier {
+    /// `then` is what the schedule was made from, if that is known. `None` if it doesn't hold its outputs.
+    pub fn new(
+        schedule: &Schedule,
+        then: Option<&Inputs>,
+        now: &Inputs,
+        cycle: &Cycle,
+    ) -> Option<Self> {
+        let listed = listings::decode(schedule.grid()?).ok()?;
+        let later = cycle
+            .start
+            .duration_since(schedule.header().start)
+            .div_duration_f64(PERIOD) as usize;
+        let mut by_bus = HashMap::<_, Vec<_>>::new();
+        for (row, (bus, outputs)) in listed.outputs_mw().enumerate() {
+            let mw = later
+                .checked_sub(1)
+                .and_then(|period| outputs.get(period).copied());
+            by_bus.entry(bus).or_default().push((row, mw));
+        }
+        let case = now.grid.case();
+        let outputs = case.generators.iter().enumerate().map(|(row, generator)| {
+            let is_same =
+                |old| then.map_or(old == row, |then| now.has_generator_of(row, then, old));
+            by_bus
+                .get(&case.buses[generator.bus].id)?
+                .iter()
+                .find(|it| is_same(it.0))?
+                .1
+        });
+        Some(Self {
+            outputs_mw: outputs.collect(),
+            carried: Some((listed.security.carried, later)),
+        })
+    }
+}
+
+/// The last schedule that may cover the period before this cycle.
+pub async fn last_published(
+    client: &Client,
+    cycle: &Cycle,
+) -> anyhow::Result<Option<(u64, Published)>> {
+    let last = cycle.number - 1;
+    for count in [1, cycle.periods.into()].into_iter().filter(|_| last > 0) {
+        let ended = client
+            .cycles(Span::cycles(cycle.number.saturating_sub(count), last))
+            .await?;
+        let published = ended
+            .into_iter()
+            .filter_map(|it| Some((it.cycle.number, it.schedule?)));
+        if let Some(found) = published.max_by_key(|it| it.0) {
+            return Ok(Some(found));
+        }
+    }
+    Ok(None)
+}
+
+/// Reads it once for each cycle and case.
+pub struct Recall {
+    client: Client,
+    deliveries: Arc<Deliveries>,
+    alarms: Alarms,
+    known: Mutex<Option<Known>>,
+}
+
+struct Known {
+    between: (ScheduleId, jiff::Timestamp),
+    grid: Arc<Transmission>,
+    earlier: Earlier,
+}
+
+impl Recall {
+    pub fn new(client: Client, deliveries: Arc<Deliveries>, alarms: Alarms) -> Self {
+        let known = Mutex::default();
+        Self {
+            client,
+            deliveries,
+            alarms,
+            known,
+        }
+    }
+
+    pub async fn before(&self, cycle: &Cycle, inputs: &Arc<Inputs>) -> anyhow::Result<Earlier> {
+        let last = match inputs.looks_back() {
+            true => last_published(&self.client, cycle).await?,
+            false => None,
+        };
+        let Some((number, published)) = last else {
+            self.alarms.clear(TOPIC);
+            return Ok(Earlier::default());
+        };
+        let (between, mut known) = ((published.id, cycle.start), self.known.lock().await);
+        if let Some(it) = known
+            .as_ref()
+            .filter(|it| it.between == between && Arc::ptr_eq(&it.grid, &inputs.grid))
+        {
+            return Ok(it.earlier.clone());
+        }
+        let found = self.read(number, published.inputs, cycle, inputs).await;
+        let found = match found {
+            Err(error)
+                if matches!(
+                    error.downcast_ref(),
+                    Some(protocol::Error::NotFound(_) | protocol::Error::Invalid(_))
+                ) =>
+            {
+                None
+            }
+            other => other.context("can't read the last schedule")?,
+        };
+        self.alarms.clear(TOPIC);
+        if found.is_none() && inputs.has_ramps() {
+            let text = format!(
+                "the registry doesn't have the generators' outputs of cycle {number}, so only metered ones ramp into cycle {}",
+                cycle.number
+            );
+            self.alarms.raise(Alarm::notice(TOPIC, text));
+        }
+        let (grid, earlier) = (inputs.grid.clone(), found.unwrap_or_default());
+        Ok(known
+            .insert(Known {
+                between,
+                grid,
+                earlier,
+            })
+            .earlier
+            .clone())
+    }
+
+    async fn read(
+        &self,
+        number: u64,
+        version: Option<u64>,
+        cycle: &Cycle,
+        now: &Arc<Inputs>,
+    ) -> anyhow::Result<Option<Earlier>> {
+        let schedule = self.client.schedule(number).await?;
+        let then = match version {
+            Some(version) => self.deliveries.at(version).await?.inputs().ok(),
+            None => None,
+        };
+        let (cycle, now) = (cycle.clone(), now.clone());
+        Ok(spawn_blocking(move || Earlier::new(&schedule, then.as_deref(), &now, &cycle)).await?)
+    }
+}

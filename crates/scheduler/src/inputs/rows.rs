@@ -1,0 +1,106 @@
+//! How a list names the case's elements, and keeps meaning the same ones when the case changes.
+
+use std::collections::HashMap;
+
+use grid::matpower::{Case, Part};
+use grid::table::{Row, Table};
+use grid::{Elements, Reference};
+use jiff::Timestamp;
+
+const PARTS: [(&str, Part); 3] = [
+    ("branch", Part::Branches),
+    ("generator", Part::Generators),
+    ("dc_line", Part::DcLines),
+];
+
+/// A case's elements, by what a list may call them.
+pub struct Catalogue([(Part, Elements); 3]);
+
+/// An element, as a list calls it.
+pub struct Named {
+    pub part: Part,
+    reference: Reference,
+    /// From 0.
+    pub row: usize,
+}
+
+/// A row of a list.
+pub struct Mention<'a> {
+    pub named: &'a Named,
+    /// What tells it from other rows for that element, and the rest of what it says.
+    pub about: String,
+    pub says: String,
+    /// No cycle that starts from then on uses it.
+    pub until: Timestamp,
+}
+
+impl Catalogue {
+    pub fn new(case: &Case) -> Self {
+        Self(PARTS.map(|(_, part)| (part, case.elements(part))))
+    }
+
+    pub fn of(&self, part: Part) -> &Elements {
+        let found = self.0.iter().find(|it| it.0 == part);
+        &found.expect("it has every part").1
+    }
+
+    pub fn in_cell(&self, part: Part, row: Row, column: &str) -> grid::Result<Named> {
+        let reference = Reference::in_cell(row, column)?;
+        let number = self.of(part).row(&reference);
+        let row = number.map_err(|cause| row.error(cause))? - 1;
+        Ok(Named {
+            part,
+            reference,
+            row,
+        })
+    }
+}
+
+fn part_called(name: &str) -> Option<(&'static str, Part)> {
+    PARTS.into_iter().find(|it| it.0.eq_ignore_ascii_case(name))
+}
+
+/// A table that has an `element` among these columns.
+pub fn table_of_elements(file: &str, bytes: &[u8], columns: &[&str]) -> grid::Result<Table> {
+    let table = Table::parse(file, bytes, columns)?;
+    table.check_titles(&[("element", &|it| part_called(it).is_some())])?;
+    Ok(table)
+}
+
+/// Its `element`, and the name of that.
+pub fn part(row: Row) -> grid::Result<(&'static str, Part)> {
+    part_called(row.text("element"))
+        .ok_or_else(|| row.bad_cell("element", "but must be branch or generator, or dc_line"))
+}
+
+/// Refuses a new case in which a row that is still listed, and still counts at `start`, would mean
+/// another element.
+pub fn check_kept(
+    (before, earlier): (Vec<Mention>, &Catalogue),
+    (mentions, catalogue): (Vec<Mention>, &Catalogue),
+    start: Timestamp,
+) -> Result<(), String> {
+    let stands = |it: &&Mention| it.until > start;
+    let mut listed = HashMap::<_, Vec<_>>::new();
+    for it in mentions.iter().filter(stands) {
+        listed
+            .entry((it.named.part, &it.about))
+            .or_default()
+            .push(it);
+    }
+    for old in before.iter().filter(stands) {
+        let (part, reference) = (old.named.part, &old.named.reference);
+        let meant = earlier.of(part).identity(old.named.row + 1);
+        let check = |it: &&Mention| catalogue.of(part).check(&it.named.reference, &meant);
+        let alike = || listed.get(&(part, &old.about)).into_iter().flatten();
+        let is_renumbered = || alike().any(|it| it.says == old.says && check(it).is_ok());
+        if let Some(Err(cause)) = alike()
+            .find(|it| it.named.reference == *reference)
+            .map(check)
+            && !is_renumbered()
+        {
+            return Err(cause);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! The lists of loads, units, readings and contingencies.
+
+use super::*;
+use crate::Earlier;
+
+const FORECAST: &str = "time,load,sun,works\n2027-06-01T12:00:00Z,0.5,0.1,1.5";
+
+/// With a generator of 20 to 100 MW at each of these buses, and these rows.
+fn with(buses: &[u32], lists: &[(&str, &str)]) -> Files {
+    let mut all = files(&[TO_TWO, TO_THREE], "a,2", "");
+    let generators = buses
+        .iter()
+        .map(|bus| format!("{bus} 0 0 99 -99 1 100 1 100 20;"));
+    let case = format!(
+        "{} mpc.gen = [{}]; mpc.gencost = [{}];",
+        String::from_utf8_lossy(&all[CASE].bytes),
+        String::from_iter(generators),
+        "2 0 0 2 10 0;".repeat(buses.len())
+    );
+    let mut file = all[CASE].clone();
+    for (name, rows) in [(CASE, &*case), (PROFILES, FORECAST)].iter().chain(lists) {
+        let header = match *name {
+            LOADS => "bus,profile\n",
+            UNITS if !rows.starts_with("generator") => {
+                "generator,limit_profile,floor_profile,ramp_mw,response\n"
+            }
+            METER => "time,generator,p_mw\n",
+            CONTINGENCIES => "contingency,element,row\n",
+            OUTAGES => "element,row,from,until\n",
+            _ => "",
+        };
+        file.bytes = format!("{header}{rows}").as_bytes().into();
+        all.insert(name.to_string(), file.clone());
+    }
+    all
+}
+
+#[test]
+fn a_bad_row_is_refused_by_its_line() {
+    for (name, rows, cause) in [
+        (LOADS, "2,sun\n9,sun", "not a bus"),
+        (LOADS, "2,sun\n2,works", "twice"),
+        (LOADS, "2,sun\n3,wind", "not a column"),
+        (LOADS, "2,sun\n3,", "needs a column"),
+        (UNITS, "1,,,,\n3,,,,", "no generator 3"),
+        (UNITS, "1,,,,\nbus:1,,,,", "twice"),
+        (UNITS, "1,,,,\n2,,wind,,", "not a column"),
+        (UNITS, "1,,,,\n2,,,-1,", "negative"),
+        (UNITS, "1,,,,\n2,,,,-1", "negative"),
+        (
+            METER,
+            "2027-06-01T11:50:00Z,1,5\n2027-06-01T11:50:00Z,3,5",
+            "no generator 3",
+        ),
+        (CONTINGENCIES, "a,branch,1\nb,branch,3", "no branch 3"),
+        (CONTINGENCIES, "a,branch,1\nb,bus,1", "must be branch"),
+        (CONTINGENCIES, "a,branch,1\n,branch,2", "needs a name"),
+        (CONTINGENCIES, "a,branch,1\nall,branch,*", "*,branch,*"),
+        (CONTINGENCIES, "branch-2,branch,1\n*,branch,*", "branch-2"),
+    ] {
+        let error = reader()
+            .parse(&with(&[1, 2], &[(name, rows)]), None)
+            .err()
+            .unwrap();
+        assert!(
+            [name, "row 3", cause].iter().all(|it| error.contains(it)),
+            "{error}"
+        );
+    }
+    let misspelt = with(&[1], &[(UNITS, "generator,ramp\n1,5")]);
+    assert!(
+        reader()
+            .parse(&misspelt, None)
+            .is_err_and(|it| it.contains("\"ramp\""))
+    );
+}
+
+#[test]
+fn shares_are_clipped_and_a_limit_wins_over_the_least_output() {
+    let files = with(
+        &[1, 2, 3, 3],
+        &[(UNITS, "1,sun,,,\n2,works,sun,,\n3,sun,works,,")],
+    );
+    let outlooks = reader()
+        .parse(&files, None)
+        .unwrap()
+        .outlooks(reader().start, 1);
+    let ranges = [Some([10.0; 2]), Some([10.0, 100.0]), Some([10.0; 2]), None];
+    assert_eq!(outlooks.unwrap()[0].outputs, ranges);
+}
+
+#[test]
+fn a_ramp_starts_from_an_outage_or_the_latest_reading_or_the_last_schedule() {
+    let meter = "2027-06-01T11:59:00Z,1,31\n2027-06-01T11:45:00Z,1,30\n2027-06-01T11:50:00Z,3,0
+        2027-06-01T11:44:59Z,2,33\n2027-06-01T12:00:00Z,2,34";
+    let lists = [
+        (UNITS, "generator,ramp_mw\n1,5\n2,5\n3,5\n4,5\n5,5"),
+        (METER, meter),
+        (OUTAGES, "generator,3,,2027-06-01T12:00:00Z"),
+    ];
+    let earlier = Earlier {
+        outputs_mw: [50.0, 60.0, 70.0, 0.0].map(Some).into(),
+        carried: None,
+    };
+    let inputs = reader().parse(&with(&[1; 5], &lists), None).unwrap();
+    let ramps = inputs.rules(reader().start, &earlier).ramps;
+    let origins = Vec::from_iter(ramps.iter().map(|it| it.before_mw));
+    assert_eq!(
+        origins,
+        [Some(31.0), Some(60.0), Some(20.0), Some(20.0), None]
+    );
+}
+
+#[test]
+fn a_star_lists_each_element_that_is_not_listed_on_its_own() {
+    let rows = "*,branch,*\nboth,branch,1\nwest,branch,2\nboth,generator,1";
+    let inputs = reader()
+        .parse(&with(&[1], &[(CONTINGENCIES, rows)]), None)
+        .unwrap();
+    let all = inputs.contingencies.all.iter();
+    let all = all.map(|it| format!("{} {:?} {:?}", it.name, it.branches, it.generators));
+    assert_eq!(
+        Vec::from_iter(all),
+        ["both [0] [0]", "west [1] []", "branch-1 [0] []"]
+    );
+}
+
+#[test]
+fn a_new_case_moves_no_row_of_any_list() {
+    for (name, rows) in [
+        (UNITS, "A,,,5,\nB,,,7,"),
+        (
+            METER,
+            "2027-06-01T11:45:00Z,A,50\n2027-06-01T11:45:00Z,B,60",
+        ),
+        (CONTINGENCIES, "a,generator,A\nb,generator,B"),
+    ] {
+        let set = |buses, [a, b]: [&str; 2]| {
+            with(buses, &[(name, &rows.replace('A', a).replace('B', b))])
+        };
+        let swap = |before, after| follow(&set(&[1, 2], before), &set(&[2, 1], after));
+        let (numbers, names) = (["1", "2"], ["bus:1", "bus:2"]);
+        assert!(
+            swap(numbers, numbers)
+                .is_err_and(|it| it.contains(name) && it.contains("call it bus:1"))
+        );
+        assert!(
+            swap(numbers, ["2", "1"])
+                .and(swap(numbers, names))
+                .and(swap(names, names))
+                .is_ok()
+        );
+
+        let (then, files) = (with(&[1, 2], &[]), set(&[2, 1], numbers));
+        let [then, now] = [&then, &files].map(|it| Inputs::parse(it, None).unwrap());
+        assert!(now.check_meant_for(&then, name, &files).is_err(), "{name}");
+    }
+}

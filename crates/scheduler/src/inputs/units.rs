@@ -1,0 +1,134 @@
+//! `units.csv` and `meter.csv`: what each generator can do, and what it has done.
+
+use std::collections::HashSet;
+
+use grid::matpower::{Case, Generator, Part};
+use grid::table::{Row, Table};
+use grid::{Error, Forecast, PERIOD};
+use jiff::{SignedDuration, Timestamp};
+
+use super::rows::{Catalogue, Mention, Named};
+use super::{METER, UNITS, profiles};
+
+const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
+
+pub struct Unit {
+    pub named: Named,
+    /// Of its least output, and of its most.
+    pub profiles: [Option<String>; 2],
+    pub ramp_mw: Option<f64>,
+    pub response: f64,
+}
+
+pub struct Reading {
+    pub named: Named,
+    pub time: Timestamp,
+    pub p_mw: f64,
+}
+
+impl Unit {
+    pub fn mention(&self) -> Mention<'_> {
+        Mention {
+            named: &self.named,
+            about: String::new(),
+            says: format!("{:?}", (&self.profiles, self.ramp_mw, self.response)),
+            until: Timestamp::MAX,
+        }
+    }
+}
+
+impl Reading {
+    pub fn mention(&self) -> Mention<'_> {
+        let until = self
+            .time
+            .checked_add(PERIOD + SignedDuration::from_nanos(1));
+        Mention {
+            named: &self.named,
+            about: self.time.to_string(),
+            says: self.p_mw.to_string(),
+            until: until.unwrap_or(Timestamp::MAX),
+        }
+    }
+}
+
+/// Its least and most MW, given its profiles' values.
+pub fn output_range(generator: &Generator, shares: [Option<f64>; 2]) -> [f64; 2] {
+    let [least, most] = shares.map(|it| it.map(|share| share.clamp(0.0, 1.0) * generator.p_max));
+    let most = most.unwrap_or(generator.p_max);
+    [least.unwrap_or(generator.p_min).min(most), most]
+}
+
+pub fn parse(
+    bytes: &[u8],
+    case: &Case,
+    catalogue: &Catalogue,
+    forecast: Option<&Forecast>,
+) -> grid::Result<Vec<Unit>> {
+    let table = Table::parse(UNITS, bytes, &["generator"])?;
+    check_header(&table)?;
+    table.check_titles(&[("generator", &|it| {
+        catalogue.of(Part::Generators).row(&it.into()).is_ok()
+    })])?;
+    let mut listed = HashSet::new();
+    let unit = |row: Row| {
+        let named = catalogue.in_cell(Part::Generators, row, "generator")?;
+        if !listed.insert(named.row) {
+            return Err(row.bad_cell("generator", "which is listed twice"));
+        }
+        let has_rating = (0.0..f64::INFINITY).contains(&case.generators[named.row].p_max);
+        let profile = |column| match profiles::in_cell(row, column, forecast)? {
+            Some(_) if !has_rating => {
+                Err(row.bad_cell(column, "but its Pmax is negative or infinite"))
+            }
+            profile => Ok(profile),
+        };
+        let size = |column| match row.optional_number(column)? {
+            Some(..0.0) => Err(row.bad_cell(column, "but must not be negative")),
+            size => Ok(size),
+        };
+        let [floor, limit, ramp, response] = COLUMNS;
+        Ok(Unit {
+            profiles: [profile(floor)?, profile(limit)?],
+            ramp_mw: size(ramp)?,
+            response: size(response)?.unwrap_or(0.0),
+            named,
+        })
+    };
+    table.rows().map(unit).collect()
+}
+
+/// Any of the [`COLUMNS`] may be left out, so a misspelt one would lift its limits.
+fn check_header(table: &Table) -> grid::Result<()> {
+    table.check_distinct(&COLUMNS)?;
+    let known = COLUMNS
+        .iter()
+        .chain(&["generator"])
+        .filter_map(|it| table.column(it));
+    let other = (0..table.names().len()).find(|at| !known.clone().any(|it| it == *at));
+    let missing = COLUMNS.iter().find(|it| table.column(it).is_none());
+    let Some((other, missing)) = other.map(|at| &table.names()[at]).zip(missing) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "it has no column {missing}, but has {other:.40?}: rename that, or add an empty {missing}"
+    );
+    Err(Error::new(UNITS, "header", cause))
+}
+
+/// In order of time, and else as they are listed.
+pub fn meter(bytes: &[u8], catalogue: &Catalogue) -> grid::Result<Vec<Reading>> {
+    let reading = |row: Row| {
+        Ok(Reading {
+            time: row.time("time")?,
+            named: catalogue.in_cell(Part::Generators, row, "generator")?,
+            p_mw: row.number("p_mw")?,
+        })
+    };
+    let table = Table::parse(METER, bytes, &["time", "generator", "p_mw"])?;
+    let mut readings = table
+        .rows()
+        .map(reading)
+        .collect::<grid::Result<Vec<_>>>()?;
+    readings.sort_by_key(|it| it.time);
+    Ok(readings)
+}
