@@ -9,6 +9,7 @@ import tempfile
 from pathlib import Path
 
 from drills import Flexgate, Report, arguments, read_lines
+from timeline import Timeline
 
 
 def area_times(out: Path) -> tuple[list[float], list[float]]:
@@ -67,7 +68,9 @@ def main() -> None:
         fleet, out = args.fleet or Path(scratch, "fleet"), Path(scratch, "out")
         if not fleet.exists():
             generator.generate(fleet, **options)
-        report = flexgate.drill(fleet, out, "--outputs", *flags)
+        with Timeline(out) as timeline:
+            report = flexgate.drill(fleet, out, "--outputs", *flags)
+        print(timeline.table())
         verifications, waits = area_times(out)
     for name, role in report["roles"].items():
         print(

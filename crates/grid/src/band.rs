@@ -1,11 +1,16 @@
 //! A day across its band. Split busbars, which nothing joins in a regulated substation, each have a
 //! voltage of their own within it.
 
+use std::array::from_fn;
+
 use crate::circuit::Travel;
+use crate::lanes::{C64s, F64s};
 use crate::{Complex, Day, Period, PowerFlow};
 
 /// Half of the 1 kVA by which any exchange may pass a limit.
 const FREE_CURVE_MVA: f64 = 5e-4;
+/// Losses can't take an exchange to this many times the sum of all loads, devices and shunts.
+const FAR: f64 = 4.0;
 /// The taps are judged to within the drop that those 1 kVA cause.
 const FREE_TRADE_MVA: f64 = 1e-3;
 /// The taps are judged in this many directions of forecast error, which leave out 0.5% of it.
@@ -137,18 +142,11 @@ impl Day {
     /// can't undo a curve, and they don't know another busbar's voltage. No safety rests on this.
     pub fn band_room(&self, period: usize) -> [[f64; 2]; 2] {
         let mut room = [[0.0_f64; 2]; 2];
-        if self.band[0] == self.band[1] || self.exchange.sides().next().is_none() {
+        if self.band[0] == self.band[1] || !self.may_near_exchange_limit(period) {
             return room;
         }
-        // A proof is kept while the plan changes, so this mustn't depend on the plan.
-        let figures = self.period(period);
-        let of_plants = self.devices.iter().zip(&figures.p_max);
-        let most =
-            Vec::from_iter(of_plants.map(|(it, &p)| Complex::from(it.store.map_or(p, |_| 0.0))));
-        for outputs in [vec![Complex::ZERO; most.len()], most] {
-            let at = |voltage| Some(self.by_busbar(&self.solve(&figures, &outputs, voltage)?));
-            let voltages = [self.band[0], self.middle_voltage(), self.band[1]];
-            let [Some(low), Some(middle), Some(high)] = voltages.map(at) else {
+        for drawn in self.across_band(period) {
+            let [Some(low), Some(middle), Some(high)] = drawn else {
                 continue;
             };
             for (axis, ways) in room.iter_mut().enumerate() {
@@ -164,5 +162,49 @@ impl Day {
             }
         }
         room
+    }
+
+    /// What each busbar draws at the band's ends and its middle, with the plants off and at their most.
+    /// A proof is kept while the plan changes, so this mustn't depend on the plan.
+    fn across_band(&self, period: usize) -> [[Option<Vec<Complex>>; 3]; 2] {
+        let figures = self.period(period);
+        let mut injections = Vec::from_iter(figures.fixed.iter().map(|&it| C64s::splat(it)));
+        let plants = self.devices.iter().zip(&figures.p_max);
+        for (plant, most) in plants.filter(|it| it.0.store.is_none()) {
+            let lanes = &mut injections[plant.bus].re.0[3..];
+            lanes.iter_mut().for_each(|it| *it += most);
+        }
+        let along = [self.band[0], self.middle_voltage(), self.band[1]];
+        let mut voltages = self.flow.cold_start_lanes();
+        let exchanges = self.flow.solve_lanes(
+            &injections,
+            F64s(from_fn(|lane| along[lane % 3])),
+            &mut voltages,
+            PowerFlow::TOLERANCE,
+            &mut Vec::new(),
+        );
+        let drawn = |lane: usize| {
+            let own = voltages.iter().map(|it| it.lane(lane)).collect();
+            Some(self.by_busbar(&(exchanges[lane]?, own)))
+        };
+        from_fn(|case| from_fn(|place| drawn(3 * case + place)))
+    }
+
+    /// False where every limit on the exchange is far beyond all that the area has, as the 9,999 MW
+    /// of many files is. It only spares estimates of the room to leave there.
+    pub fn may_near_exchange_limit(&self, period: usize) -> bool {
+        let Some(nearest) = self.exchange.sides().map(|it| it.1).reduce(f64::min) else {
+            return false;
+        };
+        let (network, profiles) = (&self.network, &self.profiles[period]);
+        let loads = self.loads.iter().map(|it| it.injection(profiles));
+        let devices = self.devices.iter().map(|it| {
+            let (least, most) = it.range(profiles);
+            Complex::new(most.max(-least), it.q_max.max(-it.q_min))
+        });
+        let shunts = (network.buses.iter().map(|it| it.shunt))
+            .chain(network.branches.iter().flat_map(|it| it.shunts));
+        let gross: f64 = (loads.chain(devices).chain(shunts).map(|it| it.l1_norm())).sum();
+        nearest < FAR * gross * network.base_mva
     }
 }

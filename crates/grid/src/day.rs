@@ -89,7 +89,7 @@ pub(crate) struct Load {
 
 impl Load {
     #[inline]
-    fn injection(&self, profiles: &[f64]) -> Complex {
+    pub fn injection(&self, profiles: &[f64]) -> Complex {
         let [active, reactive] = self.profiles.map(|column| profiles[column]);
         Complex::new(self.power.re * active, self.power.im * reactive)
     }

@@ -53,8 +53,10 @@ impl<'a> Interface<'a> {
 
     /// About the room that forecast error takes at each limit.
     fn room(&self, period: usize) -> [[f64; 2]; 2] {
-        let first = self.day.exchange.sides().next();
-        let reserves = first.and_then(|_| Reserves::new(self.checker, period));
+        if !self.day.may_near_exchange_limit(period) {
+            return [[0.0; 2]; 2];
+        }
+        let reserves = Reserves::new(self.checker, period);
         let [error, band] = [
             reserves.map(|it| it.exchange).unwrap_or_default(),
             self.checker.band_room(period),

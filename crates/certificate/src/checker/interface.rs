@@ -13,7 +13,7 @@ const ROUNDING: f64 = 1e-6;
 impl Checker<'_> {
     /// What a period's set leaves free at each limit on the exchange, for the band's sake.
     pub fn band_room(&self, period: usize) -> [[f64; 2]; 2] {
-        self.band_rooms[period]
+        *self.band_rooms[period].get_or_init(|| self.day.band_room(period))
     }
 
     /// Some facets, and those that keep them within the limits on the exchange under forecast error.
@@ -22,7 +22,7 @@ impl Checker<'_> {
         let mut facets = facets.to_vec();
         cut(
             &mut facets,
-            &limits.narrowed(self.band_rooms[proven.period]),
+            &limits.narrowed(self.band_room(proven.period)),
             tolerance_mva,
         );
         facets

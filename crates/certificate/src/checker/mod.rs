@@ -60,7 +60,7 @@ pub struct Checker<'a> {
     /// By period.
     curbed: Vec<Vec<Curbed>>,
     plans: Vec<Planned>,
-    band_rooms: Vec<[[f64; 2]; 2]>,
+    band_rooms: Vec<OnceLock<[[f64; 2]; 2]>>,
     /// For each period, a hash of all that its proof depends on.
     inputs: Vec<Digest>,
     /// For each period, whether its plants are held firm.
@@ -95,7 +95,7 @@ impl<'a> Checker<'a> {
             bounder: Box::new(bounder),
             curbed: curbed(day, CHARGE_NOISE),
             plans,
-            band_rooms: (0..day.periods).map(|it| day.band_room(it)).collect(),
+            band_rooms: vec![OnceLock::new(); day.periods],
             inputs,
             firm: vec![false; day.periods],
             spool: Spool::default(),
