@@ -60,6 +60,16 @@ impl<'a> Flows<'a> {
         // Spare lanes repeat a case, so they take no extra rounds.
         let cases: [Case; LANES] = from_fn(|lane| cases[lane % cases.len()]);
         dispatch!(simd => self.inject(simd, cases));
+        self.settle(tolerance)
+    }
+
+    /// The same with every device on its plan.
+    pub fn solve_plans(&mut self, periods: [usize; LANES]) -> Exchanges {
+        self.day.inject_plans(periods, &mut self.injections);
+        self.settle(TOLERANCE)
+    }
+
+    fn settle(&mut self, tolerance: f64) -> Exchanges {
         let exchanges = self.day.flow.solve_lanes(
             &self.injections,
             self.interface,

@@ -155,7 +155,24 @@ impl Flexible {
         (self.s_max.powi(2) - least.powi(2)).max(0.0).sqrt()
     }
 
+    /// Its plan in a period in which it has this range. A store's active power is `stored`.
+    #[inline(always)]
+    pub(crate) fn planned(
+        &self,
+        (least, most): (f64, f64),
+        profiles: &[f64],
+        stored: impl Fn(usize) -> f64,
+    ) -> Complex {
+        let p = match (self.store, self.kind) {
+            (Some(store), _) => stored(store),
+            (_, Kind::Chp) => (self.power.re * profiles[self.profile]).clamp(least, most),
+            _ => most,
+        };
+        Complex::new(p, self.planned_reactive([p, most], profiles))
+    }
+
     /// Its planned reactive power, less whatever its rating leaves no room for beside `p`.
+    #[inline(always)]
     fn planned_reactive(&self, [p, p_max]: [f64; 2], profiles: &[f64]) -> f64 {
         let [q_min, q_max] = self.q_range(p_max);
         if self.power.im == 0.0 {
@@ -173,7 +190,8 @@ impl Flexible {
         (self.p_min * share, self.p_max)
     }
 
-    /// Its least and greatest active power, given one row of the profiles.
+    /// Its least and greatest active power, given one row of the profiles. [`Day::period_digests`]
+    /// must know which columns this reads.
     #[inline(always)]
     pub(crate) fn range(&self, profiles: &[f64]) -> (f64, f64) {
         match self.kind {
@@ -227,54 +245,64 @@ impl Day {
     /// Works out one period, in time proportional to the number of devices.
     pub fn period(&self, period: usize) -> Period {
         let profiles = &self.profiles[period];
-        let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
-        for load in &self.loads {
-            fixed[load.bus] += load.injection(profiles);
-        }
-        let count = self.devices.len();
-        let (mut p_min, mut p_max) = (vec![0.0; count], vec![0.0; count]);
+        let (buses, devices, error) = (
+            self.network.buses.len(),
+            self.devices.len(),
+            self.forecast_error,
+        );
+        let is_all_firm = self.is_held_firm && !self.loads.iter().any(|it| it.may_fall_short);
+        let (is_uncertain, may_lack) = (error.load != 0.0, error.solar != 0.0 && !is_all_firm);
+        let zeros = |is_needed, count| vec![0.0; if is_needed { count } else { 0 }];
+        let mut own = Period {
+            fixed: vec![Complex::ZERO; buses],
+            uncertainty: zeros(is_uncertain, buses),
+            shortfall: zeros(may_lack, buses),
+            firm_shortfall: zeros(may_lack, buses),
+            firm_cap: zeros(may_lack, devices),
+            plan: Vec::with_capacity(devices),
+            p_min: Vec::with_capacity(devices),
+            p_max: Vec::with_capacity(devices),
+        };
         // Each store's plan is far from the next in memory. With nothing between, the reads overlap.
         let planned: Vec<f64> = self.stores.iter().map(|it| it.plan[period]).collect();
-        let ranges = p_min.iter_mut().zip(&mut p_max);
-        let plan = (self.devices.iter().zip(ranges)).map(|(device, (least, most))| {
-            (*least, *most) = self.firm_range(device, profiles);
-            let p = match (device.store, device.kind) {
-                (Some(store), _) => planned[store],
-                (_, Kind::Chp) => (device.power.re * profiles[device.profile]).clamp(*least, *most),
-                _ => *most,
-            };
-            Complex::new(p, device.planned_reactive([p, *most], profiles))
-        });
-        let plan = plan.collect();
-        let uncertainty = self.uncertainty(profiles);
-        let shortfall = self.shortfall(&p_max, profiles);
-        let (mut firm_cap, mut firm_shortfall) = (Vec::new(), Vec::new());
-        if !shortfall.is_empty() {
-            let cap = |(index, device): (usize, &Flexible)| match device.kind.is_weather() {
-                true => self.firm_power(period, index).max(p_min[index]),
-                false => p_max[index],
-            };
-            firm_cap.extend(self.devices.iter().enumerate().map(cap));
-            firm_shortfall = self.shortfall_within(period, |it| firm_cap[it]);
+        let share = if self.is_held_firm { 0.0 } else { error.solar };
+        for (index, device) in self.devices.iter().enumerate() {
+            let (least, most) = self.firm_range(device, profiles);
+            own.plan
+                .push(device.planned((least, most), profiles, |store| planned[store]));
+            own.p_min.push(least);
+            own.p_max.push(most);
+            if may_lack && device.kind.is_weather() {
+                let firm = self.firm_power(period, index);
+                own.firm_cap[index] = firm.max(least);
+                own.shortfall[device.bus] += share * most.max(0.0);
+                own.firm_shortfall[device.bus] += firm.max(least) - firm;
+            } else if may_lack {
+                own.firm_cap[index] = most;
+            }
         }
-        Period {
-            fixed,
-            uncertainty,
-            shortfall,
-            firm_shortfall,
-            firm_cap,
-            plan,
-            p_min,
-            p_max,
+        for load in &self.loads {
+            let power = load.injection(profiles);
+            own.fixed[load.bus] += power;
+            if is_uncertain {
+                own.uncertainty[load.bus] += error.load * power.norm_sqr().sqrt();
+            }
+            if may_lack && load.may_fall_short {
+                own.shortfall[load.bus] += error.solar * power.re.max(0.0);
+                own.firm_shortfall[load.bus] += error.solar * power.re.max(0.0);
+            }
         }
+        own
     }
 
     /// One device's `p_min` and `p_max`, without the rest of its period.
+    #[inline(always)]
     pub fn range(&self, period: usize, device: usize) -> (f64, f64) {
         self.firm_range(&self.devices[device], &self.profiles[period])
     }
 
     /// The most active power that a device can give if the forecast comes true.
+    #[inline(always)]
     pub fn available(&self, period: usize, device: usize) -> f64 {
         self.devices[device].range(&self.profiles[period]).1
     }
@@ -288,20 +316,8 @@ impl Day {
         }
     }
 
-    fn shortfall(&self, p_max: &[f64], profiles: &[f64]) -> Vec<f64> {
-        let is_all_firm = self.is_held_firm && !self.loads.iter().any(|it| it.may_fall_short);
-        if self.forecast_error.solar == 0.0 || is_all_firm {
-            return Vec::new();
-        }
-        let share = if self.is_held_firm {
-            0.0
-        } else {
-            self.forecast_error.solar
-        };
-        self.lacking(profiles, |it| share * p_max[it].max(0.0))
-    }
-
     /// The least that a solar or wind plant has under the stated error.
+    #[inline(always)]
     pub fn firm_power(&self, period: usize, device: usize) -> f64 {
         let most = self.available(period, device);
         most.min(most * (1.0 - self.forecast_error.solar))
@@ -309,16 +325,11 @@ impl Day {
 
     /// [`Period::shortfall`], if no plant is asked for more than its `cap`.
     pub fn shortfall_within(&self, period: usize, cap: impl Fn(usize) -> f64) -> Vec<f64> {
-        let lack = |device| (cap(device) - self.firm_power(period, device)).max(0.0);
-        self.lacking(&self.profiles[period], lack)
-    }
-
-    /// By bus: what each plant may `lack`, and what the fixed devices may.
-    fn lacking(&self, profiles: &[f64], lack: impl Fn(usize) -> f64) -> Vec<f64> {
+        let profiles = &self.profiles[period];
         let mut shortfall = vec![0.0; self.network.buses.len()];
         let devices = self.devices.iter().enumerate();
         for (index, plant) in devices.filter(|it| it.1.kind.is_weather()) {
-            shortfall[plant.bus] += lack(index);
+            shortfall[plant.bus] += (cap(index) - self.firm_power(period, index)).max(0.0);
         }
         for load in self.loads.iter().filter(|it| it.may_fall_short) {
             shortfall[load.bus] += self.forecast_error.solar * load.injection(profiles).re.max(0.0);
@@ -327,25 +338,13 @@ impl Day {
     }
 
     #[inline(always)]
-    fn firm_range(&self, device: &Flexible, profiles: &[f64]) -> (f64, f64) {
+    pub(crate) fn firm_range(&self, device: &Flexible, profiles: &[f64]) -> (f64, f64) {
         let (least, most) = device.range(profiles);
         if !(self.is_held_firm && device.kind.is_weather()) {
             return (least, most);
         }
         let firm = most.min(most * (1.0 - self.forecast_error.solar));
         (least.min(firm), firm)
-    }
-
-    fn uncertainty(&self, profiles: &[f64]) -> Vec<f64> {
-        let error = self.forecast_error;
-        if error.load == 0.0 {
-            return Vec::new();
-        }
-        let mut radii = vec![0.0; self.network.buses.len()];
-        for load in &self.loads {
-            radii[load.bus] += error.load * load.injection(profiles).norm_sqr().sqrt();
-        }
-        radii
     }
 
     /// The bus injections when the flexible devices give `outputs`.

@@ -10,6 +10,7 @@
 
 mod area;
 mod band;
+mod batch;
 mod circuit;
 mod day;
 mod device;
@@ -35,6 +36,7 @@ mod text;
 pub use area::{
     Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Survey,
 };
+pub use batch::BusLoads;
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;

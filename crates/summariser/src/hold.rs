@@ -102,9 +102,9 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
     let lead = (reach == Reach::Single).then(|| lead(day, judge.figures()));
     let search = |day: &Day, is_single, raise: f64| {
         let mut model = Model::new(day);
-        let reserves = (judge.model()).map(|it| Reserves::of(day, it, judge.figures()));
+        let reserves = (judge.model()).map(|it| Reserves::of_first_period(day, it));
         if let Some(reserves) = &reserves {
-            model.reserve(0, |limit| raise * reserves.at(limit));
+            model.reserve(&[0], raise as f32, |limit| reserves.lanes(limit));
         }
         let search = Search {
             day,

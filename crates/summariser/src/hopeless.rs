@@ -41,8 +41,8 @@ pub fn least_overload(day: &Day) -> f64 {
 pub fn least_breaking(day: &Day, judge: &Judge, exchange: [f64; 2]) -> Vec<Vec<Complex>> {
     let (mut model, powers) = (Model::new(day), store_powers(day));
     if let Some(proof) = judge.model() {
-        let reserves = Reserves::of(day, proof, judge.figures());
-        model.reserve(0, |limit| reserves.at(limit));
+        let reserves = Reserves::of_first_period(day, proof);
+        model.reserve(&[0], 1.0, |limit| reserves.lanes(limit));
     }
     let nearest = Goal::Nearest(exchange.map(|it| it / day.network.base_mva));
     let tasks = [nearest, Goal::Centre].map(|goal| Task {

@@ -4,10 +4,12 @@
 
 mod estimate;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use certificate::Checker;
 use certificate::physics::{Proof, Prover};
+use grid::lanes::F32s;
 use num_complex::Complex32;
 use tracer::Witness;
 
@@ -62,19 +64,27 @@ pub fn leave(
     periods: impl IntoIterator<Item = usize>,
     raise: f64,
 ) {
+    let day = checker.day();
+    if day.forecast_error == Default::default() {
+        return;
+    }
+    // Each with the tracer's number for it.
+    let (mut cases, mut numbers) = (Vec::new(), Vec::new());
     for period in periods {
-        if let Some(reserves) = Reserves::new(checker, period) {
-            model.restrict(period, &checker.figures(period));
-            model.reserve(period, |limit| raise * reserves.at(limit));
-        }
-        let (day, copy) = (checker.day(), firmly(checker, period));
+        cases.push((period, checker.is_firm(period)));
+        numbers.push(period);
+        let copy = firmly(checker, period);
         if copy != period {
-            let mut figures = day.period(period);
-            figures.p_max.clone_from(&figures.firm_cap);
-            figures.shortfall.clone_from(&figures.firm_shortfall);
-            let reserves = Reserves::of(day, checker.model(), &figures);
-            model.restrict(copy, &figures);
-            model.reserve(copy, |limit| raise * reserves.at(limit));
+            cases.push((period, true));
+            numbers.push(copy);
+        }
+    }
+    let pieces = LazyCell::new(|| checker.model().pieces());
+    for (cases, numbers) in cases.chunks(F32s::LANES).zip(numbers.chunks(F32s::LANES)) {
+        let reserves = Reserves::of(day, &pieces, cases);
+        model.reserve(numbers, raise as f32, |limit| reserves.lanes(limit));
+        for (lane, &number) in numbers.iter().enumerate() {
+            model.restrict(number, |device| reserves.range(lane, device));
         }
     }
 }

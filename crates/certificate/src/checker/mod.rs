@@ -83,20 +83,18 @@ impl<'a> Checker<'a> {
             &day.exchange,
             &day.outer_limits,
             day.band,
-            &day.devices,
             efficiencies,
         ));
         let lasting = Digest::of(&lasting.expect("a vector accepts any bytes"));
-        let mut inputs = Vec::new();
-        let plans = plans(day, |period| inputs.push(fingerprint(lasting, period)));
+        let input = |figures| Digest::of([lasting.0, figures].as_flattened());
         Ok(Self {
             day,
             model: Model::new(day)?,
             bounder: Box::new(bounder),
             curbed: curbed(day, CHARGE_NOISE),
-            plans,
+            plans: plans(day),
             band_rooms: vec![OnceLock::new(); day.periods],
-            inputs,
+            inputs: day.period_digests().into_iter().map(input).collect(),
             firm: vec![false; day.periods],
             spool: Spool::default(),
         })
@@ -194,24 +192,4 @@ pub(crate) fn proved_powers(day: &Day, figures: &grid::Period) -> Vec<f32> {
     let least = day.stores.iter().map(|it| &figures.p_min[it.device]);
     let powers = figures.p_max.iter().chain(least);
     powers.map(|&power| power as f32).collect()
-}
-
-fn fingerprint(lasting: Digest, period: &grid::Period) -> Digest {
-    let mut bytes = lasting.0.to_vec();
-    bytes.extend(
-        period
-            .fixed
-            .iter()
-            .flat_map(|power| [power.re, power.im])
-            .flat_map(f64::to_le_bytes),
-    );
-    for numbers in [
-        &period.uncertainty,
-        &period.shortfall,
-        &period.p_min,
-        &period.p_max,
-    ] {
-        bytes.extend(numbers.iter().flat_map(|number| number.to_le_bytes()));
-    }
-    Digest::of(&bytes)
 }

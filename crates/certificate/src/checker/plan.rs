@@ -1,6 +1,6 @@
 //! What the area exchanges with every device on its plan.
 
-use grid::{Complex, Day, Period};
+use grid::{Complex, Day};
 
 use super::FREE_NUDGE_MVA;
 use crate::{Flows, LANES};
@@ -9,33 +9,36 @@ use crate::{Flows, LANES};
 const MOST_TOLERANCE: f64 = 0.01;
 
 /// The plan's power flow at the middle of the band.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Planned {
     /// In MVA. Where the flow has no solution, it leaves out the losses.
     pub exchange: Complex,
     pub is_feasible: bool,
 }
 
-/// Each period's. It lets `visit` see their figures, which are costly to work out.
-pub fn plans(day: &Day, mut visit: impl FnMut(&Period)) -> Vec<Planned> {
+/// Each period's.
+pub fn plans(day: &Day) -> Vec<Planned> {
     let mut flows = Flows::new(day, day.middle_voltage());
-    let mut plans = Vec::new();
-    for first in (0..day.periods).step_by(LANES) {
-        let batch: Vec<_> = (first..day.periods.min(first + LANES))
-            .map(|at| day.period(at))
-            .collect();
-        batch.iter().for_each(&mut visit);
-        let cases: Vec<_> = batch.iter().map(|it| (it, &it.plan[..])).collect();
-        for ((period, exchange), worst) in batch
-            .iter()
-            .zip(flows.solve(&cases))
-            .zip(flows.worst_limits())
-        {
-            let lossless = -period.fixed.iter().chain(&period.plan).sum::<Complex>();
-            plans.push(Planned {
-                exchange: exchange.unwrap_or(lossless * day.network.base_mva),
+    let lossless = |period| {
+        let figures = day.period(period);
+        -figures.fixed.iter().chain(&figures.plan).sum::<Complex>() * day.network.base_mva
+    };
+    // Each lane has a stretch of the day, so that its flows start from their neighbours'.
+    let (stretch, mut plans) = (
+        day.periods.div_ceil(LANES),
+        vec![Planned::default(); day.periods],
+    );
+    for step in 0..stretch {
+        let periods = std::array::from_fn(|lane| (lane * stretch + step).min(day.periods - 1));
+        let found = flows
+            .solve_plans(periods)
+            .into_iter()
+            .zip(flows.worst_limits());
+        for (period, (exchange, worst)) in periods.into_iter().zip(found) {
+            plans[period] = Planned {
+                exchange: exchange.unwrap_or_else(|| lossless(period)),
                 is_feasible: exchange.is_some() && worst.amount < 0.0,
-            });
+            };
         }
     }
     plans

@@ -80,7 +80,7 @@ impl<'a> Record<'a> {
 
     /// The plans, and the tolerances that they allow.
     pub(super) fn check_plans(&self) -> Result<(), Rejected> {
-        let plans = plans(&self.day, |_| ());
+        let plans = plans(&self.day);
         let most_tolerance = most_nudge_mva(&plans) - FREE_NUDGE_MVA + SLACK_MVA;
         for (index, (claimed, plan)) in self.summary.periods.iter().zip(plans).enumerate() {
             let is_near = |(one, other): (&f64, f64)| (one - other).abs() <= SLACK_MVA;

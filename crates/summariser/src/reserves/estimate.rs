@@ -1,8 +1,11 @@
 //! Estimates how much of each limit the proof will set aside for forecast error.
 
+use std::array::from_fn;
+
 use certificate::Checker;
 use certificate::physics::{Model, Piece};
-use grid::{Complex, Day, Limit, Period};
+use grid::lanes::{C32, F32, F32s, Simd, dispatch, prelude::*};
+use grid::{Day, Limit};
 
 /// Allows for the losses that a voltage's change moves in turn, which the estimate leaves out.
 const FEEDBACK: f32 = 1.15;
@@ -11,65 +14,78 @@ const TURNED: f32 = 0.3;
 /// A typical least squared voltage.
 const LOW: f32 = 0.85;
 
-/// The room to leave at each limit in one period. It is advice: no proof relies on it.
+/// A period, and whether its plants are held firm.
+pub type Case = (usize, bool);
+
+/// The room to leave at each limit, with a case in each lane. It is advice: no proof relies on it.
 #[derive(Clone, Debug)]
 pub struct Reserves {
     /// Below and above.
-    voltages: Vec<[f64; 2]>,
-    currents: Vec<f64>,
-    /// Below and above in P, and then in Q, in MVA.
+    voltages: Vec<[F32s; 2]>,
+    currents: Vec<F32s>,
+    /// Each device's least and most P.
+    ranges: Vec<[F32s; 2]>,
+    /// The first case's. Below and above in P, and then in Q, in MVA.
     pub exchange: [[f64; 2]; 2],
 }
 
 impl Reserves {
-    /// `None` if the day states no error.
-    ///
-    /// It assumes that every flow reaches what its devices and its rating allow, so the proof
-    /// itself sets aside a little less.
+    /// For one period. `None` if the day states no error.
     pub fn new(checker: &Checker, period: usize) -> Option<Self> {
-        let has_error = checker.day().forecast_error != Default::default();
-        has_error.then(|| Self::of(checker.day(), checker.model(), &checker.figures(period)))
+        let (day, case) = (checker.day(), (period, checker.is_firm(period)));
+        let has_error = day.forecast_error != Default::default();
+        has_error.then(|| Self::of(day, &checker.model().pieces(), &[case]))
     }
 
-    pub fn of(day: &Day, model: &Model, period: &Period) -> Self {
-        let (network, pieces) = (&day.network, model.pieces());
-        let (mut flows, mut of_ratings) = (injected(day, period), Vec::new());
-        for piece in &pieces {
-            pass(piece, &mut flows, &mut of_ratings);
+    pub fn of_first_period(day: &Day, model: &Model) -> Self {
+        Self::of(day, &model.pieces(), &[(0, false)])
+    }
+
+    /// It assumes that every flow reaches what its devices and its rating allow, so the proof
+    /// itself sets aside a little less.
+    pub fn of(day: &Day, pieces: &[Piece], cases: &[Case]) -> Self {
+        let cases = from_fn(|lane| cases[lane % cases.len()]);
+        dispatch!(simd => Self::estimate(simd, day, pieces, cases))
+    }
+
+    #[inline(always)]
+    fn estimate<S: Simd>(simd: S, day: &Day, pieces: &[Piece], cases: [Case; F32s::LANES]) -> Self {
+        let network = &day.network;
+        let ((mut flows, ranges), mut shares) = (injected(simd, day, cases), Vec::new());
+        for piece in pieces {
+            pass(simd, piece, &mut flows, &mut shares);
         }
 
-        let mut squares = vec![[0.0; 2]; network.buses.len()];
-        let mut voltages = vec![[0.0; 2]; network.buses.len()];
+        let mut squares = vec![[F32s::ZERO; 2]; network.buses.len()];
+        let (mut voltages, mut falls) = (squares.clone(), vec![F32s::ZERO; squares.len()]);
         for piece in pieces.iter().rev() {
+            let [below, above] = squares[piece.root];
             for row in piece.rows {
-                let (bus, flow) = (row.bus as usize, flows[row.bus as usize]);
-                let rise = 2.0 * row.z.size * flow.error + row.bow.abs() * flow.loss();
-                let steps = [rise + 2.0 * row.z.parts[0] * flow.shortfall, rise];
-                squares[bus] =
-                    [0, 1].map(|side| squares[piece.root][side] + FEEDBACK * steps[side]);
-                let shares = squares[bus].map(|square| 0.5 * square / row.limits[0]);
-                voltages[bus] = shares.map(|share| f64::from(share) * network.buses[bus].v_min);
+                let (bus, flow) = (row.bus as usize, &flows[row.bus as usize]);
+                let rise = flow.error * (2.0 * row.z.size) + flow.loss() * row.bow.abs();
+                let fall = rise + flow.shortfall * (2.0 * row.z.parts[0]);
+                let below = below.load(simd) + fall * FEEDBACK;
+                let above = above.load(simd) + rise * FEEDBACK;
+                let per_square = 0.5 * network.buses[bus].v_min as f32 / row.limits[0];
+                squares[bus] = [below.into(), above.into()];
+                voltages[bus] = [(below * per_square).into(), (above * per_square).into()];
+                let node = if piece.rows.len() == 1 {
+                    piece.node
+                } else {
+                    bus
+                };
+                falls[node] = below.max(falls[node].load(simd)).into();
             }
         }
-        let mut falls = Vec::from_iter(squares.iter().map(|it| it[0]));
-        for piece in &pieces {
-            if let [row] = piece.rows {
-                falls[piece.node] = falls[piece.node].max(squares[row.bus as usize][0]);
+        let (mut currents, mut shares) = (vec![F32s::ZERO; network.branches.len()], shares.iter());
+        for piece in pieces {
+            for (rating, &share) in piece.ratings.iter().zip(&mut shares) {
+                let share = share + falls[piece.node].load(simd) * (0.5 / LOW);
+                currents[rating.branch] = share.max(currents[rating.branch].load(simd)).into();
             }
         }
-        let ratings = pieces
-            .iter()
-            .flat_map(|piece| piece.ratings.iter().map(|it| (it, falls[piece.node])));
-        let mut currents = vec![0.0; network.branches.len()];
-        for ((rating, fall), flow) in ratings.zip(of_ratings) {
-            let [_, drawn, error, shortfall] =
-                flow.parts().map(|it| it * rating.scale.size / LOW.sqrt());
-            // A shortfall only relieves a branch that can't be loaded by drawing power.
-            let share = error + (drawn + shortfall - 1.0).clamp(0.0, shortfall) + 0.5 * fall / LOW;
-            currents[rating.branch] = f64::from(share).max(currents[rating.branch]);
-        }
-        let [error, shortfall] =
-            [flows[0].error, flows[0].shortfall].map(|it| f64::from(it) * network.base_mva);
+        let [error, shortfall] = [F32s::from(flows[0].error), F32s::from(flows[0].shortfall)]
+            .map(|it| f64::from(it.0[0]) * network.base_mva);
         // A mesh turns a shortfall a little, by about as much as its voltages spread.
         let aside = error
             + if network.core > 1 {
@@ -80,108 +96,156 @@ impl Reserves {
         Self {
             voltages,
             currents,
+            ranges,
             exchange: [[error, error + shortfall], [aside; 2]],
         }
     }
 
     /// In per unit for a voltage, and as a share of the limit for a current.
-    pub fn at(&self, limit: Limit) -> f64 {
+    pub fn lanes(&self, limit: Limit) -> &F32s {
         match limit {
-            Limit::LowVoltage(bus) => self.voltages[bus][0],
-            Limit::HighVoltage(bus) => self.voltages[bus][1],
-            Limit::Current(branch) => self.currents[branch],
+            Limit::LowVoltage(bus) => &self.voltages[bus][0],
+            Limit::HighVoltage(bus) => &self.voltages[bus][1],
+            Limit::Current(branch) => &self.currents[branch],
         }
+    }
+
+    /// The same for the first case.
+    pub fn at(&self, limit: Limit) -> f64 {
+        self.lanes(limit).0[0].into()
+    }
+
+    /// The least and most P that it takes a device to have.
+    pub fn range(&self, lane: usize, device: usize) -> [f32; 2] {
+        self.ranges[device].each_ref().map(|it| it.0[lane])
     }
 }
 
 /// Magnitudes that add up towards the interface.
-#[derive(Clone, Copy, Default)]
-struct Flow {
+#[derive(Clone, Copy)]
+struct Flow<S: Simd> {
     /// The largest flow, and the largest that is drawn. Fixed generation counts against that.
-    most: f32,
-    drawn: f32,
+    most: F32<S>,
+    drawn: F32<S>,
     /// How far the loads' error and the losses move it, and the plants' shortfall.
-    error: f32,
-    shortfall: f32,
+    error: F32<S>,
+    shortfall: F32<S>,
 }
 
-impl Flow {
-    fn parts(self) -> [f32; 4] {
-        [self.most, self.drawn, self.error, self.shortfall]
-    }
-
-    fn from_parts([most, drawn, error, shortfall]: [f32; 4]) -> Self {
-        Self {
-            most,
-            drawn,
-            error,
-            shortfall,
-        }
-    }
-
+impl<S: Simd> Flow<S> {
+    #[inline(always)]
     fn add(&mut self, other: Self) {
-        *self = Self::from_parts(std::array::from_fn(|part| {
-            self.parts()[part] + other.parts()[part]
-        }));
+        self.most += other.most;
+        self.drawn += other.drawn;
+        self.error += other.error;
+        self.shortfall += other.shortfall;
     }
 
     /// How far its errors move its l.
-    fn loss(self) -> f32 {
-        2.0 * self.most * (self.error + self.shortfall) / LOW
+    #[inline(always)]
+    fn loss(&self) -> F32<S> {
+        self.most * (self.error + self.shortfall) * (2.0 / LOW)
+    }
+
+    /// The share that its errors take of a rating, of which a unit of current is `scale`.
+    #[inline(always)]
+    fn share(&self, scale: f32) -> F32<S> {
+        let scale = scale / LOW.sqrt();
+        let shortfall = self.shortfall * scale;
+        // A shortfall only relieves a branch that can't be loaded by drawing power.
+        let loading = (self.drawn * scale + shortfall - 1.0).max(0.0);
+        self.error * scale + loading.min(shortfall)
+    }
+
+    /// From a mesh's [`Piece::bounds`] on each part.
+    #[inline(always)]
+    fn in_mesh(simd: S, [most, drawn, error, shortfall]: &[Vec<F32s>; 4], place: usize) -> Self {
+        let shortfall = shortfall[place].load(simd);
+        Self {
+            most: most[place].load(simd),
+            drawn: drawn[place].load(simd),
+            error: error[place].load(simd) + shortfall * TURNED,
+            shortfall,
+        }
     }
 }
 
-/// Goes up through a piece. `flows` has each bus's, and `of_ratings` gains each of its ratings'.
-fn pass(piece: &Piece, flows: &mut [Flow], of_ratings: &mut Vec<Flow>) {
-    let buses = || piece.rows.iter().map(|row| row.bus as usize);
-    let in_mesh = |part: usize| {
-        piece.bounds(
-            buses().map(|bus| flows[bus].parts()[part].max(0.0)),
-            part >= 2,
-        )
-    };
-    let passed = match std::array::from_fn(in_mesh) {
-        [Some(most), Some(drawn), Some(error), Some(shortfall)] => {
-            let at = |it: usize| {
-                let error = error[it] + TURNED * shortfall[it];
-                Flow::from_parts([most[it], drawn[it], error, shortfall[it]])
-            };
-            for (bus, place) in buses().zip(1..) {
-                flows[bus] = at(place);
+/// Goes up through a piece. `flows` has each bus's, and `shares` gains each of its ratings'.
+#[inline(always)]
+fn pass<S: Simd>(simd: S, piece: &Piece, flows: &mut [Flow<S>], shares: &mut Vec<F32<S>>) {
+    let passed = if piece.is_mesh() {
+        let mut parts = <[Vec<F32s>; 4]>::default();
+        for row in piece.rows {
+            let flow = &flows[row.bus as usize];
+            let own = [flow.most, flow.drawn, flow.error, flow.shortfall];
+            for (part, own) in parts.iter_mut().zip(own) {
+                part.push(own.max(0.0).into());
             }
-            of_ratings.extend((1 + piece.rows.len()..most.len()).map(at));
-            at(0)
         }
-        _ => {
-            let row = &piece.rows[0];
-            let flow = &mut flows[row.bus as usize];
-            for rating in piece.ratings {
-                flow.most = flow.most.min(rating.scale.size.recip());
-                of_ratings.push(*flow);
-            }
-            let error = flow.error + row.z.size * flow.loss();
-            Flow { error, ..*flow }
+        let bounds = from_fn(|part| piece.bounds(&parts[part], part >= 2));
+        for (row, place) in piece.rows.iter().zip(1..) {
+            flows[row.bus as usize] = Flow::in_mesh(simd, &bounds, place);
         }
+        for (rating, place) in piece.ratings.iter().zip(1 + piece.rows.len()..) {
+            shares.push(Flow::in_mesh(simd, &bounds, place).share(rating.scale.size));
+        }
+        Flow::in_mesh(simd, &bounds, 0)
+    } else {
+        let row = &piece.rows[0];
+        let flow = &mut flows[row.bus as usize];
+        for rating in piece.ratings {
+            flow.most = flow.most.min(rating.scale.size.recip());
+            shares.push(flow.share(rating.scale.size));
+        }
+        let error = flow.error + flow.loss() * row.z.size;
+        Flow { error, ..*flow }
     };
     flows[piece.root].add(passed);
 }
 
-/// For each bus.
-fn injected(day: &Day, period: &Period) -> Vec<Flow> {
-    let at = |list: &[f64], bus: usize| list.get(bus).map_or(0.0, |&it| it as f32);
-    let own = |(bus, power): (usize, &Complex)| Flow {
-        most: power.norm_sqr().sqrt() as f32,
-        drawn: Complex::new(power.re.min(0.0), power.im).norm_sqr().sqrt() as f32
-            - power.re.max(0.0) as f32,
-        error: at(&period.uncertainty, bus),
-        shortfall: at(&period.shortfall, bus),
-    };
-    let mut buses: Vec<Flow> = period.fixed.iter().enumerate().map(own).collect();
-    for (index, device) in day.devices.iter().enumerate() {
-        let q = device.q_max.max(-device.q_min);
-        let size = |p: f64| (p * p + q * q).sqrt().min(device.s_max) as f32;
-        buses[device.bus].most += size(period.p_max[index].max(-period.p_min[index]));
-        buses[device.bus].drawn += size(period.p_min[index].min(0.0));
+/// A device's least and most P as the proof takes them, and how much of that forecast error may take away.
+#[inline(always)]
+fn range(day: &Day, (period, is_firm): Case, device: usize) -> [f32; 3] {
+    let (least, mut most) = day.range(period, device);
+    let mut lack = 0.0;
+    if day.devices[device].kind.is_weather() {
+        let firm = day.firm_power(period, device);
+        most = if is_firm { firm.max(least) } else { most };
+        lack = (most - firm).max(0.0);
     }
-    buses
+    [least as f32, most as f32, lack as f32]
+}
+
+/// For each bus, and each device's range.
+#[inline(always)]
+fn injected<S: Simd>(
+    simd: S,
+    day: &Day,
+    cases: [Case; F32s::LANES],
+) -> (Vec<Flow<S>>, Vec<[F32s; 2]>) {
+    let mut ranges = Vec::with_capacity(day.devices.len());
+    let mut buses = Vec::with_capacity(day.network.buses.len());
+    for loads in &day.loads_in(cases.map(|it| it.0)) {
+        let power = loads.fixed.load(simd);
+        buses.push(Flow {
+            most: power.norm_sqr().sqrt(),
+            drawn: C32::new(power.re.min(0.0), power.im).norm_sqr().sqrt() - power.re.max(0.0),
+            error: loads.uncertainty.load(simd),
+            shortfall: loads.shortfall.load(simd),
+        });
+    }
+    for (index, device) in day.devices.iter().enumerate() {
+        let [mut least, mut most, mut lack] = [F32s::ZERO; 3];
+        for (lane, &case) in cases.iter().enumerate() {
+            [least.0[lane], most.0[lane], lack.0[lane]] = range(day, case, index);
+        }
+        ranges.push([least, most]);
+        let (q, rating) = (device.q_max.max(-device.q_min) as f32, device.s_max as f32);
+        let (least, bus) = (least.load(simd), &mut buses[device.bus]);
+        let (largest, drawn) = (most.load(simd).max(-least), least.min(0.0));
+        bus.most += (largest * largest + q * q).sqrt().min(rating);
+        bus.drawn += (drawn * drawn + q * q).sqrt().min(rating);
+        bus.shortfall += lack.load(simd);
+    }
+    (buses, ranges)
 }

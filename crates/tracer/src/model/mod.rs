@@ -16,9 +16,11 @@ mod pairs;
 mod partition;
 mod sections;
 
+use grid::lanes::F32s;
 use grid::{Day, Limit, narrow};
 use num_complex::Complex32;
 
+use crate::LANES;
 use crate::mesh::Mesh;
 use bounds::{Bounds, Extremes};
 pub(crate) use devices::Device;
@@ -166,44 +168,57 @@ impl Model {
         self.periods.len() - 1
     }
 
-    /// Gives the devices these figures' ranges of power in a period. None may be wider than the day's.
-    pub fn restrict(&mut self, period: usize, figures: &grid::Period) {
-        let range = |device: &Device| {
-            let index = device.index as usize;
-            Complex32::new(figures.p_min[index] as f32, figures.p_max[index] as f32)
-        };
-        self.periods[period].p_range = Pairs::new(self.devices.iter().map(range));
+    /// Gives each of the day's devices another `range` of power in a period. None may be wider than the day's.
+    pub fn restrict(&mut self, period: usize, range: impl Fn(usize) -> [f32; 2]) {
+        let ranges = self.devices.iter().map(|it| range(it.index as usize));
+        self.periods[period].p_range =
+            Pairs::new(ranges.map(|[low, high]| Complex32::new(low, high)));
     }
 
-    /// Makes the witnesses of a period leave room at each limit, beyond their margins. `room` gives
-    /// it in per unit for a voltage, and as a share of the rating for a current.
-    pub fn reserve(&mut self, period: usize, room: impl Fn(Limit) -> f64) {
-        let of_line = |line: &Line| room(Limit::Current(line.branch)) as f32;
-        let of_section = |section: &Section| {
-            let voltage = |limit: fn(usize) -> Limit, square: fn(&Member) -> f32| {
-                let own = |member: usize| {
-                    let slope = 2.0 * (square(&self.members[member]) / section.ratio).sqrt();
-                    slope * room(limit(self.buses[member])) as f32
-                };
-                section.members.clone().map(own).fold(0.0, f32::max)
-            };
-            let lines = self.members[section.members.clone()]
-                .iter()
-                .filter_map(|member| member.loaded);
-            [
-                voltage(Limit::LowVoltage, |it| it.floor),
-                voltage(Limit::HighVoltage, |it| -it.below_ceiling),
-                lines
-                    .map(|line| of_line(&self.lines[line as usize]))
-                    .fold(0.0, f32::max),
-            ]
+    /// Makes the witnesses of some periods leave `raise` times the `room` at each limit, beyond their margins.
+    /// That has a period in each lane, in per unit for a voltage and as a share of the rating for a current.
+    pub fn reserve<'a>(&mut self, periods: &[usize], raise: f32, room: impl Fn(Limit) -> &'a F32s) {
+        let widen = |most: &mut [f32; LANES], scale: f32, limit| {
+            for (most, room) in most.iter_mut().zip(room(limit).0) {
+                *most = most.max(raise * scale * room);
+            }
         };
-        let links = self
-            .meshes
-            .iter()
-            .flat_map(|mesh| &mesh.links)
-            .map(|link| [0.0, 0.0, link.lines.iter().map(of_line).fold(0.0, f32::max)]);
-        self.periods[period].reserves = self.sections.iter().map(of_section).chain(links).collect();
+        let of_section = |section: &Section| {
+            let mut most = [[0.0; LANES]; 3];
+            for place in section.members.clone() {
+                let (member, bus) = (&self.members[place], self.buses[place]);
+                let slope = |square: f32| 2.0 * (square / section.ratio).sqrt();
+                widen(&mut most[0], slope(member.floor), Limit::LowVoltage(bus));
+                widen(
+                    &mut most[1],
+                    slope(-member.below_ceiling),
+                    Limit::HighVoltage(bus),
+                );
+                if let Some(line) = member.loaded {
+                    widen(
+                        &mut most[2],
+                        1.0,
+                        Limit::Current(self.lines[line as usize].branch),
+                    );
+                }
+            }
+            most
+        };
+        let links = self.meshes.iter().flat_map(|mesh| &mesh.links).map(|link| {
+            let mut most = [[0.0; LANES]; 3];
+            for line in &link.lines {
+                widen(&mut most[2], 1.0, Limit::Current(line.branch));
+            }
+            most
+        });
+        let places = Vec::from_iter(self.sections.iter().map(of_section).chain(links));
+        for (lane, &period) in periods.iter().enumerate() {
+            let mut reserves = vec![[0.0; 3]; places.len().next_multiple_of(LANES)];
+            for (own, place) in reserves.iter_mut().zip(&places) {
+                *own = place.each_ref().map(|it| it[lane]);
+            }
+            self.periods[period].reserves = reserves;
+        }
     }
 
     /// The most stubs that a walk has set aside at once.

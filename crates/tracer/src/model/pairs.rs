@@ -1,5 +1,7 @@
 //! A list of pairs of numbers, laid out so that sixteen lists can be read as lanes.
 
+use std::sync::Arc;
+
 use grid::lanes::{C32, F32, Simd, prelude::*, transposed};
 use num_complex::Complex32;
 
@@ -8,7 +10,7 @@ use crate::algebra::splat;
 
 /// The last tile is filled up with zeros.
 #[derive(Clone, Default)]
-pub struct Pairs(Vec<[f32; 2]>);
+pub struct Pairs(Arc<[[f32; 2]]>);
 
 impl Pairs {
     pub const IN_TILE: usize = LANES / 2;
@@ -18,7 +20,7 @@ impl Pairs {
         let mut all = Vec::with_capacity(room);
         all.extend(pairs.map(|pair| [pair.re, pair.im]));
         all.resize(room, [0.0; 2]);
-        Self(all)
+        Self(all.into())
     }
 
     #[inline(always)]

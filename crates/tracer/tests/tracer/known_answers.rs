@@ -223,12 +223,9 @@ fn a_reserve_leaves_room_at_its_own_limit() {
         &[BATTERY, "c,3,battery,2,,,100,0.5,,,"],
     );
     let mut model = Model::new(&day);
-    model.reserve(0, |limit| {
-        if matches!(limit, Limit::Current(_)) {
-            0.1
-        } else {
-            0.01
-        }
+    let rooms = [0.01, 0.1].map(grid::lanes::F32s::splat);
+    model.reserve(&[0], 1.0, |it| {
+        &rooms[usize::from(matches!(it, Limit::Current(_)))]
     });
     let task = Task {
         margin: NO_MARGIN,

@@ -14,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use grid::lanes::{F32s, dispatch, prelude::*};
 use grid::{Complex, Day};
 
 use super::circuit::{Circuit, Link, pivots};
@@ -60,6 +61,21 @@ impl Mesh {
         match bound > LARGE_SHARE {
             true => bound.min(self.responses.bound(&self.whole.sweep, terminal, currents)),
             false => bound,
+        }
+    }
+
+    /// The same in lanes, and with no regard for rounding.
+    pub fn sharpen_roughly(&self, terminal: usize, bounds: &mut F32s, currents: &[F32s]) {
+        if bounds.0.iter().any(|it| *it > LARGE_SHARE)
+            && let Some(sizes) = (self.responses).sizes(&self.whole.sweep, terminal, currents.len())
+        {
+            dispatch!(simd => {
+                let (plain, mut sum) = (bounds.load(simd), F32s::ZERO.load(simd));
+                for (&size, current) in sizes.iter().zip(currents) {
+                    sum += current.load(simd) * size;
+                }
+                bounds.store(plain.simd_gt(LARGE_SHARE).select(plain.min(sum), plain));
+            });
         }
     }
 

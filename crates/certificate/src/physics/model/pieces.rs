@@ -1,5 +1,7 @@
 //! A view of the model, from which a search may estimate what a proof will need. No proof reads it.
 
+use grid::lanes::{F32s, dispatch, prelude::*};
+
 use super::{Mesh, Model, Part, Rating, Row, places};
 
 /// A branch, or a mesh, with all that hangs from one bus by it.
@@ -16,31 +18,35 @@ pub struct Piece<'a> {
 }
 
 impl Piece<'_> {
+    pub fn is_mesh(&self) -> bool {
+        self.mesh.is_some()
+    }
+
     /// For a mesh, takes bounds on its buses' currents. Gives those on what reaches its root, then on
     /// each row's F, and then on each rating's. Forecast error gets sharper ones, as in a proof.
-    pub fn bounds(
-        &self,
-        currents: impl Iterator<Item = f32> + Clone,
-        is_error: bool,
-    ) -> Option<Vec<f32>> {
-        let mesh = self.mesh?;
-        let slots = mesh.bound(currents.clone());
-        let mut found = vec![slots[mesh.whole.sweep.interface]];
-        found.extend(&slots[1..=self.rows.len()]);
-        found.extend(&slots[mesh.whole.sweep.first_terminal..][..self.ratings.len()]);
+    pub fn bounds(&self, currents: &[F32s], is_error: bool) -> Vec<F32s> {
+        let mesh = self.mesh.expect("it is a mesh");
+        let (sweep, rows) = (&mesh.whole.sweep, self.rows.len());
+        let mut slots = vec![F32s::ZERO; sweep.slots];
+        slots[1..=rows].copy_from_slice(currents);
+        dispatch!(simd => sweep.bound(simd, &mut slots));
+        let mut found = vec![slots[sweep.interface]];
+        found.extend(&slots[1..=rows]);
+        found.extend(&slots[sweep.first_terminal..][..self.ratings.len()]);
         if mesh.outline.junctions.is_some() {
-            let sharp = mesh.outline.bound_terminals_once(currents.clone());
-            for (plain, sharp) in found[1 + self.rows.len()..].iter_mut().zip(sharp) {
-                *plain = plain.min(sharp);
-            }
+            dispatch!(simd => {
+                let sharp = mesh.outline.bound_terminals(simd, currents);
+                for (plain, sharp) in found[1 + rows..].iter_mut().zip(sharp) {
+                    plain.store(plain.load(simd).min(sharp.load(simd)));
+                }
+            });
         }
         if is_error {
-            let currents = Vec::from_iter(currents);
-            for (terminal, bound) in found[1 + self.rows.len()..].iter_mut().enumerate() {
-                *bound = mesh.sharpened(terminal, *bound, &currents);
+            for (terminal, bounds) in found[1 + rows..].iter_mut().enumerate() {
+                mesh.sharpen_roughly(terminal, bounds, currents);
             }
         }
-        Some(found)
+        found
     }
 }
 

@@ -24,17 +24,21 @@ impl Responses {
         Self(vec![OnceLock::new(); if is_small { terminals } else { 0 }])
     }
 
-    /// Bounds a terminal's current, given a bound on that of each bus but the root. `sweep` keeps every bus.
-    pub fn bound(&self, sweep: &Sweep, terminal: usize, currents: &[f32]) -> f32 {
-        let Some(sizes) = self.0.get(terminal) else {
-            return f32::INFINITY;
-        };
-        let sizes = sizes.get_or_init(|| {
+    /// A terminal's response to each of the `buses` but the root. `sweep` keeps every bus.
+    pub fn sizes(&self, sweep: &Sweep, terminal: usize, buses: usize) -> Option<&[f32]> {
+        Some(self.0.get(terminal)?.get_or_init(|| {
             let weights = sweep.weights_in(sweep.first_terminal + terminal);
             let size =
                 |&(own, most): &(Complex, f64)| (abs(own) + 2.0 * sweep.rounding * most) as f32;
-            weights[1..=currents.len()].iter().map(size).collect()
-        });
+            weights[1..=buses].iter().map(size).collect()
+        }))
+    }
+
+    /// Bounds a terminal's current, given a bound on that of each of those buses.
+    pub fn bound(&self, sweep: &Sweep, terminal: usize, currents: &[f32]) -> f32 {
+        let Some(sizes) = self.sizes(sweep, terminal, currents.len()) else {
+            return f32::INFINITY;
+        };
         let mut sums = [0.0; LANES];
         for (sizes, currents) in sizes.chunks(LANES).zip(currents.chunks(LANES)) {
             for ((sum, size), current) in sums.iter_mut().zip(sizes).zip(currents) {

@@ -1,0 +1,191 @@
+//! Figures of many periods at once, for work that reads the whole day. [`Day::period`] goes through
+//! every load and device for each period, where these go through them once for a vector of periods.
+
+use std::array::from_fn;
+
+use crate::day::digest_of;
+use crate::lanes::{C32, C32s, C64, C64s, F32s, F64s, dispatch, prelude::*};
+use crate::{Day, Kind};
+
+/// What one bus's loads add to a [`Period`](crate::Period), in single precision.
+#[derive(Clone, Copy, Default)]
+pub struct BusLoads {
+    pub fixed: C32s,
+    pub uncertainty: F32s,
+    pub shortfall: F32s,
+}
+
+impl Day {
+    /// For each bus, with a period in each lane. They are only good for estimates.
+    pub fn loads_in(&self, periods: [usize; F32s::LANES]) -> Vec<BusLoads> {
+        let column = |column: usize| F32s(periods.map(|it| self.profiles[it][column] as f32));
+        let columns = Vec::from_iter((0..self.profiles[0].len()).map(column));
+        let [load_error, solar_error] =
+            [self.forecast_error.load, self.forecast_error.solar].map(|it| it as f32);
+        let mut buses = vec![BusLoads::default(); self.network.buses.len()];
+        dispatch!(simd => {
+            for load in &self.loads {
+                let power = C32::new(
+                    columns[load.profiles[0]].load(simd) * load.power.re as f32,
+                    columns[load.profiles[1]].load(simd) * load.power.im as f32,
+                );
+                let bus = &mut buses[load.bus];
+                bus.fixed.accumulate(power);
+                bus.uncertainty.accumulate(power.norm_sqr().sqrt() * load_error);
+                if load.may_fall_short {
+                    bus.shortfall.accumulate(power.re.max(0.0) * solar_error);
+                }
+            }
+        });
+        buses
+    }
+
+    /// Each bus's injection with every device on its plan, and a period in each lane.
+    pub fn inject_plans(&self, periods: [usize; F64s::LANES], injections: &mut [C64s]) {
+        let rows = periods.map(|it| &self.profiles[it][..]);
+        let column = |column: usize| F64s(rows.map(|row| row[column]));
+        let columns = Vec::from_iter((0..rows[0].len()).map(column));
+        injections.fill(C64s::ZERO);
+        dispatch!(simd => {
+            for load in &self.loads {
+                injections[load.bus].accumulate(C64::new(
+                    columns[load.profiles[0]].load(simd) * load.power.re,
+                    columns[load.profiles[1]].load(simd) * load.power.im,
+                ));
+            }
+        });
+        for device in &self.devices {
+            let plans: [_; F64s::LANES] = from_fn(|lane| {
+                let range = self.firm_range(device, rows[lane]);
+                let stored = |store: usize| self.stores[store].plan[periods[lane]];
+                device.planned(range, rows[lane], stored)
+            });
+            let injection = &mut injections[device.bus];
+            for (lane, plan) in plans.into_iter().enumerate() {
+                injection.set_lane(lane, injection.lane(lane) + plan);
+            }
+        }
+    }
+
+    /// For each period, a hash. Where two are equal, in any two days, so are the devices and every part
+    /// of their [`Period`](crate::Period) but the plan.
+    pub fn period_digests(&self) -> Vec<[u8; 32]> {
+        let errors = (self.forecast_error, self.is_held_firm);
+        let lasting = digest_of(&(self.network.buses.len(), &self.loads, &self.devices, errors));
+        let (mut counts, mut machines) = (vec![false; self.profiles[0].len()], Vec::new());
+        for column in self.loads.iter().flat_map(|it| it.profiles) {
+            counts[column] = true;
+        }
+        for device in &self.devices {
+            match device.kind {
+                Kind::Solar | Kind::Wind => counts[device.profile] = true,
+                // Its range depends on its plan, but only while it starts or stops.
+                Kind::Chp => machines.push(device),
+                _ => counts[device.limit_profile] = true,
+            }
+        }
+        let digest = |row: &Vec<f64>| {
+            let shares = row.iter().zip(&counts).filter(|it| *it.1).map(|it| it.0);
+            let ranges = machines.iter().map(|it| it.range(row));
+            digest_of(&(lasting, Vec::from_iter(shares), Vec::from_iter(ranges)))
+        };
+        self.profiles.iter().map(digest).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Area, AreaFiles, Conditions, Period, narrow};
+
+    /// Each use of a profile has a column of its own.
+    fn day() -> Day {
+        let network = "mpc.version = '2'; mpc.baseMVA = 10;
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9];
+mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.branch = [1 2 0.001 0.001 0 9 0 0 0 0 1 -360 360];";
+        let devices =
+            "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,efficiency,profile,limit_profile,p_min_mw
+home,2,load,0.3,0.1,,,,,a,,
+roofs,2,load,-0.2,0,,,,,b,,
+sun,2,solar,1,0.3,1,,,,c,,
+store,2,battery,1,0.3,1,4,0.5,0.9,d,,
+cars,2,charger,0.1,,,0.2,,,f,g,
+engine,2,chp,1,0.3,1.2,,,,h,i,0.1
+";
+        let row = |period: u32| {
+            let shares =
+                (0..9).map(|it| format!(",0.{}", 3 + (7 * period + 3 * it) % 6 + period % 2));
+            format!(
+                "2027-06-01T12:{:02}:00Z{}\n",
+                15 * period,
+                String::from_iter(shares)
+            )
+        };
+        let settings = "id = 'a'\noperator = 'o'\nnetwork = 'network.m'
+[forecast_error]\nload = 0.05\nsolar = 0.1";
+        let area = Area::parse(&AreaFiles {
+            settings: settings.into(),
+            network: network.into(),
+            devices: Some(devices.into()),
+            profiles: format!(
+                "time,a,b,c,d,e,f,g,h,i\n{}",
+                String::from_iter((0..4).map(row))
+            )
+            .into(),
+        });
+        let area = area.unwrap();
+        area.day(&Conditions::new(area.forecast.start, 4)).unwrap()
+    }
+
+    #[test]
+    fn lanes_have_each_periods_own_figures() {
+        let (day, mut injections) = (day(), [C64s::ZERO; 2]);
+        day.inject_plans(from_fn(|lane| lane % 4), &mut injections);
+        let loads = day.loads_in(from_fn(|lane| lane % 4))[1];
+        for lane in 0..F64s::LANES {
+            let figures = day.period(lane % 4);
+            assert_eq!(
+                injections[1].lane(lane),
+                day.injections(&figures, &figures.plan)[1]
+            );
+            assert!((loads.fixed.lane(lane) - narrow(figures.fixed[1])).norm() < 1e-7);
+            let errors = [figures.uncertainty[1], figures.firm_shortfall[1]];
+            for (own, exact) in [loads.uncertainty, loads.shortfall].iter().zip(errors) {
+                assert!((f64::from(own.0[lane]) / exact - 1.0).abs() < 1e-6);
+            }
+        }
+    }
+
+    #[test]
+    fn a_periods_digest_changes_with_all_its_figures_but_the_plan() {
+        let day = day();
+        let figures = |day: &Day| Period {
+            plan: Vec::new(),
+            ..day.period(1)
+        };
+        let check = |change: &dyn Fn(&mut Day)| {
+            let mut other = day.clone();
+            change(&mut other);
+            let is_same = figures(&other) == figures(&day);
+            assert_eq!(
+                other.period_digests()[1] == day.period_digests()[1],
+                is_same
+            );
+            is_same
+        };
+        let mut plans = 0;
+        for column in 0..day.profiles[1].len() {
+            check(&|day| day.profiles[1][column] = 0.0);
+            plans += usize::from(check(&|day| day.profiles[1][column] *= 0.9));
+        }
+        assert!(
+            plans >= 3,
+            "the battery, the charger and the machine have one"
+        );
+        assert!(!check(&|day| day.forecast_error.load = 0.06));
+        assert!(!check(&|day| day.forecast_error.solar = 0.2));
+        assert!(!check(&|day| day.loads[0].power *= 2.0));
+        assert!(!check(&|day| *day = day.held_firm()));
+    }
+}
