@@ -115,22 +115,18 @@ fn buses_behind(
     area: &Area,
     conditions: &Conditions,
     ties: &[Tie],
-) -> anyhow::Result<Vec<BTreeSet<String>>> {
+) -> anyhow::Result<Vec<BTreeSet<usize>>> {
     if ties.len() < 2 {
         return Ok(vec![BTreeSet::new(); ties.len()]);
     }
-    let live = |open: Option<usize>| {
-        let mut state = conditions.clone();
-        for tie in ties {
-            let row = tie.row(area)?;
-            state.branches.insert(row, Some(row) != open);
-        }
-        let buses = area.day(&state)?.network.buses.into_iter();
-        anyhow::Ok(BTreeSet::from_iter(buses.map(|bus| bus.name)))
-    };
-    let all = live(None)?;
-    ties.iter()
-        .map(|tie| Ok(&all - &live(Some(tie.row(area)?))?))
+    let rows = ties
+        .iter()
+        .map(|it| it.row(area))
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut closed = conditions.branches.clone();
+    closed.extend(rows.iter().map(|&row| (row, true)));
+    rows.iter()
+        .map(|&row| Ok(area.nodes_behind(row, &closed)?))
         .collect()
 }
 

@@ -7,7 +7,7 @@ use crate::failure::ROUNDING;
 use crate::peaks::highest_peak;
 use crate::physics::{Model, Prover, Unproven};
 use crate::polygon::dot;
-use crate::{ALLOWED_MISS, Failure};
+use crate::{ALLOWED_MISS, Failure, LANES};
 
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
@@ -96,11 +96,15 @@ impl<'a> Judge<'a> {
         for outputs in dispatch.ends.iter().flatten().chain([&dispatch.middle]) {
             self.check_devices(outputs)?;
         }
-        let mut drawn = vec![self.flow(&dispatch.middle, day.middle_voltage())?];
+        let mut cases = vec![(&dispatch.middle[..], day.middle_voltage())];
+        let ends = (0..2).filter(|_| day.band[0] < day.band[1]);
+        cases.extend(ends.map(|end| (dispatch.at_end(end), day.band[end])));
+        let mut flows = self.solve(&cases).map(|it| Ok(day.by_busbar(&it?)));
+        let mut drawn = vec![flows.next().expect("there is a middle")?];
         let made = drawn[0].iter().sum();
         self.check_exchange(&drawn, Default::default())?;
-        for end in (0..2).filter(|_| day.band[0] < day.band[1]) {
-            drawn.push(self.flow(dispatch.at_end(end), day.band[end])?);
+        for flow in flows {
+            drawn.push(flow?);
         }
         if let [_, low, high] = &drawn[..] {
             let ends = [(dispatch.at_end(0), &low[..]), (dispatch.at_end(1), high)];
@@ -127,13 +131,18 @@ impl<'a> Judge<'a> {
     /// the busbars draw at each.
     fn on_the_way(&self, [low, high]: &[Vec<Complex>; 2]) -> Result<Vec<Vec<Complex>>, Failure> {
         let day = self.day;
-        let at = |share: f64| {
-            let outputs = Vec::from_iter(low.iter().zip(high).map(|(a, b)| a + (b - a) * share));
-            self.solve(&outputs, day.band[0] + (day.band[1] - day.band[0]) * share)
+        let at = |shares: Vec<f64>| -> Result<Vec<Flow>, Failure> {
+            let between =
+                |share| Vec::from_iter(low.iter().zip(high).map(|(a, b)| a + (b - a) * share));
+            let outputs = Vec::from_iter(shares.iter().copied().map(between));
+            let voltages = (shares.iter()).map(|it| day.band[0] + (day.band[1] - day.band[0]) * it);
+            let cases = Vec::from_iter(outputs.iter().map(Vec::as_slice).zip(voltages));
+            self.solve(&cases).collect()
         };
-        let steps = (0..=STEPS).map(|step| at(f64::from(step) / f64::from(STEPS)));
-        let steps: Vec<Flow> = steps.collect::<Result<_, _>>()?;
-        let excesses = |it: &Flow| day.network.excesses(&it.1).map(|it| it.amount).collect();
+        let steps = at((0..=STEPS)
+            .map(|step| f64::from(step) / f64::from(STEPS))
+            .collect())?;
+        let excesses = |it: &Flow| day.flow.excesses(&it.1);
         let mut peaks = vec![highest_peak(&Vec::from_iter(steps.iter().map(excesses)))];
         let mut drawn = Vec::from_iter(steps.iter().map(|it| day.by_busbar(it)));
         for (side, _) in day.exchange.sides() {
@@ -142,9 +151,8 @@ impl<'a> Judge<'a> {
                 peaks.push(highest_peak(&Vec::from_iter(parts)));
             }
         }
-        for share in peaks.into_iter().flatten() {
-            drawn.push(day.by_busbar(&at(share)?));
-        }
+        let peaks = at(peaks.into_iter().flatten().collect())?;
+        drawn.extend(peaks.iter().map(|it| day.by_busbar(it)));
         Ok(drawn)
     }
 
@@ -178,7 +186,7 @@ impl<'a> Judge<'a> {
             let [q_min, q_max] = device.q_range(figures.p_max[index]);
             if !(within(output.re, figures.p_min[index], figures.p_max[index])
                 && within(output.im, q_min, q_max)
-                && within(output.norm(), 0.0, device.s_max))
+                && within(output.norm_sqr().sqrt(), 0.0, device.s_max))
             {
                 return fail(format!("the rating of {}", device.id), 0.0);
             }
@@ -192,22 +200,16 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    /// The exchange in MVA, by busbar.
-    fn flow(&self, outputs: &[Complex], voltage: f64) -> Result<Vec<Complex>, Failure> {
-        Ok(self.day.by_busbar(&self.solve(outputs, voltage)?))
-    }
-
-    /// A power flow that keeps the network's limits.
-    fn solve(&self, outputs: &[Complex], voltage: f64) -> Result<Flow, Failure> {
-        let network = &self.day.network;
-        let Some(flow) = self.day.solve(&self.figures, outputs, voltage) else {
-            return fail("voltage collapse".into(), 0.0);
-        };
-        let worst = network.worst_limit(&flow.1);
-        match worst.amount <= ROUNDING {
-            true => Ok(flow),
-            false => fail(network.describe(worst.limit), 0.0),
-        }
+    /// For each set of outputs and its interface voltage, a power flow that keeps the network's limits.
+    fn solve(&self, cases: &[(&[Complex], f64)]) -> impl Iterator<Item = Result<Flow, Failure>> {
+        let flows = cases
+            .chunks(LANES)
+            .flat_map(|it| self.day.solve_each(&self.figures, it));
+        flows.map(|flow| match flow {
+            None => fail("voltage collapse".into(), 0.0),
+            Some((flow, worst)) if worst.amount <= ROUNDING => Ok(flow),
+            Some((_, worst)) => fail(self.day.network.describe(worst.limit), 0.0),
+        })
     }
 
     /// Gives how far forecast error may move the exchange.

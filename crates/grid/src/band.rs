@@ -4,7 +4,6 @@
 use std::array::from_fn;
 
 use crate::circuit::Travel;
-use crate::lanes::{C64s, F64s};
 use crate::{Complex, Day, Period, PowerFlow};
 
 /// Half of the 1 kVA by which any exchange may pass a limit.
@@ -168,26 +167,16 @@ impl Day {
     /// A proof is kept while the plan changes, so this mustn't depend on the plan.
     fn across_band(&self, period: usize) -> [[Option<Vec<Complex>>; 3]; 2] {
         let figures = self.period(period);
-        let mut injections = Vec::from_iter(figures.fixed.iter().map(|&it| C64s::splat(it)));
-        let plants = self.devices.iter().zip(&figures.p_max);
-        for (plant, most) in plants.filter(|it| it.0.store.is_none()) {
-            let lanes = &mut injections[plant.bus].re.0[3..];
-            lanes.iter_mut().for_each(|it| *it += most);
-        }
-        let along = [self.band[0], self.middle_voltage(), self.band[1]];
-        let mut voltages = self.flow.cold_start_lanes();
-        let exchanges = self.flow.solve_lanes(
-            &injections,
-            F64s(from_fn(|lane| along[lane % 3])),
-            &mut voltages,
-            PowerFlow::TOLERANCE,
-            &mut Vec::new(),
+        let of_plants = self.devices.iter().zip(&figures.p_max);
+        let most =
+            Vec::from_iter(of_plants.map(|(it, &p)| Complex::from(it.store.map_or(p, |_| 0.0))));
+        let (off, along) = (
+            vec![Complex::ZERO; most.len()],
+            [self.band[0], self.middle_voltage(), self.band[1]],
         );
-        let drawn = |lane: usize| {
-            let own = voltages.iter().map(|it| it.lane(lane)).collect();
-            Some(self.by_busbar(&(exchanges[lane]?, own)))
-        };
-        from_fn(|case| from_fn(|place| drawn(3 * case + place)))
+        let cases = [&off, &most].map(|outputs| along.map(|voltage| (&outputs[..], voltage)));
+        let flows = self.solve_each(&figures, cases.as_flattened());
+        from_fn(|case| from_fn(|it| Some(self.by_busbar(&flows[3 * case + it].as_ref()?.0))))
     }
 
     /// False where every limit on the exchange is far beyond all that the area has, as the 9,999 MW

@@ -5,9 +5,12 @@ use std::array::from_fn;
 
 use crate::day::digest_of;
 use crate::lanes::{C32, C32s, C64, C64s, F32s, F64s, dispatch, prelude::*};
-use crate::{Day, Kind};
+use crate::{Complex, Day, Excess, Kind, Period, PowerFlow};
 
-/// What one bus's loads add to a [`Period`](crate::Period), in single precision.
+/// The exchange and each bus's voltage, per unit.
+type Flow = (Complex, Vec<Complex>);
+
+/// What one bus's loads add to a [`Period`], in single precision.
 #[derive(Clone, Copy, Default)]
 pub struct BusLoads {
     pub fixed: C32s,
@@ -67,11 +70,42 @@ impl Day {
         }
     }
 
-    /// For each period, a hash. Where two are equal, in any two days, so are the devices and every part
-    /// of their [`Period`](crate::Period) but the plan.
+    /// [`Self::solve`] for up to eight sets of outputs, each with its interface voltage. Each flow comes
+    /// with the limit that it keeps worst.
+    pub fn solve_each(
+        &self,
+        figures: &Period,
+        cases: &[(&[Complex], f64)],
+    ) -> Vec<Option<(Flow, Excess)>> {
+        // Spare lanes repeat a case, so they take no extra rounds.
+        let lanes: [_; F64s::LANES] = from_fn(|lane| cases[lane % cases.len()]);
+        let mut injections = Vec::from_iter(figures.fixed.iter().map(|&it| C64s::splat(it)));
+        for (index, device) in self.devices.iter().enumerate() {
+            let injection = &mut injections[device.bus];
+            for (lane, (outputs, _)) in lanes.iter().enumerate() {
+                injection.set_lane(lane, injection.lane(lane) + outputs[index]);
+            }
+        }
+        let mut voltages = self.flow.cold_start_lanes();
+        let exchanges = self.flow.solve_lanes(
+            &injections,
+            F64s(lanes.map(|it| it.1)),
+            &mut voltages,
+            PowerFlow::TOLERANCE,
+            &mut Vec::new(),
+        );
+        let worst = self.flow.worst_limits(&voltages);
+        let flow = |lane: usize| {
+            let own = voltages.iter().map(|it| it.lane(lane));
+            Some(((exchanges[lane]?, own.collect()), worst[lane]))
+        };
+        (0..cases.len()).map(flow).collect()
+    }
+
+    /// For each period, a hash. Where two are equal, in any two days, so are their [lasting
+    /// parts](Self::lasting_digest), and every part of their [`Period`] but the plan.
     pub fn period_digests(&self) -> Vec<[u8; 32]> {
-        let errors = (self.forecast_error, self.is_held_firm);
-        let lasting = digest_of(&(self.network.buses.len(), &self.loads, &self.devices, errors));
+        let lasting = self.lasting_digest();
         let (mut counts, mut machines) = (vec![false; self.profiles[0].len()], Vec::new());
         for column in self.loads.iter().flat_map(|it| it.profiles) {
             counts[column] = true;
@@ -96,7 +130,7 @@ impl Day {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Area, AreaFiles, Conditions, Period, narrow};
+    use crate::{Area, AreaFiles, Conditions, narrow};
 
     /// Each use of a profile has a column of its own.
     fn day() -> Day {
@@ -187,5 +221,8 @@ engine,2,chp,1,0.3,1.2,,,,h,i,0.1
         assert!(!check(&|day| day.forecast_error.solar = 0.2));
         assert!(!check(&|day| day.loads[0].power *= 2.0));
         assert!(!check(&|day| *day = day.held_firm()));
+        let mut weaker = day.clone();
+        weaker.network.branches[0].limits[0] /= 2.0;
+        assert_ne!(weaker.period_digests()[1], day.period_digests()[1]);
     }
 }

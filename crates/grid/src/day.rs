@@ -398,6 +398,62 @@ impl Day {
         self.stores.iter().map(state).collect()
     }
 
+    /// The same with no periods, and so with no forecast and no stores.
+    pub fn lasting(&self) -> Self {
+        Self {
+            start: Timestamp::UNIX_EPOCH,
+            periods: 0,
+            stores: Vec::new(),
+            profiles: Vec::new(),
+            ..self.clone()
+        }
+    }
+
+    /// A hash of all in [that](Self::lasting) which a proof may read, as it is now.
+    pub fn lasting_digest(&self) -> [u8; 32] {
+        let Self {
+            covers_drift,
+            band,
+            exchange,
+            network,
+            split_busbars,
+            outer_limits,
+            flow,
+            devices,
+            forecast_error,
+            is_held_firm,
+            loads,
+            area: _,
+            start: _,
+            periods: _,
+            travels: _,
+            stores: _,
+            profiles: _,
+            wiring: _,
+        } = self;
+        let terms = (
+            covers_drift,
+            band,
+            exchange,
+            outer_limits,
+            forecast_error,
+            is_held_firm,
+        );
+        digest_of(&(
+            terms,
+            network,
+            split_busbars,
+            &flow.factor.no_load,
+            devices,
+            loads,
+        ))
+    }
+
+    /// Whether both have the same forecast for each of their periods.
+    pub fn has_forecast_of(&self, other: &Self) -> bool {
+        self.profiles == other.profiles
+    }
+
     /// A hash of the day as it was made. Input that changes nothing in these periods leaves it the same.
     pub fn digest(&self) -> [u8; 32] {
         let settings = (&self.area, self.band, self.forecast_error);

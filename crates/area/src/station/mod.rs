@@ -159,6 +159,7 @@ impl Station {
             horizon: horizon.subscribe(),
             post: post.clone(),
             sightings: Mutex::default(),
+            network_file: Mutex::default(),
         });
         let outputs = outputs_folder(config);
         let journal = Journal::in_folder(&config.state, &outputs);

@@ -94,7 +94,7 @@ impl Station {
             self.studied
                 .send_replace(Some((case.clone(), setting.gate)));
             let day = self.solver.covering(&case).unwrap_or(case);
-            let terms = crate::terms(&day.area);
+            let terms = day.terms().clone();
             let digest = Digest::of(format!("{} {terms:?}", day.digest).as_bytes());
             Study { digest, terms, day }
         });

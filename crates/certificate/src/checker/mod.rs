@@ -76,17 +76,9 @@ impl ProvenPeriod {
 
 impl<'a> Checker<'a> {
     pub fn new(day: &'a Day, bounder: impl Bounds + 'a) -> Result<Self, Rejected> {
-        let efficiencies: Vec<f64> = day.stores.iter().map(|store| store.efficiency).collect();
-        let lasting = postcard::to_stdvec(&(
-            &day.network,
-            &day.split_busbars,
-            &day.exchange,
-            &day.outer_limits,
-            day.band,
-            efficiencies,
-        ));
-        let lasting = Digest::of(&lasting.expect("a vector accepts any bytes"));
-        let input = |figures| Digest::of([lasting.0, figures].as_flattened());
+        let efficiencies = day.stores.iter().flat_map(|it| it.efficiency.to_le_bytes());
+        let efficiencies = Digest::of(&Vec::from_iter(efficiencies));
+        let input = |figures| Digest::of([efficiencies.0, figures].as_flattened());
         Ok(Self {
             day,
             model: Model::new(day)?,

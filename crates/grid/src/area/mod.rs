@@ -255,17 +255,26 @@ impl Area {
         row: usize,
         branches: &BTreeMap<usize, bool>,
     ) -> Result<Vec<String>> {
+        let nodes = self.nodes_behind(row, branches)?;
+        let behind = self.devices.iter().filter(|it| nodes.contains(&it.node));
+        Ok(behind.map(|device| device.id.clone()).collect())
+    }
+
+    /// The same for buses, by numbers that are only good for comparing such sets.
+    pub fn nodes_behind(
+        &self,
+        row: usize,
+        branches: &BTreeMap<usize, bool>,
+    ) -> Result<BTreeSet<usize>> {
         let on = |closed| {
             let mut branches = branches.clone();
             branches.insert(row, closed);
             self.circuit.reached(&branches)
         };
         let (with, without) = (on(true)?, on(false)?);
-        let behind = self
-            .devices
-            .iter()
-            .filter(|it| with[it.node] && !without[it.node]);
-        Ok(behind.map(|device| device.id.clone()).collect())
+        Ok((0..with.len())
+            .filter(|&it| with[it] && !without[it])
+            .collect())
     }
 }
 

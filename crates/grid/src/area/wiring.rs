@@ -49,11 +49,15 @@ impl Area {
         let fits = |it: &Arc<Wiring>| {
             it.branches == conditions.branches && it.out_of_service == conditions.out_of_service
         };
-        let wiring = match kept.iter().position(fits) {
-            Some(at) => kept.remove(at),
-            None => Arc::new(self.wire(conditions)?),
+        let (place, wiring) = match kept.iter().position(fits) {
+            Some(at) => (at, kept.remove(at)),
+            None => (kept.len().min(1), Arc::new(self.wire(conditions)?)),
         };
-        kept.insert(0, wiring.clone());
+        // A single period only tries something out, and must not push out the wiring in service.
+        kept.insert(
+            if conditions.periods == 1 { place } else { 0 },
+            wiring.clone(),
+        );
         kept.truncate(KEPT);
         Ok(wiring)
     }

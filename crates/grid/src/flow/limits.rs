@@ -1,7 +1,7 @@
 //! Finds the worst limit of eight solved cases at once.
 
 use crate::lanes::{C64s, F64, F64s, Simd, prelude::*};
-use crate::{Excess, Limit, Network, TwoPort};
+use crate::{Complex, Excess, Limit, Network, TwoPort};
 
 /// A network's limits, laid out for one pass.
 #[derive(Clone, Debug)]
@@ -71,6 +71,19 @@ impl Limits {
                 .collect(),
             loadings: loadings.collect(),
         }
+    }
+
+    pub fn excesses(&self, voltages: &[Complex]) -> Vec<f64> {
+        let mut all = Vec::with_capacity(2 * voltages.len() + self.loadings.len());
+        for (voltage, [v_min, v_max]) in voltages.iter().zip(&self.voltages) {
+            let size = voltage.norm_sqr().sqrt();
+            all.extend([v_min - size, size - v_max]);
+        }
+        all.extend(self.loadings.iter().map(|(_, [from, to], port)| {
+            let [from, to] = port.currents(voltages[*from], voltages[*to]);
+            from.norm_sqr().max(to.norm_sqr()).sqrt() - 1.0
+        }));
+        all
     }
 
     #[inline(always)]

@@ -126,6 +126,11 @@ impl PowerFlow {
         dispatch!(simd => self.limits.worst(simd, voltages))
     }
 
+    /// The amounts of [`Network::excesses`], less those of branches with no rating.
+    pub fn excesses(&self, voltages: &[Complex]) -> Vec<f64> {
+        self.limits.excesses(voltages)
+    }
+
     /// One round, which leaves the next one's currents in place of its own while each bus is in
     /// the cache. Returns the current that the grid supplies, and the largest squared step.
     #[inline(always)]

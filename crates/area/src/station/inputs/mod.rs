@@ -95,14 +95,22 @@ pub struct Reader {
     pub(super) post: Post,
     /// Of the last new file of each name. One that is refused may be taken after the clock has been set.
     pub(super) sightings: Mutex<BTreeMap<&'static str, Sighting>>,
+    /// The settings that were seen last, and the file that they name. Every look at the folder needs it.
+    pub(super) network_file: Mutex<(Arc<[u8]>, Option<String>)>,
 }
 
 impl inbox::Reader for Reader {
     type Value = Inputs;
 
     fn names(&self, files: &Files) -> Vec<String> {
-        let settings = files.get(AreaFiles::SETTINGS);
-        let network = settings.and_then(|it| AreaFiles::network_file(&it.bytes).ok());
+        let network = files.get(AreaFiles::SETTINGS).and_then(|settings| {
+            let (bytes, name) = &mut *lock(&self.network_file);
+            if *bytes != settings.bytes {
+                *bytes = settings.bytes.clone();
+                *name = AreaFiles::network_file(bytes).ok();
+            }
+            name.clone()
+        });
         let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST];
         let names = model.into_iter().chain(LIVE).map(String::from);
         names.chain(network).collect()

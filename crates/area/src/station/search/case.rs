@@ -1,9 +1,10 @@
 //! The day that is certified, verified or followed, with what it was made from.
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use grid::{Area, Conditions, Day, Kind};
+use ledger::Terms;
 use summary::Digest;
 
 use crate::station::inputs::Revision;
@@ -23,6 +24,8 @@ pub struct Case {
     /// The stores that have a state, but are not in the day.
     pub off: Arc<BTreeSet<String>>,
     pub digest: Digest,
+    /// Shared by the cases of one `area`.
+    terms: Arc<OnceLock<Terms>>,
 }
 
 impl Case {
@@ -54,7 +57,9 @@ impl Case {
         let day = day(&conditions)?;
         let on = HashSet::<_>::from_iter(day.stores.iter().map(|it| &day.devices[it.device].id));
         let off = conditions.stores.keys().filter(|id| !on.contains(id));
+        let same_area = like.filter(|it| Arc::ptr_eq(&it.area, &area));
         Ok(Self {
+            terms: same_area.map(|it| it.terms.clone()).unwrap_or_default(),
             revision: revision.clone(),
             area,
             restated,
@@ -64,6 +69,10 @@ impl Case {
             digest: Digest(day.digest()),
             day: day.into(),
         })
+    }
+
+    pub fn terms(&self) -> &Terms {
+        self.terms.get_or_init(|| crate::terms(&self.area))
     }
 
     /// Whether the same outputs suit both.

@@ -63,7 +63,8 @@ impl Cover {
         };
         let is_bounded = || bounds_cover(&own.day, &case.day);
         let covers = own.has_network_of(&case.conditions)
-            && crate::terms(&own.area) == crate::terms(&case.area)
+            && own.day.has_forecast_of(&case.day)
+            && own.terms() == case.terms()
             && (self.covered.0 == case.digest || is_alike() && is_near() && is_bounded());
         if covers {
             self.covered = (case.digest, case.day.clone());

@@ -24,7 +24,8 @@ pub mod sweep;
 mod trunk;
 mod writer;
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use grid::lanes::C32s;
 use grid::{Complex, Day, narrow};
@@ -58,6 +59,21 @@ const MOST_ROUNDING: f32 = 0.1;
 #[derive(Clone, Debug)]
 pub struct Model<'a> {
     pub(super) day: &'a Day,
+    pub(super) tables: Arc<Tables>,
+}
+
+impl Deref for Model<'_> {
+    type Target = Tables;
+
+    #[inline(always)]
+    fn deref(&self) -> &Tables {
+        &self.tables
+    }
+}
+
+/// They outlast a new forecast.
+#[derive(Clone, Debug)]
+pub struct Tables {
     /// The trunk's. The first is the interface's.
     pub(super) rows: Vec<Row>,
     /// For every 16 of those, their axes.
@@ -93,16 +109,28 @@ pub struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
+    /// An area needs the same tables for every summary and verification, so the last are kept.
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        Self::build(day, true)
+        static LAST: Mutex<Option<([u8; 32], Arc<Tables>)>> = Mutex::new(None);
+        let last = || LAST.lock().unwrap_or_else(PoisonError::into_inner);
+        let digest = day.lasting_digest();
+        let kept = last().clone().filter(|it| it.0 == digest);
+        let tables = match kept {
+            Some((_, tables)) => tables,
+            // Nothing that the digest leaves out may go into them.
+            None => Self::build(&day.lasting(), true)?,
+        };
+        *last() = Some((digest, tables.clone()));
+        Ok(Self { day, tables })
     }
 
     /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
     pub(super) fn in_full(&self) -> Result<Self, Unproven> {
-        Self::build(self.day, false)
+        let (day, tables) = (self.day, Self::build(self.day, false)?);
+        Ok(Self { day, tables })
     }
 
-    fn build(day: &'a Day, has_laterals: bool) -> Result<Self, Unproven> {
+    fn build(day: &Day, has_laterals: bool) -> Result<Arc<Tables>, Unproven> {
         let (buses, circuit) = (day.network.buses.len(), Circuit::new(day));
         let mut layout = Layout::new(buses, &circuit.links);
         let burdens = cuts::burdens(day, &layout);
@@ -137,8 +165,7 @@ impl<'a> Model<'a> {
                 circuit::terminals(branch, &circuit.no_load)[0].idle,
             )
         };
-        let mut model = Self {
-            day,
+        let mut model = Tables {
             slots: trunk::allocate(&parts, &mut rows, &mut meshes),
             rounding: trunk::rounding(&rows, &meshes) + FORMULA_ROUNDING,
             axes: rows.chunks(LANES).map(axes).collect(),
@@ -159,9 +186,9 @@ impl<'a> Model<'a> {
             heads: day.split_busbars.iter().skip(1).map(head).collect(),
         };
         model.attach((&layout, &estimates), (&of_buses, &row_of));
-        model.find_sources(&circuit, &layout)?;
+        model.find_sources(day, &circuit, &layout)?;
         (model.rounding <= MOST_ROUNDING)
-            .then_some(model)
+            .then(|| model.into())
             .ok_or(Unproven::IllConditioned)
     }
 

@@ -2,12 +2,13 @@
 
 use std::cmp::Reverse;
 
+use grid::Day;
 use num_complex::Complex32;
 
 use super::circuit::Circuit;
 use super::laterals::{self, Estimate};
 use super::layout::Layout;
-use super::{Bundle, Factor, Model, Row, chains};
+use super::{Bundle, Factor, Row, Tables, chains};
 use crate::physics::error::Unproven;
 use crate::physics::lanes::UNIT;
 
@@ -38,7 +39,7 @@ pub struct Feed {
     pub devices: usize,
 }
 
-impl Model<'_> {
+impl Tables {
     /// Lays out the laterals, hangs them from the trunk, and bundles them.
     pub(super) fn attach(
         &mut self,
@@ -88,6 +89,7 @@ impl Model<'_> {
     /// Gives out the sites, so that the sweeps read them in order.
     pub(super) fn find_sources(
         &mut self,
+        day: &Day,
         circuit: &Circuit,
         layout: &Layout,
     ) -> Result<(), Unproven> {
@@ -98,7 +100,7 @@ impl Model<'_> {
                 ((circuit.leaks[bus] * twist).most() * f64::from(bus > 0)) as f32;
         }
         let mut has_devices = vec![false; self.sources.len()];
-        for device in &self.day.devices {
+        for device in &day.devices {
             has_devices[device.bus] = true;
         }
         for lateral in &mut self.laterals {
@@ -119,7 +121,7 @@ impl Model<'_> {
                 self.sites += 1;
             }
         }
-        for device in &self.day.devices {
+        for device in &day.devices {
             let Source { site, twist, .. } = self.sources[device.bus];
             let is_first = std::mem::take(&mut has_devices[device.bus]);
             self.device_sources.push(DeviceSource {
