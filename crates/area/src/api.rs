@@ -104,7 +104,12 @@ async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
 
 type Measure = fn(&Status) -> f64;
 
-const GAUGES: [(&str, &str, Measure); 4] = [
+const GAUGES: [(&str, &str, Measure); 5] = [
+    (
+        "incarnation",
+        "The one that its outputs name while it is active, or 0",
+        |status| status.incarnation.unwrap_or(0) as f64,
+    ),
     (
         "saved_version",
         "The version saved for the present input, or 0",

@@ -129,6 +129,10 @@ pub(crate) fn keep(
     disk::replace(&disk, &name, private)
 }
 
+pub(crate) fn is_proof(name: &str) -> bool {
+    name.starts_with("cycle-") && name.ends_with(".proof")
+}
+
 /// Whether a proof, or its index of evidence, has pages in the file of that name. Such names are
 /// random and are stored as they are, so this needs no file opened and holds for damaged proofs too.
 pub(crate) fn refers_to(proof: &[u8], pack: &str) -> bool {

@@ -46,6 +46,8 @@ pub struct Config {
     pub max_age: MaxAge,
     #[serde(default)]
     pub ties: Vec<Tie>,
+    /// How it reaches its other copy, if it has one.
+    pub standby: Option<Standby>,
     pub registry: Connection,
 }
 
@@ -101,9 +103,19 @@ impl Config {
             metrics: None,
             max_age: MaxAge::default(),
             ties: Vec::new(),
+            standby: None,
             registry,
         }
     }
+}
+
+/// The link between an area's two copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Standby {
+    pub listen: String,
+    /// Where the other copy listens.
+    pub peer: String,
 }
 
 /// How long each input may go without being delivered again before the summary is withdrawn.

@@ -8,6 +8,7 @@ mod api;
 mod archive;
 mod config;
 mod enrolment;
+mod operator;
 mod os;
 pub mod station;
 mod status;
@@ -23,15 +24,17 @@ use futures::FutureExt;
 use grid::Day;
 use inbox::Inbox;
 use ledger::AreaView;
+use protocol::pair::{Link, Listener};
 use protocol::{Client, Role};
 
 #[cfg(test)]
 use archive::reprove;
 pub use archive::reprove_with;
-pub use config::{Config, MaxAge, Tie};
+pub use config::{Config, MaxAge, Standby, Tie};
 pub use enrolment::{first_fallback, limits, terms};
+pub use operator::{CONFIG, areas_in, run_all};
 pub use os::SOLVER_THREAD;
-use station::{Share, Station, Surroundings};
+use station::{Remote, Share, Station, Surroundings};
 pub use status::{Alarm, Saved, Status, status_path};
 pub use turns::pass_over;
 
@@ -82,10 +85,37 @@ pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>>
     Station::glance(&view.status.area, config, &setting)
 }
 
+/// Moves an area from this machine to its standby, or else says after `limit` what stands in the way.
+/// Returns whether it ran here.
+pub async fn hand_over(config: &Config, limit: Duration) -> anyhow::Result<bool> {
+    let address = (config.standby.clone()).map_or_else(Standby::relayed, |it| it.listen);
+    let (identity, client) = (
+        &config.registry.identity,
+        Client::connect(&config.registry)?,
+    );
+    let link = Arc::new(Link::new(identity)?);
+    station::hand_over(
+        &identity.holder()?.identity.name,
+        &client,
+        &Remote { link, address },
+        limit,
+    )
+    .await
+}
+
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     let _claim = config.claim_folders(area)?;
-    let (around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
+    let (mut around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
+    let mut door = None;
+    if let Some(Standby { listen, peer }) = config.standby.clone() {
+        let link = Arc::new(Link::new(&config.registry.identity)?);
+        door = Some((link.clone(), Listener::bind(&listen).await?));
+        around.other = Some(Remote {
+            link,
+            address: peer,
+        });
+    }
     RealDisk::open(&outputs)?;
     let (disk, share) = (around.disk.clone(), Share::take(&outputs)?);
     let open = |reader| Inbox::open(&config.folder, &config.state, reader);
@@ -97,11 +127,18 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             unsaved.changed().await?;
         }
     };
+    let answer_other = async {
+        match &door {
+            Some((link, listener)) => link.serve(listener, |it| station.answer(it)).await,
+            None => std::future::pending().await,
+        }
+    };
     let work = async {
         api::start(config, &station, inbox.clone()).await?;
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.run(jobs, client) => match never {},
+            never = answer_other => match never {},
             stop = report_unsaved => stop,
             cause = inbox.failed() => Err(anyhow!(cause)),
         }

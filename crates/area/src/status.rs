@@ -14,14 +14,16 @@ use summary::{Digest, Quality};
 pub(crate) const OUTPUTS: &str = "outputs";
 /// Listed with the refused files while the registry refuses the newest reading.
 pub(crate) const FALLBACK: &str = "fallback";
-/// The two warnings that the registry is told of. The files leave some limit open.
+/// The files leave some limit open.
 pub(crate) const GENEROUS: &str = ledger::AreaStatus::GENEROUS;
 /// The plain outputs may break a limit within the band.
 pub(crate) const UNSAFE_BAND: &str = "unsafe_band";
-/// The one warning that fails its health.
+/// This warning and the next fail its health.
 pub(crate) const CUT_OFF: &str = "registry";
-/// Why another copy of the area is the active one.
-pub(crate) const STANDBY: &str = "standby";
+/// The two copies are not in step.
+pub(crate) const STANDBY: &str = ledger::AreaStatus::STANDBY;
+/// A second copy waits, and has no link to this one.
+pub(crate) const TWIN: &str = ledger::AreaStatus::TWIN;
 
 pub fn status_path(state: &Path) -> PathBuf {
     state.join("status.json")
@@ -31,6 +33,10 @@ pub fn status_path(state: &Path) -> PathBuf {
 pub struct Status {
     pub format: u32,
     pub pid: u32,
+    /// The incarnation that its outputs name, while it keeps them true.
+    pub incarnation: Option<u64>,
+    /// Why another copy of the area is the active one.
+    pub waiting: Option<String>,
     /// The [`grid::AreaFiles::digest`] of the files that `saved` and `uncertified` answer.
     pub files: Option<Digest>,
     /// The digest of the `charge.csv` that they answer.
@@ -138,7 +144,11 @@ impl Status {
         let warning = |topic: &str| Some((topic.into(), self.warnings.get(topic)?.clone()));
         let kept = danger
             .into_iter()
-            .chain([UNSAFE_BAND, GENEROUS].into_iter().filter_map(warning))
+            .chain(
+                [UNSAFE_BAND, STANDBY, TWIN, GENEROUS]
+                    .into_iter()
+                    .filter_map(warning),
+            )
             .chain(refused)
             .take(ledger::MAX_ALARMS);
         protocol::Session::as_saved(kept.collect())
@@ -185,9 +195,7 @@ impl Status {
 
     /// The most pressing thing that needs an operator, if any does.
     pub fn trouble(&self) -> Option<String> {
-        let waiting = self
-            .files
-            .is_none()
+        let waiting = (self.files.is_none() && self.waiting.is_none())
             .then(|| "it has not reached the registry".into());
         let refused = self.refused.values().next().cloned();
         self.danger()

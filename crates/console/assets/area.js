@@ -21,6 +21,7 @@ export async function area(query, memory) {
       ["Fallback (MW)", number(status.fallback[0], 2)],
       ["Price per MWh", number(status.terms.price_per_mwh)],
       ["Largest error (MVA)", version ? number(version.error_mva, 3) : "–"],
+      ["Standby", state.has_standby ? "ready" : "none"],
       ["Results owed", `${status.results_owed}`],
     ]),
     el("div", { class: "bad" }, data.troubles.length ? list(data.troubles.map((text) => `⚠ ${text}`)) : null),

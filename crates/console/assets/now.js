@@ -47,11 +47,18 @@ function tile(area) {
   return el("a", attributes, `${CONDITIONS[conditionOf(area)][0]} ${id}`);
 }
 
+// An operator that has no standby at all is not reminded of each area.
+function unguarded(areas) {
+  const ids = areas.filter((area) => !area.has_standby).map((area) => area.id);
+  if (ids.length === areas.length) return null;
+  return el("small", {}, ids.length ? `No standby: ${ids.join(", ")}` : "Each has a standby");
+}
+
 function operators(areas, identity) {
   const groups = [...Map.groupBy(areas, (area) => area.operator)];
   groups.sort(([a], [b]) => a.localeCompare(b));
   const group = ([name, own]) =>
-    el("div", { class: "operator" }, el("h3", {}, name), el("div", { class: "tiles" }, own.map(tile)));
+    el("div", { class: "operator" }, el("h3", {}, name), el("div", { class: "tiles" }, own.map(tile)), unguarded(own));
   return section(`${areas.length} areas, as ${identity} sees them`, el("div", { class: "operators" }, groups.map(group)));
 }
 

@@ -76,9 +76,6 @@ pub fn of_areas(console: &Arc<Console>, overview: &Overview, now: Timestamp) -> 
             });
         };
         status.troubles().cloned().for_each(&mut raise);
-        if status.has_standby {
-            raise("A second copy of it is running, and waits to take over".into());
-        }
         match status.basis {
             Basis::Fallback(FallbackReason::Uncertified) => {
                 raise("It can't certify its input".into())

@@ -170,6 +170,7 @@ pub fn area(
     json!({
         "id": status.area,
         "operator": status.operator,
+        "has_standby": status.has_ready_standby(),
         "condition": condition,
         "reason": reason.map(|reason| reason.to_string()),
         "fallback_mw": reason.map(|_| status.fallback[0]),

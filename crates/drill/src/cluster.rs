@@ -29,6 +29,8 @@ struct Routes {
     ports: Vec<Port>,
     /// Empty unless the drill has cuts. Areas that no cut names share the relays under `None`.
     relays: BTreeMap<Option<Node>, Vec<String>>,
+    /// For each of an area's two copies: where it listens, and where it dials the other.
+    copies: BTreeMap<Node, (Port, SocketAddr)>,
 }
 
 impl Routes {
@@ -40,8 +42,10 @@ impl Routes {
             _ => None,
         });
         let ends: Vec<_> = cuts.flatten().collect();
-        let own =
-            |node: &Node| !matches!(node, Node::Area(_)) || ends.contains(&Target::Node(*node));
+        let own = |node: &Node| {
+            !matches!(node, Node::Area(area) if fleet.copies(*area).count() == 1)
+                || ends.contains(&Target::Node(*node))
+        };
         let sources = fleet.nodes().filter(own).map(Some).chain([None]);
         let mut relays = BTreeMap::<_, Vec<_>>::new();
         for from in sources.filter(|_| !ends.is_empty()) {
@@ -54,7 +58,33 @@ impl Routes {
                 relays.entry(from).or_default().push(address.to_string());
             }
         }
-        Ok(Self { ports, relays })
+        let mut copies = BTreeMap::new();
+        for &area in fleet.operators.iter().flat_map(|it| &it.1) {
+            let pair = [
+                (Node::Area(area), Port::reserve()?),
+                (Node::Copy(area), Port::reserve()?),
+            ];
+            let others = [1, 0].map(|it| (Some(pair[it].0), pair[it].1.address));
+            for ((node, port), (to, mut peer)) in pair.into_iter().zip(others) {
+                if !ends.is_empty() {
+                    peer = links
+                        .relay(
+                            Flow {
+                                from: Some(node),
+                                to,
+                            },
+                            peer,
+                        )
+                        .await?;
+                }
+                copies.insert(node, (port, peer));
+            }
+        }
+        Ok(Self {
+            ports,
+            relays,
+            copies,
+        })
     }
 
     fn direct(&self) -> Vec<String> {
@@ -66,6 +96,13 @@ impl Routes {
 impl Addresses for Routes {
     fn listen(&self, replica: usize) -> SocketAddr {
         self.ports[replica].address
+    }
+
+    fn standby(&self, copy: Node) -> Option<area::Standby> {
+        self.copies.get(&copy).map(|(port, peer)| area::Standby {
+            listen: port.address.to_string(),
+            peer: peer.to_string(),
+        })
     }
 
     fn replicas(&self, from: Option<Node>) -> Vec<String> {
@@ -137,7 +174,10 @@ impl Cluster {
         control.host.start(is_replica).await?;
         let found = control.found(replicas, &self.enrolment);
         patience.wait("forming the cluster", found).await?;
-        control.host.start(|node| !is_replica(node)).await?;
+        control
+            .host
+            .start(|node| matches!(node, Node::Scheduler(_) | Node::Area(_)))
+            .await?;
         // A small machine may take long over a large fleet. It has stalled only if none finishes.
         let mut working = fleet.areas.len();
         while working > 0 {
@@ -148,6 +188,24 @@ impl Cluster {
                 patience.limit
             );
         }
-        Ok(())
+        control
+            .host
+            .start(|node| matches!(node, Node::Copy(_)))
+            .await?;
+        let standbys = async {
+            for &area in fleet.operators.iter().flat_map(|it| &it.1) {
+                while !control
+                    .client
+                    .view(&fleet.areas[area].id)
+                    .await?
+                    .status
+                    .has_ready_standby()
+                {
+                    tokio::time::sleep(crate::POLL).await;
+                }
+            }
+            Ok(())
+        };
+        patience.wait("the standbys", standbys).await
     }
 }

@@ -22,7 +22,6 @@ use crate::enrolment::Enrolment;
 use crate::events::{Change, Node, Switch};
 use crate::fleet::Area;
 use crate::host::Host;
-use crate::layout::INPUT;
 use crate::plant::{Plant, Seen};
 use crate::progress::Progress;
 use crate::readiness::{Readiness, State};
@@ -233,9 +232,10 @@ impl Control {
 
     /// Waits until the registry has a running area's last reading.
     async fn declared(&self, area: usize) -> Result<()> {
-        let (Some(process), Some(seen)) =
-            (self.host.process(Node::Area(area)), self.plant.seen(area))
-        else {
+        let (Some(process), Some(seen)) = (
+            self.host.process(self.plant.followed(area)),
+            self.plant.seen(area),
+        ) else {
             return Ok(());
         };
         let id = &self.host.layout.fleet.areas[area].id;
@@ -252,9 +252,13 @@ impl Control {
         let layout = &self.host.layout;
         let mut table = Writer::new(Vec::new(), &["time", "tie", "feeder"])?;
         table.row([Cell::Time(at), Cell::Text(tie), Cell::Text(feeder)])?;
-        let mut file = File::create(layout.folder(Node::Area(area)).join(INPUT).join("ties.csv"))?;
+        let files = layout
+            .inputs(area)
+            .into_iter()
+            .map(|it| File::create(it.join("ties.csv")));
+        let mut files: Vec<_> = files.collect::<Result<_, _>>()?;
         for line in table.finish()?.split_inclusive(|&byte| byte == b'\n') {
-            file.write_all(line)?;
+            files.iter_mut().try_for_each(|it| it.write_all(line))?;
             sleep(BETWEEN_LINES).await;
         }
         let area = &layout.fleet.areas[area].id;
@@ -304,9 +308,10 @@ impl Control {
                 let overview = self.client.overview().await?;
                 let mut left = 0;
                 for (area, saved) in overview.areas.iter().enumerate() {
-                    let (Some(process), Some(seen)) =
-                        (self.host.process(Node::Area(area)), self.plant.seen(area))
-                    else {
+                    let (Some(process), Some(seen)) = (
+                        self.host.process(self.plant.followed(area)),
+                        self.plant.seen(area),
+                    ) else {
                         continue;
                     };
                     let Seen {

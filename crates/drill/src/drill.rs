@@ -130,7 +130,10 @@ async fn await_last_lines(host: &Host) {
         let last = calls.rfind(|call| matches!(call.op, Op::Report { .. }));
         Some(last.is_none_or(|call| call.outcome != Outcome::Unknown))
     };
-    for node in host.nodes().filter(|node| matches!(node, Node::Area(_))) {
+    for node in host
+        .nodes()
+        .filter(|node| matches!(node, Node::Area(_) | Node::Copy(_)))
+    {
         while Instant::now() < deadline && noted(node) != Some(true) {
             sleep(POLL).await;
         }

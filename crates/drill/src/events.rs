@@ -22,12 +22,16 @@ pub enum Node {
     Replica(usize),
     Scheduler(usize),
     Area(usize),
+    /// That area's copy on its operator's second machine.
+    Copy(usize),
 }
 
 /// Whom a fault hits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
     Node(Node),
+    /// One of the [`Fleet::operators`], and its first or second machine.
+    Machine(usize, usize),
     Leader,
     ActiveScheduler,
     /// Every process at once.
@@ -41,6 +45,8 @@ impl Target {
             Self::Node(named) => named == node,
             Self::Leader => matches!(node, Node::Replica(_)),
             Self::ActiveScheduler => matches!(node, Node::Scheduler(_)),
+            Self::Machine(_, 0) => matches!(node, Node::Area(_)),
+            Self::Machine(..) => matches!(node, Node::Copy(_)),
             Self::All => true,
         }
     }
@@ -91,6 +97,8 @@ pub enum Blow {
     Flaw(usize, Flaw, Duration),
     /// The area is down for so long, and this takes its place.
     Rogue(usize, Rogue, Duration),
+    /// Moves a machine's areas to their other copies.
+    Handover,
     /// Flips a bit in a replica's newest payload.
     Corrupt,
     /// Sets how many seconds a process's wall clock is ahead.
@@ -256,6 +264,7 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
         "cut-in" => cut(Direction::In)?,
         "flood" => rogue(Rogue::Flood)?,
         "absurd" => rogue(Rogue::Absurd)?,
+        "handover" => Blow::Handover,
         "corrupt" => Blow::Corrupt,
         "clock" => Blow::Clock(number(row, "value", -LONGEST_S, LONGEST_S)?),
         _ => {
@@ -267,6 +276,9 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
     let target = named(target)?;
     if blow == Blow::Corrupt && !matches!(target, Target::Leader | Target::Node(Node::Replica(_))) {
         return Err(row.bad_cell("target", "but only a replica has payloads"));
+    }
+    if blow == Blow::Handover && !matches!(target, Target::Machine(..)) {
+        return Err(row.bad_cell("target", "but must be OPERATOR@1 or OPERATOR@2"));
     }
     Ok(Action::Strike { target, blow })
 }

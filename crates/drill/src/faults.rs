@@ -40,9 +40,9 @@ pub struct Strike {
 
 impl Faults {
     pub async fn strike(&self, target: Target, blow: Blow) -> Result<Strike> {
-        let node = self.resolve(target).await;
-        let nodes: Vec<_> = node.map_or_else(|| self.host.nodes().collect(), |node| vec![node]);
-        let mut hit = self.name(node);
+        let (mut hit, ends) = self.ends(target).await;
+        let nodes: Option<Vec<_>> = ends.iter().copied().collect();
+        let nodes = nodes.unwrap_or_else(|| self.host.nodes().collect());
         let heal = match blow {
             Blow::Fault(fault, lasts) => {
                 self.host.begin(fault, &nodes).await?;
@@ -54,11 +54,21 @@ impl Faults {
                 from,
                 lasts,
             } => {
-                let to = self.resolve(from).await;
-                if to.is_some() {
-                    hit = format!("{hit}/{}", self.name(to));
+                let (name, others) = self.ends(from).await;
+                if from != Target::All {
+                    hit = format!("{hit}/{name}");
                 }
-                Some((lasts, self.cut(Flow { from: node, to }, direction)))
+                let out = ends
+                    .iter()
+                    .flat_map(|&from| others.iter().map(move |&to| Flow { from, to }));
+                Some((lasts, self.cut(out, direction)))
+            }
+            Blow::Handover => {
+                let host = self.host.clone();
+                Some((
+                    Duration::ZERO,
+                    async move { host.hand_over(&nodes).await }.boxed(),
+                ))
             }
             Blow::Flaw(area, flaw, lasts) => {
                 let plant = self.plant.clone();
@@ -100,12 +110,34 @@ impl Faults {
         Ok(Strike { hit, heal })
     }
 
-    fn cut(&self, out: Flow, direction: Direction) -> BoxFuture<'static, Result<()>> {
-        let flows = match direction {
+    /// Its name and its processes, as [`Self::resolve`] gives them.
+    async fn ends(&self, target: Target) -> (String, Vec<Option<Node>>) {
+        let Target::Machine(operator, copy) = target else {
+            let node = self.resolve(target).await;
+            return (self.name(node), vec![node]);
+        };
+        let fleet = &self.host.layout.fleet;
+        let name = format!("{}@{}", fleet.operators[operator].0, copy + 1);
+        (
+            name,
+            fleet
+                .machine(operator, copy)
+                .into_iter()
+                .map(Some)
+                .collect(),
+        )
+    }
+
+    fn cut(
+        &self,
+        out: impl Iterator<Item = Flow>,
+        direction: Direction,
+    ) -> BoxFuture<'static, Result<()>> {
+        let flows = Vec::from_iter(out.flat_map(|out| match direction {
             Direction::Both => vec![out, out.reversed()],
             Direction::Out => vec![out],
             Direction::In => vec![out.reversed()],
-        };
+        }));
         let links = self.links.clone();
         flows.iter().for_each(|&flow| links.cut(flow));
         Box::pin(async move {
@@ -121,7 +153,7 @@ impl Faults {
     /// None stands for every process.
     pub async fn resolve(&self, target: Target) -> Option<Node> {
         let first = match target {
-            Target::All => return None,
+            Target::All | Target::Machine(..) => return None,
             Target::Node(node) => return Some(node),
             Target::Leader => Node::Replica(0),
             Target::ActiveScheduler => Node::Scheduler(0),

@@ -20,6 +20,8 @@ pub struct Fleet {
     /// In order of name.
     pub areas: Vec<Area>,
     pub ties: Vec<Tie>,
+    /// Those that have two machines, since an event names one, each with its areas.
+    pub operators: Vec<(String, Vec<usize>)>,
     /// In the order that they are played.
     pub events: Vec<Event>,
 }
@@ -48,11 +50,13 @@ impl Fleet {
         let mut fleet = Self {
             areas: list_areas(&folder.join("areas"))?,
             ties: Vec::new(),
+            operators: Vec::new(),
             events: Vec::new(),
             replicas,
             folder,
         };
         fleet.ties = fleet.read_ties()?;
+        fleet.operators = fleet.read_operators()?;
         fleet.events = fleet.read_events()?;
         Ok(fleet)
     }
@@ -63,6 +67,20 @@ impl Fleet {
         replicas
             .chain(schedulers)
             .chain((0..self.areas.len()).map(Node::Area))
+            .chain(Vec::from_iter(
+                (0..self.operators.len()).flat_map(|it| self.machine(it, 1)),
+            ))
+    }
+
+    pub fn machine(&self, operator: usize, copy: usize) -> Vec<Node> {
+        let areas = self.operators[operator].1.iter().copied();
+        areas.map([Node::Area, Node::Copy][copy]).collect()
+    }
+
+    /// An area's one or two processes.
+    pub fn copies(&self, area: usize) -> impl Iterator<Item = Node> + use<> {
+        let has_two = self.operators.iter().any(|it| it.1.contains(&area));
+        std::iter::once(Node::Area(area)).chain(has_two.then_some(Node::Copy(area)))
     }
 
     /// As `events.csv` names it.
@@ -70,7 +88,7 @@ impl Fleet {
         match node {
             Node::Replica(index) => format!("registry-{}", index + 1),
             Node::Scheduler(index) => format!("scheduler-{}", index + 1),
-            Node::Area(index) => self.areas[index].id.clone(),
+            Node::Area(index) | Node::Copy(index) => self.areas[index].id.clone(),
         }
     }
 
@@ -86,6 +104,11 @@ impl Fleet {
     }
 
     pub fn target(&self, name: &str) -> Result<Target, String> {
+        if let Some((operator, number @ ("1" | "2"))) = name.split_once('@')
+            && let Some(operator) = self.operators.iter().position(|it| it.0 == operator)
+        {
+            return Ok(Target::Machine(operator, usize::from(number == "2")));
+        }
         let mut servers = self.nodes().take(self.replicas + SCHEDULERS);
         let server = servers.find(|&node| self.name(node) == name);
         match (name, server.or(self.area(name).map(Node::Area))) {
@@ -95,7 +118,7 @@ impl Fleet {
             (_, Some(node)) => Ok(Target::Node(node)),
             (_, None) => Err(format!(
                 "the target {name:?} is not an area, registry-1 to registry-{}, scheduler-1, \
-                 scheduler-2, leader, active-scheduler or *",
+                 scheduler-2, leader, active-scheduler, OPERATOR@1, OPERATOR@2 or *",
                 self.replicas
             )),
         }
@@ -178,6 +201,29 @@ impl Fleet {
             }
         });
         ties.collect()
+    }
+
+    fn read_operators(&self) -> Result<Vec<(String, Vec<usize>)>> {
+        let named = read_table(&self.folder.join("events.csv"), &Event::COLUMNS, |row| {
+            let machines = row
+                .text("target")
+                .split('/')
+                .filter_map(|it| it.split_once('@'));
+            Ok(Vec::from_iter(machines.map(|it| it.0.to_owned())))
+        })?;
+        let (named, mut operators) = (
+            named.unwrap_or_default().concat(),
+            BTreeMap::<_, Vec<_>>::new(),
+        );
+        for (index, area) in self.areas.iter().enumerate().filter(|_| !named.is_empty()) {
+            let file = area.folder.join(grid::AreaFiles::SETTINGS);
+            let settings = grid::Settings::parse(&grid::read_file(&file)?);
+            let operator = settings.with_context(files::name(&file))?.operator;
+            if named.contains(&operator) {
+                operators.entry(operator).or_default().push(index);
+            }
+        }
+        Ok(operators.into_iter().collect())
     }
 
     fn read_events(&self) -> Result<Vec<Event>> {

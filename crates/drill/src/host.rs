@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 
 use crate::events::{Change, Damage, Fault, Node};
 use crate::files;
-use crate::layout::{CLOCK, CONFIG, INPUT, Layout, SLOW, STATE};
+use crate::layout::{CLOCK, CONFIG, INPUT, Layout, OUTPUTS, SLOW, STATE};
 use crate::process::{CRASHES_ALLOWED, Launch, Process};
 use crate::report::Role;
 
@@ -40,7 +40,7 @@ fn role(node: Node) -> &'static str {
     match node {
         Node::Replica(_) => "registry",
         Node::Scheduler(_) => "scheduler",
-        Node::Area(_) => "area",
+        Node::Area(_) | Node::Copy(_) => "area",
     }
 }
 
@@ -68,11 +68,7 @@ impl Host {
             environment: (protocol::clock::OFFSET_FILE_VARIABLE, folder.join(CLOCK)),
             log: folder.join(LOG),
             history: is_client.then(|| self.layout.history(node)),
-            nice: if matches!(node, Node::Area(_)) {
-                AREA_NICE
-            } else {
-                0
-            },
+            nice: if role(node) == "area" { AREA_NICE } else { 0 },
             folder,
         }
     }
@@ -131,6 +127,16 @@ impl Host {
         let state = folder.join(STATE);
         match (damage, node) {
             (Damage::None, _) => Ok(()),
+            (Damage::Wiped, Node::Area(area) | Node::Copy(area))
+                if self.process(Node::Copy(area)).is_some() =>
+            {
+                // The folder stays, since the plant watches it.
+                let outputs = files::list(&folder.join(OUTPUTS));
+                outputs
+                    .iter()
+                    .chain([&state])
+                    .try_for_each(|it| files::remove(it))
+            }
             (Damage::Wiped, _) => files::remove(&state),
             (Damage::RolledBack, _) => {
                 files::remove(&state)?;
@@ -145,17 +151,32 @@ impl Host {
     pub fn change(&self, area: usize, change: &Change) -> Result<()> {
         let folder = self.layout.folder(Node::Area(area));
         let input = folder.join(INPUT);
-        let (file, bytes) = match change {
+        let (name, bytes) = match change {
             _ if self.process(Node::Area(area)).is_none() => return Ok(()),
-            Change::Slowness(factor) => (folder.join(SLOW), factor.to_string().into()),
-            Change::Forecast(new) => (input.join(AreaFiles::PROFILES), grid::read_file(new)?),
+            Change::Slowness(factor) => {
+                return self.put(&folder.join(SLOW), factor.to_string().as_bytes());
+            }
+            Change::Forecast(new) => (AreaFiles::PROFILES.into(), grid::read_file(new)?),
             Change::Network(new) => {
                 let name =
                     AreaFiles::network_file(&grid::read_file(&input.join(AreaFiles::SETTINGS))?)?;
-                (input.join(name), grid::read_file(new)?)
+                (name, grid::read_file(new)?)
             }
         };
-        self.put(&file, &bytes)
+        (self.layout.inputs(area).iter()).try_for_each(|it| self.put(&it.join(&name), &bytes))
+    }
+
+    /// Runs `flexgate handover` for each of these copies in turn.
+    pub async fn hand_over(&self, nodes: &[Node]) -> Result<()> {
+        for &node in nodes {
+            let mut command = tokio::process::Command::new(&self.program);
+            command.arg("handover").arg(self.layout.folder(node));
+            let ended = command.kill_on_drop(true).output().await?;
+            if !ended.status.success() {
+                bail!("{}", String::from_utf8_lossy(&ended.stderr).trim());
+            }
+        }
+        Ok(())
     }
 
     /// Renames an input into place.
@@ -217,7 +238,10 @@ impl Host {
         for (&node, process) in &self.processes {
             let process = process.lock().await;
             let usage = process.usage();
-            let role = roles.entry(role(node).into()).or_default();
+            let is_copy = matches!(node, Node::Copy(_));
+            let role = roles
+                .entry(if is_copy { "area@2" } else { role(node) }.into())
+                .or_default();
             role.processes += 1;
             role.peak_memory_mb = role.peak_memory_mb.max(usage.peak_memory_mb);
             role.total_memory_mb += usage.peak_memory_mb;

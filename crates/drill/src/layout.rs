@@ -35,6 +35,10 @@ pub trait Addresses: Sync {
     fn listen(&self, replica: usize) -> SocketAddr;
     /// Every replica's address, as a process dials it, or with `None` the administrator.
     fn replicas(&self, from: Option<Node>) -> Vec<String>;
+    /// How one of an area's two copies reaches the other.
+    fn standby(&self, _copy: Node) -> Option<area::Standby> {
+        None
+    }
 }
 
 pub struct Layout {
@@ -63,6 +67,7 @@ impl Layout {
     fn stem(&self, node: Node) -> String {
         match node {
             Node::Area(_) => format!("area-{}", self.fleet.name(node)),
+            Node::Copy(_) => format!("area-{}@2", self.fleet.name(node)),
             _ => self.fleet.name(node),
         }
     }
@@ -151,15 +156,28 @@ impl Layout {
                     };
                     (Role::Scheduler, toml::to_string(&config)?)
                 }
-                Node::Area(index) => {
-                    let config = self.area(index, self.connection(node, replicas), options);
+                Node::Area(index) | Node::Copy(index) => {
+                    let mut config = self.area(index, self.connection(node, replicas), options);
+                    config.standby = addresses.standby(node);
                     (Role::Area, toml::to_string(&config)?)
                 }
             };
             let identity = Identity::new(role, self.fleet.name(node));
             authority.issue(&identity, &folder.join(KEYS))?;
             files::replace(&folder.join(CONFIG), config)
-        })
+        })?;
+        for &area in self.fleet.operators.iter().flat_map(|it| &it.1) {
+            let [from, to] =
+                [Node::Area(area), Node::Copy(area)].map(|it| self.folder(it).join(KEYS));
+            files::copy_folder(&from, &to)?;
+        }
+        Ok(())
+    }
+
+    /// Where an area's inputs are delivered: to each of its copies.
+    pub fn inputs(&self, area: usize) -> Vec<PathBuf> {
+        let copies = self.fleet.copies(area);
+        copies.map(|it| self.folder(it).join(INPUT)).collect()
     }
 
     fn connection(&self, node: Node, replicas: Vec<String>) -> Connection {
@@ -203,7 +221,7 @@ impl Layout {
                     }
                     Ok(())
                 }
-                Node::Area(index) => {
+                Node::Area(index) | Node::Copy(index) => {
                     let area_files = grid::AreaFiles::read(&self.fleet.areas[index].folder)?;
                     area_files.write(&input).with_context(files::name(&input))
                 }

@@ -73,16 +73,15 @@ impl Readiness {
             let Some(area) = self.host.layout.fleet.area(&saved.area) else {
                 continue;
             };
-            let pid = match self.host.process(Node::Area(area)) {
+            let pid = match self.host.process(self.plant.followed(area)) {
                 Some(process) => process.lock().await.pid(),
                 None => None,
             };
             let pid = pid.map(|pid| pid.as_raw_pid() as u32);
             let given_at = self.given[area].lock().expect("no holder panics").at;
-            let seen = self
-                .plant
-                .seen(area)
-                .filter(|_| pid.is_some() || given_at.is_some());
+            let seen = self.plant.seen(area).filter(|_| {
+                pid.is_some() || given_at.is_some() || self.host.process(Node::Copy(area)).is_some()
+            });
             let state = match seen.map(|seen| seen.borrow().clone()) {
                 None => by_registry(saved, given_at),
                 Some(seen) => {

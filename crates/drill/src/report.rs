@@ -9,6 +9,7 @@ use promises::{Entry, Folder, Record, Schedule, Verdict, Violation};
 use serde::{Deserialize, Serialize};
 
 use crate::replay::Findings;
+use crate::takeovers::Takeover;
 use crate::timing::{Timing, time_cycles};
 use crate::{files, layout};
 
@@ -58,6 +59,8 @@ pub struct Report {
     /// Why the events could not be played to their end, if so.
     pub stalled: Option<String>,
     pub cycles: Vec<Cycle>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub takeovers: Vec<Takeover>,
     /// By role. Empty unless this drill ran the processes itself.
     pub roles: BTreeMap<String, Role>,
 }
@@ -122,6 +125,7 @@ impl Report {
             findings: notes.findings,
             grid_violations: cycles.iter().filter_map(Cycle::grid_violation).collect(),
             cycles,
+            takeovers: Takeover::all(folder, record, notes.began.as_nanosecond() as u64),
             stalled: notes.stalled,
             roles: notes.roles,
         }
@@ -189,6 +193,9 @@ impl fmt::Display for Report {
         for cycle in &self.cycles {
             writeln!(f, "{cycle}")?;
         }
+        self.takeovers
+            .iter()
+            .try_for_each(|it| writeln!(f, "{it}"))?;
         for (name, role) in &self.roles {
             write!(
                 f,

@@ -30,6 +30,7 @@ pub async fn up(
 ) -> Result<()> {
     let mut fleet = Fleet::read(fleet, options.replicas)?;
     fleet.events.clear();
+    fleet.operators.clear();
     let cluster = Cluster::prepare(fleet, root, options, false).await?;
     let control = &cluster.stage.control;
     let work = async {

@@ -25,7 +25,7 @@ struct Cli {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_json);
-    match cli.command.run() {
+    match cli.command.run(cli.log_json) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             writeln!(std::io::stderr(), "error: {error:#}").ok();

@@ -19,15 +19,15 @@ const GUIDES: [&str; 2] = [
 /// Only so that a stuck script ends with its log.
 const STUCK: Duration = Duration::from_mins(10);
 
-fn script() -> String {
-    let blocks = GUIDES
+fn script(guides: &[&str]) -> String {
+    let blocks = guides
         .iter()
         .flat_map(|guide| guide.split("```sh\n").skip(1));
     let script: String = blocks.map(|it| it.split("```").next().unwrap()).collect();
-    // The guides use ports 7401 to 7406. These lie below the range that the kernel hands out.
+    // The guides use ports 7401 to 7407. These lie below the range that the kernel hands out.
     let is_free =
-        |tens: &u16| (1..=6).all(|n| TcpListener::bind(("127.0.0.1", tens * 10 + n)).is_ok());
-    let first = 1000 + (std::process::id() % 1000) as u16;
+        |tens: &u16| (1..=7).all(|n| TcpListener::bind(("127.0.0.1", tens * 10 + n)).is_ok());
+    let first = 1000 * guides.len() as u16 + (std::process::id() % 900) as u16;
     let tens = (first..).find(is_free).unwrap();
     script.replace("127.0.0.1:740", &format!("127.0.0.1:{tens}"))
 }
@@ -43,12 +43,12 @@ impl Drop for Session {
     }
 }
 
-fn follow_the_guides(top: &Path) -> Session {
+fn follow_the_guides(guides: &[&str], top: &Path) -> Session {
     let program = Path::new(env!("CARGO_BIN_EXE_flexgate"));
     let folder = program.parent().unwrap().display();
     let log = File::create(top.join("session")).unwrap();
     let shell = Command::new("bash")
-        .args(["-euc", &script()])
+        .args(["-euc", &script(guides)])
         .env(
             "PATH",
             format!("{folder}:{}", std::env::var("PATH").unwrap()),
@@ -79,11 +79,20 @@ fn follow_the_guides(top: &Path) -> Session {
     session
 }
 
+/// That section's blocks are marked otherwise, since the operations guide goes on without them.
+#[test]
+fn a_standby_takes_over_and_hands_back_as_written() {
+    let top = tempfile::tempdir().unwrap();
+    let _session = follow_the_guides(&[&GUIDES[0].replace("```bash", "```sh")], top.path());
+    let said = fs::read_to_string(top.path().join("session")).unwrap();
+    assert!(said.contains("a001: handed over"));
+}
+
 #[tokio::test]
 async fn the_guides_work_as_written_and_no_gate_is_missed() {
     let top = tempfile::tempdir().unwrap();
     let top = top.path();
-    let _session = follow_the_guides(top);
+    let _session = follow_the_guides(&GUIDES, top);
     let said = fs::read_to_string(top.join("session")).unwrap();
     for line in [
         "ok  the setpoints of 2 areas meet every facet and link",

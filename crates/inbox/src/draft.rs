@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::SystemTime;
 
 const NAME: &str = ".sent.draft";
 
@@ -20,6 +21,11 @@ impl<'a> Draft<'a> {
         file.write_all(bytes)?;
         file.sync_all()?;
         Ok(draft)
+    }
+
+    pub fn dated(self, delivered: SystemTime) -> io::Result<Self> {
+        File::open(self.folder.join(NAME))?.set_modified(delivered)?;
+        Ok(self)
     }
 
     /// It outlasts a power cut once the folder has been synced.

@@ -23,7 +23,7 @@ const STUCK_AFTER: u32 = 25;
 /// After this many, only a new process may help.
 const LOST_AFTER: u32 = 60 * STUCK_AFTER;
 /// Stands for every file, among those that are refused.
-const WHOLE_FOLDER: &str = "folder";
+pub const WHOLE_FOLDER: &str = "folder";
 
 pub struct Inbox<R: Reader> {
     path: PathBuf,
@@ -255,6 +255,42 @@ impl<R: Reader> Inbox<R> {
         synced.map_err(|error| format!("it is in force, but could not be synced: {error}"))?;
         // It is synced in the folder, so it outlasts a restart even if this fails.
         self.sync().ok();
+        Ok(())
+    }
+
+    /// Puts in force, and in the folder, a set that another inbox has judged. A file of the folder's that
+    /// `stays` is then judged as a delivery after it. It blocks.
+    pub fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {
+        let (_delivering, mut scanned) = (lock(&self.delivering), lock(&self.scanned));
+        let (old, mut files) = (self.snapshot(), files.clone());
+        let value = judge::parse(&self.reader, &files, old.in_force())?;
+        let own = scanned.0.look(&self.reader, &Files::new(), None).files;
+        for name in self.reader.names(&files) {
+            let (own, new) = (own.get(&name), files.get(&name));
+            if own == new || own.is_some_and(|it| stays(&name, it)) {
+                continue;
+            }
+            let write = |it: &File| {
+                Draft::write(&self.path, &it.bytes)?
+                    .dated(it.delivered)?
+                    .place(&name)
+            };
+            let written = new.map_or_else(|| std::fs::remove_file(self.path.join(&name)), write);
+            written.map_err(|error| format!("{name} could not be saved: {error}"))?;
+        }
+        // A file system may round a date, and the file must not then be judged as a new one.
+        for (name, found) in scanned.0.look(&self.reader, &files, None).files {
+            if let Some(file) = files.get_mut(&name).filter(|it| it.bytes == found.bytes) {
+                file.delivered = found.delivered;
+            }
+        }
+        self.publish(Snapshot {
+            files,
+            value: Ok(value.into()),
+            refused: Default::default(),
+        });
+        scanned.1 = None;
+        self.take_in(&mut scanned);
         Ok(())
     }
 

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 pub use folder::is_alike;
-pub use inbox::Inbox;
+pub use inbox::{Inbox, WHOLE_FOLDER};
 pub use saved::has_saved;
 
 #[derive(Clone, Debug)]

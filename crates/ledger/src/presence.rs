@@ -9,7 +9,7 @@ use summary::{Basis, FallbackReason};
 
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{EventKind, Ledger, Outcome, Refusal, Reply, Start};
+use crate::{AreaStatus, EventKind, Ledger, Outcome, Refusal, Reply, Start};
 
 /// A start that displaces no running copy. Its incarnation then sends heartbeats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +48,21 @@ pub struct Presence {
 }
 
 pub(crate) const SILENT: &str = "no replica has heard from it for over a minute";
+
+impl AreaStatus {
+    /// The alarm of an area whose standby is behind.
+    pub const STANDBY: &str = "standby";
+    /// That of one with a second copy which it has no link to.
+    pub const TWIN: &str = "twin";
+
+    /// Whether a second copy waits, and is up to date.
+    pub fn has_ready_standby(&self) -> bool {
+        self.has_standby
+            && ![Self::STANDBY, Self::TWIN]
+                .iter()
+                .any(|it| self.alarms.contains_key(*it))
+    }
+}
 
 impl Ledger {
     /// The areas that have started, and may call.

@@ -23,7 +23,7 @@ mod wire;
 pub use calls::{Health, Member, Span, Submission};
 pub use client::{Client, Connection, History, Session, Survey};
 pub use error::Error;
-pub use grpc::{Grpc, Resolver, Trunk, serve};
+pub use grpc::{Grpc, Resolver, Trunk, pair, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};
 pub use membership::Membership;
 pub use revoked::Revoked;

@@ -5,7 +5,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use flexgate_simulation::{
-    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_plant,
+    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_pair,
+    simulate_plant,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -28,6 +29,9 @@ struct Args {
     /// Run a real station and its plant instead
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries"])]
     plant: bool,
+    /// Give that station a standby
+    #[arg(long, requires = "plant")]
+    standby: bool,
 }
 
 fn main() -> ExitCode {
@@ -38,11 +42,13 @@ fn main() -> ExitCode {
         orders,
         deliveries,
         plant,
+        standby,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
         _ if deliveries => simulate_deliveries,
+        _ if standby => |seed| simulate_pair(seed).0,
         _ if plant => |seed| simulate_plant(seed).0,
         _ => simulate,
     };

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-pub use plant::simulate_plant;
+pub use plant::{simulate_pair, simulate_plant};
 pub use verdict::Verdict;
 pub use world::{Loss, World};
 

@@ -22,6 +22,7 @@ type Reply = Result<Bytes, Error>;
 /// A call that has reached its address.
 pub struct Arrival {
     pub call: u64,
+    pub from: String,
     pub to: String,
     pub caller: Caller,
     pub method: &'static str,
@@ -84,7 +85,12 @@ impl SharedNetwork {
 
     /// The calling end for one process, which is named after its identity.
     pub fn socket(&self, caller: Caller) -> Arc<dyn Transport> {
-        Arc::new(Socket(self.clone(), caller))
+        self.socket_on(&caller.identity.name.clone(), caller)
+    }
+
+    /// The same for one on a machine of another name.
+    pub fn socket_on(&self, machine: &str, caller: Caller) -> Arc<dyn Transport> {
+        Arc::new(Socket(self.clone(), caller, machine.into()))
     }
 }
 
@@ -97,7 +103,7 @@ impl Network {
     /// Passes on the replies that are due, and returns the requests that are.
     pub fn arrivals(&mut self) -> Vec<Arrival> {
         let has_healed = |it: &mut Arrival| {
-            let route = (it.caller.identity.name.clone(), it.to.clone());
+            let route = (it.from.clone(), it.to.clone());
             !self.cuts.contains(&route) && !self.blocked.contains(&route)
         };
         let mut arrivals = Vec::from_iter(self.held.extract_if(.., has_healed));
@@ -120,7 +126,7 @@ impl Network {
         for (due, packet) in std::mem::take(&mut self.in_flight) {
             match &packet {
                 Packet::Request(it) => {
-                    let route = (it.caller.identity.name.clone(), it.to.clone());
+                    let route = (it.from.clone(), it.to.clone());
                     self.send(it.call, route, packet);
                 }
                 Packet::Reply(..) => _ = self.in_flight.insert(due, packet),
@@ -188,16 +194,17 @@ impl Network {
     }
 }
 
-struct Socket(SharedNetwork, Caller);
+struct Socket(SharedNetwork, Caller, String);
 
 impl Transport for Socket {
     fn call<'a>(&'a self, to: &'a str, method: &'static str, body: Bytes) -> BoxFuture<'a, Reply> {
-        let (from, to) = (self.1.identity.name.clone(), to.to_owned());
+        let (from, to) = (self.2.clone(), to.to_owned());
         let (reply, answer) = oneshot::channel();
         let mut network = self.0.lock();
         let id = network.next();
         let arrival = Arrival {
             call: id,
+            from: from.clone(),
             to: to.clone(),
             caller: self.1.clone(),
             method,

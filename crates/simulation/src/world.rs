@@ -33,6 +33,11 @@ pub fn replica_name(id: u64) -> String {
     format!("registry-{id}")
 }
 
+/// The second copy of an area runs on a machine called `AREA@2`.
+pub(crate) fn identity_on(machine: &str) -> &str {
+    machine.trim_end_matches("@2")
+}
+
 /// What becomes of a stopped machine's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -176,9 +181,10 @@ impl World {
             *lines.lock().expect("a simulated task panicked") += &format!("{line}\n");
             Ok(())
         });
-        let socket = self
-            .network
-            .socket(Caller::simulated(Identity::new(role, name)));
+        let socket = self.network.socket_on(
+            name,
+            Caller::simulated(Identity::new(role, identity_on(name))),
+        );
         let addresses = (1..=self.replicas + 1).map(replica_name).collect();
         Client::new(socket, addresses, Some(history), seed)
     }
@@ -200,7 +206,7 @@ impl World {
             )),
             _ => {
                 let (client, site) = (self.client(role, name), self.sites[name].clone());
-                let (name, rogue) = (name.to_owned(), site.plant().rogue);
+                let (name, rogue) = (identity_on(name).to_owned(), site.plant().rogue);
                 let first = self.now().as_millis() as usize / 100;
                 process.spawn(async move {
                     if let Some(rogue) = rogue {
@@ -246,6 +252,12 @@ impl World {
     pub fn add_spare(&mut self, id: u64) {
         let machine = Machine::new(Role::Replica, id, self.replicas, &mut self.random);
         self.machines.entry(replica_name(id)).or_insert(machine);
+    }
+
+    pub(crate) fn add_copy(&mut self, name: &str) {
+        let machine = Machine::new(Role::Area, 0, self.replicas, &mut self.random);
+        self.machines.insert(name.into(), machine);
+        (self.sites).insert(name.into(), BoxSite::new(identity_on(name)));
     }
 
     /// Gives each machine a second disk for its key, from its next start.
@@ -510,9 +522,18 @@ impl World {
             caller,
             method,
             body,
+            ..
         }: Arrival,
     ) {
         let running = self.machines[&to].running.as_ref();
+        let host = self.sites.get(&to).and_then(|it| it.plant().host.clone());
+        if let Some((running, station)) = running.zip(host.and_then(|it| it.station())) {
+            let network = self.network.clone();
+            return drop(running.process.spawn(async move {
+                let reply = station.answer(body).await;
+                network.lock().reply(call, Ok(reply));
+            }));
+        }
         let Some(running) = running.filter(|running| running.server.get().is_some()) else {
             let refused = Error::Unavailable(format!("{to} refused the connection"));
             return self.network.lock().reply(call, Err(refused));

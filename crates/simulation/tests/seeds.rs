@@ -1,7 +1,8 @@
 //! Random runs: the shipping code keeps every promise.
 
 use flexgate_simulation::{
-    simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_plant,
+    simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_pair,
+    simulate_plant,
 };
 use rayon::prelude::*;
 
@@ -48,6 +49,17 @@ fn a_plant_that_obeys_the_station_stays_within_its_limits() {
     };
     let followed: usize = (0..32).into_par_iter().map(run).sum();
     // A station that gave no outputs would be safe too.
+    assert!(followed > 64, "{followed}");
+}
+
+#[test]
+fn a_plant_that_obeys_two_copies_does_too_and_the_standby_takes_over() {
+    let run = |seed| {
+        let (verdict, followed) = simulate_pair(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        followed
+    };
+    let followed: usize = (0..32).into_par_iter().map(run).sum();
     assert!(followed > 64, "{followed}");
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use disk::{Disk, Format, offload};
 use ledger::{Claim, MAX_SUCCEEDED, Rule, Start};
 use protocol::{Client, Error, Session};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Site, persist};
 
@@ -33,25 +33,38 @@ pub async fn claim(
     loop {
         let view = persist(|| client.view(area)).await?;
         let start = client.next_start(&view);
-        let succeeds = remember(disk, &start).await;
-        let claim = Claim { start, succeeds };
+        let own = remember(disk, &start).await;
         loop {
-            match persist(|| client.claim(&claim)).await {
-                Err(error) if error.rule() == Some(Rule::Incarnation) => break,
-                Err(error) if error.rule() == Some(Rule::Active) => {
-                    if !std::mem::replace(&mut has_waited, true) {
-                        tracing::warn!("{error}, so this one waits");
+            let next = Instant::now() + ASK_EVERY;
+            let cause = match site.confer(start.previous, own.clone()).await {
+                Ok(succeeds) => {
+                    let claim = Claim {
+                        start: start.clone(),
+                        succeeds,
+                    };
+                    match persist(|| client.claim(&claim)).await {
+                        Err(error) if error.rule() == Some(Rule::Incarnation) => break,
+                        Err(error) if error.rule() == Some(Rule::Active) => error.to_string(),
+                        Err(error) => return Err(error),
+                        Ok(session) => {
+                            site.take_over(session.incarnation(), start.token).await;
+                            return Ok(session);
+                        }
                     }
-                    site.stand_by(Some(format!("{error}, so this one waits")));
-                    sleep(ASK_EVERY).await;
                 }
-                outcome => {
-                    if has_waited {
-                        site.stand_by(None);
-                    }
-                    return outcome;
+                Err(_)
+                    if persist(|| client.view(area)).await?.status.incarnation
+                        != start.previous =>
+                {
+                    break;
                 }
+                Err(cause) => cause.into(),
+            };
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!("{cause}, so this one waits");
             }
+            site.stand_by(format!("{cause}, so this one waits"));
+            _ = timeout_at(next, site.given_way()).await;
         }
     }
 }

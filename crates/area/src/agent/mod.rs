@@ -19,8 +19,7 @@ use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
-use store::Store;
-pub(crate) use store::{PROOFS, proof_path};
+pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};
 
 /// The pause after a call or a write fails for a reason that time may cure.
 const RETRY: Duration = Duration::from_millis(500);
@@ -44,7 +43,7 @@ struct Agent<'a, S> {
     declared: Mutex<Option<(Fallback, Option<Limits>)>>,
 }
 
-/// Runs an area until it must stop, because a twin has taken over or it may not call.
+/// Runs an area until it must stop, because it may not call, or a twin has taken over and it is no standby.
 pub async fn run<S: Site>(
     area: &str,
     client: &Client,
@@ -53,8 +52,15 @@ pub async fn run<S: Site>(
     coarse: bool,
 ) -> Result<Infallible, Error> {
     loop {
-        run_session(area, client, disk.clone(), site, coarse).await?;
-        tracing::warn!("the registry has gone back to an earlier state, so the area starts afresh");
+        match run_session(area, client, disk.clone(), site, coarse).await {
+            Ok(()) => tracing::warn!(
+                "the registry has gone back to an earlier state, so the area starts afresh"
+            ),
+            Err(error) if error.rule() == Some(Rule::Incarnation) && site.has_standby() => {
+                site.stand_by("another copy has taken over, so this one waits".into());
+            }
+            Err(error) => return Err(error),
+        }
     }
 }
 
@@ -116,6 +122,7 @@ impl<S: Site> Agent<'_, S> {
                 let cause = "another process has started for this area";
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
+            self.site.note_twin(seen.status.has_standby);
             let view = persist(|| self.client.watch(self.area, seen.revision)).await?;
             // A twin that has taken over must not be displaced in turn.
             let is_own = view.status.incarnation == self.session.incarnation();

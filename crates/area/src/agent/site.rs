@@ -6,13 +6,14 @@ use std::io;
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{AreaView, Cycle, Fallback, Terms, Tie, Verdict, Verification};
+use serde::{Deserialize, Serialize};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 
 use crate::Saved;
 
 /// What the registry decides about the network to be studied.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setting {
     pub start: Timestamp,
     pub periods: usize,
@@ -157,8 +158,36 @@ pub trait Site: Send + Sync {
     /// Changes whenever anything below might answer differently.
     fn changes(&self) -> watch::Receiver<()>;
 
-    /// Another copy runs the area, and this one waits. `None` ends the wait.
-    fn stand_by(&self, _cause: Option<String>) {}
+    /// Whether it is one of two copies, and so waits its turn once it has been displaced.
+    fn has_standby(&self) -> bool {
+        false
+    }
+
+    /// The tokens to claim the area from incarnation `previous` with, given its own. An error says why it
+    /// leaves the area to the other copy for now.
+    fn confer(
+        &self,
+        _previous: u64,
+        tokens: Vec<u64>,
+    ) -> impl Future<Output = Result<Vec<u64>, &'static str>> + Send {
+        async { Ok(tokens) }
+    }
+
+    /// Returns when [`Site::confer`] has new tokens.
+    fn given_way(&self) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
+
+    /// Whether the registry has a second copy waiting.
+    fn note_twin(&self, _is_waiting: bool) {}
+
+    /// Another copy runs the area, and this one waits.
+    fn stand_by(&self, _cause: String) {}
+
+    /// This copy runs the area, from the start that had this token.
+    fn take_over(&self, _incarnation: u64, _token: u64) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 
     fn input(&self, setting: &Setting) -> impl Future<Output = Input<Self::Day>> + Send;
 

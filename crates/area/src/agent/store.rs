@@ -38,6 +38,15 @@ fn parse_name(name: &str) -> Option<(u64, Digest)> {
     Some((cycle.parse().ok()?, digest.parse().ok()?))
 }
 
+pub fn is_proof(name: &str) -> bool {
+    !name.ends_with(".draft") && parse_name(name).is_some()
+}
+
+/// What a proof's file holds, unless it is damaged.
+pub fn decode_proof(file: &[u8]) -> Option<Vec<u8>> {
+    PROOF.decode(PROOFS, file).ok().map(ByteBuf::into_vec)
+}
+
 impl Store {
     /// Returns whether it is new.
     pub async fn save_proof(&self, cycle: u64, summary: Digest, proof: &[u8]) -> io::Result<bool> {
@@ -64,7 +73,7 @@ impl Store {
         let path = proof_path(cycle, summary);
         offload(&self.0, move |disk| {
             let proof = disk.read(&path)?;
-            Ok(proof.and_then(|it| PROOF.decode(&path, &it).ok().map(ByteBuf::into_vec)))
+            Ok(proof.and_then(|it| decode_proof(&it)))
         })
         .await
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use jiff::{SignedDuration, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
 
 /// Clocks that are nearer than this agree.
 pub const TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
@@ -77,7 +78,7 @@ fn agree(one: SignedDuration, other: SignedDuration) -> bool {
     (one - other).abs() <= TOLERANCE
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Clock {
     /// How far the machine was behind when this was last set.
     pub correction: SignedDuration,
@@ -116,6 +117,16 @@ impl Clock {
     /// Takes the machine's word.
     pub fn trust(&mut self, now: Now) {
         self.origin = Some(now.origin());
+    }
+
+    /// For a later process, given a time at which this one still ran. The boot clock carries on, unless
+    /// the machine has booted since.
+    pub fn after_restart(mut self, ran_at: Timestamp, now: Now) -> Self {
+        if now.origin() + self.correction > ran_at {
+            self.trust(now);
+        }
+        self.missed = None;
+        self
     }
 
     /// Goes by the answers, if they settle anything. Returns how far that moves the time on.

@@ -16,6 +16,7 @@ use super::clock::Answers;
 use super::inputs::{SAVED_SWITCHES, Switch, TIE_SWITCHES};
 use super::state::{Event, Job, TICK};
 use super::{Jobs, Station, lock};
+use crate::agent::Setting;
 use crate::status::CUT_OFF;
 use crate::turns::{Claim, Urgency};
 
@@ -34,6 +35,7 @@ impl Station {
             never = self.do_jobs(jobs, client, &ask_time) => never,
             never = self.keep_time(client, &ask_time) => never,
             never = self.keep_confirming(client) => never,
+            never = self.keep_shipping() => never,
             never = self.watch_certificate() => never,
             never = self.write_status() => never,
         }
@@ -55,12 +57,23 @@ impl Station {
 
     /// A heartbeat won't do, since a replica that lags may acknowledge a displaced copy's.
     async fn keep_confirming(&self, client: &Client) -> Infallible {
+        let mut status = self.status.subscribe();
         loop {
-            sleep(CONFIRM_EVERY).await;
+            let is_waiting = timeout(CONFIRM_EVERY, status.wait_for(|it| it.waiting.is_some()))
+                .await
+                .is_ok();
             let asked = self.now().steady;
-            if let Ok(view) = client.view(&self.area).await {
+            let Ok(view) = client.view(&self.area).await else {
+                sleep(TICK).await;
+                continue;
+            };
+            self.post
+                .send(Event::Active(view.status.incarnation, asked));
+            // A waiting copy has no agent to tell it the cycle, by which it judges deliveries.
+            if is_waiting {
                 self.post
-                    .send(Event::Active(view.status.incarnation, asked));
+                    .send(Event::Opened(self.own(&Setting::of(&view)).into()));
+                sleep(2 * TICK).await;
             }
         }
     }
@@ -115,6 +128,7 @@ impl Station {
                 ));
             }
             Job::Save(entries, record) => {
+                self.pair.iter().for_each(|it| it.note(&entries, &record));
                 let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
                 self.post
                     .send(Event::Saved(saved.map_err(|it| it.to_string())));

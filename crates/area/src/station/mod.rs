@@ -9,6 +9,7 @@ mod inputs;
 mod jobs;
 mod meter;
 mod outputs;
+mod pair;
 mod record;
 mod search;
 mod site;
@@ -24,7 +25,7 @@ use std::time::Duration;
 
 use disk::{Disk, RealDisk};
 use grid::Day;
-use inbox::Inbox;
+use inbox::{File, Files, Inbox};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{Notify, watch};
 
@@ -34,6 +35,8 @@ use inputs::Horizon;
 pub use inputs::{Reader, Revision};
 pub(crate) use outputs::HEADER;
 use outputs::{Output, Told};
+use pair::Pair;
+pub use pair::{Remote, hand_over};
 use record::Journal;
 use search::Case;
 use solver::Solver;
@@ -51,6 +54,8 @@ pub struct Surroundings {
     pub disk: Arc<dyn Disk>,
     /// Whether summaries get threads, and work takes turns with other areas.
     pub has_threads: bool,
+    /// The area's other copy.
+    pub other: Option<Remote>,
 }
 
 impl Surroundings {
@@ -59,16 +64,19 @@ impl Surroundings {
             clocks: Arc::new(Now::of_this_machine),
             disk: Arc::new(RealDisk::open(&config.state)?),
             has_threads: true,
+            other: None,
         })
     }
 }
 
-/// Where the inputs come from. Both calls block until the [`Reader`] has been given the outcome.
+/// Where the inputs come from. Its calls block until the [`Reader`] has been given the outcome.
 pub trait Folder: Send + Sync + 'static {
     /// Takes in whatever has just come.
     fn take_in(self: Arc<Self>);
     /// Judges the refused files again.
     fn reconsider(self: Arc<Self>);
+    /// As [`Inbox::impose`].
+    fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String>;
 }
 
 impl Folder for Inbox<Reader> {
@@ -78,6 +86,10 @@ impl Folder for Inbox<Reader> {
 
     fn reconsider(self: Arc<Self>) {
         self.judge_again();
+    }
+
+    fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {
+        Inbox::impose(self, files, stays)
     }
 }
 
@@ -111,12 +123,14 @@ pub struct Station {
     stepped: watch::Sender<()>,
     changes: watch::Sender<()>,
     horizon: watch::Sender<Horizon>,
+    revision: watch::Sender<Revision>,
 
     area: String,
     config: Config,
     around: Surroundings,
     folder: Arc<dyn Folder>,
     journal: Mutex<Journal>,
+    pair: Option<Arc<Pair>>,
     outputs: PathBuf,
     /// Held while output files are replaced.
     is_stopped: Mutex<bool>,
@@ -174,10 +188,14 @@ impl Station {
             record,
             is_behind,
             told: Told::read(&outputs),
+            named: outputs::read_writer(&outputs),
             withdrawal: outputs::withdrawal(&outputs),
             revisions: revisions.collect(),
         };
+        let pair = |other| Pair::new(other, &start.record, (around.clocks)()).into();
         let station = Self {
+            pair: around.other.clone().map(pair),
+            revision: watch::Sender::new(start.revisions.last().expect("an inbox has one").clone()),
             status: watch::Sender::new(Status::fresh()),
             instructed: watch::Sender::default(),
             running_changed: watch::Sender::default(),
@@ -240,6 +258,8 @@ impl Station {
                 Command::Do(job) => drop(self.jobs.send(job)),
             }
         }
+        self.revision
+            .send_if_modified(|own| !Arc::ptr_eq(&std::mem::replace(own, state.revision()), own));
         self.stepped.send_if_modified(|()| has_news);
         question(state)
     }

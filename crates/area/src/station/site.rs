@@ -14,6 +14,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use super::inputs::CHARGE;
+use super::pair::Role;
 use super::record::{Duty, Orders};
 use super::search::{self, Case, Checked};
 use super::state::{Event, State};
@@ -22,7 +23,7 @@ use crate::agent::{
     Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study, proof_path,
 };
 use crate::archive::Private;
-use crate::status::GENEROUS;
+use crate::status::{GENEROUS, TWIN};
 use crate::turns::Urgency;
 
 /// How long a verification waits for the outputs of the periods before its own.
@@ -32,7 +33,7 @@ const POLL: Duration = Duration::from_millis(200);
 
 impl Station {
     /// A trial that is dated today looks live to the agent.
-    fn own(&self, setting: &Setting) -> Setting {
+    pub(super) fn own(&self, setting: &Setting) -> Setting {
         Setting {
             is_live: setting.is_live && !self.config.trial,
             ..setting.clone()
@@ -172,8 +173,51 @@ impl Site for Arc<Station> {
         self.changes.subscribe()
     }
 
-    fn stand_by(&self, cause: Option<String>) {
+    fn has_standby(&self) -> bool {
+        self.pair.is_some()
+    }
+
+    async fn confer(&self, previous: u64, tokens: Vec<u64>) -> Result<Vec<u64>, &'static str> {
+        match &self.pair {
+            Some(pair) => pair.confer(previous, tokens, self.has_inputs()).await,
+            None => Ok(tokens),
+        }
+    }
+
+    async fn given_way(&self) {
+        match &self.pair {
+            Some(pair) => pair.was_given_way.notified().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn note_twin(&self, is_waiting: bool) {
+        let text = "A second copy of it is running, and nothing keeps that up to date";
+        self.warn(
+            TWIN,
+            (is_waiting && self.pair.is_none()).then(|| text.into()),
+        );
+    }
+
+    fn stand_by(&self, cause: String) {
         self.post.send(Event::StandBy(cause));
+    }
+
+    async fn take_over(&self, incarnation: u64, token: u64) {
+        if let Some(pair) = &self.pair {
+            pair.role.send_replace(Role::Active { incarnation, token });
+        }
+        self.blocking(|station| {
+            // No update may come between these steps.
+            let _mirror = station.pair.as_ref().map(|it| lock(&it.mirror));
+            let Some(mut record) = station.step(|it| it.is_waiting().then(|| it.record())) else {
+                return;
+            };
+            record.open_evidence(&station.solver.pages);
+            lock(&station.solver.ration).resume(record.quota);
+            station.post.send(Event::TookOver(record.orders));
+        })
+        .await;
     }
 
     async fn input(&self, setting: &Setting) -> Input<Case> {
@@ -201,7 +245,10 @@ impl Site for Arc<Station> {
     fn progress(&self, files: Files, progress: Progress) {
         let (saved, uncertified) = match progress {
             Progress::Working => (None, None),
-            Progress::Saved(saved) => (Some(saved), None),
+            Progress::Saved(saved) => {
+                self.pair.iter().for_each(|it| it.proofs.send_replace(()));
+                (Some(saved), None)
+            }
             Progress::Uncertified(cause) => (None, Some(cause)),
         };
         self.status.send_modify(|status| {
@@ -266,7 +313,9 @@ impl Site for Arc<Station> {
             (station.config.archive.iter())
                 .try_for_each(|folder| crate::archive::keep(folder, area, cycle, &private, pages))
         })
-        .await
+        .await?;
+        self.pair.iter().for_each(|it| it.archive.send_replace(()));
+        Ok(())
     }
 
     fn proofs_removed(&self) {

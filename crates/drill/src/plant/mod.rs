@@ -4,6 +4,7 @@
 //! The plant's time is that of the forecasts. A period passes for an area when it has written that
 //! period's outputs, or else when any area has written the next one's. Its stores were then idle.
 
+mod copies;
 mod meter;
 mod readings;
 mod site;
@@ -40,6 +41,7 @@ mod news {
     pub const SLOWNESS: u8 = 16;
     /// A neighbour has moved a section's stores, time has passed, or a flaw has begun or ended.
     pub const READINGS: u8 = 32;
+    pub const INCARNATION: u8 = 64;
     pub const ALL: u8 = u8::MAX;
 }
 
@@ -78,6 +80,8 @@ struct Post {
 /// What an area last said, and what it was last given.
 #[derive(Clone, Debug, Default)]
 pub struct Seen {
+    /// Which of its copies is followed.
+    pub copy: usize,
     pub status: Option<area::Status>,
     /// The end of the last period that has passed.
     pub time: Timestamp,
@@ -155,6 +159,12 @@ impl Plant {
     /// None for an area on another machine.
     pub fn seen(&self, area: usize) -> Option<watch::Receiver<Seen>> {
         Some(self.posts.get(&area)?.seen.subscribe())
+    }
+
+    /// The process whose outputs it follows.
+    pub fn followed(&self, area: usize) -> Node {
+        let copy = self.posts.get(&area).map_or(0, |it| it.seen.borrow().copy);
+        [Node::Area(area), Node::Copy(area)][copy]
     }
 
     /// Waits until what is seen of each area on this machine has been `wanted`.

@@ -50,7 +50,7 @@ impl Flaw {
 
 /// Delivers files to one area's folder.
 pub struct Courier {
-    folder: PathBuf,
+    folders: Vec<PathBuf>,
     is_durable: bool,
     /// Flaws overlap, so one may be listed twice.
     flaws: Vec<Flaw>,
@@ -59,10 +59,10 @@ pub struct Courier {
 }
 
 impl Courier {
-    pub fn new(folder: PathBuf, is_durable: bool) -> Self {
+    pub fn new(folders: Vec<PathBuf>, is_durable: bool) -> Self {
         Self {
             is_durable,
-            folder,
+            folders,
             flaws: Vec::new(),
             unfinished: BTreeMap::new(),
         }
@@ -113,11 +113,13 @@ impl Courier {
         if last.replace(Digest::of(bytes)) == *last {
             return Ok(());
         }
-        let path = self.folder.join(name);
-        if self.is_durable && self.flaws.is_empty() {
-            return files::replace_durably(&path, bytes);
+        for path in self.folders.clone().iter().map(|it| it.join(name)) {
+            match self.is_durable && self.flaws.is_empty() {
+                true => files::replace_durably(&path, bytes)?,
+                false => self.write(&path, bytes).with_context(files::name(&path))?,
+            }
         }
-        self.write(&path, bytes).with_context(files::name(&path))
+        Ok(())
     }
 
     fn write(&mut self, path: &Path, bytes: &[u8]) -> io::Result<()> {

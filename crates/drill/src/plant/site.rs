@@ -13,6 +13,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use summary::Digest;
 
+use super::copies::Copies;
 use super::meter::{Meter, plan};
 use super::readings::{self, CHARGE, Courier, Flaw, METER};
 use super::stores::{Bank, Store, stores_of};
@@ -33,7 +34,9 @@ const OVERRUN_MWH: f64 = 1e-5;
 pub struct Site {
     layout: Arc<Layout>,
     area: usize,
+    /// The folder of the copy that it follows.
     home: PathBuf,
+    copies: Copies,
     /// Each of its ties' place in the fleet.
     ties: Vec<usize>,
     /// Those behind each tie, and then its own.
@@ -77,8 +80,9 @@ impl Site {
             own: Bank::new(start).into(),
             forecast: model.forecast.clone(),
             meter: Meter::new(exchange, branches),
-            courier: Courier::new(home.join(INPUT), layout.is_durable),
+            courier: Courier::new(layout.inputs(area), layout.is_durable),
             delivered: None,
+            copies: Copies::default(),
             told: Vec::new(),
             overruns: Vec::new(),
             seen: Seen {
@@ -161,7 +165,21 @@ impl Site {
         )
     }
 
-    pub fn look(&mut self, plant: &Plant, news: u8) -> Result<()> {
+    /// Returns whether it has turned to the other copy.
+    fn choose_copy(&mut self) -> Result<bool> {
+        self.overruns
+            .extend(self.copies.look(&self.layout, self.area)?);
+        let copy = self.copies.followed;
+        self.home = self
+            .layout
+            .folder([Node::Area, Node::Copy][copy](self.area));
+        Ok(std::mem::replace(&mut self.seen.copy, copy) != copy)
+    }
+
+    pub fn look(&mut self, plant: &Plant, mut news: u8) -> Result<()> {
+        if self.layout.fleet.copies(self.area).count() > 1 && self.choose_copy()? {
+            news |= news::STATUS | news::ANY_OUTPUTS;
+        }
         if news & news::FIRST_OUTPUTS != 0 {
             self.note_outputs(plant.settings.keeps_outputs)?;
         }

@@ -12,7 +12,6 @@ use rustix::io::Errno;
 use tokio::io::unix::AsyncFd;
 
 use super::{lock, news, readings};
-use crate::events::Node;
 use crate::files;
 use crate::layout::{INPUT, Layout, OUTPUTS, SLOW, STATE};
 
@@ -36,9 +35,10 @@ impl Watcher {
             queue: queue.context("can't watch files: raise fs.inotify.max_user_instances")?,
             watched: Mutex::default(),
         };
-        for &area in areas {
+        let copies = |&area: &usize| layout.fleet.copies(area).map(move |it| (area, it));
+        for (area, copy) in areas.iter().flat_map(copies) {
             for folder in ["", INPUT, STATE, OUTPUTS] {
-                let home = layout.folder(Node::Area(area));
+                let home = layout.folder(copy);
                 files::create_folder(&home.join(folder))?;
                 watcher.add(Watched { area, home, folder })?;
             }
@@ -102,6 +102,7 @@ impl Watcher {
                     ring(area, news::STATUS);
                 }
                 (STATE, "status.json") => ring(area, news::STATUS),
+                (OUTPUTS, "incarnation") => ring(area, news::INCARNATION),
                 (OUTPUTS, "now.csv") => ring(area, news::FIRST_OUTPUTS),
                 (OUTPUTS, "schedule.json") => ring(area, news::ALL_OUTPUTS),
                 (INPUT, readings::METER | readings::CHARGE | grid::AreaFiles::PROFILES) => {}

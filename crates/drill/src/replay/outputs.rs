@@ -10,7 +10,6 @@ use ledger::Overview;
 
 use super::{Gate, Replay, flow};
 use crate::control::Control;
-use crate::events::Node;
 use crate::fleet::Fleet;
 use crate::layout::OUTPUTS;
 use crate::outputs::Outputs;
@@ -66,7 +65,7 @@ impl Replay {
             .any(|(tie, _)| self.feeders[tie].1);
         // The whole day is hundreds of times the work, and goes wrong when it is not aimed again.
         let has_changed = switched || Some(newest.from_ns) > last_gate_ns;
-        let folder = layout.folder(Node::Area(area)).join(OUTPUTS);
+        let folder = layout.folder(control.plant.followed(area)).join(OUTPUTS);
         let now = Outputs::read(&folder.join("now.csv"))?;
         self.carry(&layout.fleet, area, newest, [false, true], &now)?;
         if !has_changed {

@@ -1,14 +1,103 @@
-//! `flexgate area`.
+//! `flexgate area`, `areas` and `handover`.
 
 use std::path::PathBuf;
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{Context, Result, ensure};
+use area::{Config, Standby};
+
+use crate::config::enter;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The area process's TOML config file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Passed on by `flexgate areas`
+    #[arg(long, hide = true)]
+    peer: Option<String>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    area::run(crate::config::enter(&args.config)?)
+#[derive(clap::Args)]
+pub struct AllArgs {
+    /// Holds a folder for each area, which is named by its ID and has its config.toml
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// The other machine that runs the same areas
+    #[arg(long, value_name = "HOST:PORT")]
+    peer: Option<String>,
+    /// Where that machine reaches this one [default: the same port, on every IPv4 address]
+    #[arg(long, value_name = "ADDRESS:PORT", requires = "peer")]
+    listen: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct HandoverArgs {
+    /// The folder that `flexgate areas` runs, or one area's config file
+    path: PathBuf,
+    /// How long each area may take, with any wait for a gate to pass
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    patience: u32,
+}
+
+fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().build()?.block_on(work)
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut config: Config = enter(&args.config)?;
+    if let Some(peer) = args.peer.filter(|_| config.standby.is_none()) {
+        // The machine's port finds an area by its folder's name.
+        if let Ok(holder) = config.registry.identity.holder() {
+            let id = holder.identity.name;
+            ensure!(
+                args.config.with_file_name("").ends_with(&id),
+                "its folder must be named {id}"
+            );
+        }
+        let listen = Standby::relayed();
+        config.standby = Some(Standby { listen, peer });
+    }
+    area::run(config)
+}
+
+pub fn run_all(args: AllArgs, log_json: bool) -> Result<()> {
+    let standby = args.peer.map(|peer| {
+        let port = peer
+            .rsplit_once(':')
+            .and_then(|it| it.1.parse::<u16>().ok());
+        let port = port.context("--peer must be HOST:PORT, such as b.example:7480")?;
+        let listen = args.listen.unwrap_or(format!("0.0.0.0:{port}"));
+        anyhow::Ok(Standby { listen, peer })
+    });
+    block_on(area::run_all(&args.folder, standby.transpose()?, log_json))
+}
+
+/// One area at a time, so that each has the other machine's cores for its first summary.
+pub fn hand_over(args: HandoverArgs) -> Result<()> {
+    let path = std::path::absolute(&args.path)?;
+    let files = match [path.clone(), path.join(area::CONFIG)]
+        .into_iter()
+        .find(|it| it.is_file())
+    {
+        Some(file) => vec![file],
+        None => Vec::from_iter(
+            (area::areas_in(&path)?.iter()).map(|it| path.join(it).join(area::CONFIG)),
+        ),
+    };
+    let limit = Duration::from_secs(args.patience.into());
+    block_on(async {
+        for file in files {
+            let config: Config = enter(&file)?;
+            let id = config.registry.identity.holder()?.identity.name;
+            let moved = area::hand_over(&config, limit).await;
+            match moved.with_context(|| format!("the handover stopped at {id}"))? {
+                true => println!("{id}: handed over"),
+                false => println!("{id}: already runs on the other machine"),
+            }
+        }
+        Ok(())
+    })
 }

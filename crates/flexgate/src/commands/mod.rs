@@ -58,6 +58,10 @@ pub enum Command {
     Scheduler(scheduler::Args),
     /// Run one area
     Area(area::Args),
+    /// Run all of an operator's areas, one process each
+    Areas(area::AllArgs),
+    /// Move this machine's areas to their standby
+    Handover(area::HandoverArgs),
     /// Serve the web console
     Console(console::Args),
     /// Form a cluster, enrol, revoke and do upkeep
@@ -73,7 +77,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, log_json: bool) -> anyhow::Result<()> {
         match self {
             Self::Import(args) => import::run(args),
             Self::Validate(args) => validate::run(args),
@@ -90,6 +94,8 @@ impl Command {
             Self::Registry(args) => registry::run(args),
             Self::Scheduler(args) => scheduler::run(args),
             Self::Area(args) => area::run(args),
+            Self::Areas(args) => area::run_all(args, log_json),
+            Self::Handover(args) => area::hand_over(args),
             Self::Console(args) => console::run(args),
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),

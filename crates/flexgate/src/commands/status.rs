@@ -208,9 +208,12 @@ fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
         0 => String::new(),
         count => format!("; {count} retired"),
     };
-    let twins = match areas.iter().filter(|area| area.has_standby).count() {
+    let twins = match areas.iter().filter(|area| area.has_ready_standby()).count() {
         0 => String::new(),
-        count => format!("; {count} with a second copy waiting"),
+        count => format!(
+            "; {count} with a standby, {} with none",
+            areas.len() - count
+        ),
     };
     writeln!(
         f,
@@ -236,7 +239,12 @@ fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
         let line = |text: &String| format!("ALARM: {}", text.replace(char::is_control, " "));
         area.troubles().map(move |text| (&area.area, line(text)))
     });
-    let mut concerns = troubles.chain(failures).chain(fallbacks);
+    let is_left_out = |area: &&&AreaStatus| {
+        let mut same = areas.iter().filter(|it| it.operator == area.operator);
+        !area.has_ready_standby() && same.any(|it| it.has_ready_standby())
+    };
+    let left_out = (areas.iter().filter(is_left_out)).map(|area| (&area.area, "no standby".into()));
+    let mut concerns = troubles.chain(failures).chain(fallbacks).chain(left_out);
     for (area, concern) in concerns.by_ref().take(AREAS_LISTED) {
         writeln!(f, "  {area}  {concern}")?;
     }

@@ -14,3 +14,4 @@ mod processes;
 mod results;
 mod rig;
 mod spread;
+mod standby;

@@ -7,6 +7,7 @@ mod dial;
 mod http2;
 mod listen;
 mod names;
+pub mod pair;
 mod quota;
 mod socket;
 mod status;

@@ -78,9 +78,9 @@ pub fn holder(connection: &CommonState) -> Result<Caller> {
 }
 
 pub struct Keys {
-    roots: Arc<RootCertStore>,
-    chain: Vec<CertificateDer<'static>>,
-    key: PrivateKeyDer<'static>,
+    pub roots: Arc<RootCertStore>,
+    pub chain: Vec<CertificateDer<'static>>,
+    pub key: PrivateKeyDer<'static>,
 }
 
 impl Keys {
@@ -131,7 +131,7 @@ impl Keys {
     deprecated,
     reason = "ring has no post-quantum key exchange, but builds without cmake"
 )]
-fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
     Arc::new(CryptoProvider {
         // P-384 would be chosen if it were offered, and costs more than all the rest of a handshake.

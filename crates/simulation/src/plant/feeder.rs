@@ -30,7 +30,8 @@ pub fn start_of(period: i32) -> Timestamp {
 }
 
 pub struct Feeder {
-    pub outputs: PathBuf,
+    /// The folder that it follows.
+    pub outputs: Option<PathBuf>,
     pub time: Timestamp,
     pub mwh: [f64; 2],
     /// By period. The mill draws 1 MW in any other.
@@ -38,6 +39,7 @@ pub struct Feeder {
 }
 
 /// One period's rows.
+#[derive(PartialEq)]
 pub struct Told {
     outputs: [Complex; 2],
     pub is_scheduled: bool,
@@ -53,7 +55,8 @@ impl Feeder {
     }
 
     pub fn told(&self, period: i32) -> Option<Told> {
-        let read = |name| std::fs::read_to_string(self.outputs.join(name)).unwrap_or_default();
+        let folder = self.outputs.as_ref()?;
+        let read = |name| std::fs::read_to_string(folder.join(name)).unwrap_or_default();
         let (text, time) = (read("running.csv") + &read("now.csv"), start_of(period));
         let row = |id| {
             let row = text
@@ -86,6 +89,12 @@ impl Feeder {
             }
         }
         mwh
+    }
+
+    /// Whether each battery could run at full power either way for 20 s more, now and at the period's end.
+    pub fn has_leeway(&self, period: i32) -> bool {
+        let states = [self.mwh, self.mwh_at(start_of(period + 1))];
+        (states.as_flattened().iter()).all(|it| (0.025..CAPACITY_MWH - 0.025).contains(it))
     }
 
     pub fn run_until(&mut self, time: Timestamp) {

@@ -1,21 +1,23 @@
 //! The machine that a real station runs on: its clocks, and an input folder that needs no disk or thread.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use area::Config;
-use area::station::{Folder, Now, Reader, Revision, Station, Surroundings};
+use area::station::{Folder, Now, Reader, Remote, Revision, Station, Surroundings};
 use disk::Disk;
 use inbox::{File, Files, Reader as _, Snapshot};
 use jiff::{SignedDuration, Timestamp};
-use protocol::{Client, Error};
+use protocol::{Caller, Client, Error, Identity, Role};
 
 use crate::network::SharedNetwork;
 
 /// It outlives the area's process.
 #[derive(Clone)]
 pub struct Host {
+    name: &'static str,
     config: Arc<Config>,
     network: SharedNetwork,
     machine: Arc<Mutex<Machine>>,
@@ -30,6 +32,7 @@ pub struct Machine {
     /// The station's copy of the files in force, which shares the fate of its disk.
     pub saved: Files,
     inbox: Option<Arc<Inbox>>,
+    station: Weak<Station>,
 }
 
 struct Inbox {
@@ -59,6 +62,23 @@ impl Folder for Inbox {
     fn reconsider(self: Arc<Self>) {
         self.take_in();
     }
+
+    fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {
+        let mut revision = self.revision.lock().expect("a simulated task panicked");
+        *revision = Arc::new(Snapshot {
+            files: files.clone(),
+            value: Ok(self.reader.parse(files, revision.in_force())?.into()),
+            refused: Default::default(),
+        });
+        self.host.machine().saved = files.clone();
+        self.reader.take(&revision);
+        drop(revision);
+        let (mut folder, own) = (files.clone(), self.host.machine().folder.clone());
+        folder.extend(own.into_iter().filter(|(name, file)| stays(name, file)));
+        self.accept(&folder);
+        self.host.machine().folder = folder;
+        Ok(())
+    }
 }
 
 /// Ends the watch on the folder when its process dies.
@@ -67,12 +87,14 @@ struct Watch<'a>(&'a Host);
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
         self.0.machine().inbox = None;
+        self.0.machine().station = Weak::new();
     }
 }
 
 impl Host {
-    pub fn new(config: Config, network: SharedNetwork) -> Self {
+    pub fn new(name: &'static str, config: Config, network: SharedNetwork) -> Self {
         Self {
+            name,
             config: config.into(),
             network,
             machine: Arc::default(),
@@ -81,6 +103,29 @@ impl Host {
 
     pub fn machine(&self) -> MutexGuard<'_, Machine> {
         self.machine.lock().expect("a simulated task panicked")
+    }
+
+    pub fn station(&self) -> Option<Arc<Station>> {
+        self.machine().station.upgrade()
+    }
+
+    pub fn outputs(&self) -> PathBuf {
+        self.config.state.join("outputs")
+    }
+
+    /// The incarnation that its outputs name.
+    pub fn named(&self) -> Option<u64> {
+        let text = std::fs::read_to_string(self.outputs().join("incarnation"));
+        text.ok()?.trim().parse().ok()
+    }
+
+    /// The copy on another machine, as this one calls it.
+    pub fn remote(&self, machine: &str) -> Remote {
+        let caller = Caller::simulated(Identity::new(Role::Area, super::AREA));
+        Remote {
+            link: self.network.socket_on(self.name, caller),
+            address: machine.into(),
+        }
     }
 
     /// The true time.
@@ -123,9 +168,11 @@ impl Host {
             clocks: Arc::new(move || host.now()),
             disk: disk.clone(),
             has_threads: false,
+            other: (self.config.standby.as_ref()).map(|it| self.remote(&it.peer)),
         };
         let (station, jobs, inbox) = Station::new(area, &self.config, around, |it| self.open(it));
         self.machine().inbox = Some(inbox);
+        self.machine().station = Arc::downgrade(&station);
         let _watch = Watch(self);
         tokio::select! {
             biased;

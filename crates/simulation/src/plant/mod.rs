@@ -5,6 +5,7 @@
 
 mod feeder;
 mod host;
+mod pair;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -23,30 +24,43 @@ use crate::{Loss, Verdict, World};
 
 /// It has no tie.
 const AREA: &str = "a4";
+/// Its machines.
+const COPIES: [&str; 2] = [AREA, "a4@2"];
 const REPLICAS: u64 = 3;
 const ROUNDS: usize = 36;
 const PROMISED: Duration = Duration::from_secs(3);
 /// How often the plant reads the files.
 const LOOK: Duration = Duration::from_millis(100);
-const FOLLOWED: [&str; 2] = ["running.csv", "now.csv"];
+const FOLLOWED: [&str; 3] = ["running.csv", "now.csv", "incarnation"];
 
 struct Run {
     world: World,
-    host: Host,
+    hosts: Vec<Host>,
+    /// The copy that has named each incarnation.
+    writers: BTreeMap<u64, usize>,
     feeder: Feeder,
     /// How long before its period a gate closes, and the first period of the open cycle.
     lead: SignedDuration,
     open: i32,
     /// What a rollback brings back, besides the disk: the inputs in force and the outputs.
-    snapshot: (inbox::Files, [Option<Vec<u8>>; 2]),
+    snapshots: [(inbox::Files, [Option<Vec<u8>>; 3]); 2],
     /// By cycle, each exchange that scheduled outputs were seen to make.
     made: BTreeMap<u64, Vec<Complex>>,
 }
 
 /// Also gives how many cycles had scheduled outputs.
 pub fn simulate_plant(seed: u64) -> (Verdict, usize) {
+    play(seed, 1)
+}
+
+/// The same with a standby. Faults strike either machine, or the link between them.
+pub fn simulate_pair(seed: u64) -> (Verdict, usize) {
+    play(seed, 2)
+}
+
+fn play(seed: u64, copies: usize) -> (Verdict, usize) {
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
-    let mut run = Run::new(seed, folder.path());
+    let mut run = Run::new(seed, copies, folder.path());
     if let Err(failure) = run.world.begin() {
         return (Verdict::failed(failure), 0);
     }
@@ -60,58 +74,81 @@ pub fn simulate_plant(seed: u64) -> (Verdict, usize) {
         run.watch(PROMISED);
         run.judge();
     }
+    if copies > 1 {
+        run.check_takeover();
+    }
     run.finish()
 }
 
 impl Run {
-    fn new(seed: u64, folder: &std::path::Path) -> Self {
-        let world = World::new(seed, REPLICAS);
-        let registry = serde_json::json!({"replicas": [], "identity": folder.join("keys")});
-        let registry = serde_json::from_value(registry).expect("it has the required keys");
-        let config = area::Config::new(folder.join("input"), folder.into(), registry);
-        let host = Host::new(config, world.network.clone());
-        world.sites[AREA].plant().host = Some(host.clone());
+    fn new(seed: u64, copies: usize, folder: &std::path::Path) -> Self {
+        let mut world = World::new(seed, REPLICAS);
+        COPIES[1..copies].iter().for_each(|it| world.add_copy(it));
+        let host = |copy: usize| {
+            let (name, folder) = (COPIES[copy], folder.join(COPIES[copy]));
+            fs::create_dir(&folder).expect("the folder is new");
+            let registry = serde_json::json!({"replicas": [], "identity": folder.join("keys")});
+            let registry = serde_json::from_value(registry).expect("it has the required keys");
+            let mut config = area::Config::new(folder.join("input"), folder, registry);
+            config.standby = (copies > 1).then(|| area::Standby {
+                listen: name.into(),
+                peer: COPIES[1 - copy].into(),
+            });
+            let host = Host::new(name, config, world.network.clone());
+            world.sites[name].plant().host = Some(host.clone());
+            host
+        };
+        let hosts = Vec::from_iter((0..copies).map(host));
         let run = Self {
             feeder: Feeder {
-                outputs: folder.join("outputs"),
-                time: host.time(),
+                outputs: Some(hosts[0].outputs()),
+                time: hosts[0].time(),
                 mwh: [0.2; 2],
                 loads: BTreeMap::new(),
             },
             lead: SignedDuration::from_mins([5, 5, 20, 50][seed as usize % 4]),
             open: 0,
-            snapshot: Default::default(),
+            writers: BTreeMap::new(),
+            snapshots: Default::default(),
             made: BTreeMap::new(),
             world,
-            host,
+            hosts,
         };
-        run.host.deliver("area.toml", feeder::SETTINGS);
-        run.host.deliver("network.m", feeder::NETWORK);
-        run.host.deliver("devices.csv", feeder::DEVICES);
+        run.deliver("area.toml", feeder::SETTINGS);
+        run.deliver("network.m", feeder::NETWORK);
+        run.deliver("devices.csv", feeder::DEVICES);
         run.forecast(0);
         run.read();
         run
     }
 
+    fn deliver(&self, name: &str, text: &str) {
+        self.hosts.iter().for_each(|it| it.deliver(name, text));
+    }
+
     fn forecast(&self, first: i32) {
         let row = |period| format!("\n{},{}", start_of(period), self.feeder.load(period));
         let rows = String::from_iter((first..30).map(row));
-        self.host
-            .deliver("profiles.csv", &format!("time,mill{rows}"));
+        self.deliver("profiles.csv", &format!("time,mill{rows}"));
     }
 
     fn read(&self) {
         let (time, [a, b]) = (self.feeder.time, self.feeder.mwh);
-        (self.host).deliver(
+        self.deliver(
             "charge.csv",
             &format!("time,id,mwh\n{time},a,{a}\n{time},b,{b}"),
         );
-        (self.host).deliver("meter.csv", &format!("time,p_mw,q_mvar\n{time},1,0"));
+        self.deliver("meter.csv", &format!("time,p_mw,q_mvar\n{time},1,0"));
     }
 
     fn skip(&mut self) {
-        self.host.machine().skipped += Duration::from_secs(self.world.random.random_range(0..180));
-        let skipped = self.host.machine().skipped.try_into().expect("it is hours");
+        let skip = Duration::from_secs(self.world.random.random_range(0..180));
+        (self.hosts.iter()).for_each(|it| it.machine().skipped += skip);
+        let skipped = self.hosts[0]
+            .machine()
+            .skipped
+            .try_into()
+            .expect("it is hours");
         (1..=REPLICAS).for_each(|id| self.world.set_skew(&replica_name(id), skipped));
         // The station's timers know nothing of the skip, so it notices at its next tick.
         self.watch(Duration::from_millis(1200));
@@ -131,11 +168,11 @@ impl Run {
                 self.forecast(period);
             }
             5..8 => self.read(),
-            8 => self.host.deliver("outages.csv", "id\nmisspelt"),
+            8 => self.deliver("outages.csv", "id\nmisspelt"),
             _ => {}
         }
         if self.world.random.random_bool(0.5) {
-            self.host.deliver("outages.csv", "id");
+            self.deliver("outages.csv", "id");
         }
     }
 
@@ -144,71 +181,96 @@ impl Run {
         let pause = self.world.random.random_range(0..80);
         self.world
             .run_for(Duration::from_millis(pause * pause / 16));
-        let files = FOLLOWED.map(|it| self.feeder.outputs.join(it));
-        let (world, host) = (&mut self.world, &self.host);
+        let (copy, faults) = match self.hosts.len() {
+            1 => (0, 24),
+            _ => (
+                self.followed() ^ usize::from(self.world.random.random_bool(0.3)),
+                32,
+            ),
+        };
+        let (world, host, name) = (&mut self.world, &self.hosts[copy], COPIES[copy]);
+        let files = FOLLOWED.map(|it| host.outputs().join(it));
         let mut outputs = None;
-        match world.random.random_range(0..24) {
-            0..2 => world.kill(AREA, Loss::Process),
+        match world.random.random_range(0..faults) {
+            0..2 => world.kill(name, Loss::Process),
             2 => {
-                world.kill(AREA, Loss::Unsynced);
-                outputs = world.random.random_bool(0.5).then_some([None, None]);
+                world.kill(name, Loss::Unsynced);
+                outputs = world.random.random_bool(0.5).then_some([None, None, None]);
             }
             3..7 => {
-                world.back_up(AREA);
-                self.snapshot = (
+                world.back_up(name);
+                self.snapshots[copy] = (
                     host.machine().saved.clone(),
                     files.each_ref().map(|it| fs::read(it).ok()),
                 );
             }
             7..9 => {
-                world.kill(AREA, Loss::Rollback);
-                host.machine().saved = self.snapshot.0.clone();
-                outputs = Some(self.snapshot.1.clone());
+                world.kill(name, Loss::Rollback);
+                host.machine().saved = self.snapshots[copy].0.clone();
+                outputs = Some(self.snapshots[copy].1.clone());
             }
-            9 => {
-                world.kill(AREA, Loss::Wipe);
-                host.machine().saved.clear();
-            }
-            10 => world.set_cut(AREA, true),
+            9 => self.wipe(copy),
+            10 => world.set_cut(name, true),
             11 => {
                 let minutes = [-200, -10, 0, 10, 200][world.random.random_range(0..5)];
                 host.machine().clock_error = SignedDuration::from_mins(minutes);
             }
-            12 => world.disk(AREA).set_capacity(Some(0)),
+            12 => world.disk(name).set_capacity(Some(0)),
             13 => {
                 let replica = replica_name(world.random.random_range(1..=REPLICAS));
                 world.kill(&replica, Loss::Unsynced);
                 world.start(&replica);
             }
+            24 => world.set_paused(name, true),
+            25 => world.set_cut(name, true),
+            26 => world.cut_link(name, COPIES[1 - copy]),
+            27 => (1..=REPLICAS).for_each(|id| world.cut_link(name, &replica_name(id))),
+            28 => world.network.lock().mishaps = 0.02,
+            29..31 => self.hand_over(copy),
             _ => self.heal(),
         }
         for (file, bytes) in files.iter().zip(outputs.into_iter().flatten()) {
             _ = bytes.map_or_else(|| fs::remove_file(file), |it| fs::write(file, it));
         }
         self.world
-            .disk(AREA)
+            .disk(name)
             .set_max_latency(Duration::from_millis(8));
         if self.world.random.random_bool(0.7) {
-            self.world.start(AREA);
+            self.world.start(name);
+        }
+    }
+
+    fn wipe(&mut self, copy: usize) {
+        self.world.kill(COPIES[copy], Loss::Wipe);
+        self.hosts[copy].machine().saved.clear();
+        if self.hosts.len() > 1 {
+            let outputs = self.hosts[copy].outputs();
+            _ = [outputs.with_file_name("pages"), outputs].map(fs::remove_dir_all);
         }
     }
 
     fn heal(&mut self) {
-        self.world.set_cut(AREA, false);
-        self.world.disk(AREA).set_capacity(None);
+        self.world.network.lock().mishaps = 0.0;
+        for name in &COPIES[..self.hosts.len()] {
+            self.world.set_cut(name, false);
+            self.world.set_paused(name, false);
+            self.world.disk(name).set_capacity(None);
+        }
     }
 
     fn watch(&mut self, time: Duration) {
-        self.feeder.run_until(self.host.time());
+        self.feeder.run_until(self.hosts[0].time());
         for _ in 0..time.div_duration_f64(LOOK).round() as usize {
             self.world.run_for(LOOK);
-            self.feeder.run_until(self.host.time());
+            self.feeder.run_until(self.hosts[0].time());
+            self.choose_copy();
         }
     }
 
     /// An area that is down promises nothing about input that has changed since.
     fn judge(&mut self) {
-        if self.world.machines[AREA].running.is_none() {
+        let running = &self.world.machines[COPIES[self.followed()]].running;
+        if running.as_ref().is_none_or(|it| it.paused) {
             return;
         }
         for period in self.feeder.period()..self.open {
@@ -233,7 +295,7 @@ impl Run {
         self.feeder.loads.clear();
         self.forecast(0);
         self.read();
-        self.host.deliver("outages.csv", "id");
+        self.deliver("outages.csv", "id");
         AREAS.iter().for_each(|it| self.world.start(it));
 
         let (admin, made) = (self.world.admin(), self.made.clone());

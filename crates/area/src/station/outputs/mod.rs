@@ -29,6 +29,7 @@ pub const RUNNING: &str = "running.csv";
 const SETPOINTS: &str = "setpoints.csv";
 const DEVICES: &str = "devices.csv";
 const JSON: &str = "schedule.json";
+const WRITER: &str = "incarnation";
 pub const HEADER: &str = "time,id,p_mw,q_mvar\n";
 pub const COLUMNS: [&str; 4] = ["time", "id", "p_mw", "q_mvar"];
 pub const END_COLUMNS: [&str; 4] = ["p_low_mw", "q_low_mvar", "p_high_mw", "q_high_mvar"];
@@ -203,6 +204,25 @@ fn write_running(folder: &Path, earlier: &[Arc<Output>]) -> io::Result<()> {
     }
     let earlier = Vec::from_iter(earlier.iter().map(Arc::as_ref));
     or_remove(write_firsts(folder, RUNNING, &earlier), folder, &[RUNNING])
+}
+
+fn write_writer(folder: &Path, incarnation: u64) -> io::Result<()> {
+    Draft::new(
+        folder,
+        WRITER,
+        "draft",
+        format!("{incarnation}\n").as_bytes(),
+    )?
+    .finish()
+}
+
+/// The incarnation that the files name.
+pub fn read_writer(folder: &Path) -> Option<u64> {
+    fs::read_to_string(folder.join(WRITER))
+        .ok()?
+        .trim()
+        .parse()
+        .ok()
 }
 
 /// Columns beyond the usual four are there only while some row needs them.

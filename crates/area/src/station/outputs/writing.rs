@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use super::{Draft, NOW, Output, RUNNING, finish_day, write_running};
+use super::{Draft, NOW, Output, RUNNING, WRITER, finish_day, write_running, write_writer};
 
 pub struct Writing {
     /// One for each period, in order. The last is for `now.csv`.
@@ -11,6 +11,8 @@ pub struct Writing {
     /// Whether `running.csv` and `now.csv` must change. One that has gone is written anyway.
     pub changes: [bool; 2],
     pub day: Option<DayFiles>,
+    /// The incarnation that the files are to name, and whether that is news.
+    pub writer: Option<(u64, bool)>,
 }
 
 pub enum DayFiles {
@@ -24,6 +26,7 @@ pub struct Written {
     pub running: Option<Result<(), String>>,
     pub now: Option<Result<(), String>>,
     pub day: Option<Result<(), String>>,
+    pub writer: Option<Result<(), String>>,
 }
 
 impl Writing {
@@ -33,6 +36,7 @@ impl Writing {
             outputs: vec![hold.into()],
             changes: [true; 2],
             day: Some(DayFiles::First),
+            writer: None,
         }
     }
 
@@ -49,8 +53,16 @@ impl Writing {
         };
         let day = self.day.filter(|_| !matches!(now, Some(Err(_))));
         let day = day.map(|it| finish_day(folder, drafts(it)));
-        let [running, now, day] =
-            [running, now, day].map(|it| Some(it?.map_err(|it| it.to_string())));
-        Written { running, now, day }
+        // Last, so that whoever turns to these files for their name finds them ready.
+        let writer = self.writer.filter(|it| it.1 || has_gone(WRITER));
+        let writer = writer.map(|it| write_writer(folder, it.0));
+        let [running, now, day, writer] =
+            [running, now, day, writer].map(|it| Some(it?.map_err(|it| it.to_string())));
+        Written {
+            running,
+            now,
+            day,
+            writer,
+        }
     }
 }

@@ -79,10 +79,7 @@ impl Journal {
             tracing::warn!("the journal is damaged, and only the part before that is used");
             record.gauges = record.gauges.after_loss().into();
         }
-        let pages = self.folder.join(PAGES);
-        for orders in &mut record.orders {
-            *orders = orders.opened(&pages).into();
-        }
+        record.open_evidence(&self.folder.join(PAGES));
         (record, is_behind)
     }
 
@@ -96,7 +93,7 @@ impl Journal {
         // To lose a heartbeat only makes the next start's gap longer.
         let is_heartbeat = entries
             .iter()
-            .all(|it| matches!(it, Entry::Until(_) | Entry::Active(_)));
+            .all(|it| matches!(it, Entry::Until(_) | Entry::Active(_) | Entry::Heard(_)));
         if let Some((mut log, first)) = self.log.take()
             && log.length() < 2 * first + GROWTH_BYTES
             && log.append_unsynced(disk, &lines(entries)).is_ok()

@@ -1,7 +1,7 @@
 //! All that an area remembers over a restart, besides its inputs and its proofs.
 //!
 //! It changes only by [`Entry`], so whoever applies the same entries has the same record. No entry
-//! names a path or uses the machine's own clocks, so that may be another machine.
+//! names a path, and only [`Entry::Heard`] uses the machine's own clocks, so that may be another machine.
 
 mod account;
 mod earlier;
@@ -13,10 +13,12 @@ mod recall;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use summary::Digest;
 
 pub use account::Account;
 use gain::Gains;
@@ -25,11 +27,16 @@ pub use journal::Journal;
 pub use orders::{Duty, Orders, Schedule};
 pub use recall::{Figures, Model, Recall};
 
+use super::clock::Clock;
 use super::inputs::Switch;
 use super::outputs::Told;
+use crate::agent::Setting;
 
 /// By who refers to a branch, and how: the element that it has always meant.
 pub type Pins = BTreeMap<(String, String), grid::Identity>;
+
+/// By file: why an earlier active copy refused it, and the digest of the one that stood.
+pub type Refusals = BTreeMap<String, (String, Option<Digest>)>;
 
 #[derive(Clone)]
 pub struct Record {
@@ -53,6 +60,9 @@ pub struct Record {
     pub pins: Pins,
     /// A cycle's start, and how many bytes of its quota are used.
     pub quota: (Timestamp, u64),
+    pub refusals: Refusals,
+    /// What the writer last heard from the registry, and its clock. Only its own machine has this.
+    pub heard: Option<Arc<(Setting, Clock)>>,
 }
 
 /// Variants are stored by their place, so a new one goes last.
@@ -83,6 +93,10 @@ pub enum Entry {
     Pins(Pins),
     Quota(Timestamp, u64),
     Active(Timestamp),
+    Heard(Option<Arc<(Setting, Clock)>>),
+    Refusals(Refusals),
+    /// Forgets everything. Another copy's record follows.
+    Afresh,
 }
 
 impl Default for Record {
@@ -99,6 +113,8 @@ impl Default for Record {
             switches: Vec::new(),
             pins: Pins::new(),
             quota: Default::default(),
+            refusals: Refusals::new(),
+            heard: None,
         }
     }
 }
@@ -129,6 +145,16 @@ impl Record {
             Entry::Switches(switches) => self.switches = switches,
             Entry::Pins(pins) => self.pins = pins,
             Entry::Quota(start, used) => self.quota = (start, used),
+            Entry::Heard(heard) => self.heard = heard,
+            Entry::Refusals(refusals) => self.refusals = refusals,
+            Entry::Afresh => *self = Self::default(),
+        }
+    }
+
+    /// Gives the orders the evidence that they have in `pages`. It blocks.
+    pub fn open_evidence(&mut self, pages: &Path) {
+        for orders in &mut self.orders {
+            *orders = orders.opened(pages).into();
         }
     }
 
@@ -140,6 +166,8 @@ impl Record {
             Entry::Switches(self.switches.clone()),
             Entry::Quota(self.quota.0, self.quota.1),
             Entry::Gauges(self.gauges.clone()),
+            Entry::Refusals(self.refusals.clone()),
+            Entry::Heard(self.heard.clone()),
         ];
         entries.extend(self.orders.iter().cloned().map(Entry::Orders));
         let told = self.told.iter();

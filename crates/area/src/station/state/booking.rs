@@ -22,7 +22,9 @@ pub struct Booking {
     began: Option<Duration>,
     /// Whether the files are known to have what the record says. Otherwise the gap lasts until they are written.
     are_files_known: bool,
-    /// When they first were.
+    /// Whether the plant follows these files. With two copies it may not, until they name this incarnation.
+    pub is_followed: bool,
+    /// When they were first written.
     first_written: Option<Duration>,
     /// When it learnt that another process may have run the area since, until that gap has been booked.
     pub took_over: Option<Duration>,
@@ -31,13 +33,20 @@ pub struct Booking {
 }
 
 impl Booking {
-    pub fn new(began: Duration, are_files_known: bool) -> Self {
+    pub fn new(began: Duration, are_files_known: bool, is_followed: bool) -> Self {
         Self {
             began: Some(began),
             are_files_known,
+            is_followed,
             first_written: None,
             took_over: None,
             booked: None,
+        }
+    }
+
+    pub fn note_named(&mut self, at: Duration) {
+        if !std::mem::replace(&mut self.is_followed, true) {
+            self.took_over = Some(at);
         }
     }
 
@@ -122,7 +131,7 @@ impl State {
 
     /// Notes that no other copy had taken over when the registry was `asked`.
     pub(super) fn confirm(&mut self, incarnation: u64, asked: Duration) {
-        let is_own = incarnation == self.record.writer;
+        let is_own = self.role.is_confirmed && incarnation == self.record.writer;
         if is_own && self.is_booking() && self.horizon.clock.is_sure(self.now) {
             self.note(Entry::Active(self.time_at(asked)));
         }
@@ -151,9 +160,13 @@ impl State {
     /// Says that the record has every change so far.
     pub(super) fn heartbeat(&mut self, is_tick: bool) {
         let is_known =
-            self.booking.are_files_known && !self.desk.is_changing() && self.standby.is_none();
+            self.booking.are_files_known && !self.desk.is_changing() && self.booking.is_followed;
         let is_due = is_tick || !self.saving.waiting.is_empty() && self.saving.under_way.is_none();
         if is_due && is_known && self.is_booking() && self.horizon.clock.is_sure(self.now) {
+            let heard = self.heard.clone().map(|it| (it, self.horizon.clock));
+            if heard.as_ref() != self.record.heard.as_deref() {
+                self.note(Entry::Heard(heard.map(Arc::new)));
+            }
             self.note(Entry::Until(Some(self.time())));
         }
     }

@@ -34,7 +34,7 @@ pub struct Course {
     /// What its files should have. `None` until this process has made one.
     pub decision: Option<Decision>,
     /// Since when that has been wrong, or missing.
-    doubt: Option<Duration>,
+    pub doubt: Option<Duration>,
     /// Since when its later periods have been for older input.
     stale: Option<Duration>,
     /// The input at the last look, and its basis.

@@ -20,6 +20,7 @@ struct UnderWay {
     day: Option<Day>,
     /// As in [`Writing::changes`].
     changes: [bool; 2],
+    writer: Option<u64>,
 }
 
 /// `None` is a file that this process has not written, or could not.
@@ -28,6 +29,8 @@ pub struct Desk {
     running: Option<Vec<Arc<Output>>>,
     pub now: Option<Arc<Output>>,
     day: Option<Day>,
+    /// The incarnation that the files name.
+    pub named: Option<u64>,
     /// The outputs of the last writing that has ended, whether or not it failed.
     tried: Vec<Arc<Output>>,
     writing: Option<UnderWay>,
@@ -89,6 +92,11 @@ impl Desk {
 }
 
 impl State {
+    /// The incarnation that this copy writes under, if it runs the area.
+    pub(super) fn writer(&self) -> Option<u64> {
+        self.heard.as_ref().map(|_| self.record.writer)
+    }
+
     /// After a failure it tries again at each tick, or for other outputs.
     pub(super) fn write(&mut self, is_tick: bool) {
         let outputs = self
@@ -104,6 +112,7 @@ impl State {
 
     fn write_outputs(&mut self, outputs: Vec<Arc<Output>>, is_tick: bool) {
         let is_live = self.record.orders.last().is_some_and(|it| it.is_live);
+        let writer = self.writer();
         let (desk, now) = (&mut self.desk, self.now.steady);
         let (newest, earlier) = outputs.split_last().expect("there is a decision");
         let is_news =
@@ -161,19 +170,22 @@ impl State {
         }
 
         // Each tick also finds a file that somebody has removed.
-        if is_news || changes.contains(&true) || day.is_some() || is_tick && is_live {
+        let is_renamed = writer.is_some() && writer != desk.named;
+        if is_news || is_renamed || changes.contains(&true) || day.is_some() || is_tick && is_live {
             let after = day
                 .as_ref()
                 .map(|it| (newest.clone(), matches!(it, DayFiles::Drafted(_))));
             desk.writing = Some(UnderWay {
                 outputs: outputs.clone(),
                 day: after,
+                writer,
                 changes,
             });
             self.order(Job::Write(Writing {
                 outputs,
                 changes,
                 day,
+                writer: writer.map(|it| (it, is_renamed)),
             }));
         }
         draft.into_iter().for_each(|it| self.order(it));
@@ -185,6 +197,7 @@ impl State {
             outputs,
             day,
             changes,
+            writer,
         } = desk.writing.take().expect("it was ordered");
         let (newest, earlier) = outputs.split_last().expect("there was a decision");
         let stands = |part: &Option<Result<(), String>>| !matches!(part, Some(Err(_)));
@@ -195,14 +208,21 @@ impl State {
         } else if desk.now.is_none() || written.now.is_some() && !changes[1] {
             desk.day = None;
         }
+        if written.writer.is_some() {
+            desk.named = writer.filter(|_| stands(&written.writer));
+        }
         let is_news = written.running.is_some()
+            || written.writer.is_some()
             || written.now.is_some()
             || !outputs.iter().all(|it| desk.has_tried(it));
-        desk.failures[0] = [written.running, written.now, written.day]
+        desk.failures[0] = [written.running, written.now, written.day, written.writer]
             .into_iter()
             .find_map(|it| it?.err());
         desk.tried = outputs;
-        if is_news {
+        if writer.is_some() && [self.desk.named, self.writer()] == [writer; 2] {
+            self.booking.note_named(at);
+        }
+        if is_news && !self.is_waiting() {
             self.booking.note_written(at);
             self.book(at);
             self.note_rows();

@@ -11,7 +11,7 @@ use crate::agent::Setting;
 use crate::station::clock::Answers;
 use crate::station::inputs::{Horizon, Revision, Switch};
 use crate::station::outputs::{Draft, Output, Writing, Written};
-use crate::station::record::{Entry, Record};
+use crate::station::record::{Entry, Orders, Record};
 use crate::station::search::{Checked, Decision, Search};
 use crate::turns::Urgency;
 
@@ -25,7 +25,12 @@ pub enum Event {
     },
     /// This cycle is open, though an earlier one may have yet to be verified, with its own forecast.
     Opened(Box<Setting>),
-    StandBy(Option<String>),
+    /// Another copy is active, for this cause.
+    StandBy(String),
+    /// That copy has made these entries.
+    Mirrored(Vec<Entry>),
+    /// The wait is over. These are the record's orders, with their evidence.
+    TookOver(Vec<Arc<Orders>>),
     /// The registry's incarnation of the area, and when it was asked, by the boot clock.
     Active(u64, Duration),
     Time(Answers),

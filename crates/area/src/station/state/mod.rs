@@ -10,6 +10,7 @@ mod desk;
 mod messages;
 mod pins;
 mod report;
+mod role;
 mod steering;
 mod stores;
 mod study;
@@ -47,6 +48,8 @@ pub struct Start {
     /// The rows in the output files, and the hold that would withdraw those files.
     pub told: BTreeMap<Timestamp, Told>,
     pub withdrawal: Option<Output>,
+    /// The incarnation that they name.
+    pub named: Option<u64>,
     /// The inputs that were saved, and then those in the folder.
     pub revisions: Vec<Revision>,
 }
@@ -70,8 +73,7 @@ pub struct State {
     horizon: Horizon,
     /// What the registry said last.
     heard: Option<Setting>,
-    /// Why another copy of the area is active.
-    standby: Option<String>,
+    role: role::Role,
 
     record: Record,
     saving: Saving,
@@ -104,6 +106,7 @@ impl State {
     pub fn new(config: &Config, start: Start, now: Now) -> Self {
         let told =
             BTreeMap::from_iter(start.told.into_iter().map(|(start, it)| (start, it.into())));
+        let is_followed = config.standby.is_none() || start.named == Some(start.record.writer);
         let mut state = Self {
             config: config.clone(),
             now,
@@ -117,10 +120,10 @@ impl State {
             are_fresh: [true; 3],
             horizon: Horizon::default(),
             heard: None,
-            standby: None,
+            role: role::Role::new(!start.is_behind, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
-            booking: booking::Booking::new(now.steady, told == start.record.told),
+            booking: booking::Booking::new(now.steady, told == start.record.told, is_followed),
             readings: stores::Readings::of(&start.record),
             steering: steering::Steering::new(&start.record, told, start.withdrawal, now.steady),
             failed: None,
@@ -153,6 +156,7 @@ impl State {
         for event in events {
             self.apply(event);
         }
+        self.resume_unconfirmed();
         if is_tick && self.timing.deadline().is_some() {
             self.order(Job::AskTime);
         }
@@ -160,7 +164,7 @@ impl State {
         if std::mem::replace(&mut self.are_fresh, are_fresh) != are_fresh {
             self.change();
         }
-        if is_tick && self.have_figures_just_stood() {
+        if is_tick && !self.is_mirror() && self.have_figures_just_stood() {
             self.keep_rows();
         }
 
@@ -183,6 +187,7 @@ impl State {
             .steering
             .deadlines()
             .chain(self.desk.deadline())
+            .chain(self.role.resume_at)
             .chain(self.timing.deadline());
         let due = due
             .filter(|it| *it > now.steady)
@@ -193,21 +198,25 @@ impl State {
 
     fn apply(&mut self, event: Event) {
         match event {
+            // The agent's last words, after it was displaced.
+            Event::Heard { .. }
+            | Event::Failed(_)
+            | Event::Decided(_)
+            | Event::Quota(..)
+            | Event::Unused(..)
+                if self.is_waiting() => {}
             Event::Inputs(revision) => self.take_inputs(revision, false),
             Event::Heard {
                 setting,
                 lacks_proof,
             } => self.hear(*setting, lacks_proof),
-            Event::Opened(setting) if self.horizon.cycle.is_none() => self.horizon.note(&setting),
-            Event::Opened(_) => {}
-            Event::StandBy(cause) if cause != self.standby => {
-                if cause.is_none() {
-                    self.booking.took_over = Some(self.now.steady);
-                }
-                self.standby = cause;
-                self.change();
+            Event::Opened(setting) if self.horizon.cycle.is_none() || self.is_waiting() => {
+                self.horizon.note(&setting)
             }
-            Event::StandBy(_) => {}
+            Event::Opened(_) => {}
+            Event::StandBy(cause) => self.stand_by(cause),
+            Event::Mirrored(entries) => self.mirror(entries),
+            Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
             Event::Time(answers) => self.take_time(&answers),
             Event::Failed(checked) => self.failed = Some(*checked),
@@ -229,12 +238,14 @@ impl State {
     }
 
     fn take_inputs(&mut self, revision: Revision, is_at_start: bool) {
-        let before = std::mem::replace(&mut self.revision, revision)
-            .value
-            .clone();
+        let before = std::mem::replace(&mut self.revision, revision);
+        if self.is_mirror() {
+            return;
+        }
+        let before = Some(before).filter(|_| !is_at_start);
+        self.review_refusals(before.as_ref());
         if let Ok(inputs) = self.revision.value.clone() {
-            let before = before.ok().filter(|_| !is_at_start);
-            let before = before.as_deref();
+            let before = before.as_ref().and_then(|it| it.value.as_deref().ok());
             if before.is_none_or(|it| it.figures.digest != inputs.figures.digest) {
                 self.restated_at = self.now.steady;
             }
@@ -254,26 +265,16 @@ impl State {
         if self.heard.as_ref() == Some(&setting) {
             return;
         }
-        self.horizon.note(&setting);
-        for (id, tie) in &setting.ties {
-            if self
-                .readings
-                .noticed
-                .get(id)
-                .is_none_or(|it| it.0 != tie.revision)
-            {
-                self.readings
-                    .noticed
-                    .insert(id.clone(), (tie.revision, self.now.steady));
-            }
-        }
-        let before = self.heard.replace(setting.clone());
-        if before.is_none() && setting.is_live && lacks_proof {
+        let (incarnation, is_live) = (setting.incarnation, setting.is_live);
+        self.take_setting(setting);
+        let is_first = !std::mem::replace(&mut self.role.is_confirmed, true);
+        if is_first && !self.was_mirrored_lately() && is_live && lacks_proof {
             self.forget_rows();
+            self.change();
         }
-        if self.record.writer != setting.incarnation {
+        if self.record.writer != incarnation {
             // Releases before 0.3.0 noted no writer.
-            let has_run_elsewhere = self.record.writer + 1 < setting.incarnation
+            let has_run_elsewhere = self.record.writer + 1 < incarnation
                 && (self.record.writer > 0 || self.record.until.is_some());
             if self.record.until.is_none() && (lacks_proof || has_run_elsewhere) {
                 self.note(Entry::Until(Some(Timestamp::MIN)));
@@ -281,10 +282,21 @@ impl State {
             if has_run_elsewhere {
                 self.doubt_unconfirmed();
                 self.booking.took_over = Some(self.now.steady);
+                self.booking.is_followed &= self.config.standby.is_none();
             }
-            self.note(Entry::Writer(setting.incarnation));
+            self.note(Entry::Writer(incarnation));
         }
-        if before.is_none_or(|it| {
+    }
+
+    fn take_setting(&mut self, setting: Setting) {
+        self.horizon.note(&setting);
+        let noticed = &mut self.readings.noticed;
+        for (id, tie) in &setting.ties {
+            if noticed.get(id).is_none_or(|it| it.0 != tie.revision) {
+                noticed.insert(id.clone(), (tie.revision, self.now.steady));
+            }
+        }
+        if self.heard.replace(setting.clone()).is_none_or(|it| {
             (it.start, it.is_live, it.ties) != (setting.start, setting.is_live, setting.ties)
         }) {
             self.keep_rows();

@@ -13,6 +13,8 @@ use crate::{Alarm, Status};
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Report {
+    pub incarnation: Option<u64>,
+    pub waiting: Option<String>,
     pub alarms: Vec<Alarm>,
     pub warnings: BTreeMap<&'static str, Option<String>>,
     pub refused: BTreeMap<String, String>,
@@ -28,6 +30,10 @@ pub struct Report {
 
 impl Report {
     pub fn enter(self, status: &mut Status) {
+        if self.waiting.is_some() {
+            (status.files, status.saved, status.uncertified) = (None, None, None);
+        }
+        (status.incarnation, status.waiting) = (self.incarnation, self.waiting);
         status.set_alarms(&self.alarms);
         for (topic, text) in self.warnings {
             status.warn(topic, text);
@@ -40,7 +46,9 @@ impl Report {
 impl State {
     pub(super) fn report(&mut self) {
         let (decisions, last) = (self.decisions().unwrap_or_default(), &self.report);
-        let newest = decisions.last().filter(|_| !self.record.orders.is_empty());
+        let newest = decisions
+            .last()
+            .filter(|_| !self.steering.current().is_empty());
         let whole = newest.filter(|it| !it.is_partial && self.desk.has_day(&it.output));
         let whole = whole.map(|it| (it.output.cycle, self.saving.noted));
         let written = whole
@@ -80,14 +88,23 @@ impl State {
             (UNSAFE_BAND, on_plain(true)),
             ("band", on_plain(false)),
             ("clock", self.remark_on_clock()),
-            (STANDBY, self.standby.clone()),
         ];
+        // A second copy that has no link to the first was started by mistake.
+        let waiting = self.role.standby.clone();
+        let mistake = self
+            .config
+            .standby
+            .is_none()
+            .then(|| (STANDBY, waiting.clone()));
+        let is_standby = waiting.is_some() && mistake.is_none();
 
         let unused = self
             .unused
             .iter()
             .map(|(file, cause)| (*file, cause.clone()));
         let unused = unused.chain(self.switching.refusal().map(|it| (TIE_SWITCHES, it)));
+        let inherited = self.record.refusals.iter();
+        let unused = unused.chain(inherited.map(|(file, it)| (&**file, it.0.clone())));
         let mut refused = BTreeMap::new();
         for (file, cause) in unused.filter(|it| !self.revision.refused.contains_key(it.0)) {
             if last.refused.get(file) != Some(&cause) {
@@ -105,8 +122,14 @@ impl State {
             .flatten()
             .next();
         let report = Report {
-            alarms: self.alarms(),
-            warnings: warnings.into(),
+            incarnation: self.desk.named.filter(|it| Some(*it) == self.writer()),
+            waiting,
+            alarms: if is_standby {
+                Vec::new()
+            } else {
+                self.alarms()
+            },
+            warnings: warnings.into_iter().chain(mistake).collect(),
             refused,
             fault: failure.map(|it| format!("the outputs or the state can't be written: {it}")),
             unwritten: self.desk.unwritten().map(|it| (it.cycle, it.start)),

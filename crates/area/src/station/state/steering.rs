@@ -37,6 +37,11 @@ pub struct Steering {
     unguarded: Option<(Decision, Duration)>,
 }
 
+fn stopgap(cycle: u64, start: Timestamp) -> Decision {
+    let orders = Orders::hold(cycle, start, false);
+    Decision::stopgap(&orders, Some(orders.alarm(RESTARTED)))
+}
+
 impl Steering {
     pub fn new(
         record: &Record,
@@ -44,16 +49,10 @@ impl Steering {
         withdrawal: Option<Output>,
         now: Duration,
     ) -> Self {
+        let stopgap = |hold: Output| (stopgap(hold.cycle, hold.start), now + PATIENCE);
         let course = |orders: &Arc<Orders>| {
             let rows = told.get(&orders.start).or(record.told.get(&orders.start));
             Course::new(orders.clone(), None, rows.cloned(), now)
-        };
-        let stopgap = |hold: Output| {
-            let orders = Orders::hold(hold.cycle, hold.start, false);
-            (
-                Decision::stopgap(&orders, Some(orders.alarm(RESTARTED))),
-                now + PATIENCE,
-            )
         };
         Self {
             courses: record.orders.iter().map(course).collect(),
@@ -62,6 +61,25 @@ impl Steering {
             found: told.into_keys().collect(),
             unguarded: withdrawal.filter(|_| record.orders.is_empty()).map(stopgap),
         }
+    }
+
+    /// Starts from the rows that another copy has recorded.
+    pub fn resume(&mut self, record: &Record, now: Duration) {
+        *self = Self {
+            searches: self.searches,
+            unguarded: self.unguarded.take().filter(|_| record.orders.is_empty()),
+            ..Self::new(record, record.told.clone(), None, now)
+        };
+    }
+
+    /// Leaves the outputs for as long as unchecked ones may stand, so that a successor can write its own first.
+    pub fn let_go(&mut self, now: Duration) {
+        let doubts = self.current().iter().filter_map(|it| it.doubt);
+        let due = doubts.fold(now, Duration::min) + PATIENCE;
+        if let Some(last) = take(&mut self.courses).pop() {
+            self.unguarded = Some((stopgap(last.orders.cycle, last.orders.start), due));
+        }
+        self.over = 0;
     }
 
     /// Those that the files have, in order.
@@ -147,7 +165,7 @@ impl State {
                 .iter_mut()
                 .filter(|it| it.is_overdue(now) || it.decision.is_none())
             {
-                course.give_up(self.standby.as_deref().unwrap_or(cause));
+                course.give_up(cause);
             }
         }
         courses.iter_mut().for_each(|it| it.cut_stale(now));

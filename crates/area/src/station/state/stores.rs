@@ -61,7 +61,7 @@ impl State {
 
     /// A row's date is judged by when its file came. That is recorded only once the time is sure.
     pub(super) fn date_readings(&mut self) {
-        if self.readings.undated.is_empty() || !self.horizon.clock.is_set() {
+        if self.readings.undated.is_empty() || self.is_mirror() || !self.horizon.clock.is_set() {
             return;
         }
         let (mut gauges, now) = (

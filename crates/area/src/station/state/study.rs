@@ -81,10 +81,9 @@ impl State {
             .refused
             .iter()
             .find(|it| !AGEING.contains(&&**it.0));
-        if let Some(cause) = self
-            .standby
-            .as_ref()
+        if let Some(cause) = (self.role.standby.as_ref())
             .or(refused.map(|it| it.1))
+            .or(self.record.refusals.values().next().map(|it| &it.0))
             .or(self.unused.get(super::pins::MOVED))
         {
             return Err(cause.clone());

@@ -44,6 +44,15 @@ impl Switching {
         }
     }
 
+    /// Starts again from another record. A switch may still be on its way.
+    pub fn resume(&mut self, record: &Record) {
+        let sending = self.sending.take();
+        *self = Self {
+            sending,
+            ..Self::of(record)
+        };
+    }
+
     pub fn refusal(&self) -> Option<String> {
         (self.refused.values().next()).map(|it| format!("{TIE_SWITCHES}: {}", it.0))
     }
@@ -84,6 +93,9 @@ impl State {
 
     /// Each tie's switches go in order. One that is refused holds up no other tie.
     pub(super) fn pass_on_switches(&mut self, is_tick: bool) {
+        if self.is_waiting() {
+            return self.switching.refused.clear();
+        }
         let (own, queue) = (&mut self.switching, &self.record.switches);
         own.refused.values_mut().for_each(|it| it.1 &= !is_tick);
         let due = queue
@@ -106,7 +118,11 @@ impl State {
     pub(super) fn take_switched(&mut self, outcome: Result<u64, Error>) {
         let (own, mut queue) = (&mut self.switching, self.record.switches.clone());
         let switch = own.sending.take().expect("it was ordered");
-        queue.remove(queue.iter().position(|it| *it == switch).expect("it waits"));
+        let place = queue.iter().position(|it| *it == switch);
+        let Some(place) = place.filter(|_| self.role.standby.is_none()) else {
+            return;
+        };
+        queue.remove(place);
         // The plant has since reported another, or the tie is gone.
         let in_file = self
             .revision

@@ -27,6 +27,10 @@ impl Timing {
     pub fn deadline(&self) -> Option<Duration> {
         self.pause
     }
+
+    pub fn stop_waiting(&mut self, now: Duration) {
+        self.pause = Some(now);
+    }
 }
 
 impl State {

@@ -28,7 +28,7 @@ async fn a_withdrawal_under_a_wrong_clock_is_dated_once_the_time_is_known() {
     for minutes in [-10, 20, 0] {
         let mut plant = Plant::draining_on_time().await;
         plant.set_clock_ahead(minutes.into());
-        plant.start();
+        plant.start_on_doubtful_journal();
         plant.wait(PATIENCE);
         plant.go_to(0, 12.5);
         assert!(plant.orders(0).is_empty());
@@ -209,7 +209,7 @@ async fn a_clock_that_is_set_right_confirms_nothing_that_it_dated_before() {
     for (minutes, restarts) in [(-10, false), (-10, true), (0, false), (0, true)] {
         let mut plant = Plant::draining_on_time().await;
         plant.set_clock_ahead(minutes.into());
-        plant.start();
+        plant.start_on_doubtful_journal();
         plant.rig.work();
         plant.wait(PATIENCE);
         plant.go_to(0, 12.5);

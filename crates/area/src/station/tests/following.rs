@@ -119,7 +119,10 @@ async fn outputs_that_cannot_be_replaced_are_removed_until_they_can() {
     rig.guard();
     assert!(rig.status().fault.is_some());
     fs::remove_dir(blocked).unwrap();
-    assert_eq!(fs::read_dir(&outputs).unwrap().count(), 0);
+    let left = fs::read_dir(&outputs)
+        .unwrap()
+        .map(|it| it.unwrap().file_name());
+    assert!(left.eq(["incarnation"]));
     rig.put("profiles.csv", &forecast([1.0; 20]));
     assert_eq!(rig.guard(), None);
     assert_near(&given(&rig, "now.csv"), &[2.5]);

@@ -113,7 +113,7 @@ async fn it_keeps_them_if_the_area_was_down_over_the_gate() {
 async fn outputs_that_a_restart_withdraws_are_not_counted() {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 3.0);
-    plant.start();
+    plant.start_on_doubtful_journal();
     plant.wait(Duration::from_secs(3));
     assert!(plant.rig.guard().is_some() && plant.orders(0).is_empty());
     plant.go_to(0, 8.0);

@@ -9,6 +9,7 @@ pub struct Machine {
     pub time: Arc<Mutex<(Timestamp, SignedDuration)>>,
     /// How much of that its boot clock has missed.
     pub paused: Arc<Mutex<Duration>>,
+    pub other: Option<Remote>,
 }
 
 pub struct Process {
@@ -32,6 +33,7 @@ impl Machine {
         };
         let around = Surroundings {
             clocks: Arc::new(clocks),
+            other: self.other.clone(),
             ..Surroundings::real(config).unwrap()
         };
         let open = |reader| Inbox::open(&config.folder, &config.state, reader);

@@ -10,6 +10,7 @@ mod live;
 mod machine;
 mod margins;
 mod networks;
+mod pair;
 mod plant;
 mod proofs;
 mod random;
@@ -110,6 +111,7 @@ impl Rig {
         let machine = Machine {
             time,
             paused: Arc::default(),
+            other: None,
         };
         let process = machine.start(&config);
         let rig = Self {

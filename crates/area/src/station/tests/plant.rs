@@ -107,6 +107,13 @@ impl Plant {
         self.start_with(&self.rig.station.config.clone());
     }
 
+    /// Such a start needs the registry's word before it can keep any outputs.
+    pub fn start_on_doubtful_journal(&mut self) {
+        let journal = self.rig.folder.path().join("state/journal");
+        fs::rename(&journal, journal.with_extension("behind")).unwrap();
+        self.start();
+    }
+
     pub fn start_with(&mut self, config: &Config) {
         self.rig.process = self.rig.machine.start(config);
     }

@@ -47,11 +47,28 @@ async fn so_do_those_for_the_ends_of_the_band() {
 }
 
 #[tokio::test]
-async fn they_come_back_after_a_start_that_was_slow_to_reach_the_registry() {
+async fn they_stay_through_a_start_that_reaches_no_replica_and_are_kept_true() {
     let mut plant = held_before_sunshine(Plant::new([1.0; 2], [0.0; 2])).await;
     plant.go_to(0, 9.0);
     let before = plant.orders(0);
     plant.start();
+    for _ in 0..10 {
+        let alarm = plant.wait(Duration::from_millis(500));
+        assert_eq!((alarm, &plant.orders(0)), (None, &before));
+    }
+    plant.load.insert(0, 3.5);
+    plant.forecast(-1);
+    plant.wait(PATIENCE);
+    let given: f64 = ["a", "b", "farm"].map(|id| plant.told(0, id)).iter().sum();
+    assert!((given - 2.0).abs() < 0.01, "{given}");
+}
+
+#[tokio::test]
+async fn they_come_back_after_a_start_that_was_slow_to_reach_the_registry() {
+    let mut plant = held_before_sunshine(Plant::new([1.0; 2], [0.0; 2])).await;
+    plant.go_to(0, 9.0);
+    let before = plant.orders(0);
+    plant.start_on_doubtful_journal();
     plant.wait(PATIENCE);
     assert!(plant.rig.guard().is_some() && plant.orders(0).is_empty());
     plant.study();

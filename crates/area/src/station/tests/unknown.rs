@@ -364,14 +364,11 @@ async fn a_copy_that_has_waited_counts_on_nothing_that_the_active_one_did_meanwh
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 1.0);
     plant.start();
-    plant
-        .rig
-        .station
-        .stand_by(Some("another copy is active".into()));
+    plant.rig.station.stand_by("another copy is active".into());
     assert!(plant.wait(PATIENCE).is_some() && plant.orders(0).is_empty());
     plant.go_to(0, 7.0);
     plant.mwh[0] -= 0.2;
-    plant.rig.station.stand_by(None);
+    plant.rig.station.take_over(0, 0).await;
     plant.registry.incarnation += 2;
     plant.study();
     assert_eq!(plant.rig.guard(), None);
@@ -420,11 +417,11 @@ async fn a_copy_of_the_active_ones_state_counts_on_nothing_from_its_wait() {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 1.0);
     plant.start();
-    plant.rig.station.stand_by(Some("another is active".into()));
+    plant.rig.station.stand_by("another is active".into());
     plant.wait(PATIENCE);
     plant.go_to(0, 7.0);
     plant.mwh[0] -= 0.2;
-    plant.rig.station.stand_by(None);
+    plant.rig.station.take_over(0, 0).await;
     plant.registry.incarnation += 1;
     plant.study();
     plant.rig.guard();

@@ -1,0 +1,130 @@
+//! What the two copies say to each other. A change here needs a new name for the link's protocol.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Result, anyhow};
+use jiff::Timestamp;
+use protocol::{Error, Transport};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::station::record::Entry;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with a [`Standing`].
+    Ask,
+    /// The incarnation that began with one of these tokens gives way, so its silence need not be waited for.
+    GiveWay(Vec<u64>),
+    /// Answered with whether the standby reaches the registry.
+    Update(Update),
+    /// Every file that the standby should have. Answered with those that it lacks.
+    Offer(Lot, Vec<Item>),
+    /// Part of a file, from this offset on.
+    Piece(Item, u64, ByteBuf),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    /// The registry has yet to say.
+    Unknown,
+    Waiting {
+        behind: u64,
+    },
+    Active {
+        incarnation: u64,
+        token: u64,
+    },
+}
+
+/// Orders records by how much they know: the writer, the last cycle, its summaries, and the last confirmation.
+pub type Freshness = (u64, u64, (Timestamp, u64), Option<Timestamp>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Standing {
+    pub role: Role,
+    /// Where it reaches the other copy.
+    pub peer: String,
+    /// Whether it is asking for the area, and the registry answers it.
+    pub is_candidate: bool,
+    pub freshness: Freshness,
+    /// The registry's.
+    pub time: Timestamp,
+    /// The clock that stamps its files.
+    pub clock: SystemTime,
+    /// Why the other copy lacks something that this one has.
+    pub lag: Option<String>,
+    /// The incarnation that its outputs name.
+    pub named: Option<u64>,
+    pub has_summary: bool,
+    pub trouble: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Update {
+    /// The sender's incarnation, and how many updates it has tried to send.
+    pub number: (u64, u64),
+    /// Whether it replaces the record. Otherwise it follows the update before it.
+    pub is_whole: bool,
+    pub entries: Vec<Entry>,
+    /// Every file in force, if any has changed: when it came by the standby's clock, and its bytes if they are new.
+    pub files: Option<BTreeMap<String, (SystemTime, Option<ByteBuf>)>>,
+}
+
+/// Files that are offered together.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Lot {
+    Proofs,
+    Archive,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Item {
+    pub lot: Lot,
+    /// Whether it is a file of pages. Otherwise it is a proof.
+    pub is_pack: bool,
+    pub name: String,
+    pub length: u64,
+}
+
+pub const RECORD: &str = "journal and inputs";
+
+impl Lot {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Proofs => "proofs",
+            Self::Archive => "archive",
+        }
+    }
+}
+
+/// A copy, as its callers see it.
+#[derive(Clone)]
+pub struct Remote {
+    pub link: Arc<dyn Transport>,
+    pub address: String,
+}
+
+impl Remote {
+    pub(super) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        let (lane, room) = match &request {
+            Request::Ask | Request::GiveWay(_) | Request::Update(_) => (RECORD, 0),
+            Request::Offer(lot, _) => (lot.name(), 0),
+            Request::Piece(item, _, bytes) => (item.lot.name(), bytes.len()),
+        };
+        let bytes = postcard::to_extend(&request, Vec::with_capacity(room + 256))?;
+        drop(request);
+        let reply = match self.link.call(&self.address, lane, bytes.into()).await {
+            Err(Error::Unknown(cause)) => return Err(anyhow!(cause)),
+            reply => reply?,
+        };
+        postcard::from_bytes::<Result<T, String>>(&reply)?.map_err(|it| anyhow!(it))
+    }
+
+    pub(super) async fn ask(&self) -> Result<Standing> {
+        self.call(Request::Ask).await
+    }
+}

@@ -1,0 +1,173 @@
+//! Answers the other copy.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use inbox::{File, Files};
+use serde::Serialize;
+use serde_bytes::ByteBuf;
+
+use super::messages::{Request, Role, Standing, Update};
+use super::sender::ALARM_AFTER;
+use super::{Pair, RECENT};
+use crate::station::record::Entry;
+use crate::station::state::Event;
+use crate::station::{Station, lock};
+
+/// The folder in `state` for each input that the active copy never had, and has replaced.
+const REPLACED: &str = "replaced";
+/// An update is under way for about this long.
+const MOMENT: Duration = Duration::from_millis(500);
+
+pub struct Mirror {
+    /// When this process began.
+    began: SystemTime,
+    /// Of the last update.
+    number: (u64, u64),
+    files: Files,
+}
+
+impl Mirror {
+    pub fn new(began: SystemTime) -> Self {
+        Self {
+            began,
+            number: (0, 0),
+            files: Files::new(),
+        }
+    }
+}
+
+fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
+    let bytes = postcard::to_stdvec(&reply.map_err(|it| format!("{it:#}")));
+    bytes.expect("it is plain data").into()
+}
+
+impl Pair {
+    /// Gives the incarnation that it waits behind.
+    pub(super) fn check_waiting(&self) -> Result<u64> {
+        match *self.role.borrow() {
+            Role::Waiting { behind } => Ok(behind),
+            Role::Unknown => bail!("it has not reached the registry"),
+            Role::Active { incarnation, .. } => bail!("it runs on as incarnation {incarnation}"),
+        }
+    }
+
+    fn has_answer_within(&self, time: Duration) -> bool {
+        lock(&self.answered_at).is_some_and(|it| it.elapsed() < time)
+    }
+}
+
+impl Station {
+    /// Answers a request of the other copy's, or of [`super::hand_over`]'s.
+    pub async fn answer(self: &Arc<Self>, request: Bytes) -> Bytes {
+        let (Some(pair), Ok(request)) = (self.pair.clone(), postcard::from_bytes(&request)) else {
+            return encode::<()>(Err(anyhow!("it can't read this version's requests")));
+        };
+        match request {
+            Request::Ask => encode(Ok(self.standing(&pair))),
+            Request::GiveWay(tokens) => encode(pair.check_waiting().map(|_| {
+                *lock(&pair.given) = Some((tokio::time::Instant::now(), tokens));
+                pair.was_given_way.notify_one();
+            })),
+            Request::Update(update) => {
+                let is_in_touch = pair.has_answer_within(ALARM_AFTER);
+                let taken = self.blocking(move |it| it.take_update(&pair, update)).await;
+                encode(taken.map(|()| is_in_touch))
+            }
+            Request::Offer(lot, items) => encode(
+                self.blocking(move |it| it.take_offer(&pair, lot, items))
+                    .await,
+            ),
+            Request::Piece(item, offset, bytes) => encode(
+                self.blocking(move |it| it.take_piece(&pair, &item, offset, &bytes))
+                    .await,
+            ),
+        }
+    }
+
+    /// A standby may start with none, and must not then keep the area from a copy that has them.
+    pub(in crate::station) fn has_inputs(&self) -> bool {
+        self.revision
+            .borrow()
+            .files
+            .contains_key(grid::AreaFiles::SETTINGS)
+    }
+
+    fn standing(&self, pair: &Pair) -> Standing {
+        let (status, role) = (self.status.borrow().clone(), *pair.role.borrow());
+        Standing {
+            role,
+            peer: pair.other.address.clone(),
+            is_candidate: self.has_inputs()
+                && pair.check_waiting().is_ok()
+                && pair.has_answer_within(RECENT),
+            freshness: pair.freshness(),
+            time: self.horizon.borrow().clock.time(self.now()),
+            clock: self.now().files,
+            lag: pair.lag(MOMENT),
+            named: status.incarnation,
+            has_summary: status.saved.is_some(),
+            trouble: status.trouble(),
+        }
+    }
+
+    /// What a waiting copy says if the active one sends it nothing.
+    pub(super) fn neglect(&self, pair: &Pair) -> Option<String> {
+        let waited = self.now().steady.saturating_sub(*lock(&pair.updated_at));
+        (waited > ALARM_AFTER).then(|| "the active copy doesn't keep this one up to date".into())
+    }
+
+    /// The inputs go first, since a record may refer to them. It blocks.
+    fn take_update(&self, pair: &Pair, update: Update) -> Result<()> {
+        let (mut mirror, (incarnation, count)) = (lock(&pair.mirror), update.number);
+        let behind = pair.check_waiting()?;
+        ensure!(incarnation >= behind, "incarnation {behind} has taken over");
+        let is_next = match update.is_whole {
+            true => incarnation != mirror.number.0 || count > mirror.number.1,
+            false => update.number == (mirror.number.0, mirror.number.1 + 1),
+        };
+        ensure!(is_next, "it has missed an update");
+        ensure!(self.step(|it| it.is_waiting()), "it is about to take over");
+        if let Some(described) = update.files {
+            let file = |(name, (delivered, bytes)): (String, (_, Option<ByteBuf>))| {
+                let known = mirror.files.get(&name).map(|it| it.bytes.clone());
+                let bytes = bytes.map(|it| it.into_vec().into()).or(known)?;
+                Some((name, File { bytes, delivered }))
+            };
+            let files: Option<Files> = described.into_iter().map(file).collect();
+            let files = files.context("it has missed a file")?;
+            let stays = |name: &str, own: &File| self.stays(&mirror, name, own, files.get(name));
+            self.folder
+                .impose(&files, &stays)
+                .map_err(|it| anyhow!(it))?;
+            mirror.files = files;
+        }
+        let afresh = update.is_whole.then_some(Entry::Afresh).into_iter();
+        self.post
+            .send(Event::Mirrored(afresh.chain(update.entries).collect()));
+        (mirror.number, *lock(&pair.updated_at)) = (update.number, self.now().steady);
+        Ok(())
+    }
+
+    /// Whether a file in this copy's folder is a delivery that the active copy has yet to get, or to ship.
+    fn stays(&self, mirror: &Mirror, name: &str, own: &File, shipped: Option<&File>) -> bool {
+        let mut known = shipped.into_iter().chain(mirror.files.get(name));
+        if known.any(|it| it.bytes == own.bytes) {
+            return false;
+        }
+        let stays =
+            own.delivered >= shipped.map_or(mirror.began, |it| it.delivered.max(mirror.began));
+        if !stays {
+            tracing::info!(file = name, "the active copy's input replaces this one's");
+            disk::replace(
+                &*self.around.disk,
+                &format!("{REPLACED}/{name}"),
+                &own.bytes,
+            )
+            .ok();
+        }
+        stays
+    }
+}

@@ -1,0 +1,229 @@
+//! The active copy's side. Nothing waits for it, and a standby that stays behind raises an alarm.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use summary::Digest;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Pair;
+use super::messages::{Item, Lot, RECORD, Request, Role, Update};
+use crate::station::inputs::AGEING;
+use crate::station::record::Entry;
+use crate::station::state::TICK;
+use crate::station::{Revision, Station, lock};
+use crate::status::STANDBY;
+
+/// An update goes at least this often, which finds a standby that has restarted.
+const UPDATE_EVERY: Duration = Duration::from_secs(2);
+const OFFER_EVERY: Duration = Duration::from_mins(5);
+const PIECE_BYTES: u64 = 1 << 20;
+/// Longer than a standby takes to restart.
+pub const ALARM_AFTER: Duration = Duration::from_secs(15);
+
+/// What the standby is known to have.
+struct Sent {
+    /// How far its files' clock is ahead, or else behind.
+    skew: Result<Duration, Duration>,
+    revision: Option<Revision>,
+}
+
+impl Pair {
+    /// Why the standby has lacked something for at least that long.
+    pub fn lag(&self, least: Duration) -> Option<String> {
+        let lags = lock(&self.lags);
+        let lasting = lags.iter().filter(|it| it.1.0.elapsed() >= least);
+        let (what, (_, cause)) = lasting.min_by_key(|it| *it.0 != RECORD)?;
+        let address = &self.other.address;
+        Some(format!(
+            "the copy at {address} lacks its newest {what}: {cause}"
+        ))
+    }
+
+    /// Makes one try at sending something. After a failure, it pauses.
+    async fn attempt<T>(
+        &self,
+        what: &'static str,
+        send: impl Future<Output = Result<T>>,
+    ) -> Option<T> {
+        let slow = || (Instant::now(), "it is slow, or doesn't answer".into());
+        let since = lock(&self.lags).entry(what).or_insert_with(slow).0;
+        match send.await {
+            Ok(done) => {
+                lock(&self.lags).remove(what);
+                return Some(done);
+            }
+            Err(cause) => lock(&self.lags).insert(what, (since, format!("{cause:#}"))),
+        };
+        sleep(TICK).await;
+        None
+    }
+}
+
+impl Station {
+    pub(in crate::station) async fn keep_shipping(self: &Arc<Self>) -> Infallible {
+        let Some(pair) = &self.pair else {
+            return pending().await;
+        };
+        let mut roles = pair.role.subscribe();
+        loop {
+            lock(&pair.lags).clear();
+            let role = *roles.borrow_and_update();
+            let Role::Active { incarnation, .. } = role else {
+                self.warn(STANDBY, self.neglect(pair));
+                roles.changed().await.ok();
+                continue;
+            };
+            let watch = async {
+                loop {
+                    *lock(&pair.updated_at) = self.now().steady;
+                    let cut_off = || {
+                        format!(
+                            "the copy at {} doesn't reach the registry",
+                            pair.other.address
+                        )
+                    };
+                    let lag = pair
+                        .lag(ALARM_AFTER)
+                        .or(pair.is_other_cut_off.load(Relaxed).then(cut_off));
+                    self.warn(STANDBY, lag.map(|it| format!("it has no standby: {it}")));
+                    sleep(TICK).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = roles.changed() => {}
+                never = self.ship_record(pair, incarnation) => return never,
+                never = self.ship_files(pair, Lot::Proofs) => return never,
+                never = self.ship_files(pair, Lot::Archive), if self.config.archive.is_some() => return never,
+                never = watch => return never,
+            }
+        }
+    }
+
+    async fn ship_record(&self, pair: &Pair, incarnation: u64) -> Infallible {
+        let (mut notes, mut revisions) = (pair.outbox.subscribe(), self.revision.subscribe());
+        let (mut sent, mut count) = (None, 0);
+        loop {
+            notes.mark_unchanged();
+            revisions.mark_unchanged();
+            count += 1;
+            let is_whole = sent.is_none();
+            let update = self.update(pair, (incarnation, count), sent);
+            sent = pair.attempt(RECORD, update).await;
+            if sent.is_none() {
+                continue;
+            }
+            if is_whole {
+                pair.proofs.send_replace(());
+                pair.archive.send_replace(());
+            }
+            tokio::select! {
+                biased;
+                _ = notes.changed() => {}
+                _ = revisions.changed() => {}
+                () = sleep(UPDATE_EVERY) => {}
+            }
+        }
+    }
+
+    async fn update(&self, pair: &Pair, number: (u64, u64), sent: Option<Sent>) -> Result<Sent> {
+        let is_whole = sent.is_none();
+        let mut sent = match sent {
+            Some(sent) => sent,
+            None => {
+                // The answer's delay can only make a file seem older.
+                let theirs = pair.other.ask().await?.clock;
+                let skew = theirs.duration_since(self.now().files);
+                let whole = |it: Duration| Duration::from_secs(it.as_secs());
+                Sent {
+                    skew: skew.map(whole).map_err(|it| whole(it.duration())),
+                    revision: None,
+                }
+            }
+        };
+        let (mut entries, mut refusals) = Default::default();
+        pair.outbox.send_if_modified(|(record, unsent)| {
+            let unsent = unsent.replace(Vec::new());
+            entries = is_whole.then(|| record.entries()).or(unsent);
+            refusals = record.refusals.clone();
+            false
+        });
+        let mut entries = entries.context("it has fallen far behind")?;
+        let revision = self.revision.borrow().clone();
+        let before = sent.revision.take();
+        let is_news = before.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &revision));
+        if is_news || entries.iter().any(|it| matches!(it, Entry::Refusals(_))) {
+            for (name, cause) in &revision.refused {
+                if !AGEING.contains(&&**name) && name != inbox::WHOLE_FOLDER {
+                    let stands = revision.files.get(name).map(|it| Digest::of(&it.bytes));
+                    refusals.insert(name.clone(), (cause.clone(), stands));
+                }
+            }
+            entries.push(Entry::Refusals(refusals));
+        }
+        let before = before.filter(|it| it.value.is_ok());
+        let describe = |(name, file): (&String, &inbox::File)| {
+            let old = before.as_ref().and_then(|it| it.files.get(name));
+            let is_same =
+                |it: &inbox::File| Arc::ptr_eq(&it.bytes, &file.bytes) || it.bytes == file.bytes;
+            let bytes = (!old.is_some_and(is_same)).then(|| file.bytes.to_vec().into());
+            let came = match sent.skew {
+                Ok(ahead) => file.delivered + ahead,
+                Err(behind) => (file.delivered - behind).max(SystemTime::UNIX_EPOCH),
+            };
+            (name.clone(), (came, bytes))
+        };
+        let files = revision.in_force().filter(|_| is_news);
+        let update = Update {
+            number,
+            is_whole,
+            entries,
+            files: files.map(|it| it.0.iter().map(describe).collect()),
+        };
+        let is_in_touch: bool = pair.other.call(Request::Update(update)).await?;
+        pair.is_other_cut_off.store(!is_in_touch, Relaxed);
+        sent.revision = Some(revision);
+        Ok(sent)
+    }
+
+    async fn ship_files(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Infallible {
+        let mut changes = match lot {
+            Lot::Proofs => pair.proofs.subscribe(),
+            Lot::Archive => pair.archive.subscribe(),
+        };
+        loop {
+            changes.mark_unchanged();
+            if pair
+                .attempt(lot.name(), self.supply(pair, lot))
+                .await
+                .is_some()
+            {
+                _ = timeout(OFFER_EVERY, changes.changed()).await;
+            }
+        }
+    }
+
+    /// Returns once the standby lacks nothing.
+    async fn supply(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Result<()> {
+        loop {
+            let items = self.blocking(move |station| station.list(lot)).await?;
+            let lacking: Vec<Item> = pair.other.call(Request::Offer(lot, items)).await?;
+            if lacking.is_empty() {
+                return Ok(());
+            }
+            for item in lacking {
+                for offset in (0..item.length).step_by(PIECE_BYTES as usize) {
+                    let (own, span) = (item.clone(), offset..item.length.min(offset + PIECE_BYTES));
+                    let bytes = self.blocking(move |it| it.read_piece(&own, span)).await?;
+                    let piece = Request::Piece(item.clone(), offset, bytes.into());
+                    pair.other.call::<()>(piece).await?;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Whether this copy runs the area: waiting for another, taking over, and carrying on unconfirmed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use summary::Digest;
+
+use super::{State, booking, stores};
+use crate::agent::Setting;
+use crate::station::clock::TOLERANCE;
+use crate::station::inputs::Revision;
+use crate::station::record::{Entry, Orders, Record};
+
+/// How long a start waits for the registry, before it goes by what its record has heard.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
+/// A record that was shipped this lately has missed no forecast but the one that this copy has.
+const LATELY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Role {
+    /// Why another copy of the area is active.
+    pub standby: Option<String>,
+    /// When that one last shipped its record, unless this one has since run the area.
+    mirrored_at: Option<Duration>,
+    /// Whether the registry has made this copy the active one.
+    pub is_confirmed: bool,
+    /// When to stop waiting for that.
+    pub resume_at: Option<Duration>,
+}
+
+impl Role {
+    /// A copy of a record must not write under its original's incarnation.
+    pub fn new(is_original: bool, now: Duration) -> Self {
+        Self {
+            resume_at: is_original.then_some(now + OUT_OF_TOUCH),
+            ..Self::default()
+        }
+    }
+}
+
+impl State {
+    pub fn is_waiting(&self) -> bool {
+        self.role.standby.is_some()
+    }
+
+    /// Whether only the active copy changes the record.
+    pub(super) fn is_mirror(&self) -> bool {
+        self.is_waiting() && self.role.mirrored_at.is_some()
+    }
+
+    pub(super) fn was_mirrored_lately(&mut self) -> bool {
+        (self.role.mirrored_at.take()).is_some_and(|it| self.now.steady < it + LATELY)
+    }
+
+    pub fn record(&self) -> Record {
+        self.record.clone()
+    }
+
+    pub(super) fn mirror(&mut self, entries: Vec<Entry>) {
+        if self.is_waiting() {
+            self.role.mirrored_at = Some(self.now.steady);
+            let shared = entries
+                .into_iter()
+                .filter(|it| !matches!(it, Entry::Heard(_)));
+            shared.for_each(|it| self.note(it));
+        }
+    }
+
+    pub(super) fn stand_by(&mut self, cause: String) {
+        if self.role.standby.replace(cause).is_none() {
+            (self.role.is_confirmed, self.role.resume_at) = (false, None);
+            (self.heard, self.failed) = (None, None);
+            self.unused.clear();
+            self.steering.let_go(self.now.steady);
+            self.note(Entry::Heard(None));
+            self.change();
+        }
+    }
+
+    /// It is a restart, but for the files: those that the plant follows are not this copy's.
+    pub(super) fn take_over(&mut self, opened: Vec<Arc<Orders>>) {
+        (self.role.standby, self.record.orders) = (None, opened);
+        let now = self.now.steady;
+        self.steering.resume(&self.record, now);
+        self.booking = booking::Booking::new(now, false, false);
+        self.readings = stores::Readings::of(&self.record);
+        self.switching.resume(&self.record);
+        self.take_inputs(self.revision.clone(), true);
+    }
+
+    /// Goes on as the last process would have, had it been cut off.
+    pub(super) fn resume_unconfirmed(&mut self) {
+        let now = self.now;
+        let due = self.role.resume_at.take_if(|it| now.steady >= *it);
+        let remembered = self.record.heard.clone().zip(self.record.until);
+        let Some((heard, until)) = remembered.filter(|_| due.is_some() && self.heard.is_none())
+        else {
+            return;
+        };
+        let mut clock = self.horizon.clock;
+        if !clock.is_set() {
+            clock = heard.1.after_restart(until, now);
+        }
+        if clock.time(now) + TOLERANCE >= until {
+            self.horizon.clock = clock;
+            self.timing.stop_waiting(now.steady);
+            self.date_readings();
+            self.take_setting(Setting {
+                // The record may be an old one, so any period may have had outputs.
+                reported: Some((u64::MAX, Timestamp::MIN)),
+                ..heard.0.clone()
+            });
+        }
+    }
+
+    /// A file that the last active copy refused stays so, until it is delivered again.
+    pub(super) fn review_refusals(&mut self, before: Option<&Revision>) {
+        let mut refusals = self.record.refusals.clone();
+        refusals.retain(|name, (_, stood)| {
+            let file = self.revision.files.get(name);
+            let was_mended = |it: &Revision| {
+                it.files.get(name) != file
+                    || it.refused.contains_key(name) && !self.revision.refused.contains_key(name)
+            };
+            !before.is_some_and(was_mended) && file.map(|it| Digest::of(&it.bytes)) == *stood
+        });
+        if refusals != self.record.refusals {
+            self.note(Entry::Refusals(refusals));
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Which of an area's two copies its control system follows.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+
+use crate::layout::{Layout, OUTPUTS, STATE};
+use crate::takeovers::Turn;
+
+#[derive(Default)]
+pub struct Copies {
+    /// The copy that has named each incarnation.
+    writers: BTreeMap<u64, usize>,
+    pub followed: usize,
+}
+
+fn saved_version(home: &Path) -> Option<u64> {
+    let bytes = fs::read(area::status_path(&home.join(STATE))).ok()?;
+    Some(
+        serde_json::from_slice::<area::Status>(&bytes)
+            .ok()?
+            .saved?
+            .version,
+    )
+}
+
+fn has_rows(home: &Path) -> bool {
+    let text = fs::read_to_string(home.join(OUTPUTS).join("now.csv"));
+    text.is_ok_and(|it| it.lines().count() > 1)
+}
+
+impl Copies {
+    /// Follows the one that has named the highest incarnation. Says how they break promise 9, if they do.
+    pub fn look(&mut self, layout: &Layout, area: usize) -> Result<Option<String>> {
+        let (before, mut breach) = (self.followed, None);
+        let homes = Vec::from_iter(layout.fleet.copies(area).map(|it| layout.folder(it)));
+        for (copy, home) in homes.iter().enumerate() {
+            let text = fs::read_to_string(home.join(OUTPUTS).join("incarnation"));
+            if let Ok(incarnation) = text.unwrap_or_default().trim().parse()
+                && *self.writers.entry(incarnation).or_insert(copy) != copy
+            {
+                breach = Some(format!("name incarnation {incarnation} on both machines"));
+            }
+        }
+        // Until a cycle has ended there are no outputs, and only its status shows which copy is at work.
+        let last_saved = || {
+            (0..2)
+                .filter_map(|it| Some((saved_version(&homes[it])?, it)))
+                .max()
+        };
+        let highest = self.writers.last_key_value().map(|it| (*it.0, *it.1));
+        self.followed = highest.or_else(last_saved).map_or(before, |it| it.1);
+        if let Some((incarnation, _)) = highest.filter(|it| it.1 != before) {
+            let turn = Turn {
+                at_ns: crate::unix_ns(),
+                area: layout.fleet.areas[area].id.clone(),
+                incarnation,
+                has_gap: has_rows(&homes[0]) != has_rows(&homes[1]),
+            };
+            turn.record(&layout.evidence())?;
+        }
+        Ok(breach)
+    }
+}

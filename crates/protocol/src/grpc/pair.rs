@@ -1,0 +1,329 @@
+//! The link between an area's two copies: requests and replies, each after its length, over mutual TLS.
+//!
+//! Both ends must hold the one certificate that the authority signed, or a renewal of it. So no other
+//! identity gets in, and a certificate that has been replaced is shut out with no list of revoked ones.
+//!
+//! A connection begins with a line that names the area, so that all of a machine's areas can share a port.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::version::TLS13;
+use rustls::{
+    ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::tls::{Keys, Reloading, provider};
+use crate::{Caller, Credentials, Error, Transport};
+
+const PROTOCOL: &[u8] = b"flexgate-pair-1";
+/// Begins an address that is the path of a socket.
+pub const LOCAL: &str = "unix:";
+const PIECE_BYTES: usize = 64 << 10;
+const MOST_BYTES: usize = 1 << 30;
+/// How long a handshake, a piece or an answer may take.
+const SILENCE: Duration = Duration::from_secs(30);
+const MOST_CONNECTIONS: usize = 900;
+
+trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
+type Stream = Box<dyn Duplex>;
+type Settings = (TlsConnector, TlsAcceptor);
+
+/// One copy's end. Each method has a connection of its own, so that a large call holds up no small one.
+pub struct Link {
+    area: String,
+    tls: Reloading<Settings>,
+    idle: Mutex<BTreeMap<(String, &'static str), Idle>>,
+}
+
+struct Idle {
+    stream: Stream,
+    tls: Arc<Settings>,
+    since: Instant,
+}
+
+impl Link {
+    pub fn new(credentials: &Credentials) -> Result<Self> {
+        Ok(Self {
+            area: credentials.holder()?.identity.name,
+            tls: Reloading::new(credentials, settings)?,
+            idle: Mutex::default(),
+        })
+    }
+
+    pub async fn serve<F: Future<Output = Bytes>>(
+        &self,
+        listener: &Listener,
+        answer: impl Fn(Bytes) -> F,
+    ) -> Infallible {
+        let answer = &answer;
+        let converse = |mut stream| async move {
+            read_name(&mut stream).await?;
+            let tls = self.tls.current();
+            let mut stream: Stream = Box::new(limited(tls.1.accept(stream)).await?);
+            loop {
+                let request = receive(&mut stream).await?;
+                let is_current = Arc::ptr_eq(&tls, &self.tls.current());
+                ensure!(is_current, "the certificate has been replaced");
+                send(&mut stream, &answer(request).await).await?;
+            }
+        };
+        listener.for_each(converse).await
+    }
+
+    async fn exchange(&self, address: &str, method: &'static str, request: &[u8]) -> Result<Bytes> {
+        let (key, tls) = ((address.to_owned(), method), self.tls.current());
+        let all = || self.idle.lock().expect("no holder panics");
+        let is_sound = |it: &Idle| Arc::ptr_eq(&it.tls, &tls) && it.since.elapsed() < SILENCE / 2;
+        let idle = all().remove(&key).filter(is_sound);
+        let mut stream = match idle {
+            Some(idle) => idle.stream,
+            None => {
+                let stream = dial(address, &self.area).await?;
+                Box::new(limited(tls.0.connect("pair".try_into()?, stream)).await?)
+            }
+        };
+        send(&mut stream, request).await?;
+        let (reply, since) = (receive(&mut stream).await?, Instant::now());
+        all().insert(key, Idle { stream, tls, since });
+        Ok(reply)
+    }
+}
+
+impl Transport for Link {
+    fn call<'a>(
+        &'a self,
+        address: &'a str,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        let call = async move { self.exchange(address, method, &request).await };
+        call.map(|it| it.map_err(|error| Error::Unknown(format!("{error:#}"))))
+            .boxed()
+    }
+}
+
+pub enum Listener {
+    Port(TcpListener),
+    Local(UnixListener),
+}
+
+impl Listener {
+    /// It replaces any socket of that path, so the caller must hold its folder.
+    pub async fn bind(address: &str) -> Result<Self> {
+        let bound = match address.strip_prefix(LOCAL) {
+            Some(path) => {
+                std::fs::remove_file(path).ok();
+                UnixListener::bind(path).map(Self::Local)
+            }
+            None => TcpListener::bind(address).await.map(Self::Port),
+        };
+        bound.with_context(|| format!("can't listen on {address}"))
+    }
+
+    /// Passes each connection on, unread, to the address of the area that it names.
+    pub async fn relay(&self, address_of: impl Fn(&str) -> Option<String>) -> Infallible {
+        let address_of = &address_of;
+        let pass_on = |mut outer| async move {
+            let area = read_name(&mut outer).await?;
+            let mut inner = dial(&address_of(&area).context("no such area")?, &area).await?;
+            let size = PIECE_BYTES;
+            tokio::io::copy_bidirectional_with_sizes(&mut outer, &mut inner, size, size).await?;
+            Ok(())
+        };
+        self.for_each(pass_on).await
+    }
+
+    async fn for_each<F: Future<Output = Result<()>>>(
+        &self,
+        converse: impl Fn(Stream) -> F,
+    ) -> Infallible {
+        let mut open = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                stream = self.accept(), if open.len() < MOST_CONNECTIONS => open.push(converse(stream)),
+                Some(ended) = open.next() => tracing::debug!(?ended, "a copy's connection has ended"),
+            }
+        }
+    }
+
+    async fn accept(&self) -> Stream {
+        loop {
+            let accepted = match self {
+                Self::Port(it) => it.accept().await.and_then(|it| tuned(it.0)),
+                Self::Local(it) => it.accept().await.map(|it| Box::new(it.0) as Stream),
+            };
+            match accepted {
+                Ok(stream) => return stream,
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    }
+}
+
+fn tuned(stream: TcpStream) -> io::Result<Stream> {
+    stream.set_nodelay(true)?;
+    // A relay would otherwise keep a dead machine's connections for good.
+    rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+    rustix::net::sockopt::set_tcp_keepidle(&stream, SILENCE)?;
+    Ok(Box::new(stream))
+}
+
+async fn dial(address: &str, area: &str) -> Result<Stream> {
+    let mut stream = match address.strip_prefix(LOCAL) {
+        Some(path) => Box::new(limited(UnixStream::connect(path)).await?),
+        None => tuned(limited(TcpStream::connect(address)).await?)?,
+    };
+    stream.write_all(format!("{area}\n").as_bytes()).await?;
+    Ok(stream)
+}
+
+async fn read_name(stream: &mut Stream) -> Result<String> {
+    let read = async {
+        let mut name = String::new();
+        while name.len() < 256 {
+            match stream.read_u8().await? {
+                b'\n' => return Ok(name),
+                byte => name.push(byte.into()),
+            }
+        }
+        bail!("it names no area")
+    };
+    timeout(SILENCE, read).await?
+}
+
+async fn limited<T>(step: impl Future<Output = io::Result<T>>) -> Result<T> {
+    use io::ErrorKind::{ConnectionReset, UnexpectedEof};
+    let done = timeout(SILENCE, step).await.ok();
+    (done.context("it doesn't answer")?).map_err(|error| match error.kind() {
+        ConnectionReset | UnexpectedEof => anyhow!("it closed the connection"),
+        _ => error.into(),
+    })
+}
+
+async fn send(stream: &mut Stream, message: &[u8]) -> Result<()> {
+    let mut pieces = message.chunks(PIECE_BYTES);
+    let length = u32::try_from(message.len())?.to_be_bytes();
+    let first = [&length, pieces.next().unwrap_or_default()].concat();
+    for piece in [&first[..]].into_iter().chain(pieces) {
+        limited(stream.write_all(piece)).await?;
+    }
+    limited(stream.flush()).await
+}
+
+async fn receive(stream: &mut Stream) -> Result<Bytes> {
+    let length = limited(stream.read_u32()).await? as usize;
+    ensure!(length <= MOST_BYTES, "a message is too long");
+    let mut message = vec![0; length];
+    for piece in message.chunks_mut(PIECE_BYTES) {
+        limited(stream.read_exact(piece)).await?;
+    }
+    Ok(message.into())
+}
+
+fn settings(Keys { roots, chain, key }: Keys) -> Result<Settings> {
+    let usual = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
+    let same = Arc::new(Same(Caller::from_certificate(&chain[0])?, usual));
+    let mut client = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(same.clone())
+        .with_client_auth_cert(chain.clone(), key.clone_key())?;
+    let mut server = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(same)
+        .with_single_cert(chain, key)?;
+    client.alpn_protocols = vec![PROTOCOL.into()];
+    server.alpn_protocols = vec![PROTOCOL.into()];
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
+}
+
+/// Accepts only this holder. An area's certificate is a client's, whichever end shows it.
+#[derive(Debug)]
+struct Same(Caller, Arc<dyn ClientCertVerifier>);
+
+impl Same {
+    fn check(
+        &self,
+        shown: &CertificateDer,
+        chain: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        self.1.verify_client_cert(shown, chain, now)?;
+        let is_own = |it: Caller| it.identity == self.0.identity && it.serial == self.0.serial;
+        let other = || rustls::Error::General("the two copies have different certificates".into());
+        (Caller::from_certificate(shown)
+            .is_ok_and(is_own)
+            .then_some(()))
+        .ok_or_else(other)
+    }
+}
+
+/// The methods that rustls's two traits share.
+macro_rules! signatures {
+    ($($verify:ident),*) => {
+        $(fn $verify(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.1.$verify(message, certificate, signed)
+        })*
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.1.supported_verify_schemes()
+        }
+    };
+}
+
+impl ServerCertVerifier for Same {
+    signatures!(verify_tls12_signature, verify_tls13_signature);
+
+    fn verify_server_cert(
+        &self,
+        shown: &CertificateDer,
+        chain: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.check(shown, chain, now)
+            .map(|()| ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for Same {
+    signatures!(verify_tls12_signature, verify_tls13_signature);
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        shown: &CertificateDer,
+        chain: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.check(shown, chain, now)
+            .map(|()| ClientCertVerified::assertion())
+    }
+}

@@ -1,0 +1,89 @@
+//! What a run with two copies of the area adds: the plant's choice between them, and promise 9.
+
+use std::time::Duration;
+
+use area::station::hand_over;
+use protocol::Role;
+use rand::Rng;
+
+use super::{AREA, COPIES, Run};
+
+/// From the active copy's loss to the standby's outputs.
+const TAKEOVER: Duration = Duration::from_secs(15);
+
+impl Run {
+    /// The plant follows the copy that names the highest incarnation that it has ever seen, or else holds.
+    pub(super) fn choose_copy(&mut self) {
+        if self.hosts.len() == 1 {
+            return;
+        }
+        let named = Vec::from_iter(self.hosts.iter().map(|it| it.named()));
+        for (copy, incarnation) in named.iter().enumerate() {
+            if let Some(incarnation) = *incarnation
+                && *self.writers.entry(incarnation).or_insert(copy) != copy
+            {
+                (self.world.failures)
+                    .push(format!("both copies have named incarnation {incarnation}"));
+            }
+        }
+        let highest = self.writers.last_key_value();
+        let followed = highest.filter(|(it, copy)| named[**copy] == Some(**it));
+        self.feeder.outputs = followed.map(|it| self.hosts[*it.1].outputs());
+    }
+
+    pub(super) fn followed(&self) -> usize {
+        self.writers.last_key_value().map_or(0, |it| *it.1)
+    }
+
+    /// It goes on beside whatever faults come next.
+    pub(super) fn hand_over(&mut self, copy: usize) {
+        let client = self.world.client(Role::Area, COPIES[copy]);
+        let own = self.hosts[copy].remote(COPIES[copy]);
+        (self.world).spawn(async move { hand_over(AREA, &client, &own, TAKEOVER).await });
+    }
+
+    /// After a calm, one fault strikes the active copy. The other must take over in time, and what was told
+    /// for the running period must stay unless the batteries' charge may have come to matter.
+    pub(super) fn check_takeover(&mut self) {
+        self.heal();
+        COPIES.iter().for_each(|it| self.world.start(it));
+        self.feeder.loads.clear();
+        self.forecast(0);
+        self.deliver("outages.csv", "id");
+        self.watch(2 * TAKEOVER);
+        self.read();
+        self.watch(super::PROMISED);
+        let (active, period) = (self.followed(), self.feeder.period());
+        let before = self.feeder.told(period).filter(|it| it.is_scheduled);
+        let before = before.filter(|_| self.feeder.has_leeway(period));
+        // A handover waits for a gate that is near.
+        let is_clear = self.feeder.time + self.lead + 5 * TAKEOVER < super::start_of(self.open);
+        let kind = self.world.random.random_range(0..4 + u8::from(is_clear));
+        match kind {
+            0 => self.world.kill(COPIES[active], crate::Loss::Unsynced),
+            1 => self.world.set_paused(COPIES[active], true),
+            2 => self.world.set_cut(COPIES[active], true),
+            3 => {
+                self.wipe(active);
+                self.world.start(COPIES[active]);
+            }
+            _ => self.hand_over(active),
+        }
+        for _ in 0..TAKEOVER.div_duration_f64(super::LOOK) as usize {
+            self.watch(super::LOOK);
+            // Until it turns, a plant finds nothing on a wiped machine.
+            let is_wiped = kind == 3 && self.followed() == active;
+            if before.is_some()
+                && !is_wiped
+                && self.feeder.period() == period
+                && self.feeder.told(period) != before
+            {
+                return (self.world.failures).push(format!("takeover {kind} moved right outputs"));
+            }
+        }
+        if self.followed() == active {
+            (self.world.failures).push(format!("takeover {kind} took over {TAKEOVER:?}"));
+        }
+        self.judge();
+    }
+}
