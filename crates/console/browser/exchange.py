@@ -76,7 +76,8 @@ class Exchange:
 
     def found(self, start):
         """With one area, which is enrolled but never runs."""
-        self.run("generate --areas 2 --buses 40 --cycles 400 --mix plain --out fleet")
+        size = "--areas 2 --buses 40 --cycles 400"
+        self.run(f"generate {size} --mix plain --out fleet --forecast-error 0.02,0.05")
         self.run("admin create-ca ca")
         self.certify("admin:a", "keys")
         (self.top / "flexgate.toml").write_text(self.registry)
@@ -85,7 +86,7 @@ class Exchange:
         self.run(f"admin form --start {start}")
         settings = self.top / "fleet/areas/a001/area.toml"
         text = re.sub("operator = .*", "operator = 'op'", settings.read_text())
-        settings.write_text(text + "[forecast_error]\nload = 0.02\nsolar = 0.05\n")
+        settings.write_text(text)
         # No transmission grid of that size can carry this.
         self.run("admin apply fleet/areas/a001 --base 90000,0 --p-mw 0,90000 --out a001")
         self.run("admin enrol a001 --operator op")

@@ -190,9 +190,10 @@ fn a_proof_of_an_easier_day_is_refused_though_it_claims_these_files() {
         folder.join("saved/evidence.bin"),
     );
     let settings = std::fs::read_to_string(area.join("area.toml")).unwrap();
+    assert!(settings.contains("forecast_error = { load = 0.05, solar = 0.1 }"));
     std::fs::write(
         area.join("area.toml"),
-        settings + "[forecast_error]\nload = 0.9\n",
+        settings.replace("load = 0.05", "load = 0.9"),
     )
     .unwrap();
     let evidence = certificate::Evidence::from_bytes(&std::fs::read(&file).unwrap(), None).unwrap();

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use grid::ForecastError;
 use grid::table::Cell;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -18,6 +19,7 @@ use crate::{csv, stream, weather};
 const OPERATORS: usize = 40;
 const MOST_AREAS: usize = 20_000;
 const MOST_CYCLES: usize = 10_000;
+const MOST_ERROR: f64 = 0.5;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -25,6 +27,8 @@ pub struct Options {
     pub seed: u64,
     pub buses: RangeInclusive<usize>,
     pub mix: Mix,
+    /// What every area states, if anything.
+    pub forecast_error: Option<ForecastError>,
     /// The forecasts are long enough for this many cycles in a row.
     pub cycles: usize,
     /// A MATPOWER case to attach the areas to, in place of a generated transmission grid.
@@ -32,13 +36,14 @@ pub struct Options {
 }
 
 impl Options {
-    /// Plain areas of the usual sizes, for two cycles.
+    /// Plain areas of the usual sizes, with exact forecasts, for two cycles.
     pub fn new(areas: usize, seed: u64) -> Self {
         Self {
             areas,
             seed,
             buses: 500..=3000,
             mix: Mix::PLAIN,
+            forecast_error: None,
             cycles: 2,
             transmission: None,
         }
@@ -52,6 +57,13 @@ impl Options {
         ensure!(
             (1..=MOST_CYCLES).contains(&self.cycles),
             "a drill has 1 to {MOST_CYCLES} cycles"
+        );
+        let ForecastError { load, solar } = self.forecast_error.unwrap_or_default();
+        ensure!(
+            [load, solar]
+                .iter()
+                .all(|it| (0.0..=MOST_ERROR).contains(it)),
+            "a forecast error is a share from 0 to {MOST_ERROR}"
         );
         let fits = !self.buses.is_empty()
             && BUSES.contains(self.buses.start())
@@ -93,6 +105,7 @@ impl Fleet {
             .map(|((operator, kind), number)| AreaSpec {
                 id: format!("a{number:03}"),
                 operator: format!("op{operator:02}"),
+                forecast_error: options.forecast_error,
                 ..AreaSpec::of_kind(
                     kind,
                     random.random(),

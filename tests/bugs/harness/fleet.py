@@ -5,6 +5,7 @@ import time
 import tomllib
 
 from .formats import PERIOD_S, charge_text, iso, meter_text, rows, rows_if_any, unix
+from .networks import drop_forecast_errors
 from .registry import Registry
 from .script import TOP
 
@@ -28,6 +29,7 @@ class Fleet(Registry):
     def generate(self, areas, *flags, with_ties=True):
         """Area n feeds a tie to area n + 1."""
         self.flexgate("generate", f"--areas={areas}", "--buses=40", "--out", self.fleet, *flags)
+        drop_forecast_errors(self.fleet)
         self.areas = sorted(folder.name for folder in (self.fleet / "areas").iterdir())
         self.ties = rows_if_any(self.fleet / "ties.csv") if with_ties else []
 

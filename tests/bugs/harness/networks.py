@@ -146,3 +146,10 @@ def city(districts=2, side=16, feeds=4, seed=1, length=1.0, plants=1.0, rating=0
             if random.random() < 0.25:
                 device(at, "charger", p_mw=0.022, e_mwh=0.02, profile="cars")
     return s
+
+
+def drop_forecast_errors(fleet):
+    """Leaves a generated fleet's settings the same, whichever release made it."""
+    for settings in fleet.glob("areas/*/area.toml"):
+        lines = settings.read_text().splitlines(keepends=True)
+        settings.write_text("".join(it for it in lines if not it.startswith("forecast_error")))

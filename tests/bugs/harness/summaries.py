@@ -10,7 +10,7 @@ import numpy as np
 from scipy import sparse
 from scipy.optimize import linprog
 
-from .networks import stamp, write_area
+from .networks import drop_forecast_errors, stamp, write_area
 from .script import FLEXGATE, Stuck
 
 
@@ -127,6 +127,7 @@ def certified(s, folder, *more):
 def generated(folder, *options, name="a001"):
     """One area of `flexgate generate`."""
     must("generate", *options, "--out", folder / "fleet")
+    drop_forecast_errors(folder / "fleet")
     return folder / "fleet" / "areas" / name
 
 

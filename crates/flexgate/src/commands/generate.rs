@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anstream::println;
+use grid::ForecastError;
 use synthetic::{Fleet, Mix, Options, events};
 
 #[derive(clap::Args)]
@@ -24,8 +25,11 @@ pub struct Args {
     /// long-lv, wide-band, mixed-stores or city-mesh
     #[arg(long, default_value_t = Mix::Realistic)]
     mix: Mix,
+    /// The forecast errors that every area states, as shares, or `none`
+    #[arg(long, value_name = "LOAD,SOLAR", default_value = "0.05,0.1", value_parser = stated_error)]
+    forecast_error: StatedError,
     /// Build the fleet around these area folders, in place of generated areas
-    #[arg(long, value_name = "AREA", num_args = 1.., conflicts_with_all = ["areas", "buses", "mix", "drill"])]
+    #[arg(long, value_name = "AREA", num_args = 1.., conflicts_with_all = ["areas", "buses", "mix", "forecast_error", "drill"])]
     around: Vec<PathBuf>,
     /// How many cycles the drill plays
     #[arg(long, default_value_t = 2)]
@@ -66,6 +70,21 @@ fn bus_range(text: &str) -> Result<RangeInclusive<usize>, std::num::ParseIntErro
     Ok(least.parse()?..=most.parse()?)
 }
 
+/// Under its own name, `Option` would make clap take the value to be optional.
+type StatedError = Option<ForecastError>;
+
+fn stated_error(text: &str) -> Result<StatedError, &'static str> {
+    let shares = || {
+        let (load, solar) = text.split_once(',')?;
+        let (load, solar) = (load.trim().parse().ok()?, solar.trim().parse().ok()?);
+        Some(ForecastError { load, solar })
+    };
+    match shares() {
+        None if text != "none" => Err("give two shares, such as 0.05,0.1, or `none`"),
+        stated => Ok(stated),
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args {
         areas,
@@ -73,6 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         out,
         buses,
         mix,
+        forecast_error,
         around,
         cycles,
         transmission,
@@ -84,6 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         seed,
         buses,
         mix,
+        forecast_error,
         cycles,
         transmission,
     };

@@ -63,7 +63,7 @@ impl Rig {
     pub fn with_buses(buses: usize, options: &str) -> Self {
         let rig = Self(tempfile::tempdir().unwrap());
         rig.succeed(&format!(
-            "generate --out fleet --mix plain --buses {buses} {options}"
+            "generate --out fleet --mix plain --forecast-error none --buses {buses} {options}"
         ));
         rig
     }

@@ -11,7 +11,7 @@ mod mesh;
 
 use std::ops::RangeInclusive;
 
-use grid::{Area, AreaFiles, Conditions, Limit};
+use grid::{Area, AreaFiles, Conditions, ForecastError, Limit};
 use rand::Rng;
 
 use crate::{stream, weather};
@@ -38,6 +38,8 @@ pub struct AreaSpec {
     pub meshed: bool,
     /// From 0 to 1. More means tighter equipment, and more solar, batteries and chargers.
     pub congestion: f64,
+    /// What its settings state, if anything.
+    pub forecast_error: Option<ForecastError>,
     pub(crate) ties: Vec<TieEnd>,
 }
 
@@ -78,6 +80,7 @@ impl AreaSpec {
             kind: AreaKind::Plain,
             congestion: random.random_range(congestion),
             meshed: random.random_bool(0.25),
+            forecast_error: None,
             ties: Vec::new(),
         }
     }
@@ -164,15 +167,19 @@ impl AreaSpec {
             kind => format!("# kind: {} ({})\n", kind.name(), kind.description()),
         };
         let price = stream(self.seed, 3).random_range(5..60);
+        let error = (self.forecast_error).map_or(String::new(), |ForecastError { load, solar }| {
+            format!("forecast_error = {{ load = {load}, solar = {solar} }}\n")
+        });
         format!(
             "{comment}id = \"{id}\"\noperator = \"{operator}\"\nnetwork = \"network.m\"\n\
              interface_voltage_pu = [{low:.3}, {high:.3}]\nsupply_voltage_pu = [0.92, 1.08]\n\
-             price_per_mwh = {price}.0\n"
+             price_per_mwh = {price}.0\n{error}"
         )
     }
 }
 
 /// Whether the plan leaves a margin in both extremes, across the band, in every state of the ties.
+/// The stated error of the loads may take that margin, but no more.
 fn carries_extremes(files: &AreaFiles, tie_branches: &[usize]) -> bool {
     let area = Area::parse(files).expect("generated files are valid");
     (0..1 << tie_branches.len()).all(|state| {
@@ -184,16 +191,19 @@ fn carries_extremes(files: &AreaFiles, tie_branches: &[usize]) -> bool {
             .collect();
         let day = area.day(&conditions).expect("generated files are valid");
         day.band.into_iter().enumerate().all(|(extreme, voltage)| {
-            let period = day.period(extreme);
-            let Some((_, voltages)) = day.solve(&period, &period.plan, voltage) else {
-                return false;
-            };
-            day.network
-                .excesses(&voltages)
-                .all(|excess| match excess.limit {
-                    Limit::Current(_) => excess.amount < -CURRENT_MARGIN,
-                    _ => excess.amount < -VOLTAGE_MARGIN,
+            let keeps = |growth: f64, [current, voltage_margin]: [f64; 2]| {
+                let mut period = day.period(extreme);
+                (period.fixed.iter_mut()).for_each(|it| *it *= 1.0 + growth);
+                let Some((_, voltages)) = day.solve(&period, &period.plan, voltage) else {
+                    return false;
+                };
+                (day.network.excesses(&voltages)).all(|excess| match excess.limit {
+                    Limit::Current(_) => excess.amount < -current,
+                    _ => excess.amount < -voltage_margin,
                 })
+            };
+            let error = day.forecast_error.load;
+            keeps(0.0, [CURRENT_MARGIN, VOLTAGE_MARGIN]) && (error == 0.0 || keeps(error, [0.0; 2]))
         })
     })
 }
