@@ -2,11 +2,12 @@
 //!
 //! Trees go first, from their leaves, and create none. They are numbered breadth first, so that
 //! neighbours in memory rarely wait for each other's results. The meshed core that is left goes
-//! in minimum-degree order.
+//! in minimum-degree order, by which stored proofs name their buses. Where that takes too much work,
+//! it goes in the order of least fill.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::limits;
+use crate::{fill, limits};
 
 pub(super) struct Order {
     /// For each node, its bus. A node with no path to the root has none.
@@ -21,17 +22,14 @@ pub(super) fn number(
     root: usize,
     edges: impl Iterator<Item = (usize, usize)>,
 ) -> Option<Order> {
-    let mut neighbours = vec![Vec::new(); size];
-    for (a, b) in edges.filter(|(a, b)| a != b) {
-        neighbours[a].push(b);
-        neighbours[b].push(a);
-    }
-    for list in &mut neighbours {
-        list.sort_unstable();
-        list.dedup();
-    }
+    let neighbours = fill::neighbours(size, edges);
     let reached = breadth_first(vec![root], &neighbours);
-    let mut sequence = minimum_degree(core(&reached, &neighbours), root)?;
+    let by_fill = || {
+        let core = core(&reached, &neighbours);
+        let edges = (core.iter()).flat_map(|(&node, set)| set.iter().map(move |&it| (node, it)));
+        fill::least_fill(size, root, edges)
+    };
+    let mut sequence = minimum_degree(core(&reached, &neighbours), root).or_else(by_fill)?;
     sequence.push(root);
     sequence.reverse();
     let core = sequence.len();
@@ -108,4 +106,59 @@ fn minimum_degree(mut graph: Graph, root: usize) -> Option<Vec<usize>> {
         sequence.push(node);
     }
     Some(sequence)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A square of streets. Every seventh corner hangs on one of six feeders, which start at node 0.
+    fn city(side: usize) -> (usize, Vec<(usize, usize)>) {
+        let (mut size, mut edges, mut feeders) = (1 + side * side, Vec::new(), [0; 6]);
+        for (row, column) in (0..side * side).map(|it| (it / side, it % side)) {
+            let corner = 1 + row * side + column;
+            edges.extend((row > 0).then(|| (corner, corner - side)));
+            edges.extend((column > 0).then(|| (corner, corner - 1)));
+            if (row + 3 * column) % 7 == 0 {
+                let before = std::mem::replace(&mut feeders[(row + column) % 6], size);
+                edges.extend([(before, size), (size, corner)]);
+                size += 1;
+            }
+        }
+        (size, edges)
+    }
+
+    fn work(order: &Order, edges: &[(usize, usize)]) -> usize {
+        let mut lower = vec![BTreeSet::new(); order.count];
+        for &(a, b) in edges {
+            let [a, b] = [a, b].map(|it| order.positions[it].unwrap());
+            lower[a.max(b)].insert(a.min(b));
+        }
+        let mut work = 0;
+        while let Some(mut own) = lower.pop() {
+            work += own.len().pow(2);
+            if let Some(parent) = own.pop_last() {
+                lower[parent].extend(own);
+            }
+        }
+        work
+    }
+
+    #[test]
+    fn a_lattice_that_defeats_minimum_degree_is_still_numbered() {
+        let (size, edges) = city(52);
+        let neighbours = fill::neighbours(size, edges.iter().copied());
+        let reached = breadth_first(vec![0], &neighbours);
+        assert!(minimum_degree(core(&reached, &neighbours), 0).is_none());
+        let order = number(size, 0, edges.iter().copied()).unwrap();
+        assert_eq!((order.core, order.positions[0]), (size, Some(0)));
+        let work = work(&order, &edges);
+        assert!(work < 4_200_000, "{work}");
+    }
+
+    #[test]
+    fn one_that_defeats_both_orders_is_not() {
+        let (size, edges) = city(70);
+        assert!(number(size, 0, edges.into_iter()).is_none());
+    }
 }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use grid::{Complex, Day, Network, narrow};
+use grid::{Complex, Day, Network, least_fill, narrow};
 use num_complex::Complex32;
 
 use super::chains::{Chains, Size, Span, sizes};
@@ -15,6 +15,8 @@ use super::lines::{CoreLine, Line};
 
 /// The usual limits of voltage are a tenth either way.
 const USUAL_RANGE: f64 = 0.2;
+/// Unless some bus is eliminated with more neighbours, a better order isn't worth finding.
+const WIDE_FRONT: usize = 8;
 
 /// Nodes `0..core` are the interface and the loops. Then come the buses inside the core's lines, up
 /// to `trees`. Every later one hangs from an earlier one.
@@ -82,7 +84,8 @@ impl Nodes {
         });
         let rank = |bus: usize| usize::from(owners[bus] != bus) + 2 * usize::from(!in_core[bus]);
         let mut order = Vec::from_iter(0..in_core.len());
-        order.sort_by_key(|&bus| (rank(bus), groups.of_bus[bus]));
+        let turns = turns(day, &spans);
+        order.sort_by_key(|&bus| (rank(bus), groups.of_bus[bus], turns[bus]));
         let [core, trees] = [1, 2].map(|next| order.partition_point(|&bus| rank(bus) < next));
         let mut node_of = vec![0; order.len()];
         for (node, &bus) in order.iter().enumerate() {
@@ -181,6 +184,19 @@ impl Nodes {
             self.nodes[index].distance = self.nodes[parent].distance + line.impedance.norm();
         }
     }
+}
+
+/// For each bus, a key that is higher the sooner it is to be eliminated. Where keys tie, the network's order holds.
+fn turns(day: &Day, spans: &[Span]) -> Vec<usize> {
+    let mut turns = vec![0; day.network.buses.len()];
+    if (1..day.network.core).any(|bus| day.flow.factor.entries_of(bus).len() > WIDE_FRONT) {
+        let edges = (spans.iter()).map(|span| (span.buses[0], span.buses[span.branches.len()]));
+        let sequence = least_fill(turns.len(), 0, edges).unwrap_or_default();
+        for (turn, &bus) in (1..).zip(sequence.iter().rev()) {
+            turns[bus] = turn;
+        }
+    }
+    turns
 }
 
 /// For each node of the core, the flexibility of its trees and of the buses that share its price.
