@@ -27,6 +27,12 @@ pub struct Across<'a> {
     pub meter: &'a Meter<'a>,
 }
 
+impl Drop for Across<'_> {
+    fn drop(&mut self) {
+        self.meter.count(self.tracer.steps(), 0);
+    }
+}
+
 impl<'a> Across<'a> {
     pub fn new(model: &'a Model, meter: &'a Meter<'a>) -> Self {
         Self {

@@ -203,6 +203,7 @@ impl Drafts<'_> {
         learn: Learn,
     ) -> Result<Attempt, Setback> {
         let period = scribe.stage.period();
+        self.run.meter.count(0, 1);
         let proven = scribe.stage.prove(&mut self.prover, sketch.draft());
         let proven = proven.map_err(Setback::Rejected)?;
         let triangulation = proven.triangulation();

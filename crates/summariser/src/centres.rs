@@ -110,8 +110,9 @@ pub fn roomiest<'t>(
     task: impl Fn(usize) -> Task<'t>,
 ) -> Result<Vec<Traced>, Error> {
     let mut found = across.trace(periods, &task)?;
+    let doubt = doubtful_slack(checker.day());
     for (&period, centre) in periods.iter().zip(&mut found) {
-        confirm(checker, period, centre);
+        confirm(checker, doubt, period, centre);
     }
     for &aim in firm_aims {
         let is_short = |place: &usize| found[*place].slack() < AMPLE_SLACK.min(aim / 2.0);
@@ -123,7 +124,7 @@ pub fn roomiest<'t>(
             ..task(periods[place])
         })?;
         for (place, mut firm) in short.into_iter().zip(firm) {
-            confirm(checker, periods[place], &mut firm);
+            confirm(checker, doubt, periods[place], &mut firm);
             if firm.slack() > found[place].slack().max(LEAST_SLACK) {
                 found[place] = firm;
             }
@@ -168,19 +169,20 @@ pub fn margin_for(slack: f64) -> Margin {
     }
 }
 
-/// Lowers a doubtful slack to what power flows find, less the room that forecast error takes. The
-/// tracer's is only an estimate where a lane gave up. And it judges one dispatch's currents at the
-/// band's low end, though a cable's charging current is largest at the high end.
-pub fn confirm(checker: &Checker, period: usize, centre: &mut Traced) {
-    let day = checker.day();
+/// The slack up to which the tracer's word isn't taken. It judges one dispatch's currents at the band's
+/// low end, though what cables and capacitors draw is largest at the high end.
+pub fn doubtful_slack(day: &Day) -> f64 {
     let [low, high] = day.band;
-    let doubt = AMPLE_SLACK + 2.0 * (high * high - low * low);
     // Unlike a cable's own, a capacitor's current may be many times a rating.
-    let has_shunts = || day.network.buses.iter().any(|it| it.shunt != Complex::ZERO);
-    if centre.witness.status != Status::Infeasible
-        && centre.slack() > doubt
-        && !(high > low && has_shunts())
-    {
+    let idle = (day.network.branches.iter()).map(|it| it.loading(&day.flow.factor.no_load));
+    AMPLE_SLACK + 2.0 * (high * high - low * low) * idle.fold(1.0, f64::max)
+}
+
+/// Lowers a slack in `doubt` to what power flows find, less the room that forecast error takes. The
+/// tracer's is only an estimate where a lane gave up.
+pub fn confirm(checker: &Checker, doubt: f64, period: usize, centre: &mut Traced) {
+    let day = checker.day();
+    if centre.witness.status != Status::Infeasible && centre.slack() > doubt {
         return;
     }
     measure(checker, period, centre);

@@ -9,7 +9,7 @@ use grid::{Day, Flexible, narrow};
 use num_complex::Complex32;
 use tracer::{Goal, Model, Status, Task};
 
-use crate::across::Across;
+use crate::across::{Across, Traced};
 use crate::centres::{self, LEAST_SLACK};
 use crate::progress::Meter;
 use crate::{Error, WarmStart, reserves};
@@ -29,21 +29,23 @@ pub fn choose(
     if day.forecast_error.solar == 0.0 {
         return Ok(());
     }
-    let mut open = Vec::new();
+    let (mut open, mut kept) = (Vec::new(), Vec::new());
     for period in 0..day.periods {
         match warm.proven(checker, period).map(|it| it.is_firm()) {
-            Some(true) => hold(checker, model, period, true),
+            Some(true) => kept.push(period),
             Some(false) => {}
             None => open.push(period),
         }
     }
+    hold(checker, model, &kept, true);
     open.retain(|&period| may_lack(day, period));
+    if open.is_empty() {
+        return Ok(());
+    }
     let planned = |period: usize| Vec::from_iter(day.stores.iter().map(|it| it.plan[period]));
     let plans = Vec::from_iter((0..day.periods).map(planned));
     let congested = congested(checker, &mut Across::new(model, meter), &open, &plans)?;
-    for &period in &congested {
-        hold(checker, model, period, true);
-    }
+    hold(checker, model, &congested, true);
     open.retain(|period| !congested.contains(period));
     let slacks = |checker: &Checker, model: &Model, periods: &[usize]| {
         let found = centres::held(
@@ -53,25 +55,22 @@ pub fn choose(
             &plans,
             &[],
         );
-        let slack = |(mut centre, &period)| {
-            centres::measure(checker, period, &mut centre);
-            centre.slack()
-        };
-        found.map(|centres| Vec::from_iter(centres.into_iter().zip(periods).map(slack)))
+        found.map(|centres| Vec::from_iter(centres.iter().map(Traced::slack)))
     };
     let unheld = slacks(checker, model, &open)?;
     let (tight, unheld): (Vec<usize>, Vec<f64>) = (open.into_iter().zip(unheld))
         .filter(|it| it.1 < ENOUGH_SLACK)
         .unzip();
-    for &period in &tight {
-        hold(checker, model, period, true);
-    }
+    hold(checker, model, &tight, true);
     let held = slacks(checker, model, &tight)?;
-    for ((period, unheld), held) in tight.into_iter().zip(unheld).zip(held) {
-        if held < unheld + unheld.max(LEAST_SLACK) {
-            hold(checker, model, period, false);
-        }
-    }
+    let in_vain = (tight.into_iter().zip(unheld).zip(held))
+        .filter(|&((_, unheld), held)| held < unheld + unheld.max(LEAST_SLACK));
+    hold(
+        checker,
+        model,
+        &Vec::from_iter(in_vain.map(|it| it.0.0)),
+        false,
+    );
     Ok(())
 }
 
@@ -82,21 +81,9 @@ fn congested(
     periods: &[usize],
     plans: &[Vec<f64>],
 ) -> Result<Vec<usize>, Error> {
-    let mut prover = Prover::new(checker.model());
-    let is_carried = |prover: &mut Prover, period: usize| {
-        let figures = checker.figures(period);
-        let mut plan = |_, _, outputs: &mut [Complex32]| {
-            (outputs.iter_mut().zip(&figures.plan)).for_each(|(own, &plan)| *own = narrow(plan));
-        };
-        prover.prove(&figures, &mut plan, &[[0]], &[]).is_ok()
-    };
-    let mut periods = periods.to_vec();
-    periods.retain(|&period| {
-        !(checker.planned(period).is_feasible && is_carried(&mut prover, period))
-    });
-    let powers = centres::fixed_powers(&periods, plans);
+    let powers = centres::fixed_powers(periods, plans);
     let mut export = |number: &dyn Fn(usize) -> usize| {
-        across.trace(&periods, |period| Task {
+        across.trace(periods, |period| Task {
             store_power: &powers[period],
             one_dispatch: true,
             ..Task::new(number(period), Goal::Support([-1.0, 0.0]))
@@ -108,13 +95,29 @@ fn congested(
         firm.witness.status != Status::Infeasible
             && firm.witness.exchange[0] < whole.witness.exchange[0]
     });
-    periods.retain(|_| gains.next() == Some(true));
+    let mut prover = None;
+    let mut is_carried = |period: usize| {
+        let figures = checker.figures(period);
+        let mut plan = |_, _, outputs: &mut [Complex32]| {
+            (outputs.iter_mut().zip(&figures.plan)).for_each(|(own, &plan)| *own = narrow(plan));
+        };
+        let prover = prover.get_or_insert_with(|| Prover::new(checker.model()));
+        checker.planned(period).is_feasible
+            && prover.prove(&figures, &mut plan, &[[0]], &[]).is_ok()
+    };
+    let mut periods = periods.to_vec();
+    periods.retain(|&period| gains.next() == Some(true) && !is_carried(period));
     Ok(periods)
 }
 
 /// The last resort, since a centre's slack doesn't tell whether a whole set has room.
 pub fn hold_all(checker: &mut Checker, model: &mut Model) {
-    (0..checker.day().periods).for_each(|period| hold(checker, model, period, true));
+    hold(
+        checker,
+        model,
+        &Vec::from_iter(0..checker.day().periods),
+        true,
+    );
 }
 
 /// Whether a day that was refused like this might not be with every period firm.
@@ -131,7 +134,9 @@ pub fn may_lack(day: &Day, period: usize) -> bool {
     day.devices.iter().enumerate().any(is_lit)
 }
 
-fn hold(checker: &mut Checker, model: &mut Model, period: usize, is_firm: bool) {
-    checker.hold_firm(period, is_firm);
-    reserves::leave(checker, model, [period], 1.0);
+fn hold(checker: &mut Checker, model: &mut Model, periods: &[usize], is_firm: bool) {
+    for &period in periods {
+        checker.hold_firm(period, is_firm);
+    }
+    reserves::leave(checker, model, periods.iter().copied(), 1.0);
 }

@@ -142,6 +142,10 @@ impl<'a> Interface<'a> {
     ) -> Result<(), Error> {
         let is_near = |place: &usize| !self.admits(periods[*place], &centres[*place]);
         let mut short: Vec<usize> = (0..periods.len()).filter(is_near).collect();
+        if short.is_empty() {
+            return Ok(());
+        }
+        let doubt = centres::doubtful_slack(self.day);
         for &place in &short {
             self.judge(periods[place], &mut centres[place]);
         }
@@ -154,7 +158,7 @@ impl<'a> Interface<'a> {
                 ..task(periods[place])
             })?;
             for (&place, mut moved) in short.iter().zip(moved) {
-                centres::confirm(self.checker, periods[place], &mut moved);
+                centres::confirm(self.checker, doubt, periods[place], &mut moved);
                 self.judge(periods[place], &mut moved);
                 if moved.slack() > centres[place].slack() {
                     centres[place] = moved;

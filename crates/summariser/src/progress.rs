@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
 
 use crate::Error;
 
@@ -12,6 +13,31 @@ pub trait Progress: Sync {
     /// Asked before each period, by a thread with much left to do. Each yes starts another.
     fn has_spare_core(&self) -> bool {
         false
+    }
+
+    /// Hears of work that has been done. Unlike the time, its sum is the same on any machine.
+    fn count(&self, _work: Work) {}
+}
+
+/// What a summary's time mostly goes on.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Work {
+    /// The tracer's Newton steps, each in sixteen lanes.
+    pub steps: usize,
+    /// Proofs of a whole period.
+    pub proofs: usize,
+}
+
+/// Adds up the work, and never ends it.
+impl Progress for Mutex<Work> {
+    fn step(&self, _: usize, _: usize) -> ControlFlow<()> {
+        ControlFlow::Continue(())
+    }
+
+    fn count(&self, work: Work) {
+        let mut sum = self.lock().unwrap_or_else(PoisonError::into_inner);
+        sum.steps += work.steps;
+        sum.proofs += work.proofs;
     }
 }
 
@@ -66,6 +92,10 @@ impl<'a> Meter<'a> {
 
     pub fn has_spare_core(&self) -> bool {
         self.progress.has_spare_core()
+    }
+
+    pub fn count(&self, steps: usize, proofs: usize) {
+        self.progress.count(Work { steps, proofs });
     }
 
     pub fn finish(&self, periods: usize) -> Result<(), Error> {

@@ -9,7 +9,7 @@ mod threads;
 
 use certificate::physics::Prover;
 use certificate::{Frame, ProvenPeriod, Role, Triangulation};
-use grid::{Complex, PERIOD};
+use grid::PERIOD;
 use jiff::Timestamp;
 
 use crate::across::Across;
@@ -282,7 +282,6 @@ impl<'a> Walker<'a> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
         let centre = run.centre(scribe, self.leg.stance.centre);
-        let load = -scribe.stage.figures().fixed.iter().sum::<Complex>();
         let idle = || {
             Point::new(
                 Role::Pole(Default::default()),
@@ -298,9 +297,8 @@ impl<'a> Walker<'a> {
             rings: Vec::new(),
         };
         if is_first {
-            self.settle(period, load, scribe, sketch)?;
+            self.settle(period, scribe, sketch)?;
         }
-        self.leg.stance.layout.follow(load);
         // Across a gap, the region has another shape. The day's first period is followed, so a walk that ends there takes the same care.
         if !is_first && (self.gap > 1 || period == 0 && self.leg.stance.last.is_some()) {
             self.trace(scribe, sketch)?;
@@ -331,7 +329,6 @@ impl<'a> Walker<'a> {
     fn settle(
         &mut self,
         period: usize,
-        load: Complex,
         scribe: &mut Scribe,
         sketch: &mut Sketch,
     ) -> Result<(), Error> {
@@ -339,7 +336,6 @@ impl<'a> Walker<'a> {
         let is_resumed =
             outline.is_some_and(|(outline, ..)| self.leg.stance.layout.resume(outline));
         self.leg.stance.usual = outline.filter(|_| is_resumed).and_then(|it| it.1);
-        self.leg.stance.layout.follow(load);
         for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
             self.trace(scribe, sketch)?;
             if !is_resumed && round % 2 == 0 {

@@ -10,6 +10,7 @@ use num_complex::Complex32;
 use crate::algebra::{Symmetric, splat};
 use crate::plan::Plan;
 use crate::response::Response;
+use crate::ring::Path;
 use crate::{Goal, LANES};
 
 /// An exchange counts as reached within this share of the region's size.
@@ -21,8 +22,10 @@ const LOW_CENTRE_LEAN: [f64; 2] = [0.2, 0.05];
 #[derive(Clone, Copy, Default)]
 pub struct Goals {
     pub direction: C32s,
-    point: C32s,
+    pub point: C32s,
     stiffness: F32s,
+    /// The unit direction in which the tether doesn't act, or zero.
+    free: C32s,
     /// Positive in lanes that seek the nearest exchange: the distance that counts as none.
     resolution: F32s,
 }
@@ -33,6 +36,11 @@ impl Goal {
         match self {
             Goal::Support(direction) | Goal::LowSupport(direction) => (direction, [0.0; 2], 0.0),
             Goal::Tethered {
+                direction,
+                point,
+                stiffness,
+            }
+            | Goal::Guided {
                 direction,
                 point,
                 stiffness,
@@ -49,20 +57,28 @@ impl Goal {
         Complex32::new(p as f32, q as f32)
     }
 
+    /// How far an exchange stretches its tether.
+    fn stretch(self, exchange: [f64; 2]) -> [f64; 2] {
+        let (direction, point, _) = self.terms();
+        let offset = [0, 1].map(|axis| exchange[axis] - point[axis]);
+        let free = match self {
+            Goal::Guided { .. } => offset[0] * direction[0] + offset[1] * direction[1],
+            _ => 0.0,
+        };
+        [0, 1].map(|axis| offset[axis] - free * direction[axis])
+    }
+
     /// The direction in which the goal pushes an exchange, if it seeks the boundary.
-    pub(crate) fn normal(self, exchange: [f64; 2]) -> Option<[f64; 2]> {
-        let (direction, point, stiffness) = self.terms();
-        (direction != [0.0; 2]).then(|| {
-            [0, 1].map(|axis| direction[axis] - stiffness * (exchange[axis] - point[axis]))
-        })
+    pub fn normal(self, exchange: [f64; 2]) -> Option<[f64; 2]> {
+        let ((direction, _, stiffness), stretch) = (self.terms(), self.stretch(exchange));
+        (direction != [0.0; 2])
+            .then(|| [0, 1].map(|axis| direction[axis] - stiffness * stretch[axis]))
     }
 
     /// How well an exchange serves the goal.
     pub(crate) fn merit(self, exchange: [f64; 2]) -> f64 {
-        let (direction, point, stiffness) = self.terms();
-        let distance = (exchange[0] - point[0]).hypot(exchange[1] - point[1]);
-        direction[0] * exchange[0] + direction[1] * exchange[1]
-            - stiffness / 2.0 * distance * distance
+        let ((direction, _, stiffness), [p, q]) = (self.terms(), self.stretch(exchange));
+        direction[0] * exchange[0] + direction[1] * exchange[1] - stiffness / 2.0 * (p * p + q * q)
     }
 }
 
@@ -75,17 +91,32 @@ impl Goals {
             lanes.direction.set_lane(lane, complex(direction));
             lanes.point.set_lane(lane, complex(point));
             lanes.stiffness.0[lane] = stiffness as f32;
-            if matches!(goal, Goal::Nearest(_)) {
-                lanes.resolution.0[lane] = REACHED * size;
+            match goal {
+                Goal::Nearest(_) => lanes.resolution.0[lane] = REACHED * size,
+                Goal::Guided { .. } => lanes.free.set_lane(lane, complex(direction)),
+                _ => {}
             }
         }
         lanes
+    }
+
+    /// Moves the warm guided lanes' points as far as their exchanges have moved since `path` was left.
+    pub fn carry(&mut self, path: &Path, exchange: &C32s) {
+        for lane in (0..LANES).filter(|&it| path.warm[it] && self.free.lane(it) != Complex32::ZERO)
+        {
+            let shift = exchange.lane(lane) - path.exchange.lane(lane);
+            if shift.is_finite() {
+                self.point.set_lane(lane, self.point.lane(lane) + shift);
+            }
+        }
     }
 
     /// The stiffness at an exchange, and how far the goal's price there is above `price`.
     #[inline(always)]
     fn residual<S: Simd>(&self, simd: S, exchange: C32<S>, price: C32<S>) -> (F32<S>, C32<S>) {
         let (offset, resolution) = (exchange - self.point.load(simd), self.resolution.load(simd));
+        let free = self.free.load(simd);
+        let offset = offset - free * free.dot(offset);
         let nearest = offset.norm().max(resolution).recip();
         let stiffness = resolution
             .simd_gt(0.0)
@@ -121,10 +152,12 @@ impl Goals {
         area: Response<S>,
     ) -> C32<S> {
         let (stiffness, residual) = self.residual(simd, exchange, price);
-        let gain = (Symmetric::uniform(stiffness).full() * area.compliance.full())
+        let free = self.free.load(simd);
+        let stiffness = Symmetric::uniform(stiffness).plus_outer(free * -stiffness, free);
+        let gain = (stiffness.full() * area.compliance.full())
             .plus_identity()
             .inverse();
-        let step = gain * (residual + area.drift * stiffness);
+        let step = gain * (residual + stiffness * area.drift);
         // The linear response knows nothing of the devices that a large step would set moving.
         let most = (price + self.direction.load(simd)).norm() + 0.1;
         step * (most / step.norm().max(most))

@@ -16,6 +16,8 @@ pub struct Ring {
     /// Its positions are offsets from the leader's.
     pub(crate) follower: Path,
     pub(crate) orders: [Order; LANES],
+    /// The slack that each lane last aimed for, if it was a centre.
+    pub(crate) aims: [f32; LANES],
     pub(crate) estimates: Estimates,
 }
 
@@ -51,6 +53,7 @@ struct SeedPath {
     positions: Vec<Complex32>,
     multipliers: Vec<(Site, f32)>,
     tether: Complex32,
+    exchange: Complex32,
 }
 
 /// The numbers of devices, sections and current limits. A solution is of no use to a model with others.
@@ -66,6 +69,8 @@ pub(crate) struct Path {
     pub multipliers: Multipliers,
     /// The interface's price of power, plus the goal's direction.
     pub tether: C32s,
+    /// What these positions made when they were last evaluated.
+    pub exchange: C32s,
 }
 
 impl Ring {
@@ -89,7 +94,7 @@ impl Ring {
 
     /// Makes a lane start from `seed`. The default seed makes it start cold.
     pub fn set(&mut self, lane: usize, seed: &Seed) {
-        self.orders[lane] = seed.order;
+        (self.orders[lane], self.aims[lane]) = (seed.order, 0.0);
         let Estimates { sections, leans } = &mut self.estimates;
         lengthen(sections, seed.estimates.len());
         lengthen(leans, seed.leans.len());
@@ -190,6 +195,7 @@ impl Path {
             positions: positions.collect(),
             multipliers: self.multipliers.lane(lane),
             tether: self.tether.lane(lane),
+            exchange: self.exchange.lane(lane),
         })
     }
 
@@ -198,6 +204,7 @@ impl Path {
         lengthen(&mut self.positions, seed.positions.len());
         self.warm[lane] = true;
         self.tether.set_lane(lane, seed.tether);
+        self.exchange.set_lane(lane, seed.exchange);
         let own = seed
             .positions
             .iter()

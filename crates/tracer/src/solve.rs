@@ -65,6 +65,7 @@ impl Solved {
         }
         dispatch!(simd => path.multipliers.remember(simd, &search.limits));
         std::mem::swap(&mut self.limits, &mut search.limits);
+        path.exchange = search.exchange;
         for lane in (0..LANES).filter(|&lane| plans[lane].active) {
             self.answers[lane] = courses[lane].answer;
             path.warm[lane] = courses[lane].answer.status != Status::Infeasible;

@@ -67,6 +67,14 @@ pub enum Goal {
         point: [f64; 2],
         stiffness: f64,
     },
+    /// The same for a lane that follows the boundary from period to period. Its tether acts only across
+    /// `direction`, and `point` first moves as far as the new period moves the lane's last dispatch.
+    /// [`Tracer::goal`](crate::Tracer::goal) says where to.
+    Guided {
+        direction: [f64; 2],
+        point: [f64; 2],
+        stiffness: f64,
+    },
     /// A dispatch well inside every limit. Where there is none, the one that breaks them least.
     Centre,
     /// A centre that trades most of its room above the voltage floors for more below the ceilings,

@@ -16,6 +16,8 @@ const LEAST_CENTRE_SLACK: f32 = 0.06;
 /// The same for a low centre, which aims lower while its floors keep less than this share of that.
 const LOW_CENTRE_SLACK: f32 = 0.6;
 const LEAST_FLOORS_SHARE: f32 = 0.15;
+/// A warm lane first aims for at most this many times the slack that it last did.
+const RAISING: f32 = 1.0 / 0.7;
 /// A trace solves its tasks again at most this often.
 const MOST_ROUNDS: usize = 8;
 /// A follower that falls short by this share of the region's size leads at once, not next time.
@@ -35,6 +37,7 @@ pub struct Tracer<'a> {
 /// One task of the last trace.
 #[derive(Clone, Copy)]
 pub(crate) struct Lane {
+    goal: Goal,
     plan: Plan,
     /// The slack that it aims for, if it is a centre.
     centre_slack: f32,
@@ -114,11 +117,19 @@ impl<'a> Tracer<'a> {
                 break;
             }
         }
+        for (aim, lane) in ring.aims.iter_mut().zip(&self.lanes) {
+            *aim = lane.centre_slack;
+        }
     }
 
     /// The Newton steps that the whole area has taken so far. Each serves all lanes at one end of the band.
     pub fn steps(&self) -> usize {
         self.steps
+    }
+
+    /// A lane's goal in the last trace. It is the task's own, unless that was [guided](Goal::Guided).
+    pub fn goal(&self, lane: usize) -> Goal {
+        self.lanes[lane].goal
     }
 
     fn lane(&self, lane: usize, task: &Task, reach: f32, ring: &mut Ring) -> Lane {
@@ -139,7 +150,11 @@ impl<'a> Tracer<'a> {
             Goal::LowCentre | Goal::LowSupport(_) => Some(LOW_CENTRE_SLACK),
             _ => None,
         };
+        // A lane that has had to aim lower would mostly have to again.
+        let last = Some(ring.aims[lane]).filter(|&it| it > 0.0 && ring.leader.warm[lane]);
+        let centre_slack = centre_slack.map(|top| last.map_or(top, |it| top.min(it * RAISING)));
         Lane {
+            goal: task.goal,
             plan: centre_slack.map_or(plan, |slack| plan.centred(slack)),
             centre_slack: centre_slack.unwrap_or(0.0),
             leading_end: if two_dispatches {
@@ -179,6 +194,13 @@ impl<'a> Tracer<'a> {
             &[],
         );
         self.search.estimate(&mut ring.estimates);
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            if let Goal::Guided { point, .. } = &mut lane.plan.goal {
+                let carried = self.search.goals.point.lane(index);
+                *point = [carried.re.into(), carried.im.into()];
+                lane.goal = lane.plan.goal;
+            }
+        }
         self.interface_price = self.search.cells[0].price;
     }
 

@@ -54,7 +54,7 @@ impl Tracer<'_> {
             Witness {
                 status,
                 ends,
-                exchange: worse(task.goal, answers),
+                exchange: worse(self.goal(index), answers),
                 slack: slack.into(),
             }
         };

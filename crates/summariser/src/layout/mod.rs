@@ -14,7 +14,7 @@ mod worth;
 use std::f64::consts::{PI, TAU};
 use std::sync::Arc;
 
-use certificate::polygon::{Polygon, length};
+use certificate::polygon::Polygon;
 use grid::Complex;
 use tracer::{Goal, LANES};
 
@@ -28,9 +28,6 @@ const STRAIN_GAIN: f64 = 0.5;
 const MOST_STRAIN: f64 = 0.15;
 /// For how many adaptations a side that a probe found flat is left alone.
 const FLAT_ROUNDS: usize = 12;
-/// Tethers follow a change of load that is over this share of the diameter. After a smaller one they
-/// stay, as do the sides that the network sets.
-const FAR_MOVE: f64 = 0.5;
 
 /// One lane's task, and where it last ended. Exchanges are per unit.
 #[derive(Clone, Copy, Debug)]
@@ -70,14 +67,8 @@ impl Probe {
 
     /// The boundary's outward normal at its point.
     fn normal(&self) -> Complex {
-        match self.goal {
-            Goal::Tethered {
-                point: [p, q],
-                stiffness,
-                ..
-            } => self.direction - (self.point - Complex::new(p, q)) * stiffness,
-            _ => self.direction,
-        }
+        let normal = self.goal.normal([self.point.re, self.point.im]);
+        normal.map_or(self.direction, |[p, q]| Complex::new(p, q))
     }
 }
 
@@ -95,7 +86,6 @@ pub struct Pace {
 pub struct Outline {
     probes: Arc<[Probe]>,
     loss: Complex,
-    load: Complex,
     levels: usize,
 }
 
@@ -106,8 +96,6 @@ pub struct Layout {
     batches: Batches,
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
     pub loss: Complex,
-    /// What all loads drew in the period that the probes were steered in.
-    load: Complex,
     /// The largest distance between two of the boundary's probes, when last adapted.
     diameter: f64,
     /// The boundary's area over that. A dent costs in proportion to its depth over this.
@@ -139,7 +127,6 @@ impl Layout {
             probes: (0..levels).rev().flat_map(ring).collect(),
             batches: Batches::default(),
             loss: Complex::ZERO,
-            load: Complex::ZERO,
             diameter: f64::MAX.sqrt(),
             width: f64::MAX.sqrt(),
             levels,
@@ -155,7 +142,6 @@ impl Layout {
         Outline {
             probes: self.probes[..].into(),
             loss: self.loss,
-            load: self.load,
             levels: self.levels,
         }
     }
@@ -165,23 +151,9 @@ impl Layout {
         let fits = outline.levels == self.levels;
         if fits {
             (self.probes, self.loss) = (outline.probes.to_vec(), outline.loss);
-            self.load = outline.load;
             (self.batches, self.diameter) = (Batches::default(), self.measure_diameter());
         }
         fits
-    }
-
-    /// Moves to a period with this load. A tether that is left outside a small region would drag
-    /// every probe to one side of it.
-    pub fn follow(&mut self, load: Complex) {
-        let change = load - std::mem::replace(&mut self.load, load);
-        if length(change) > FAR_MOVE * self.diameter {
-            for probe in &mut self.probes {
-                if let Goal::Tethered { point: [p, q], .. } = &mut probe.goal {
-                    (*p, *q) = (*p + change.re, *q + change.im);
-                }
-            }
-        }
     }
 
     /// Notes how far the proof pulled a probe's witness.

@@ -14,6 +14,9 @@ const WIDEST_TURN: f64 = 0.3 * TAU;
 /// the tether, if the side is this share of the diameter. A shorter one's is mostly noise.
 const DENTED_SIDE: f64 = 0.08;
 const DENT_WEIGHT: f64 = 2.0;
+/// A tether's stiffness where nothing sags, times the diameter, and what each unit of sag adds.
+const LEAST_STIFFNESS: f64 = 0.15;
+const SAG_STIFFNESS: f64 = 6.0;
 
 impl Layout {
     /// Whether it may go, and its level's directions stay close enough together without it.
@@ -72,10 +75,10 @@ impl Layout {
                 let along = probe.direction * Complex::I;
                 let point = probe.point
                     + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
-                probe.goal = Goal::Tethered {
+                probe.goal = Goal::Guided {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
-                    stiffness: 0.15 / diameter + 6.0 * sag,
+                    stiffness: LEAST_STIFFNESS / diameter + SAG_STIFFNESS * sag,
                 };
             }
         }

@@ -87,6 +87,7 @@ impl Walker<'_> {
                     },
                     false => sketch.centre.clone(),
                 };
+                probe.goal = self.across.tracer.goal(lane);
                 probe.point = point.exchange / base;
                 sketch.points.push(point);
             }

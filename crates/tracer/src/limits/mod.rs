@@ -10,7 +10,7 @@ mod multipliers;
 mod price;
 mod watched;
 
-use grid::lanes::{F32, F32s, Simd, prelude::*};
+use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*, transposed};
 
 use crate::LANES;
 use crate::algebra::splat;
@@ -32,6 +32,8 @@ use watched::Watched;
 pub const VOLTAGE_SCALE: f32 = 10.0;
 /// The squared voltage that counts as one unit of slack.
 pub const VOLTAGE_SLACK: f32 = 0.12;
+/// A soft aim at a floor or ceiling takes at most this share of the room between the two.
+const MOST_OF_ROOM: f32 = 0.4;
 
 #[derive(Clone, Copy, Default)]
 pub struct Voltage {
@@ -52,6 +54,7 @@ pub struct Limits {
     pub aim: Aim,
     /// As in the model's periods, for each lane's own.
     reserves: Vec<[F32s; 3]>,
+    periods: Option<[usize; LANES]>,
     /// By section.
     pub voltages: Watched<Voltage>,
     /// By place.
@@ -86,15 +89,26 @@ impl Limits {
         };
         self.voltages.clear(model.sections.len());
         self.currents.clear(model.current_limits());
-        self.reserves.clear();
-        for (lane, plan) in plans.iter().enumerate() {
-            let reserves = &model.periods[plan.period].reserves;
-            self.reserves
-                .resize(reserves.len().max(self.reserves.len()), Default::default());
-            for (lanes, reserve) in self.reserves.iter_mut().zip(reserves) {
-                [lanes[0].0[lane], lanes[1].0[lane], lanes[2].0[lane]] = *reserve;
-            }
+        let periods = plans.each_ref().map(|plan| plan.period);
+        if self.periods.replace(periods) != Some(periods) {
+            self.take_reserves(periods.map(|it| model.periods[it].reserves.as_flattened()));
         }
+    }
+
+    /// Each list is empty or has whole tiles.
+    fn take_reserves(&mut self, lists: [&[f32]; LANES]) {
+        let length = lists.iter().map(|it| it.len()).max().unwrap_or(0);
+        self.reserves.resize(length / 3, Default::default());
+        let tiles = self.reserves.as_flattened_mut().as_chunks_mut::<LANES>().0;
+        dispatch!(simd => for (index, tile) in tiles.iter_mut().enumerate() {
+            let mut rows = [splat(simd, 0.0); LANES];
+            for (row, list) in rows.iter_mut().zip(lists) {
+                *row = F32::load_array_ref(simd, list.as_chunks().0.get(index).unwrap_or(&[0.0; LANES]));
+            }
+            for (lanes, row) in tile.iter_mut().zip(transposed(rows)) {
+                lanes.store(row);
+            }
+        });
     }
 
     #[inline(always)]
@@ -198,6 +212,12 @@ impl Limits {
         let slack = (screen.voltage / VOLTAGE_SLACK)
             .min(-screen.squared_loading + 1.0)
             .into();
+        let aim = self.aim.voltage.load(simd);
+        let is_soft = self.aim.softness.load(simd).simd_gt(0.0);
+        let (inverse_aim, firmness) = (
+            aim.recip(),
+            is_soft.select(splat(simd, 0.0), splat(simd, 1.0)),
+        );
         let mut verdict = Verdict {
             excess: F32s::splat(-REACH),
             slack,
@@ -211,14 +231,17 @@ impl Limits {
                 voltage - watched.bounds[1].load(simd),
             );
             let slack = high.max(low) * (-section.ratio / VOLTAGE_SLACK);
-            let (low, high) = (low - sink, high + sink);
+            // Aims that overlap would make the one multiplier flip between the floor and the ceiling.
+            let room = (high + low).min(0.0) * (-MOST_OF_ROOM * scale);
+            let share = room.mul_add(inverse_aim, firmness).min(1.0);
+            let (low, high) = (sink.mul_add(-share, low), sink.mul_add(share, high));
             let side = high
                 .simd_gt(low)
                 .select(splat(simd, 1.0), splat(simd, -1.0));
             let priced = watched.price.multiplier.load(simd) * watched.side.load(simd);
             watched.side.store(side);
             watched.price.multiplier.store((priced * side).max(0.0));
-            let excess = high.max(low).mul_add(scale, self.aim.voltage.load(simd));
+            let excess = high.max(low).mul_add(scale, aim * share);
             let (target, _) = watched.price.linearise(
                 &self.aim,
                 &mut verdict,

@@ -36,12 +36,12 @@ pub struct Search<'a> {
     pub model: &'a Model,
     pub devices: Devices,
     pub limits: Limits,
-    goals: Goals,
+    pub goals: Goals,
     pub cells: Vec<Cell>,
     responses: Vec<Responses>,
     roster: Roster,
     set_aside: Vec<SetAside>,
-    exchange: C32s,
+    pub exchange: C32s,
     laterals: Laterals,
     /// As in the ring's estimates.
     leans: Vec<F32s>,
@@ -53,6 +53,8 @@ pub struct Search<'a> {
     mender: Mender,
     /// Whether nothing has been evaluated since the start.
     is_fresh: bool,
+    /// Whether that start was from the last solution.
+    is_carried: bool,
 }
 
 /// What an evaluation says of each lane.
@@ -86,6 +88,7 @@ impl<'a> Search<'a> {
             waiting: Waiting::new(&model.meshes),
             mender: Mender::new(model),
             is_fresh: true,
+            is_carried: false,
         }
     }
 
@@ -104,7 +107,10 @@ impl<'a> Search<'a> {
 
     /// Starts from each section's estimate, or from a flat profile if there are none.
     pub fn start(&mut self, plans: &[Plan; LANES], path: &mut Path, estimates: Option<&Estimates>) {
-        self.goals = Goals::new(plans);
+        self.is_carried = estimates.is_some();
+        if self.is_carried {
+            self.goals = Goals::new(plans);
+        }
         self.limits.prepare(self.model, plans);
         let interface = F32s(plans.map(|plan| plan.interface));
         dispatch!(simd => {

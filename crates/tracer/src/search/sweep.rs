@@ -19,8 +19,11 @@ impl Search<'_> {
         let mut moved = self.sweep(path);
         let mut lanes = courses.iter().zip(moved.0);
         let is_stale = lanes.any(|(course, moved)| !course.finished && moved > STALE);
-        if std::mem::take(&mut self.is_fresh) && is_stale {
+        if self.is_fresh && is_stale {
             moved = self.sweep(path);
+        }
+        if std::mem::take(&mut self.is_fresh) && self.is_carried {
+            self.goals.carry(path, &self.exchange);
         }
         self.judge(&self.model.whole, courses, path, leader, moved)
     }
