@@ -138,14 +138,20 @@ impl<'a> Attempts<'a> {
         if matches!(outcome, Err(Setback::Rejected(_))) {
             let run = self.drafts.run;
             let others = [Some(run.centre(scribe, Centre::Even)), run.on_plan(scribe)];
-            let mut centres = [traced.centre.clone()]
-                .into_iter()
-                .chain(others.into_iter().flatten());
-            if let Some(centre) = centres.find(|it| self.drafts.has_room(scribe, it))
-                && centre.witness != traced.centre.witness
-            {
-                traced.to_mut().centre = centre;
-                outcome = self.drafts.attempt(scribe, &traced, learn);
+            let (first, mut roomy) = (traced.centre.clone(), None);
+            // A larger sketch takes more of a centre's room, so each is tried with all of it.
+            for other in others.into_iter().flatten() {
+                if matches!(outcome, Err(Setback::Rejected(_)))
+                    && other.witness != first.witness
+                    && self.drafts.has_room(scribe, &other)
+                {
+                    roomy.get_or_insert_with(|| other.clone());
+                    traced.to_mut().centre = other;
+                    outcome = self.drafts.attempt(scribe, &traced, learn);
+                }
+            }
+            if matches!(outcome, Err(Setback::Rejected(_))) {
+                traced.to_mut().centre = roomy.unwrap_or(first);
             }
         }
         let traced = &*traced;

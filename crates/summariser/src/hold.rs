@@ -3,7 +3,7 @@
 use certificate::polygon::nearest_along;
 use certificate::{ALLOWED_MISS, Dispatch, Judge, power_range};
 use grid::{Complex, Day, Limit};
-use tracer::{Goal, Model, Pull, Ring, Task, Tracer, Witness};
+use tracer::{Goal, Model, Pull, Ring, Status, Task, Tracer, Witness};
 
 use crate::reserves::Reserves;
 use crate::{Error, borrowed, hopeless};
@@ -187,7 +187,14 @@ fn short_of(day: &Day, judge: &Judge, target: Complex) -> Option<Safe> {
         one_dispatch: true,
         ..Task::new(0, goal)
     });
-    let traced = Tracer::new(&model).trace(&mut Ring::default(), &tasks);
+    let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+    let mut traced = tracer.trace(&mut ring, &tasks);
+    // Along a flat side, a lane may run out of steps far from the nearest point.
+    for _ in 1..MOST_AIMS {
+        if traced[1].status == Status::Unsettled {
+            traced = tracer.trace(&mut ring, &tasks);
+        }
+    }
     let [centre, near] = [0, 1].map(|it| lawful(day, judge.figures(), &powers, &traced[it]).middle);
     let (mut safe, mut share) = (try_out(judge, centre.clone().into())?, 0.0);
     for step in (1..=HALVINGS).map(|it| 0.5_f64.powi(it)) {

@@ -76,7 +76,13 @@ impl Tracer<'_> {
             let (index, worth) = (key as u32 as usize, f32::from_bits(!(key >> 32) as u32));
             let (limit, price) = match voltages.get(index) {
                 Some(voltage) => (voltage.limit(model, lane), worth / VOLTAGE_SLACK),
-                None => (currents[index - voltages.len()].limit(lane), worth),
+                None => {
+                    let current = &currents[index - voltages.len()];
+                    (
+                        current.limit(lane),
+                        worth * model.stretch(current.line.0[lane]),
+                    )
+                }
             };
             Multiplier {
                 limit,

@@ -7,7 +7,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{scale_add, splat};
 use crate::devices::Reader;
-use crate::model::{Line, Model, Section};
+use crate::model::{END_SITES, Line, Model, Section};
 
 /// Lines whose squared loadings are within half of this blend their flows.
 const BLEND: f32 = 0.2;
@@ -76,6 +76,9 @@ pub struct Heaviest<S: Simd> {
     /// Its flow, blended with those that are nearly as heavy. A jump from one to another would make
     /// the search cycle.
     pub flow: C32<S>,
+    /// How much faster that blend turns than one flow would. Two limits whose flows are at an angle
+    /// meet in a corner, which a step that knew nothing of it would jump back and forth across.
+    pub kink: F32<S>,
 }
 
 impl<S: Simd> Heaviest<S> {
@@ -84,6 +87,7 @@ impl<S: Simd> Heaviest<S> {
         Self {
             loading: Worst::new(simd, 0.0, 0.0),
             flow: C32::zero(simd),
+            kink: splat(simd, 0.0),
         }
     }
 
@@ -91,22 +95,33 @@ impl<S: Simd> Heaviest<S> {
     #[inline(always)]
     pub fn weigh(&mut self, line: &Line, series: C32<S>, voltage: F32<S>, inverse: F32<S>) {
         let Some(ends) = &line.ends else {
-            return self.include(line.site, series, inverse * line.inverse_rating);
+            return self.include(line.site, series, inverse * line.inverse_rating, 1.0);
         };
-        for end in ends {
+        for (end, site) in ends.iter().zip(END_SITES) {
             let flow = scale_add(C32::splat(voltage.simd, end.charging), voltage, series);
-            self.include(line.site, flow, inverse * end.inverse_limit);
+            self.include(
+                line.site + site,
+                flow,
+                inverse * end.inverse_limit,
+                end.stretch,
+            );
         }
     }
 
     /// Takes in a flow whose squared loading is `scale` times its square.
     #[inline(always)]
-    fn include(&mut self, site: f32, flow: C32<S>, scale: F32<S>) {
-        let value = flow.norm_sqr() * scale;
-        let weight = (value - self.loading.value)
-            .mul_add(1.0 / BLEND, 0.5)
-            .min(1.0)
-            .max(0.0);
+    fn include(&mut self, site: f32, flow: C32<S>, scale: F32<S>, stretch: f32) {
+        let value = flow.norm_sqr().mul_add(scale * stretch, 1.0 - stretch);
+        let (flow, scale) = (
+            flow * splat(scale.simd, stretch.recip()),
+            scale * (stretch * stretch),
+        );
+        let (lead, sine) = (
+            value - self.loading.value,
+            flow.mul_conj(self.flow).im * scale,
+        );
+        self.kink = self.kink.max(sine * sine / lead.abs().max(BLEND / 2.0));
+        let weight = lead.mul_add(1.0 / BLEND, 0.5).min(1.0).max(0.0);
         self.flow = scale_add(flow - self.flow, weight, self.flow);
         self.loading = self.loading.or(Worst {
             value,

@@ -17,7 +17,7 @@ pub struct Current {
     /// The flow onward from its section, then its own, and then the gradient of its current with
     /// respect to that.
     pub gradient: C32s,
-    /// The curvature is `across * I + along * gradient * gradientᵀ`.
+    /// The curvature is `across * I + along * gradient * gradientᵀ`. A note leaves only a factor of it.
     pub(super) across: F32s,
     pub(super) along: F32s,
 }
@@ -44,6 +44,7 @@ impl Current {
         self.load
             .store(with_reserve(heaviest.loading.value, reserves) * voltage);
         self.gradient.store(heaviest.flow);
+        self.across.store(heaviest.kink + 1.0);
     }
 
     /// What the limit adds to the price of power beyond it. Call it once after each note.
@@ -58,7 +59,8 @@ impl Current {
             .sqrt()
             .recip();
         self.gradient.store(flow * scale);
-        self.across.store(multiplier * scale);
+        self.across
+            .store(multiplier * scale * self.across.load(voltage.simd));
         flow * (multiplier * scale)
     }
 

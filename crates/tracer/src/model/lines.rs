@@ -7,6 +7,13 @@ use super::chains::Span;
 
 /// The share of a line's limit that may be given up to save judging its ends one by one.
 const NEGLIGIBLE: f64 = 3e-4;
+/// An end is off centre if its shunt takes more than this share of its limit.
+const OFF_CENTRE: f64 = 0.25;
+/// The least share of a limit that serves as the scale of its flow.
+const LEAST_SCALE: f64 = 0.1;
+
+/// What a line's ends add to its site.
+pub const END_SITES: [f32; 2] = [0.0, 0.5];
 
 /// What joins two nodes of the core: a branch, or several in a row.
 pub struct CoreLine {
@@ -45,6 +52,9 @@ pub struct LineEnd {
     pub charging: Complex32,
     /// One over its squared limit. Zero means no limit.
     pub inverse_limit: f32,
+    /// What its distance from its limit is multiplied by. The travel of a substation's taps is a huge
+    /// disc far off centre, whose loading is always near 1. This gives it the scale of the flows that it admits.
+    pub stretch: f32,
 }
 
 impl Default for Line {
@@ -71,16 +81,19 @@ impl Line {
         ];
         let limits = [branch.limits[0] * branch.tap.norm(), branch.limits[1]]
             .map(|limit| limit * ratio.sqrt());
-        let at_least = |share: f64| {
-            let left =
-                |end: usize| (limits[end] - 1.2 * charging[end].norm()).max(share * limits[end]);
-            left(0).min(left(1))
+        let left = |end: usize, share: f64| {
+            (limits[end] - 1.2 * charging[end].norm()).max(share * limits[end])
         };
+        let at_least = |share: f64| left(0, share).min(left(1, share));
         let end = |end: usize| LineEnd {
             charging: narrow(charging[end]),
             inverse_limit: limits[end].powi(-2) as f32,
+            stretch: match charging[end].norm() / limits[end] {
+                taken if taken > OFF_CENTRE => (1.0 - taken).max(LEAST_SCALE).recip() as f32,
+                _ => 1.0,
+            },
         };
-        let (sure, rating) = (at_least(1e-6), at_least(0.1));
+        let (sure, rating) = (at_least(1e-6), at_least(LEAST_SCALE));
         let are_alike = rating >= (1.0 - NEGLIGIBLE) * limits[0].min(limits[1]);
         Self {
             branch: index,
@@ -91,6 +104,24 @@ impl Line {
             rating: rating as f32,
             inverse_rating: sure.powi(-2) as f32,
         }
+    }
+
+    /// The stretch of the end with the lower limit, of which forecast error takes the larger share.
+    pub fn stretch(&self) -> f32 {
+        let lower = |[a, b]: [LineEnd; 2]| {
+            if a.inverse_limit > b.inverse_limit {
+                a
+            } else {
+                b
+            }
+        };
+        self.ends.map_or(1.0, |ends| lower(ends).stretch)
+    }
+
+    /// Each end that is off centre, as its site and its stretch.
+    pub(super) fn stretches(&self) -> impl Iterator<Item = (f32, f32)> {
+        let ends = self.ends.iter().flatten().zip(END_SITES);
+        (ends.map(|(end, site)| (self.site + site, end.stretch))).filter(|it| it.1 > 1.0)
     }
 }
 

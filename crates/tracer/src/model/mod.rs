@@ -27,7 +27,7 @@ pub(crate) use devices::Device;
 use fold::Folded;
 pub(crate) use levels::Level;
 pub(crate) use limbs::Limb;
-pub(crate) use lines::{CoreLine, Line};
+pub(crate) use lines::{CoreLine, END_SITES, Line};
 use nodes::Node;
 pub(crate) use nodes::{MeshNodes, Nodes};
 pub(crate) use pairs::Pairs;
@@ -44,6 +44,8 @@ pub struct Model {
     pub(crate) buses: Vec<usize>,
     /// The trees' lines that could reach their ratings.
     pub(crate) lines: Vec<Line>,
+    /// Those of all lines, by site.
+    stretches: Vec<(f32, f32)>,
     pub(crate) meshes: Vec<Mesh>,
     /// For each line of the meshes, the section whose voltage its current is judged at, and its rating.
     links: Vec<(usize, f32)>,
@@ -135,8 +137,12 @@ impl Model {
             .collect();
         let [trunk, grids, whole] = Level::split(&sections, nodes.core, &meshes);
         let (limbs, ties) = limbs::limbs(&nodes, &sections);
+        let all_lines = (nodes.core_lines.iter().flat_map(|it| &it.lines)).chain(&lines);
+        let mut stretches = Vec::from_iter(all_lines.flat_map(Line::stretches));
+        stretches.sort_by(|a, b| a.0.total_cmp(&b.0));
 
         Self {
+            stretches,
             devices,
             carried_share: bounds.carried_share(&nodes),
             core: nodes.core,
@@ -195,11 +201,8 @@ impl Model {
                     Limit::HighVoltage(bus),
                 );
                 if let Some(line) = member.loaded {
-                    widen(
-                        &mut most[2],
-                        1.0,
-                        Limit::Current(self.lines[line as usize].branch),
-                    );
+                    let line = &self.lines[line as usize];
+                    widen(&mut most[2], line.stretch(), Limit::Current(line.branch));
                 }
             }
             most
@@ -207,7 +210,7 @@ impl Model {
         let links = self.meshes.iter().flat_map(|mesh| &mesh.links).map(|link| {
             let mut most = [[0.0; LANES]; 3];
             for line in &link.lines {
-                widen(&mut most[2], 1.0, Limit::Current(line.branch));
+                widen(&mut most[2], line.stretch(), Limit::Current(line.branch));
             }
             most
         });
@@ -219,6 +222,12 @@ impl Model {
             }
             self.periods[period].reserves = reserves;
         }
+    }
+
+    /// The stretch of a line's end.
+    pub(crate) fn stretch(&self, site: f32) -> f32 {
+        let place = (self.stretches).binary_search_by(|it| it.0.total_cmp(&site));
+        place.map_or(1.0, |place| self.stretches[place].1)
     }
 
     /// The most stubs that a walk has set aside at once.
