@@ -1,5 +1,7 @@
 //! Fallbacks: holding one exchange through the first period, with no need of a summary.
 
+use std::cell::Cell;
+
 use certificate::polygon::nearest_along;
 use certificate::{ALLOWED_MISS, Dispatch, Judge, power_range};
 use grid::{Complex, Day, Limit};
@@ -100,6 +102,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
     let band_room = day.band_room(0);
     // Other searches can go on to a dispatch for each end if their first aim finds nothing.
     let lead = (reach == Reach::Single).then(|| lead(day, judge.figures()));
+    let was_refused = &Cell::new(false);
     let search = |day: &Day, is_single, raise: f64| {
         let mut model = Model::new(day);
         let reserves = (judge.model()).map(|it| Reserves::of_first_period(day, it));
@@ -112,6 +115,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
             model,
             is_single,
             lead: lead.flatten().unwrap_or_default(),
+            was_refused,
         };
         // The room at the limits on the exchange is an estimate too, so the target may need less.
         let room = reserves.map(|it| it.exchange.map(|ways| ways.map(|it| raise * it)));
@@ -174,7 +178,13 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
             }
         }
     }
-    best.or_else(|error| short_of(day, judge, target).ok_or(error))
+    // The only lanes that the judge let pass may have ended far to one side.
+    let is_doubtful = best.is_err() || was_refused.get() && miss(&best) > ALLOWED_MISS;
+    let other = is_doubtful.then(|| short_of(day, judge, target)).flatten();
+    (other
+        .map(Ok)
+        .filter(|it| miss(it) < miss(&best) - ALLOWED_MISS))
+    .unwrap_or(best)
 }
 
 /// The tracer may end a little past a limit in every lane. This goes from a centre towards the
@@ -234,6 +244,8 @@ struct Search<'a> {
     is_single: bool,
     /// How far beside the target it aims first.
     lead: Complex,
+    /// Set once the judge refuses the lane that aims straight at the target.
+    was_refused: &'a Cell<bool>,
 }
 
 impl Search<'_> {
@@ -299,7 +311,9 @@ impl Search<'_> {
         for _ in 0..MOST_AIMS {
             let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
             let safe = |witness| try_out(self.judge, lawful(day, figures, powers, &witness));
-            found.extend(tracer.trace(&mut ring, &tasks).into_iter().filter_map(safe));
+            let judged = Vec::from_iter(tracer.trace(&mut ring, &tasks).into_iter().map(safe));
+            self.was_refused.update(|it| it || judged[0].is_none());
+            found.extend(judged.into_iter().flatten());
             let Some(first) = best.or_else(|| found.first().cloned()) else {
                 let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
                 return Err(Error::infeasible(day, &[0], limit, false));
@@ -393,8 +407,6 @@ fn try_out(judge: &Judge, outputs: Dispatch) -> Option<Safe> {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use grid::{Area, AreaFiles, Conditions};
 
     use super::*;
