@@ -46,6 +46,8 @@ const LATERAL_SHARE: f64 = 0.05;
 /// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
 /// takes several times as long. They cost 0.1 to 1.5% on ordinary networks, and up to 13% on strained ones.
 const MOST_SLACK: f64 = 0.015;
+/// It isn't worth that while the polygon is within this share of the hints themselves.
+const SMALL_GAP: f64 = 0.03;
 /// The careful pass needs this many only where the hints leave out a whole side of the region.
 const MOST_STAGES: usize = 10;
 /// Across a wider band a hint's own end may reach well beyond what the other does, which hides a gap.
@@ -165,7 +167,10 @@ impl<'a> Bounder<'a> {
         for pass in 0..if is_wide {
             2
         } else {
-            usize::from(slack > MOST_SLACK * hull.diameter())
+            usize::from(
+                slack > MOST_SLACK * hull.diameter()
+                    && aims::gap(&hull, &outline) > SMALL_GAP * hull.diameter(),
+            )
         } {
             let mut aims = aims::widest(hints, &outline.0, &hull);
             // Far from any hint, the other end of the band may be the one that binds.

@@ -65,10 +65,73 @@ macro_rules! dispatch_lanes {
 #[doc(inline)]
 pub use dispatch_lanes as dispatch;
 
-/// Swaps the rows and lanes of `N` vectors of `N` lanes. Each perfect shuffle rotates the bits of an
-/// element's position by one.
+/// Swaps the rows and lanes of sixteen [`F32`] or eight [`F64`].
 #[inline(always)]
-pub fn transposed<S: Simd, V: SimdBase<S> + Copy, const N: usize>(mut rows: [V; N]) -> [V; N] {
+pub fn transposed<T: Tile>(rows: T) -> T {
+    rows.transposed()
+}
+
+/// As many vectors as each has lanes.
+pub trait Tile {
+    fn transposed(self) -> Self;
+}
+
+impl<S: Simd> Tile for [F64<S>; 8] {
+    #[inline(always)]
+    fn transposed(self) -> Self {
+        shuffled(self)
+    }
+}
+
+impl<S: Simd> Tile for [F32<S>; 16] {
+    #[inline(always)]
+    fn transposed(self) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if const { size_of::<S::f32s>() == 32 }
+            && let Some(avx2) = self[0].simd.level().as_avx2()
+        {
+            let (mut rows, mut columns) = ([F32s::ZERO; 16], self);
+            for (row, own) in rows.iter_mut().zip(&self) {
+                row.store(*own);
+            }
+            for (quarter, columns) in columns.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+                for (column, found) in columns.iter_mut().zip(&four_columns(avx2, &rows, quarter)) {
+                    *column = found.load(column.simd);
+                }
+            }
+            return columns;
+        }
+        shuffled(self)
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+fearless_simd::kernel!(
+    /// AVX2 shuffles across its halves slowly, so the loads do that part.
+    #[inline(always)]
+    fn four_columns(avx2: Avx2, rows: &[F32s; 16], quarter: usize) -> [F32s; 4] {
+        use std::arch::x86_64::{_mm256_unpackhi_ps as high, _mm256_unpacklo_ps as low};
+
+        use fearless_simd::{f32x4, f32x8};
+
+        let mut columns = [F32s::ZERO; 4];
+        for (half, rows) in rows.as_chunks::<8>().0.iter().enumerate() {
+            let part = |row: usize| f32x4::from_slice(avx2, &rows[row].0[4 * quarter..][..4]);
+            let both = |row: usize| part(row).combine(part(row + 4)).into();
+            let (a, b, c, d) = (both(0), both(1), both(2), both(3));
+            let (a, b, c, d) = (low(a, c), low(b, d), high(a, c), high(b, d));
+            let found = [low(a, b), high(a, b), low(c, d), high(c, d)];
+            for (column, &found) in columns.iter_mut().zip(&found) {
+                f32x8::simd_from(avx2, found).store_slice(&mut column.0[8 * half..][..8]);
+            }
+        }
+        columns
+    }
+);
+
+/// Each perfect shuffle rotates the bits of an element's position by one.
+#[inline(always)]
+fn shuffled<S: Simd, V: SimdBase<S> + Copy, const N: usize>(mut rows: [V; N]) -> [V; N] {
     for _ in 0..N.ilog2() {
         let before = rows;
         for row in 0..N / 2 {

@@ -78,14 +78,16 @@ pub fn towards<'a>(
 /// Whether a further stage is worth its time, when the last has cut one hull down to another.
 /// The `outline` has the hints' exchanges.
 pub fn is_worth_more([before, after]: [&Polygon; 2], outline: &Polygon, is_far: bool) -> bool {
-    let gap = |Polygon(corners): &Polygon| {
-        let ways = corners.iter().filter_map(|&it| outwards(&outline.0, it));
-        ways.map(abs).fold(0.0, f64::max)
-    };
-    let left = gap(after);
+    let left = gap(after, outline);
     after.area() < (1.0 - LEAST_AREA) * before.area()
         || left > WIDE_GAP * after.diameter()
-            && (is_far || left < (1.0 - LEAST_OF_GAP) * gap(before))
+            && (is_far || left < (1.0 - LEAST_OF_GAP) * gap(before, outline))
+}
+
+/// How far a hull reaches beyond the hints' `outline`.
+pub fn gap(Polygon(corners): &Polygon, outline: &Polygon) -> f64 {
+    let ways = corners.iter().filter_map(|&it| outwards(&outline.0, it));
+    ways.map(abs).fold(0.0, f64::max)
 }
 
 /// Whether some aim has no hint that faces about its way.

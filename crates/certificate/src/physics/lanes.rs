@@ -39,6 +39,31 @@ pub fn turn_into<S: Simd, const N: usize>(
     }
 }
 
+/// The sum of each line, or its greatest value, in a lane of its own.
+#[inline(always)]
+pub fn totals<S: Simd, const IS_MOST: bool>(simd: S, tile: &[F32s; LANES]) -> F32<S> {
+    let mut quarters = [F32::splat(simd, 0.0); 4];
+    for (quarter, [a, b, c, d]) in quarters.iter_mut().zip(tile.as_chunks().0) {
+        let first = halved::<S, IS_MOST>(a.load(simd), b.load(simd));
+        *quarter = halved::<S, IS_MOST>(first, halved::<S, IS_MOST>(c.load(simd), d.load(simd)));
+    }
+    let [a, b, c, d] = quarters;
+    halved::<S, IS_MOST>(halved::<S, IS_MOST>(a, b), halved::<S, IS_MOST>(c, d))
+}
+
+/// The same of each pair of neighbours, in one line and then in another.
+#[inline(always)]
+fn halved<S: Simd, const IS_MOST: bool>(one: F32<S>, other: F32<S>) -> F32<S> {
+    let (even, odd) = one.deinterleave(other);
+    if IS_MOST { even.max(odd) } else { even + odd }
+}
+
+/// One instruction, where `max` takes three. If either isn't a number, it gives the second.
+#[inline(always)]
+pub fn greater(one: f32, other: f32) -> f32 {
+    if one > other { one } else { other }
+}
+
 /// Makes a range hold another.
 #[inline(always)]
 pub fn widen<S: Simd>(range: &mut [F32<S>; 2], [least, most]: [F32<S>; 2]) {

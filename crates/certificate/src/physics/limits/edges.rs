@@ -2,14 +2,13 @@
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
-use super::gather::Gather;
-use crate::physics::lanes::LANES;
+use crate::physics::lanes::{LANES, at};
 use crate::physics::skeleton::{Edge, Rank};
 
 /// The edges in one group's lanes.
 #[derive(Clone, Default)]
 pub struct Group {
-    ends: [Gather; 2],
+    ends: [[u32; LANES]; 2],
     /// Four times the square of each edge's share.
     shares: F32s,
     /// A bit for each lane that has an edge.
@@ -26,8 +25,8 @@ impl Group {
             ..Self::default()
         };
         for (lane, edge) in edges.iter().enumerate() {
-            group.ends[0].pick(lane, edge.ends[0]);
-            group.ends[1].pick(lane, edge.ends[1]);
+            group.ends[0][lane] = edge.ends[0] as u32;
+            group.ends[1][lane] = edge.ends[1] as u32;
             group.shares.0[lane] = (3.999 * edge.share * edge.share) as f32;
         }
         group
@@ -48,10 +47,13 @@ impl Group {
         added: F32<S>,
         excesses: &[F32s],
     ) -> (impl Iterator<Item = usize> + use<S>, F32s) {
-        let (first, second) = (
-            self.ends[0].from(simd, excesses),
-            self.ends[1].from(simd, excesses),
-        );
+        let mut ends = [F32s::ZERO; 2];
+        for (end, vertices) in ends.iter_mut().zip(&self.ends) {
+            for (own, &vertex) in end.0.iter_mut().zip(vertices) {
+                *own = at(excesses, vertex as usize);
+            }
+        }
+        let (first, second) = (ends[0].load(simd), ends[1].load(simd));
         let twice = first + second + added;
         let room = first * second * self.shares.load(simd);
         let fits = first.simd_lt(0.0) & (twice * twice).simd_lt(room);

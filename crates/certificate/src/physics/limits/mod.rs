@@ -11,7 +11,6 @@
 
 mod currents;
 mod edges;
-mod gather;
 mod pull;
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};

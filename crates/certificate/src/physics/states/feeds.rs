@@ -11,8 +11,8 @@ use crate::physics::model::{Bundle, Model};
 /// Bounds over all witnesses, in one lateral.
 #[derive(Clone, Debug, Default)]
 pub struct LateralRange {
-    /// For each row, the most l.
-    pub losses: Vec<f32>,
+    /// For each row, the most of the root of l.
+    pub currents: Vec<f32>,
     /// The least and the most w, and the same of a row's w at the high end over that at the low end.
     pub squares: [f32; 2],
     pub swings: [f32; 2],
@@ -85,7 +85,7 @@ impl Witnesses {
         }
         self.range.squares = [ranges[0][0].reduce_min(), ranges[0][1].reduce_max()];
         self.range.swings = [ranges[1][0].reduce_min(), ranges[1][1].reduce_max()];
-        self.lateral.losses(simd, &mut self.range.losses);
+        self.lateral.currents(simd, &mut self.range.currents);
     }
 
     pub(super) fn clear_feeds(&mut self, model: &Model, batch: usize) {

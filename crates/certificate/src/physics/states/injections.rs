@@ -4,6 +4,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use grid::{Period, narrow, widen};
 use num_complex::Complex32;
 
+use super::exposure::Plants;
 use crate::physics::lanes::{
     Ends, LANES, UNDERFLOW, UNIT, add_product, fit, grow, prefetch_one, refill, resize,
 };
@@ -93,15 +94,16 @@ impl Injections {
         &mut self.sites[batch]
     }
 
-    /// Sums the outputs of one batch of `count` witnesses at their sites.
+    /// Sums the outputs of one batch of `count` witnesses at their sites. Returns their exposures.
     #[inline(always)]
     pub fn take<S: Simd>(
         &mut self,
         simd: S,
-        model: &Model,
+        (model, plants): (&Model, &Plants),
         batch: usize,
         (count, outputs): (usize, Outputs),
-    ) {
+    ) -> F32s {
+        let mut exposures = F32::splat(simd, 0.0);
         resize(&mut self.sites[batch], model.sites);
         let sites = &mut self.sites[batch][..];
         let places = batch * LANES..count.min((batch + 1) * LANES);
@@ -125,13 +127,16 @@ impl Injections {
                     largest = largest.max(lines[lane].abs());
                 }
                 self.largest[chunk].store(largest);
-                for (source, &[p, q]) in sources.iter().zip(transposed(lines).as_chunks().0) {
+                let devices = sources.iter().zip(chunk * IN_A_LINE..);
+                for ((source, device), &[p, q]) in devices.zip(transposed(lines).as_chunks().0) {
+                    plants.expose(device, p, &mut exposures);
                     let others = sites[source.joins as usize][end].load(simd);
                     let sum = add_product(C32::new(p, -q), source.twist, others);
                     sites[source.site as usize][end].store(sum);
                 }
             }
         }
+        exposures.min(1.0).into()
     }
 
     /// Finds [`Injections::rounding`], once every batch is taken.

@@ -10,7 +10,7 @@ use super::bundle::{Segments, Spans};
 use super::injections::Injected;
 use super::sweeps::{Squares, through};
 use super::trunk::State;
-use crate::physics::lanes::{Ends, dot, fit, prefetch_one, refill};
+use crate::physics::lanes::{Ends, LANES, dot, fit, prefetch_one, refill, totals};
 use crate::physics::model::Line;
 
 /// How far a lateral's buses are beyond their lower limits at worst, and beyond their upper ones.
@@ -41,6 +41,7 @@ pub struct Found {
 pub struct Solver {
     /// Of the last batch.
     pub found: Found,
+    rows: usize,
     /// For each batch and row.
     states: Vec<State>,
     /// For each row, the most l in any batch.
@@ -53,7 +54,8 @@ pub struct Solver {
 impl Solver {
     pub fn begin(&mut self, rows: usize, batches: usize) {
         fit(&mut self.states, batches * rows);
-        refill(&mut self.losses, rows);
+        self.rows = rows;
+        refill(&mut self.losses, rows.next_multiple_of(LANES));
         fit(&mut self.linear, 1 + rows);
         fit(&mut self.sums, 1 + rows);
     }
@@ -152,18 +154,18 @@ impl Solver {
         self.found.misfits = pair([-misfits[0], misfits[1]]);
     }
 
-    /// For each row, the most l in any batch.
+    /// For each row, the root of the most l in any batch.
     #[inline(always)]
-    pub fn losses<S: Simd>(&self, simd: S, found: &mut Vec<f32>) {
-        refill(found, self.losses.len());
-        for (found, losses) in found.iter_mut().zip(&self.losses) {
-            *found = losses.load(simd).reduce_max();
+    pub fn currents<S: Simd>(&self, simd: S, found: &mut Vec<f32>) {
+        found.clear();
+        for tile in self.losses.as_chunks().0 {
+            found.extend(totals::<S, true>(simd, tile).sqrt().to_array());
         }
     }
 
     /// One row's state in a batch.
     pub fn state(&self, row: usize, batch: usize) -> State {
-        self.states[batch * self.losses.len() + row]
+        self.states[batch * self.rows + row]
     }
 
     /// The bus at which the first witness of the last batch has least room on one side.

@@ -3,13 +3,13 @@
 //! A state is a bus's e and i, and its root's w. It meets q = 0 for the flow G = i + e* i / w, which
 //! misses the bus's own by a *residual*.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::injections::Injected;
 use super::sweeps::Squares;
 use super::trunk::Scratch;
 use crate::physics::lanes::{
-    Ends, LANES, add_product, conj_times, dot, fit, fused, prefetch, refill,
+    Ends, LANES, add_product, conj_times, dot, fit, fused, prefetch, refill, totals,
 };
 use crate::physics::model::{Mesh, Model, Outlet};
 
@@ -204,7 +204,7 @@ impl MeshStates {
         flows: Ends<C32<S>>,
         (Root { squares, inverses }, steps): (Root<S>, &Squares),
     ) {
-        let (mut most, mut flow) = ([F32::splat(simd, f32::MIN); LANES], F32::splat(simd, 0.0));
+        let (mut most, mut flow) = ([F32s::ZERO; LANES], F32::splat(simd, 0.0));
         for end in 0..2 {
             let (w, i) = (squares[end], self.currents[place][end].load(simd));
             let (u, own) = (
@@ -222,20 +222,24 @@ impl MeshStates {
                 injected,
                 dot(residual, residual),
             ];
-            for (most, value) in most.iter_mut().zip(ranges) {
-                *most = most.max(value);
+            for (most, &value) in most.iter_mut().zip(&ranges) {
+                most.store(if end == 0 {
+                    value
+                } else {
+                    most.load(simd).max(value)
+                });
             }
-            for (most, value) in most[ranges.len()..].iter_mut().zip(sizes) {
-                *most = most.max(value);
+            for (most, &value) in most[ranges.len()..].iter_mut().zip(&sizes) {
+                most.store(if end == 0 {
+                    value
+                } else {
+                    most.load(simd).max(value)
+                });
             }
             flow = flow.max(injected.sqrt() / own);
         }
         self.flows[place].store(flow);
-        let mut extent = F32::splat(simd, f32::MIN);
-        for witness in transposed(most) {
-            extent = extent.max(witness);
-        }
-        self.extents[place].store(extent);
+        self.extents[place].store(totals::<S, true>(simd, &most));
     }
 }
 

@@ -16,7 +16,6 @@ mod trunk;
 
 use grid::Period;
 use grid::lanes::{F32s, dispatch};
-use num_complex::Complex32;
 
 use super::lanes::{LANES, fit, grow, refill};
 use super::model::{Mesh, Model};
@@ -87,16 +86,7 @@ impl Witnesses {
         self.loads.find(model, &self.injections);
         let plants = Plants::new(model.day, period);
         for batch in 0..batches {
-            let mut exposures = F32s::ZERO;
-            let mut noted = |place: usize, end: usize, own: &mut [Complex32]| {
-                outputs(place, end, own);
-                let most = &mut exposures.0[place % LANES];
-                *most = most.max(plants.exposure(own));
-            };
-            dispatch!(simd => self.injections.take(simd, model, batch, (count, &mut noted)));
-            // Spare lanes repeat a witness.
-            let taken = LANES.min(count - batch * LANES);
-            self.batches[batch].exposures = F32s(std::array::from_fn(|it| exposures.0[it % taken]));
+            self.batches[batch].exposures = dispatch!(simd => self.injections.take(simd, (model, &plants), batch, (count, &mut *outputs)));
             self.clear_feeds(model, batch);
             dispatch!(simd => self.loads.estimate(simd, model, &band, self.injections.sites(batch)));
             self.add_devices(model, batch);

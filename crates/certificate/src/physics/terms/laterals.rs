@@ -44,8 +44,18 @@ pub fn of_laterals<S: Simd>(
     let (mut sums, mut squares) = ([[zero; 2]; 3], [[zero; 2]; 2]);
     let scatter = match term {
         Term::Edge([j, k]) => {
-            for (weights, (one, other)) in bundle.weights.iter().zip(means.of(j).zip(means.of(k))) {
-                add(simd, &mut sums, apart(simd, one, other), weights);
+            // Both ends' sums at once wouldn't fit AVX2's registers.
+            for end in 0..2 {
+                for (weights, (one, other)) in
+                    bundle.weights.iter().zip(means.of(j).zip(means.of(k)))
+                {
+                    add(
+                        simd,
+                        (&mut sums, end),
+                        apart(simd, one, other)[end],
+                        weights,
+                    );
+                }
             }
             let (one, other) = (&means.spans[j], &means.spans[k]);
             for (end, range) in squares.iter_mut().enumerate() {
@@ -57,7 +67,7 @@ pub fn of_laterals<S: Simd>(
         }
         Term::Vertex(k) => {
             for (weights, state) in bundle.weights.iter().zip(means.of(k)) {
-                add(simd, &mut sums, [zero, across_band(simd, state)], weights);
+                add(simd, (&mut sums, 1), across_band(simd, state), weights);
             }
             squares[1][1] = span(simd, &means.spans[k], 1)[1] * swing.vertex.load(simd);
             means.spans[k][6].load(simd)
@@ -86,12 +96,11 @@ pub fn of_laterals<S: Simd>(
 #[inline(always)]
 fn add<S: Simd>(
     simd: S,
-    sums: &mut [[F32<S>; 2]; 3],
-    [low, high]: [F32<S>; 2],
+    (sums, end): (&mut [[F32<S>; 2]; 3], usize),
+    value: F32<S>,
     weights: &[F32s; 3],
 ) {
     for (sum, weight) in sums.iter_mut().zip(weights) {
-        let weight = weight.load(simd);
-        *sum = [fused(low, weight, sum[0]), fused(high, weight, sum[1])];
+        sum[end] = fused(value, weight.load(simd), sum[end]);
     }
 }

@@ -5,7 +5,7 @@ use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*, transposed};
 use super::interval::Packer;
 use super::rows::{Swing, weighted};
 use super::table::Term;
-use crate::physics::lanes::{Ends, LANES, fit, fused};
+use crate::physics::lanes::{Ends, LANES, fit, fused, totals};
 use crate::physics::model::{Block, Mesh, Model, Ring};
 use crate::physics::states::Batch;
 
@@ -48,12 +48,13 @@ impl Rings {
         self.count = rings().count();
         self.ranges.clear();
         fit(&mut self.sums, self.count * terms.len() / LANES);
+        let mut tiles = [[F32s::ZERO; LANES]; 6];
         for (mesh, ring) in rings() {
             dispatch!(simd => self.take(simd, (mesh, ring), batches));
             dispatch!(simd => {
                 let (swing, packer) = (self.survey(simd, ring), Packer::new(model, 0.0));
                 for (group, terms) in terms.as_chunks().0.iter().enumerate() {
-                    let [least_p, most_p, least_q, most_q, rise, peak] = self.group(simd, (ring, &swing), terms);
+                    let [least_p, most_p, least_q, most_q, rise, peak] = self.group(simd, (ring, &swing), terms, &mut tiles);
                     self.sums[group * self.count + ring.place] =
                         [packer.pack(least_p, most_p).into(), packer.pack(least_q, most_q).into(), rise.into(), peak.into()];
                 }
@@ -135,10 +136,10 @@ impl Rings {
         simd: S,
         (ring, swing): (&Ring, &Swing),
         terms: &[Term; LANES],
+        tiles: &mut [[F32s; LANES]; 6],
     ) -> [F32<S>; 6] {
         let (height, zero) = (ring.blocks.len(), F32::splat(simd, 0.0));
         let of = |witness: usize| &self.changes[witness * height..][..height];
-        let mut tiles = [[F32s::ZERO; LANES]; 6];
         for (lane, &term) in terms.iter().enumerate() {
             let (mut sums, mut squares) = ([[zero; 2]; 4], [[zero; 2]; 2]);
             match term {
@@ -165,7 +166,7 @@ impl Rings {
                     }
                     squares[1][1] = swing.vertex.load(simd) * self.squares[k][1];
                 }
-                Term::Blank => continue,
+                Term::Blank => {}
             }
             let (active, reactive) = (weighted(sums[0], squares), weighted(sums[1], squares));
             let found = [
@@ -220,20 +221,4 @@ fn add<S: Simd>(simd: S, sums: &mut [Ends<F32<S>>; 4], [low, high]: Ends<F32<S>>
             fused(high, weight.load(simd), sum[1]),
         ];
     }
-}
-
-/// The sum of each line, or its greatest value, in a lane of its own.
-#[inline(always)]
-fn totals<S: Simd, const IS_MOST: bool>(simd: S, tile: &[F32s; LANES]) -> F32<S> {
-    let mut lines = [F32::splat(simd, 0.0); LANES];
-    for (line, own) in lines.iter_mut().zip(tile) {
-        *line = own.load(simd);
-    }
-    for count in [8, 4, 2, 1] {
-        for line in 0..count {
-            let (even, odd) = lines[2 * line].deinterleave(lines[2 * line + 1]);
-            lines[line] = if IS_MOST { even.max(odd) } else { even + odd };
-        }
-    }
-    lines[0]
 }

@@ -5,7 +5,7 @@ use grid::lanes::dispatch;
 use super::gain::{Bounds, TREE_RISE};
 use super::steady::{Doubt, Doubts, Scene, WHOLE};
 use super::watch::{Inside, Place, Relief, Watched, Watchlist};
-use crate::physics::lanes::{UNIT, refill};
+use crate::physics::lanes::{UNIT, greater, refill};
 use crate::physics::model::{Lateral, Line, places};
 use crate::physics::terms::per_loss;
 
@@ -27,9 +27,11 @@ pub struct LateralGain {
     pub stray: f32,
 }
 
-/// What a row's children bring.
+/// A row's own bus's noise and doubts, and then what its children bring.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Below {
+    noise: f32,
+    own: Doubts,
     stray: f32,
     /// The greatest sum of |z γ| on the way up.
     feedback: f32,
@@ -42,6 +44,7 @@ pub struct Below {
 }
 
 /// Finds the gains of the lateral that the witnesses have just solved, and watches its ratings.
+#[inline(never)]
 pub fn fit(
     (scene, fall): (Scene, f32),
     index: usize,
@@ -53,7 +56,14 @@ pub fn fit(
     let idle = Bounds::new(range.squares, fall, round_up);
     // |u|² is l/w.
     let per_current = range.squares[0].sqrt().recip();
-    refill(below, 1 + lateral.rows.len());
+    // Its buses are far apart in memory. With nothing between, the reads overlap.
+    let own = |line: &Line| Below {
+        noise: scene.noise(line.bus as usize),
+        own: scene.doubts(line.bus as usize),
+        ..Below::default()
+    };
+    refill(below, 1);
+    below.extend(model.lines[lateral.rows.clone()].iter().map(own));
     let first = watchlist.len();
     let rows = model.lateral_rows[lateral.rows.clone()].iter();
     for (place, (row, line)) in rows
@@ -61,10 +71,10 @@ pub fn fit(
         .enumerate()
         .rev()
     {
-        let (current, mut own) = (range.losses[place].sqrt(), below[1 + place]);
+        let (current, mut own) = (range.currents[place], below[1 + place]);
         let bounds = idle.with_flow(current * per_current, current);
-        let noise = scene.row_noise(row, bounds);
-        let doubts = scene.doubts(row.bus as usize);
+        let noise = scene.row_noise(row, bounds, own.noise);
+        let doubts = own.own;
         for (sum, doubt) in own.doubts.iter_mut().zip(doubts) {
             sum.shortfall += doubt.shortfall;
             sum.radius += doubt.radius;
@@ -113,14 +123,14 @@ pub fn fit(
         above.stray += stray + row.z.size * loss;
         above.losses[0] += own.losses[0] + row.z.size * bounds.loss();
         above.losses[1] += own.losses[1] + row.z.size * ratio * ratio;
-        above.feedback = above.feedback.max(own.feedback + 2.0 * ratio * row.z.size);
+        above.feedback = greater(above.feedback, own.feedback + 2.0 * ratio * row.z.size);
         if scene.has_doubt() {
             for (kind, doubt) in own.doubts.into_iter().enumerate() {
                 let lost = 2.0 * ratio * doubt.most() * row.z.size;
                 let rise = row.z.size * (2.0 * doubt.radius + lost);
                 let steps = [rise + 2.0 * row.z.parts[0] * doubt.shortfall, rise];
                 let (most, below) = (&mut above.doubt_steps[kind], own.doubt_steps[kind]);
-                *most = [0, 1].map(|way| most[way].max(below[way] + steps[way]));
+                *most = [0, 1].map(|way| greater(most[way], below[way] + steps[way]));
                 above.doubts[kind].shortfall += doubt.shortfall;
                 above.doubts[kind].radius += doubt.radius + lost;
                 own.falls[kind] = steps[0];

@@ -135,7 +135,8 @@ impl Tube {
         (index, bounds): (usize, Bounds),
     ) -> Option<()> {
         let (model, row) = (scene.model, &scene.model.rows[index]);
-        let (noise, doubts) = (scene.row_noise(row, bounds), scene.doubts(row.bus as usize));
+        let noise = scene.row_noise(row, bounds, scene.noise(row.bus as usize));
+        let doubts = scene.doubts(row.bus as usize);
         let stray = model.joined(self.strays[index], [noise, doubts[WHOLE].most()]);
         // Its l is never negative, so it strays by no more than its greatest value.
         let loss = bounds.most_current(stray).powi(2);

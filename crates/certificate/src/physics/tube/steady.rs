@@ -45,12 +45,12 @@ impl Scene<'_> {
         self.witnesses.injections.rounding[bus]
     }
 
-    /// The same for all that a branch's row adds.
+    /// The same for all that a branch's row adds, given its bus's.
     #[inline(always)]
-    pub fn row_noise(self, row: &Row, bounds: Bounds) -> f32 {
+    pub fn row_noise(self, row: &Row, bounds: Bounds, own: f32) -> f32 {
         let (flow, lost) = (bounds.most_flow(), row.z.size * bounds.loss());
         let rounded = row.slack * (flow + lost) + 8.0 * UNIT as f32 * lost;
-        (self.noise(row.bus as usize) + rounded) * self.model.round_up()
+        (own + rounded) * self.model.round_up()
     }
 
     #[inline(always)]
