@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::Client;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::clock::Answers;
 use super::inputs::{SAVED_SWITCHES, Switch, TIE_SWITCHES};
@@ -59,9 +59,11 @@ impl Station {
     async fn keep_confirming(&self, client: &Client) -> Infallible {
         let mut status = self.status.subscribe();
         loop {
-            let is_waiting = timeout(CONFIRM_EVERY, status.wait_for(|it| it.waiting.is_some()))
-                .await
-                .is_ok();
+            let is_waiting = tokio::select! {
+                biased;
+                _ = status.wait_for(|it| it.waiting.is_some()) => true,
+                () = client.pause_in_step(CONFIRM_EVERY) => false,
+            };
             let asked = self.now().steady;
             let Ok(view) = client.view(&self.area).await else {
                 sleep(TICK).await;
@@ -180,7 +182,11 @@ impl Station {
                 true => ASK_EVERY,
                 false => TICK,
             };
-            _ = timeout(pause, asked.notified()).await;
+            tokio::select! {
+                biased;
+                () = asked.notified() => {}
+                () = client.pause_in_step(pause) => {}
+            }
         }
     }
 

@@ -79,6 +79,8 @@ pub struct Client {
     replicas: Arc<Replicas>,
     history: Option<Arc<History>>,
     limit: Duration,
+    /// Rung as each heartbeat is sent.
+    beats: Arc<tokio::sync::Notify>,
 }
 
 impl Client {
@@ -116,6 +118,7 @@ impl Client {
             replicas: Arc::new(Replicas::new(transport, addresses, seed)),
             history: history.map(Arc::new),
             limit: Duration::MAX,
+            beats: Arc::default(),
         }
     }
 

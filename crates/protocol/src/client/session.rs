@@ -15,7 +15,7 @@ use ledger::{
 };
 use serde_json::json;
 use summary::{Digest, ScheduleId};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::calls::{Call, HEARTBEAT, Heartbeat, Upload, With};
 use crate::{Client, Error, Submission};
@@ -65,6 +65,13 @@ impl Client {
         self.begin(&claim.start, claim.clone()).await
     }
 
+    /// Sleeps about this long, until a heartbeat goes. A routine call that follows then shares
+    /// its replica's wake-up, and a read shares the whole fleet's question to the leader.
+    pub async fn pause_in_step(&self, pause: Duration) {
+        sleep((pause + PROMPT).saturating_sub(HEARTBEAT)).await;
+        _ = timeout(HEARTBEAT.min(pause), self.beats.notified()).await;
+    }
+
     async fn begin(&self, start: &Start, call: impl Call) -> Result<Session, Error> {
         let line = json!({"op": "withdraw", "area": start.area});
         self.write(line, call).await?;
@@ -98,6 +105,7 @@ impl Session {
                         under_way.push(timeout(BEAT_LIMIT, beat.map(|_| (0, None)).boxed()));
                     }
                     sent += 1;
+                    self.client.beats.notify_waiters();
                     let beat = self.beat(sent.is_multiple_of(RECORD_EVERY));
                     under_way.push(timeout(BEAT_LIMIT, beat.map(move |next| (sent, next)).boxed()));
                 }

@@ -171,18 +171,18 @@ async fn stay_in_touch(
     }: Area,
 ) {
     tokio::join!(
-        every(2.0, || session.keep_claim()),
-        every(10.0, || client.view(&name)),
-        every(60.0, || client.survey(Duration::from_secs(2))),
+        every(&client, 2, || session.keep_claim()),
+        every(&client, 10, || client.view(&name)),
+        every(&client, 60, || client.survey(Duration::from_secs(2))),
     );
 }
 
-async fn every<F: Future>(seconds: f64, call: impl Fn() -> F) {
-    let mut pause = seconds * rand::random::<f64>();
+async fn every<F: Future>(client: &Client, seconds: u64, call: impl Fn() -> F) {
+    let pause = Duration::from_secs(seconds);
+    client.pause_in_step(pause.mul_f64(rand::random())).await;
     loop {
-        tokio::time::sleep(Duration::from_secs_f64(pause)).await;
         call().await;
-        pause = seconds;
+        client.pause_in_step(pause).await;
     }
 }
 
