@@ -30,7 +30,7 @@ fn open_day(seed: u64) -> Day {
     for bus in &mut day.network.buses {
         (bus.v_min, bus.v_max, bus.shunt) = (0.5, 1.5, bus.shunt * idle);
     }
-    day.flow = PowerFlow::new(&day.network).expect("the network is regular");
+    *day.flow = PowerFlow::new(&day.network).expect("the network is regular");
     day
 }
 

@@ -188,7 +188,7 @@ fn sample_seeds(seeds: std::ops::Range<u64>, change: impl Fn(&mut Day)) -> [f64;
     for seed in seeds.clone() {
         let mut day = random_day(seed, 1);
         change(&mut day);
-        day.flow = PowerFlow::new(&day.network).expect("the network is regular");
+        *day.flow = PowerFlow::new(&day.network).expect("the network is regular");
         let poles = &POLES[..(seed / 3 % 3) as usize];
         let Some(mut case) = Case::new(day, seed, &FACES) else {
             continue;
@@ -270,7 +270,7 @@ fn unlimited_case(seed: u64) -> Option<Case> {
     for bus in &mut day.network.buses[1..] {
         (bus.v_min, bus.v_max) = (0.7, 1.3);
     }
-    day.flow = PowerFlow::new(&day.network).expect("the network is regular");
+    *day.flow = PowerFlow::new(&day.network).expect("the network is regular");
     Case::new(day, seed, &FACES)
 }
 
@@ -298,7 +298,7 @@ fn a_very_weak_tree_has_a_tube() {
     for bus in &mut case.day.network.buses {
         (bus.v_min, bus.v_max, bus.shunt) = (0.3, 1.9, Complex::ZERO);
     }
-    case.day.flow = PowerFlow::new(&case.day.network).unwrap();
+    *case.day.flow = PowerFlow::new(&case.day.network).unwrap();
     case.day.band = [1.0; 2];
     case.period.fixed.fill(Complex::ZERO);
     let outputs = |power: f64| {

@@ -43,9 +43,10 @@ impl Course<'_> {
                 let state = |it: &Extreme| it.state(&opened, &self.setpoints[period], anchor);
                 extremes.iter().map(state).collect()
             };
+            let figures = day.period(period);
             let jumps = |busbar, ends: [&State; 2]| {
                 let ends = ends.map(|it| (&it.outputs[..], &it.drawn[..]));
-                (day.jumping_taps((period, &opened.figures), true, busbar, ends)).is_some()
+                (day.jumping_taps((period, &figures), true, busbar, ends)).is_some()
             };
             let places = 0..extremes.len();
             let pairs = || {

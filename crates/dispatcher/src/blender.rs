@@ -50,6 +50,7 @@ pub fn with_proved_efficiencies(day: &Day, evidence: &Evidence) -> Option<Day> {
 
 /// The witnesses of one period, read against the devices and the forecast as they are now.
 pub struct Opened<'a> {
+    /// With no forecast error.
     pub figures: Period,
     /// The same with the stores' ranges as proved, if any has grown. Positions are read against those.
     narrowed: Option<Period>,
@@ -71,7 +72,7 @@ impl<'a> Opened<'a> {
     ) -> Option<Self> {
         let page = evidence.page_in(period, buffer)?;
         let mut opened = Self {
-            figures: day.period(period),
+            figures: day.period_on_forecast(period),
             narrowed: None,
             triangulation: page.triangulation,
             frame: page.frame,

@@ -32,14 +32,15 @@ impl Course<'_> {
     /// It only spares most areas the judge.
     fn may_pass_a_limit(&self, lane: &Lane, ends: &Ends) -> bool {
         let (day, figures) = (self.day, lane.figures);
-        let errors: f64 = figures.uncertainty.iter().chain(&figures.shortfall).sum();
         let is_near = |(outputs, voltage): (&Vec<Complex>, f64)| {
+            let stated = day.period(0);
+            let errors: f64 = stated.uncertainty.iter().chain(&stated.shortfall).sum();
             let (made, _) = day.solve(figures, outputs, voltage).unwrap_or_default();
             let base = day.network.base_mva;
             day.exchange.worst(made * base).0 + MOST_DRIFT * errors * base > 0.0
         };
         day.has_tap_steps()
-            || (day.exchange.sides().next().is_some() && ends.iter().zip(day.band).any(is_near))
+            || (day.may_near_exchange_limit(0) && ends.iter().zip(day.band).any(is_near))
     }
 
     /// The ends of a line through `middle`, as steep as that between the blends that make the

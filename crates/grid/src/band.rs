@@ -47,7 +47,7 @@ impl Day {
         for (&head, voltage) in self.split_busbars.iter().zip(voltages) {
             day.network.branches[head].tap = (voltages[0] / voltage).into();
         }
-        day.flow = PowerFlow::new(&day.network).ok()?;
+        day.flow = PowerFlow::new(&day.network).ok()?.into();
         Some(day)
     }
 

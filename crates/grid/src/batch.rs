@@ -21,8 +21,7 @@ pub struct BusLoads {
 impl Day {
     /// For each bus, with a period in each lane. They are only good for estimates.
     pub fn loads_in(&self, periods: [usize; F32s::LANES]) -> Vec<BusLoads> {
-        let column = |column: usize| F32s(periods.map(|it| self.profiles[it][column] as f32));
-        let columns = Vec::from_iter((0..self.profiles[0].len()).map(column));
+        let columns = self.columns_in(periods);
         let [load_error, solar_error] =
             [self.forecast_error.load, self.forecast_error.solar].map(|it| it as f32);
         let mut buses = vec![BusLoads::default(); self.network.buses.len()];
@@ -43,6 +42,36 @@ impl Day {
         buses
     }
 
+    /// The same for each device's least and most active power, if the forecast comes true.
+    pub fn ranges_in(&self, periods: [usize; F32s::LANES]) -> Vec<[F32s; 2]> {
+        let (columns, mut ranges) = (
+            self.columns_in(periods),
+            Vec::with_capacity(self.devices.len()),
+        );
+        dispatch!(simd => {
+            for device in &self.devices {
+                let (least, most) = (device.p_min as f32, device.p_max as f32);
+                ranges.push(match device.kind {
+                    Kind::Solar | Kind::Wind => {
+                        let most = (columns[device.profile].load(simd) * device.power.re as f32).min(most);
+                        [most.min(least).into(), most.into()]
+                    }
+                    Kind::Chp => {
+                        let own = periods.map(|it| device.range(&self.profiles[it]));
+                        [own.map(|it| it.0 as f32), own.map(|it| it.1 as f32)].map(F32s)
+                    }
+                    _ => [(columns[device.limit_profile].load(simd) * least).into(), F32s::splat(most)],
+                });
+            }
+        });
+        ranges
+    }
+
+    fn columns_in(&self, periods: [usize; F32s::LANES]) -> Vec<F32s> {
+        let column = |column: usize| F32s(periods.map(|it| self.profiles[it][column] as f32));
+        (0..self.profiles[0].len()).map(column).collect()
+    }
+
     /// Each bus's injection with every device on its plan, and a period in each lane.
     pub fn inject_plans(&self, periods: [usize; F64s::LANES], injections: &mut [C64s]) {
         let rows = periods.map(|it| &self.profiles[it][..]);
@@ -58,13 +87,11 @@ impl Day {
             }
         });
         for device in &self.devices {
-            let plans: [_; F64s::LANES] = from_fn(|lane| {
-                let range = self.firm_range(device, rows[lane]);
-                let stored = |store: usize| self.stores[store].plan[periods[lane]];
-                device.planned(range, rows[lane], stored)
-            });
             let injection = &mut injections[device.bus];
-            for (lane, plan) in plans.into_iter().enumerate() {
+            let series = device.store.map_or(&[][..], |it| &self.stores[it].plan);
+            for (lane, row) in rows.into_iter().enumerate() {
+                let plan =
+                    device.planned(self.firm_range(device, row), row, |_| series[periods[lane]]);
                 injection.set_lane(lane, injection.lane(lane) + plan);
             }
         }
@@ -184,6 +211,12 @@ engine,2,chp,1,0.3,1.2,,,,h,i,0.1
                 day.injections(&figures, &figures.plan)[1]
             );
             assert!((loads.fixed.lane(lane) - narrow(figures.fixed[1])).norm() < 1e-7);
+            let ranges = day.ranges_in(from_fn(|lane| lane % 4));
+            for (device, own) in ranges.iter().enumerate() {
+                for (own, exact) in own.iter().zip([&figures.p_min, &figures.p_max]) {
+                    assert!((f64::from(own.0[lane]) - exact[device]).abs() < 1e-7);
+                }
+            }
             let errors = [figures.uncertainty[1], figures.firm_shortfall[1]];
             for (own, exact) in [loads.uncertainty, loads.shortfall].iter().zip(errors) {
                 assert!((f64::from(own.0[lane]) / exact - 1.0).abs() < 1e-6);

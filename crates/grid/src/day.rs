@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::circuit::Travel;
 use crate::{
     Complex, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD, PERIOD_HOURS,
-    PowerFlow, Store,
+    PowerFlow, Shared, Store,
 };
 
 /// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
@@ -25,23 +25,23 @@ pub struct Day {
     pub band: [f64; 2],
     /// Unlike the rest, in MW and Mvar.
     pub exchange: ExchangeLimits,
-    pub network: Network,
+    pub network: Shared<Network>,
     /// For each split busbar, the branch from the interface through which alone it is fed. That has
     /// no shunt and no limit. It is empty where all share one voltage.
     pub split_busbars: Vec<usize>,
     /// The taps of each regulated busbar, in the same order. No proof depends on them.
     pub(crate) travels: Arc<[Travel]>,
-    pub outer_limits: OuterLimits,
-    pub flow: PowerFlow,
+    pub outer_limits: Shared<OuterLimits>,
+    pub flow: Shared<PowerFlow>,
     /// The devices that are on and can be controlled, in file order.
-    pub devices: Vec<Flexible>,
+    pub devices: Shared<Vec<Flexible>>,
     /// The batteries and chargers among them, in the same order.
     pub stores: Vec<Store>,
     /// Zero where the area states none.
     pub forecast_error: ForecastError,
     /// Whether plants are held below their forecast by its error, so that only fixed devices can fall short.
     pub(crate) is_held_firm: bool,
-    pub(crate) loads: Vec<Load>,
+    pub(crate) loads: Shared<Vec<Load>>,
     /// One row a period.
     pub(crate) profiles: Vec<Vec<f64>>,
     /// A hash of the network, the exchange's limits, the loads and the devices.
@@ -244,55 +244,61 @@ impl Day {
 
     /// Works out one period, in time proportional to the number of devices.
     pub fn period(&self, period: usize) -> Period {
-        let profiles = &self.profiles[period];
-        let (buses, devices, error) = (
-            self.network.buses.len(),
-            self.devices.len(),
-            self.forecast_error,
-        );
-        let is_all_firm = self.is_held_firm && !self.loads.iter().any(|it| it.may_fall_short);
-        let (is_uncertain, may_lack) = (error.load != 0.0, error.solar != 0.0 && !is_all_firm);
-        let zeros = |is_needed, count| vec![0.0; if is_needed { count } else { 0 }];
-        let mut own = Period {
-            fixed: vec![Complex::ZERO; buses],
-            uncertainty: zeros(is_uncertain, buses),
-            shortfall: zeros(may_lack, buses),
-            firm_shortfall: zeros(may_lack, buses),
-            firm_cap: zeros(may_lack, devices),
-            plan: Vec::with_capacity(devices),
-            p_min: Vec::with_capacity(devices),
-            p_max: Vec::with_capacity(devices),
-        };
+        let (mut own, profiles) = (self.period_on_forecast(period), &self.profiles[period][..]);
+        let (buses, error) = (own.fixed.len(), self.forecast_error);
+        if error.load != 0.0 {
+            let mut radii = vec![0.0; buses];
+            for load in &self.loads {
+                radii[load.bus] += error.load * load.injection(profiles).norm_sqr().sqrt();
+            }
+            own.uncertainty = radii;
+        }
+        let mut infirm = self.loads.iter().filter(|it| it.may_fall_short).peekable();
+        if error.solar == 0.0 || self.is_held_firm && infirm.peek().is_none() {
+            return own;
+        }
+        let (mut whole, mut left, mut caps) =
+            (vec![0.0; buses], vec![0.0; buses], own.p_max.clone());
+        for (index, (device, cap)) in self.devices.iter().zip(&mut caps).enumerate() {
+            if device.kind.is_weather() && !self.is_held_firm {
+                let firm = self.firm_part(*cap);
+                whole[device.bus] += error.solar * cap.max(0.0);
+                *cap = firm.max(own.p_min[index]);
+                left[device.bus] += *cap - firm;
+            }
+        }
+        for load in infirm {
+            let lack = error.solar * load.injection(profiles).re.max(0.0);
+            whole[load.bus] += lack;
+            left[load.bus] += lack;
+        }
+        (own.shortfall, own.firm_shortfall, own.firm_cap) = (whole, left, caps);
+        own
+    }
+
+    /// The same in half the time, as if the area stated no forecast error.
+    pub fn period_on_forecast(&self, period: usize) -> Period {
+        let profiles = &self.profiles[period][..];
+        let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
+        for load in &self.loads {
+            fixed[load.bus] += load.injection(profiles);
+        }
+        let count = self.devices.len();
+        let (mut p_min, mut p_max) = (vec![0.0; count], vec![0.0; count]);
         // Each store's plan is far from the next in memory. With nothing between, the reads overlap.
         let planned: Vec<f64> = self.stores.iter().map(|it| it.plan[period]).collect();
-        let share = if self.is_held_firm { 0.0 } else { error.solar };
-        for (index, device) in self.devices.iter().enumerate() {
-            let (least, most) = self.firm_range(device, profiles);
-            own.plan
-                .push(device.planned((least, most), profiles, |store| planned[store]));
-            own.p_min.push(least);
-            own.p_max.push(most);
-            if may_lack && device.kind.is_weather() {
-                let firm = self.firm_power(period, index);
-                own.firm_cap[index] = firm.max(least);
-                own.shortfall[device.bus] += share * most.max(0.0);
-                own.firm_shortfall[device.bus] += firm.max(least) - firm;
-            } else if may_lack {
-                own.firm_cap[index] = most;
-            }
+        let ranges = p_min.iter_mut().zip(&mut p_max);
+        let plan = (self.devices.iter().zip(ranges)).map(|(device, (least, most))| {
+            (*least, *most) = self.firm_range(device, profiles);
+            device.planned((*least, *most), profiles, |store| planned[store])
+        });
+        Period {
+            plan: plan.collect(),
+            fixed,
+            p_min,
+            p_max,
+            ..Period::default()
         }
-        for load in &self.loads {
-            let power = load.injection(profiles);
-            own.fixed[load.bus] += power;
-            if is_uncertain {
-                own.uncertainty[load.bus] += error.load * power.norm_sqr().sqrt();
-            }
-            if may_lack && load.may_fall_short {
-                own.shortfall[load.bus] += error.solar * power.re.max(0.0);
-                own.firm_shortfall[load.bus] += error.solar * power.re.max(0.0);
-            }
-        }
-        own
     }
 
     /// One device's `p_min` and `p_max`, without the rest of its period.
@@ -319,8 +325,12 @@ impl Day {
     /// The least that a solar or wind plant has under the stated error.
     #[inline(always)]
     pub fn firm_power(&self, period: usize, device: usize) -> f64 {
-        let most = self.available(period, device);
-        most.min(most * (1.0 - self.forecast_error.solar))
+        self.firm_part(self.available(period, device))
+    }
+
+    #[inline(always)]
+    pub(crate) fn firm_part(&self, available: f64) -> f64 {
+        available.min(available * (1.0 - self.forecast_error.solar))
     }
 
     /// [`Period::shortfall`], if no plant is asked for more than its `cap`.
@@ -343,7 +353,7 @@ impl Day {
         if !(self.is_held_firm && device.kind.is_weather()) {
             return (least, most);
         }
-        let firm = most.min(most * (1.0 - self.forecast_error.solar));
+        let firm = self.firm_part(most);
         (least.min(firm), firm)
     }
 
@@ -385,9 +395,22 @@ impl Day {
     /// The stores' states after they give `outputs` in the first period, in the form that
     /// [`Conditions::stores`](crate::Conditions::stores) takes for the next cycle.
     pub fn stores_after(&self, outputs: &[Complex]) -> BTreeMap<String, f64> {
+        self.states_after(outputs, |store| store.energy)
+    }
+
+    /// What they gain by that. The same outputs gain exactly the same from any charge.
+    pub fn stores_gains(&self, outputs: &[Complex]) -> BTreeMap<String, f64> {
+        self.states_after(outputs, |_| 0.0)
+    }
+
+    fn states_after(
+        &self,
+        outputs: &[Complex],
+        before: fn(&Store) -> f64,
+    ) -> BTreeMap<String, f64> {
         let state = |store: &Store| {
             let device = &self.devices[store.device];
-            let mut energy = store.energy - store.drain(outputs[store.device].re);
+            let mut energy = before(store) - store.drain(outputs[store.device].re);
             if device.kind == Kind::Charger {
                 // The vehicles still want what their limit clips off.
                 let planned = device.power.re * self.profiles[0][device.profile].min(1.0);

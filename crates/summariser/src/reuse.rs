@@ -41,8 +41,8 @@ impl WarmStart {
         find: impl FnOnce() -> Result<Vec<f64>, Error>,
     ) -> Result<Vec<f64>, Error> {
         let (found, devices, _) = &self.usual;
-        if *devices != day.devices || day.start.duration_since(*found).abs() >= CLASSES_LAST {
-            self.usual = (day.start, day.devices.clone(), find()?);
+        if *devices != *day.devices || day.start.duration_since(*found).abs() >= CLASSES_LAST {
+            self.usual = (day.start, day.devices.to_vec(), find()?);
         }
         Ok(self.usual.2.clone())
     }

@@ -23,7 +23,8 @@ impl Area {
         let profiles: Vec<Vec<f64>> = (0..conditions.periods).map(row).collect();
         let mut devices = wiring.devices.clone();
         // A machine that stands still has no reactive power to offer.
-        for device in devices.iter_mut().filter(|it| it.kind == Kind::Chp) {
+        for place in (0..devices.len()).filter(|&it| wiring.devices[it].kind == Kind::Chp) {
+            let device = &mut devices[place];
             let is_off = |row: &Vec<f64>| {
                 row[device.profile] <= 0.0 || (device.p_min > 0.0 && device.range(row).1 == 0.0)
             };

@@ -10,7 +10,7 @@ use crate::day::{Load, digest_of};
 use crate::error::quoted;
 use crate::{
     Complex, Device, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits, PowerFlow,
-    Profile, Result,
+    Profile, Result, Shared,
 };
 
 /// An area tries out its switching file alone, and then works with its ties too.
@@ -20,18 +20,18 @@ const KEPT: usize = 2;
 pub(super) struct Wiring {
     branches: BTreeMap<usize, bool>,
     out_of_service: BTreeSet<String>,
-    pub network: Network,
+    pub network: Shared<Network>,
     pub split_busbars: Vec<usize>,
     pub travels: Arc<[Travel]>,
     /// The tap changers that are taken to stand still, and to keep the band, though nothing says so.
     pub presumed_taps: [Vec<String>; 2],
     /// The names of the branches that keep the ends and the steps of the taps.
     pub tap_ranges: Vec<String>,
-    pub flow: PowerFlow,
+    pub flow: Shared<PowerFlow>,
     pub exchange: ExchangeLimits,
-    pub outer_limits: OuterLimits,
-    pub loads: Vec<Load>,
-    pub devices: Vec<Flexible>,
+    pub outer_limits: Shared<OuterLimits>,
+    pub loads: Shared<Vec<Load>>,
+    pub devices: Shared<Vec<Flexible>>,
     /// For each store, its place among `devices` and among the area's own.
     pub stores: Vec<(usize, usize)>,
     /// What each column of a day's profiles holds. Leaving out the rest of the forecast keeps it
@@ -115,15 +115,16 @@ impl Area {
             outer_limits: OuterLimits {
                 currents: energised.outer_limits,
                 exchange: ExchangeLimits::new(self.outer_exchange(&energised.substation), ""),
-            },
-            network,
+            }
+            .into(),
+            network: network.into(),
             split_busbars: energised.split_busbars,
             travels: energised.substation.travels.into(),
             tap_ranges: energised.substation.tap_ranges,
-            flow,
+            flow: flow.into(),
             exchange,
-            loads,
-            devices,
+            loads: loads.into(),
+            devices: devices.into(),
             stores,
             columns: columns.listed,
         })

@@ -120,20 +120,10 @@ impl Day {
             periods: _,
             band,
             exchange,
-            network:
-                Network {
-                    base_mva,
-                    buses,
-                    branches,
-                    core,
-                },
+            network,
             split_busbars,
             travels,
-            outer_limits:
-                OuterLimits {
-                    currents,
-                    exchange: outer_exchange,
-                },
+            outer_limits,
             flow: _,
             devices,
             stores,
@@ -143,6 +133,16 @@ impl Day {
             profiles,
             wiring: _,
         } = self;
+        let Network {
+            base_mva,
+            buses,
+            branches,
+            core,
+        } = &**network;
+        let OuterLimits {
+            currents,
+            exchange: outer_exchange,
+        } = &**outer_limits;
         let (mut wiring, mut cycle) = (Columns::default(), Columns::default());
         wiring.put("base_mva", &[base_mva]);
         wiring.put("core", &[core]);
@@ -249,17 +249,18 @@ fn read(columns: &mut Columns) -> Option<Day> {
         outer_limits: OuterLimits {
             currents: columns.take_one("outer_currents")?,
             exchange: ExchangeLimits::take(columns, "outer_exchange")?.pop()?,
-        },
-        flow: PowerFlow::new(&network).ok()?,
+        }
+        .into(),
+        flow: PowerFlow::new(&network).ok()?.into(),
         stores: stores(columns, &devices, &profiles)?,
         forecast_error: ForecastError::take(columns, "forecast_error")?.pop()?,
         is_held_firm: columns.take_one("is_held_firm")?,
         wiring: digest_of(&(&network, &exchange, &loads, Vec::from_iter(wired))),
         exchange,
-        network,
+        network: network.into(),
         split_busbars,
-        devices,
-        loads,
+        devices: devices.into(),
+        loads: loads.into(),
         profiles,
     })
 }

@@ -211,7 +211,7 @@ fn import_writes_the_supply_and_keeps_every_controller_that_is_no_plain_series()
 #[test]
 fn a_fuse_a_relay_a_standard_type_or_an_emergency_rating_limits_its_branch() {
     let limit = |sample: Sample, name: &str| {
-        let branches = sample.day().network.branches;
+        let branches = &sample.day().network.branches;
         branches.iter().find(|it| it.name == name).unwrap().limits[0]
     };
     let kiloamperes = |net: Net| limit(net.area(), "line 0") / 20.0 / 3_f64.sqrt();

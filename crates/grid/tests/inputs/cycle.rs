@@ -146,8 +146,8 @@ fn the_next_cycle_starts_from_what_the_first_period_left() {
 fn switching_and_outages_change_what_is_on() {
     let ids = |day: Day| {
         day.devices
-            .into_iter()
-            .map(|device| device.id)
+            .iter()
+            .map(|device| device.id.clone())
             .collect::<Vec<_>>()
     };
     assert_eq!(

@@ -229,7 +229,7 @@ fn coupler(rating: f64) -> Sample {
 
 #[test]
 fn a_coupler_makes_one_bus_with_the_tighter_limits() {
-    let buses = coupler(0.0).day().network.buses;
+    let buses = &coupler(0.0).day().network.buses;
     assert_eq!(
         (buses.len(), buses[1].v_min, buses[1].v_max),
         (3, 0.95, 1.06)

@@ -261,8 +261,8 @@ fn the_devices_file_adds_to_the_networks_own() {
     let ids: Vec<String> = area
         .day()
         .devices
-        .into_iter()
-        .map(|device| device.id)
+        .iter()
+        .map(|device| device.id.clone())
         .collect();
     assert_eq!(ids, ["sgen:0", "storage:0", "roof"]);
 }

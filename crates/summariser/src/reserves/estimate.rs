@@ -51,24 +51,26 @@ impl Reserves {
     #[inline(always)]
     fn estimate<S: Simd>(simd: S, day: &Day, pieces: &[Piece], cases: [Case; F32s::LANES]) -> Self {
         let network = &day.network;
-        let ((mut flows, ranges), mut shares) = (injected(simd, day, cases), Vec::new());
+        let ((mut flows, ranges), mut shares) = (
+            injected(simd, day, cases),
+            Vec::with_capacity(pieces.iter().map(|it| it.ratings.len()).sum()),
+        );
         for piece in pieces {
             pass(simd, piece, &mut flows, &mut shares);
         }
 
-        let mut squares = vec![[F32s::ZERO; 2]; network.buses.len()];
-        let (mut voltages, mut falls) = (squares.clone(), vec![F32s::ZERO; squares.len()]);
+        // Of their squares, at first.
+        let mut voltages = vec![[F32s::ZERO; 2]; network.buses.len()];
+        let mut falls = vec![F32s::ZERO; voltages.len()];
         for piece in pieces.iter().rev() {
-            let [below, above] = squares[piece.root];
+            let [below, above] = voltages[piece.root];
             for row in piece.rows {
                 let (bus, flow) = (row.bus as usize, &flows[row.bus as usize]);
                 let rise = flow.error * (2.0 * row.z.size) + flow.loss() * row.bow.abs();
                 let fall = rise + flow.shortfall * (2.0 * row.z.parts[0]);
                 let below = below.load(simd) + fall * FEEDBACK;
                 let above = above.load(simd) + rise * FEEDBACK;
-                let per_square = 0.5 * network.buses[bus].v_min as f32 / row.limits[0];
-                squares[bus] = [below.into(), above.into()];
-                voltages[bus] = [(below * per_square).into(), (above * per_square).into()];
+                voltages[bus] = [below.into(), above.into()];
                 let node = if piece.rows.len() == 1 {
                     piece.node
                 } else {
@@ -79,6 +81,12 @@ impl Reserves {
         }
         let (mut currents, mut shares) = (vec![F32s::ZERO; network.branches.len()], shares.iter());
         for piece in pieces {
+            for row in piece.rows {
+                let per_square = 0.5 * network.buses[row.bus as usize].v_min as f32 / row.limits[0];
+                for side in &mut voltages[row.bus as usize] {
+                    side.store(side.load(simd) * per_square);
+                }
+            }
             for (rating, &share) in piece.ratings.iter().zip(&mut shares) {
                 let share = share + falls[piece.node].load(simd) * (0.5 / LOW);
                 currents[rating.branch] = share.max(currents[rating.branch].load(simd)).into();
@@ -203,19 +211,6 @@ fn pass<S: Simd>(simd: S, piece: &Piece, flows: &mut [Flow<S>], shares: &mut Vec
     flows[piece.root].add(passed);
 }
 
-/// A device's least and most P as the proof takes them, and how much of that forecast error may take away.
-#[inline(always)]
-fn range(day: &Day, (period, is_firm): Case, device: usize) -> [f32; 3] {
-    let (least, mut most) = day.range(period, device);
-    let mut lack = 0.0;
-    if day.devices[device].kind.is_weather() {
-        let firm = day.firm_power(period, device);
-        most = if is_firm { firm.max(least) } else { most };
-        lack = (most - firm).max(0.0);
-    }
-    [least as f32, most as f32, lack as f32]
-}
-
 /// For each bus, and each device's range.
 #[inline(always)]
 fn injected<S: Simd>(
@@ -223,7 +218,7 @@ fn injected<S: Simd>(
     day: &Day,
     cases: [Case; F32s::LANES],
 ) -> (Vec<Flow<S>>, Vec<[F32s; 2]>) {
-    let mut ranges = Vec::with_capacity(day.devices.len());
+    let mut ranges = day.ranges_in(cases.map(|it| it.0));
     let mut buses = Vec::with_capacity(day.network.buses.len());
     for loads in &day.loads_in(cases.map(|it| it.0)) {
         let power = loads.fixed.load(simd);
@@ -234,18 +229,21 @@ fn injected<S: Simd>(
             shortfall: loads.shortfall.load(simd),
         });
     }
-    for (index, device) in day.devices.iter().enumerate() {
-        let [mut least, mut most, mut lack] = [F32s::ZERO; 3];
-        for (lane, &case) in cases.iter().enumerate() {
-            [least.0[lane], most.0[lane], lack.0[lane]] = range(day, case, index);
+    let are_firm = F32s(cases.map(|it| it.1.into())).load(simd).simd_gt(0.0);
+    let firm_share = (1.0 - day.forecast_error.solar) as f32;
+    for (device, range) in day.devices.iter().zip(&mut ranges) {
+        let (least, mut most) = (range[0].load(simd), range[1].load(simd));
+        let bus = &mut buses[device.bus];
+        if device.kind.is_weather() {
+            let firm = most.min(most * firm_share);
+            most = are_firm.select(firm.max(least), most);
+            range[1].store(most);
+            bus.shortfall += most - firm;
         }
-        ranges.push([least, most]);
         let (q, rating) = (device.q_max.max(-device.q_min) as f32, device.s_max as f32);
-        let (least, bus) = (least.load(simd), &mut buses[device.bus]);
-        let (largest, drawn) = (most.load(simd).max(-least), least.min(0.0));
+        let (largest, drawn) = (most.max(-least), least.min(0.0));
         bus.most += (largest * largest + q * q).sqrt().min(rating);
         bus.drawn += (drawn * drawn + q * q).sqrt().min(rating);
-        bus.shortfall += lack.load(simd);
     }
     (buses, ranges)
 }

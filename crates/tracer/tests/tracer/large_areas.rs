@@ -28,7 +28,7 @@ fn a_ring_walks_the_day_in_a_few_steps_a_period() {
 fn devices_that_could_collapse_the_network_still_give_witnesses() {
     for meshed in [false, true] {
         let mut day = congested(12, 300, meshed);
-        for device in &mut day.devices {
+        for device in day.devices.iter_mut() {
             (device.q_min, device.q_max, device.s_max) =
                 (30.0 * device.q_min, 30.0 * device.q_max, f64::INFINITY);
         }

@@ -61,7 +61,8 @@ impl Account {
     /// Whether the rest of that period is booked with these.
     pub fn has(&self, start: Timestamp, from: Timestamp, gains: &Arc<Gains>) -> bool {
         let mut rest = self.stretches_of(start).filter(|it| it.0.end > from);
-        self.periods.contains_key(&start) && rest.all(|it| it.1 == gains)
+        self.periods.contains_key(&start)
+            && rest.all(|it| Arc::ptr_eq(it.1, gains) || it.1 == gains)
     }
 
     pub fn book(&mut self, start: Timestamp, from: Timestamp, gains: Arc<Gains>) {

@@ -66,9 +66,7 @@ pub fn exact(energies: BTreeMap<String, f64>) -> Gains {
 pub fn of_outputs(day: &Day, outputs: &[Complex]) -> Gains {
     // From nothing, so that the same outputs gain exactly the same from any charge. Otherwise booking
     // them again could change the charge, and that the gain, for ever.
-    let mut emptied = day.clone();
-    emptied.stores.iter_mut().for_each(|it| it.energy = 0.0);
-    let mut gains = emptied.stores_after(outputs);
+    let mut gains = day.stores_gains(outputs);
     for gain in gains.values_mut() {
         *gain = (*gain * 1e9).round() / 1e9;
     }

@@ -48,11 +48,9 @@ impl Case {
         let day = |conditions: &Conditions| area.day(conditions).map_err(|it| it.to_string());
         let mut idle = Vec::new();
         if let Some(conditions) = with_unknown {
-            let batteries = day(&conditions)?
-                .devices
-                .into_iter()
-                .filter(|it| it.kind == Kind::Battery);
-            idle.extend(batteries.map(|it| it.id).filter(|id| unknown.contains(id)));
+            let devices = day(&conditions)?.devices;
+            let batteries = devices.iter().filter(|it| it.kind == Kind::Battery);
+            idle.extend(batteries.filter_map(|it| unknown.get(&it.id).cloned()));
         }
         let day = day(&conditions)?;
         let on = HashSet::<_>::from_iter(day.stores.iter().map(|it| &day.devices[it.device].id));

@@ -310,7 +310,7 @@ fn outputs_that_follow_the_voltage_are_judged_where_they_take_a_bus_furthest() {
         };
         for room in [-3e-7, 1e-7] {
             day.network.buses[1].v_max = highest + room;
-            day.flow = grid::PowerFlow::new(&day.network).unwrap();
+            *day.flow = grid::PowerFlow::new(&day.network).unwrap();
             let kept = Judge::new(&day).keeps(&dispatch);
             assert_eq!(
                 kept.is_ok(),

@@ -127,7 +127,7 @@ pub fn small(seed: u64) -> Case {
     if seed % 4 == 1 {
         day.band = [0.98, 1.04];
     }
-    day.flow = PowerFlow::new(&day.network).unwrap();
+    *day.flow = PowerFlow::new(&day.network).unwrap();
     Case::new(
         format!("small {seed}"),
         day,

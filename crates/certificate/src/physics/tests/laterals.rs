@@ -20,7 +20,7 @@ fn case(seed: u64) -> Case {
         for branch in &mut case.day.network.branches {
             branch.impedance.im *= [1.0, 1.0, 1.0002, 0.3][random.random_range(0..4)];
         }
-        case.day.flow = PowerFlow::new(&case.day.network).unwrap();
+        *case.day.flow = PowerFlow::new(&case.day.network).unwrap();
         for load in &mut case.period.fixed {
             *load *= [0.0, 0.0, 0.0, 4.0][random.random_range(0..4)];
         }

@@ -188,7 +188,7 @@ fn day(seed: u64, random: &mut ChaCha8Rng) -> Day {
     }
     [day.forecast_error.load, day.forecast_error.solar] =
         [(); 2].map(|()| *[0.0, 0.0, 0.1, 0.5].choose(random).unwrap());
-    day.flow = PowerFlow::new(&day.network).unwrap();
+    *day.flow = PowerFlow::new(&day.network).unwrap();
     // The no-load voltages aren't trusted.
     if scales[0] != 1.0 && random.random_bool(0.2) {
         day.flow.factor.no_load[1] *= Complex::new(1.01, 0.02);

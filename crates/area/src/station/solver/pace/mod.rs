@@ -17,12 +17,12 @@ const STRETCH: Duration = Duration::from_millis(10);
 /// By then the other areas of a storm are on the board, so a core that looks spare is.
 const SPREAD_AFTER: Duration = Duration::from_millis(200);
 /// A thread with less than this to do gets no help. Another needs as much memory again, and starts cold.
-const SLOW_RUN: Duration = Duration::from_secs(1);
+const SLOW_RUN: Duration = Duration::from_millis(500);
 /// The same for a process's first summary. Areas that start together come to the board over seconds,
 /// and those there first would all take threads, whose memory they then keep.
 const SLOW_FIRST_RUN: Duration = Duration::from_secs(4);
-/// More gain little.
-const MOST_THREADS: usize = 4;
+/// A walk seldom has legs for more.
+const MOST_THREADS: usize = 8;
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
 pub const SHORT_RUN: usize = 16;
 
