@@ -112,6 +112,7 @@ pub fn alarms(survey: &Survey, failure: Option<&Error>) -> Vec<String> {
     if let Some(lost @ 1..) = answers(survey).map(|it| it.payloads_lost).max() {
         texts.push(format!("No replica has {lost} of the history's payloads"));
     }
+    texts.extend(survey.store_alarms());
     for (identity, end) in survey.certificates_ending() {
         let end = end.strftime("%F %H:%M UTC");
         texts.push(format!("The certificate of {identity} ends at {end}"));

@@ -242,6 +242,7 @@ fn replica(index: usize, listen: SocketAddr, replicas: Vec<String>) -> registry:
         state: STATE.into(),
         metrics: None,
         reserve_mb: None,
+        history: None,
         identity: Credentials(KEYS.into()),
         replicas: peers
             .map(|(id, address)| registry::Peer { id, address })

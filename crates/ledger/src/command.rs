@@ -89,6 +89,10 @@ pub enum Command {
     Renew(crate::Renewed),
     /// The leader's own.
     CallRoll(Vec<crate::Attendance>),
+    /// The leader's own, as are the next two. It makes pages of these shelves' records before a cycle.
+    Seal(Vec<crate::Shelf>, u64),
+    Move(crate::Move),
+    NoteAudit(crate::Audit),
 }
 
 /// Opens cycle 1.

@@ -12,6 +12,7 @@ mod enrolment;
 mod fallback;
 mod frozen;
 mod gate;
+mod horizon;
 mod inputs;
 mod old_rules;
 mod orders;
@@ -38,6 +39,7 @@ pub use checks::{MAX_ALARMS, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
 pub use command::*;
 pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES};
+pub use horizon::{Audit, Extent, Horizon, Mark, Move};
 pub use inputs::{Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, Presence, Pulse};
@@ -86,6 +88,7 @@ pub struct Ledger {
     removed_ties: BTreeMap<String, Tie>,
     inputs: Inputs,
     inputs_needed: inputs::Needed,
+    horizon: Horizon,
     /// By area, for its present incarnation.
     presences: BTreeMap<String, Presence>,
 }
@@ -150,6 +153,9 @@ impl Ledger {
             Command::Deliver(deliver) => self.deliver(deliver, step),
             Command::Publish(publish, particulars) => self.publish(publish, particulars, step),
             Command::Skip(skip) => self.skip(skip, step),
+            Command::Seal(shelves, before) => Self::seal(shelves, before, step),
+            Command::Move(made) => self.take_move(made, step),
+            Command::NoteAudit(audit) => self.note_audit(audit),
             Command::OldEnrol(enrol) => self.old_enrol(enrol, step),
             Command::OldDeclare(declare) => self.old_declare(declare, step),
             Command::OldSubmit(stamp, version) => self.old_submit(stamp, version, step),

@@ -23,6 +23,8 @@ pub enum Record {
         cycle: u64,
         inputs: Inputs,
     },
+    /// Never stored. It has the archive make a page of the shelf's records before this cycle.
+    Seal(Shelf, u64),
 }
 
 /// Each kind of record is archived apart, so that a query reads only its own kind.
@@ -45,6 +47,7 @@ impl Record {
             Self::Report(_) => Shelf::Reports,
             Self::Event(_) => Shelf::Events,
             Self::Inputs { .. } => Shelf::Inputs,
+            Self::Seal(shelf, _) => *shelf,
         }
     }
 
@@ -56,7 +59,7 @@ impl Record {
             Self::Frozen(frozen) => frozen.cycle.number,
             Self::Report(report) => report.cycle,
             Self::Event(event) => event.cycle,
-            Self::Inputs { cycle, .. } => *cycle,
+            Self::Inputs { cycle, .. } | Self::Seal(_, cycle) => *cycle,
         }
     }
 

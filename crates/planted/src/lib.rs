@@ -10,6 +10,8 @@ pub enum Bug {
     PayloadAcknowledgedBeforeSync,
     /// 1: a replica acknowledges log entries that it hasn't synced.
     EntryAcknowledgedBeforeSync,
+    /// 1: history counts as moved once a store has taken it.
+    MoveNotReadBack,
     /// 2: a schedule's setpoints are not checked against the sets.
     SetsUnchecked,
     /// 3: a withdrawal leaves the summary current.

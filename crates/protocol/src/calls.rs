@@ -210,6 +210,10 @@ pub struct Health {
     pub era: u64,
     /// The index of the entry that set the members. With `era`, it orders memberships.
     pub members_since: u64,
+    /// The cycle before which history has moved to the object stores, or 0.
+    pub horizon: u64,
+    /// What it finds wrong with those stores.
+    pub store_alarms: Vec<String>,
 }
 
 impl Span {

@@ -1,14 +1,20 @@
 //! A replica's config file, and the sizes that only tests and benchmarks change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use protocol::Credentials;
 use serde::{Deserialize, Serialize};
 
 use crate::ReplicaId;
+
+const CYCLES_A_DAY: u64 = 96;
+/// Areas and schedulers read the last few cycles as they work.
+const FEWEST_KEPT: u64 = 4;
 
 /// What `flexgate registry --config` reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +34,61 @@ pub struct Config {
     pub identity: Credentials,
     /// The other replicas. These addresses take precedence over those that the cluster holds.
     pub replicas: Vec<Peer>,
+    /// Where old history goes. Without it, every replica keeps it all.
+    pub history: Option<History>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct History {
+    /// How many of the latest cycles stay on the replicas. The default is 30 days' worth.
+    pub keep_cycles: Option<u64>,
+    /// How long one reading of all that the stores hold takes. The default is 90.
+    pub audit_days: Option<f64>,
+    /// The administrator's word that a lone store keeps several copies itself.
+    pub store_is_replicated: bool,
+    pub stores: Vec<objects::Config>,
+}
+
+/// A [`History`] that has been checked, with its stores.
+#[derive(Clone)]
+pub struct Retention {
+    pub stores: Vec<Arc<dyn objects::Store>>,
+    pub keep_cycles: u64,
+    pub audit_every: Duration,
+}
+
+impl History {
+    pub fn open(&self) -> anyhow::Result<Retention> {
+        let stores = self.stores.iter().map(objects::Config::open);
+        let stores = stores.collect::<anyhow::Result<Vec<_>>>()?;
+        let names = BTreeSet::from_iter(stores.iter().map(|it| it.name()));
+        ensure!(names.len() == stores.len(), "a store is listed twice");
+        ensure!(
+            stores.len() + usize::from(self.store_is_replicated) >= 2,
+            "the stores will have the only copies, so list two, or one with `store_is_replicated = true`"
+        );
+        let keep_cycles = self.keep_cycles.unwrap_or(30 * CYCLES_A_DAY);
+        ensure!(
+            keep_cycles >= FEWEST_KEPT,
+            "keep_cycles must be at least {FEWEST_KEPT}"
+        );
+        let audit_every = Duration::try_from_secs_f64(self.audit_days.unwrap_or(90.0) * 86_400.0);
+        let audit_every = audit_every.ok().filter(|it| !it.is_zero());
+        Ok(Retention {
+            stores,
+            keep_cycles,
+            audit_every: audit_every.context("audit_days must be a number above 0")?,
+        })
+    }
+}
+
+impl Retention {
+    /// The cycle before which history should have moved. It rises in steps, of a day at most.
+    pub(crate) fn due(&self, present: u64) -> u64 {
+        let step = (self.keep_cycles / 4).clamp(1, CYCLES_A_DAY);
+        present.saturating_sub(self.keep_cycles) / step * step
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

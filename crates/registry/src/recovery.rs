@@ -13,11 +13,11 @@ use futures::stream::FuturesUnordered;
 use planted::Bug;
 use protocol::Revoked;
 use serde::{Deserialize, Serialize};
-use summary::Digest;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::{Image, LogStore, Node, State};
+use crate::archive::Held;
+use crate::consensus::{Image, LogStore, Node};
 use crate::landmark::Landmark;
 use crate::payloads::{Fetcher, Stocktake};
 use crate::peers::{OtherCluster, Peers, call};
@@ -208,9 +208,7 @@ impl Recovery {
         let replayed = self.log.image().replay()?;
         self.revoked.suspect(&replayed.state.ledger);
         if !Bug::VoteBeforePayloads.is_planted() {
-            let pages = replayed.state.archive.pages().collect();
-            self.recover_payloads(pages, replayed.recent_payloads().collect())
-                .await;
+            self.recover_payloads(&replayed.held()?).await;
         }
         self.stocktake.end_recovery();
         Ok(())
@@ -219,12 +217,11 @@ impl Recovery {
     /// Fetches the payloads that the recovered log names, and not those of later entries, so this
     /// ends however busy the cluster is. A replica gives out payloads whether it runs or not, so
     /// those that start together never wait for each other here.
-    async fn recover_payloads(&self, pages: Vec<Digest>, recent: Vec<Digest>) {
+    async fn recover_payloads(&self, held: &Held) {
         let mut next_report = Instant::now();
         loop {
             // All disks fill together, so it may take the reserve to get a majority running.
-            let sweep = (self.stocktake).sweep(pages.clone(), recent.clone(), Purpose::Schedule);
-            let lack = sweep.await;
+            let lack = self.stocktake.sweep(held, Purpose::Schedule).await;
             // The disk may have lost what was fetched, in all the time that this can take.
             let store = &self.fetcher.store;
             let has_kept =
@@ -382,9 +379,9 @@ impl Recovery {
         };
         image.ballot = image.ballot.max(choice.ballot);
         image.cluster = image.name().unwrap_or_default();
-        if let Some(snapshot) = &image.snapshot {
-            let archive = State::decode(&snapshot.state)?.archive;
-            if let Err(error) = self.fetcher.fetch_archive(&archive, &image.voters()).await {
+        if image.snapshot.is_some() {
+            let held = image.replay()?.held()?;
+            if let Err(error) = self.fetcher.fetch_archive(&held, &image.voters()).await {
                 tracing::warn!(%error, "part of the archive is out of reach");
                 return Ok(forced.then_some(image));
             }

@@ -20,6 +20,7 @@ use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Node};
 use crate::containment::Containment;
 use crate::health::Vitals;
+use crate::horizon::Keeper;
 use crate::landmark::Landmark;
 use crate::leader::Leader;
 use crate::membership::Members;
@@ -29,8 +30,9 @@ use crate::recovery::Recovery;
 use crate::rule::ReplicaId;
 use crate::store::Store;
 use crate::stranded::catch_up_when_stranded;
+use crate::vault::{Stores, Vault};
 use crate::workers::Workers;
-use crate::{Tuning, Unavailable};
+use crate::{Retention, Tuning, Unavailable};
 
 /// How long a starting replica that can't write to its disk still answers, since others may wait for it.
 const LAST_ANSWERS: Duration = Duration::from_secs(3);
@@ -52,6 +54,7 @@ pub struct Surroundings {
     /// A fresh random number for each start.
     pub boot: u128,
     pub tuning: Tuning,
+    pub retention: Option<Retention>,
 }
 
 /// A handle on a replica. Every call works on any replica, leader or not.
@@ -73,6 +76,7 @@ pub struct Parts {
     landmark: Arc<Landmark>,
     pub(crate) recovery: Arc<Recovery>,
     pub(crate) members: Members,
+    pub(crate) keeper: Arc<Keeper>,
     pub(crate) vitals: Vitals,
 }
 
@@ -126,7 +130,9 @@ impl Replica {
         );
         let node = Arc::new(Node::new(id, log.clone(), machine.clone(), peers.clone()));
         let leader = Arc::new(Leader::new(node.clone(), peers.clone(), clock.clone()));
-        let fetcher = Arc::new(Fetcher::new(id, store.clone(), peers.clone(), log));
+        let stores = world.retention.iter().flat_map(|it| it.stores.clone());
+        let vault = Vault::new(Stores::new(stores.collect()), machine.clone());
+        let fetcher = Arc::new(Fetcher::new(id, store.clone(), vault, peers.clone(), log));
         let spreader = Spreader::new(id, store.clone(), peers.clone(), tuning.spreading_bytes);
         let stocktake = Arc::new(Stocktake::new(fetcher.clone(), spreader.clone()));
         let landmark = Arc::new(Landmark::new(world.keys, landmark, machine.clone()));
@@ -140,10 +146,24 @@ impl Replica {
             &clock.own,
             revoked.clone(),
         ));
+        let keeper = Arc::new(Keeper {
+            node: node.clone(),
+            peers: peers.clone(),
+            clock: clock.clone(),
+            leader: leader.clone(),
+            fetcher: fetcher.clone(),
+            spreader: spreader.clone(),
+            stocktake,
+            retention: world.retention,
+            page_bytes: tuning.page_bytes,
+            failures: Default::default(),
+            moved_before: Default::default(),
+        });
         let replica = Self(Arc::new(Parts {
             containment: Containment::new(node.clone(), peers.clone(), fetcher.clone()),
             members: Members::new(&node, &peers, &leader, &repair, &landmark, &recovery),
-            vitals: Vitals::new(&node, &peers, &store, &repair, &landmark),
+            vitals: Vitals::new(&node, &peers, &store, &repair, &landmark, &keeper),
+            keeper,
             id,
             revoked,
             peers,
@@ -207,10 +227,17 @@ impl Replica {
             own.revoked.settle();
             tokio::join!(
                 own.repair.keep_whole(|| own.catch_up()),
-                own.repair.scrub(),
+                payloads::scrub(&own.fetcher, &own.node.machine),
                 payloads::remove_unused_uploads(&own.fetcher, &own.node.machine)
             )
         });
+        if self.keeper.retention.is_some() {
+            let own = self.clone();
+            workers.spawn(async move {
+                while own.catch_up().await.is_err() {}
+                own.keeper.run().await;
+            });
+        }
         let (own, machine, id) = (raft.clone(), self.node.machine.clone(), self.id);
         workers.spawn(async move { consensus::compact_by_cycles(&own, &machine, id).await });
         let (node, peers, fetcher) = (self.node.clone(), self.peers.clone(), self.fetcher.clone());
@@ -230,6 +257,11 @@ impl Replica {
     /// How many entries of the log it has applied.
     pub fn applied(&self) -> u64 {
         *self.node.machine.progress().borrow()
+    }
+
+    /// Whether it has found, as the leader, that no more history is old enough for the stores.
+    pub fn has_moved_all_that_is_due(&self) -> bool {
+        self.keeper.has_moved_all_that_is_due()
     }
 
     /// The voters as its log has them: one set, or two while they are being changed.
@@ -292,9 +324,24 @@ impl Replica {
         stored.await.map_err(Unavailable::because)
     }
 
-    /// The bytes with this digest, from this replica's disk or else from another's.
+    /// The bytes with this digest, from this replica's disk, from another's, or from the stores.
     pub async fn payload(&self, digest: Digest) -> Result<Bytes, Missing> {
-        self.fetcher.look_up(digest).await
+        loop {
+            let mark = |ledger: &Ledger| ledger.horizon().mark();
+            let (horizon, is_near) = self.peek(|it| (mark(it), it.has_not_moved(digest)));
+            let found = match is_near {
+                true => self.fetcher.look_up(digest).await,
+                false => self.fetcher.look_everywhere(digest).await,
+            };
+            if self.keeper.retention.is_none() || !matches!(found, Err(Missing::ForGood(_))) {
+                return found;
+            }
+            // The others may have cleared it, after a move that this replica had yet to hear of.
+            self.catch_up().await.or(Err(Missing::ForNow(digest)))?;
+            if self.peek(mark) == horizon {
+                return found;
+            }
+        }
     }
 
     /// The newest `limit` records on a shelf that are about these cycles and that `keep` picks,

@@ -10,6 +10,7 @@ use crate::Replica;
 use crate::clock::Time;
 use crate::consensus::{Append, Ask, Beat, HandOver, Install, Probe, Sound, State};
 use crate::containment::Check;
+use crate::horizon::Witness;
 use crate::leader::Task;
 use crate::membership::StoredMembers;
 use crate::payloads::{Fetch, IsWhole, Upload};
@@ -93,9 +94,9 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: HandOver => own.node.take_over(call).await?,
         call: Install => {
             own.node.raft()?;
-            let archive = State::decode(&call.1.state)?.archive;
+            let held = State::decode(&call.1.state)?.held();
             let voters = call.1.meta.last_membership.membership().get_joint_config();
-            own.fetcher.fetch_archive(&archive, voters).await?;
+            own.fetcher.fetch_archive(&held, voters).await?;
             own.node.install(call).await?
         },
         _call: Recover => own.recovery.answer().await?,
@@ -107,6 +108,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: Fetch => own.fetcher.answer(call).await?,
         call: Check => own.containment.check_share(call.0).await?,
         call: IsWhole => own.repair.is_whole(call).await,
+        call: Witness => own.fetcher.vault.stores.witness(Some(call.0)).await?,
         call: Collect => own.leader.roll.take_notes(call),
         _call: Time => (own.clock.own)(),
     }

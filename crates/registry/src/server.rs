@@ -11,7 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backup::is_backup;
 use crate::clock::Clock;
-use crate::{Config, Front, Lanes, Replica, Surroundings};
+use crate::{Config, Front, History, Lanes, Replica, Surroundings};
 
 /// How long a connection to another replica may be silent before it is dialled again.
 const CONTROL_SILENCE: Duration = Duration::from_secs(1);
@@ -39,6 +39,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 async fn serve(config: Config) -> anyhow::Result<()> {
     let addresses = config.addresses()?;
+    let retention = config.history.as_ref().map(History::open);
+    let retention = retention.transpose().context("history")?;
     let revoked = Revoked::default();
     let clock = Arc::new(OnceLock::<Arc<Clock>>::new());
     let lane = |silence| {
@@ -69,6 +71,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         revoked,
         boot: rand::random(),
         tuning: config.tuning(),
+        retention,
     })
     .await?;
     clock.get_or_init(|| replica.clock.clone());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tokio::time::sleep;
 
-use crate::consensus::{Node, PROBE_EVERY, State};
+use crate::consensus::{Node, PROBE_EVERY};
 use crate::payloads::Fetcher;
 use crate::peers::Peers;
 use crate::recovery::CopyLog;
@@ -42,9 +42,9 @@ pub async fn catch_up_when_stranded(node: Arc<Node>, peers: Arc<Peers>, fetcher:
 async fn copy(node: &Node, peers: &Peers, fetcher: &Fetcher, source: ReplicaId) -> Result<()> {
     let call = CopyLog::of(peers, source).await?;
     let image = peers.call_under(peers.fingerprint(), source, call).await?;
-    if let Some(snapshot) = &image.snapshot {
-        let archive = State::decode(&snapshot.state)?.archive;
-        let fetched = fetcher.fetch_archive(&archive, &image.voters()).await;
+    if image.snapshot.is_some() {
+        let held = image.replay()?.held()?;
+        let fetched = fetcher.fetch_archive(&held, &image.voters()).await;
         fetched.context("part of the archive is out of reach")?;
     }
     node.take_log(image).await

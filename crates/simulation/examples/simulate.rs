@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use flexgate_simulation::{
-    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_pair,
-    simulate_plant,
+    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_orders,
+    simulate_pair, simulate_plant,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -32,6 +32,9 @@ struct Args {
     /// Give that station a standby
     #[arg(long, requires = "plant")]
     standby: bool,
+    /// Deliver inputs, and move old history to faulty stores as well
+    #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant"])]
+    horizon: bool,
 }
 
 fn main() -> ExitCode {
@@ -43,12 +46,14 @@ fn main() -> ExitCode {
         deliveries,
         plant,
         standby,
+        horizon,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
         _ if deliveries => simulate_deliveries,
         _ if standby => |seed| simulate_pair(seed).0,
+        _ if horizon => simulate_horizon,
         _ if plant => |seed| simulate_plant(seed).0,
         _ => simulate,
     };

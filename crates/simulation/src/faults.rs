@@ -120,7 +120,7 @@ impl Faults {
             let machine = &world.machines[name];
             (world.health(name)).is_some_and(|it| it.payloads_missing == 0)
                 && !machine.doomed
-                && unsound(&machine.disk, world.saved.keys().copied().collect()).is_empty()
+                && unsound(&machine.disk, world.unshipped(world.saved.keys().copied())).is_empty()
         };
         self.lost.retain(|name| !is_whole(name));
         match world.random.random_range(0..40) {

@@ -16,6 +16,7 @@ mod probes;
 mod process;
 mod scheduler;
 mod site;
+mod stores;
 mod verdict;
 mod world;
 
@@ -54,12 +55,18 @@ pub fn simulate_deliveries(seed: u64) -> Verdict {
     run(seed, Extra::Deliveries)
 }
 
+/// The same as that, while all but the last two cycles move to stores that have faults of their own.
+pub fn simulate_horizon(seed: u64) -> Verdict {
+    run(seed, Extra::Horizon)
+}
+
 #[derive(PartialEq)]
 enum Extra {
     Nothing,
     BadInput,
     Orders,
     Deliveries,
+    Horizon,
 }
 
 fn run(seed: u64, extra: Extra) -> Verdict {
@@ -68,18 +75,24 @@ fn run(seed: u64, extra: Extra) -> Verdict {
     if seed >= 64 && seed % 8 >= 6 {
         world.keep_keys_apart();
     }
+    if extra == Extra::Horizon {
+        world.use_stores();
+    }
     if let Err(failure) = world.begin() {
         return Verdict::failed(failure);
     }
     let mut faults = Faults::new(&mut world);
     let end = world.now() + FAULTS_LAST;
     let orders = (extra == Extra::Orders).then(|| Orders::give(&mut world, FAULTS_LAST));
-    let deliveries =
-        (extra == Extra::Deliveries).then(|| Deliveries::send(&mut world, FAULTS_LAST));
+    let deliveries = matches!(extra, Extra::Deliveries | Extra::Horizon)
+        .then(|| Deliveries::send(&mut world, FAULTS_LAST));
     while world.now() < end {
         faults.play(&mut world);
         if let Some(bad_input) = &mut bad_input {
             bad_input.play(&mut world);
+        }
+        if extra == Extra::Horizon {
+            world.trouble_stores();
         }
         let pause = world.random.random_range(10..100);
         world.run_for(Duration::from_millis(pause));
@@ -87,6 +100,9 @@ fn run(seed: u64, extra: Extra) -> Verdict {
     faults.heal(&mut world);
     if let Some(bad_input) = bad_input {
         bad_input.heal(&mut world);
+    }
+    if extra == Extra::Horizon {
+        world.leave_only_the_mended_store();
     }
     if let Some(deliveries) = deliveries {
         deliveries.check(&mut world);

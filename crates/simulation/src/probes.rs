@@ -60,15 +60,17 @@ impl World {
             return;
         };
         let versions = state.areas.into_iter().filter_map(|it| it.last_version);
-        let schedule = state.last_ended.and_then(|ended| ended.schedule);
-        let digests = (versions.map(|it| it.digest)).chain(schedule.map(|it| it.payload));
+        let schedule =
+            (state.last_ended).and_then(|it| Some((it.schedule?.payload, it.cycle.number)));
+        let cycles = Vec::from_iter((versions.map(|it| (it.digest, it.cycle))).chain(schedule));
         let inputs = leader.peek(|it| Vec::from_iter(it.inputs().digests().map(|it| it.1)));
-        let digests = digests.chain(inputs);
+        let digests = cycles.iter().map(|it| it.0).chain(inputs);
         let new: Vec<_> = digests.filter(|it| !self.saved.contains_key(it)).collect();
         if new.is_empty() {
             return;
         }
         let (voters, now) = (leader.voters().remove(0), self.now());
+        self.stores.cycles.extend(cycles);
         let lacked_by = |&id: &u64| {
             // A twin takes the number over.
             let own = self.machines.values().rfind(|it| it.number == id);
@@ -108,7 +110,7 @@ impl World {
             }
             running.claim_checked_at = Some(now);
             let owed = self.saved.iter().filter(|(_, at)| now > **at + CLAIM_LAGS);
-            let lacking = unsound(&machine.disk, owed.map(|it| *it.0).collect());
+            let lacking = unsound(self.disk(&name), self.unshipped(owed.map(|it| *it.0)));
             self.on_disks
                 .extend(lacking.first().map(|digest| Violation {
                     promise: Promise::Recovery,
@@ -137,6 +139,7 @@ impl World {
     /// A replica that has just joined Raft must hold every payload saved before it started.
     pub(crate) fn check_joiners(&mut self) {
         let now = self.now();
+        let mut gaps = Vec::new();
         for (name, machine) in &mut self.machines {
             let Some(running) = &mut machine.running else {
                 continue;
@@ -147,12 +150,17 @@ impl World {
                 if running.wiped_at.is_some_and(|at| now < at + LAST_LOOK) {
                     continue;
                 }
-                let mut lacking = absent(&machine.disk, owed).into_iter();
-                self.on_disks.extend(lacking.next().map(|digest| Violation {
+                let lacking = absent(&machine.disk, owed);
+                gaps.extend((!lacking.is_empty()).then(|| (name.clone(), lacking)));
+            }
+        }
+        for (name, lacking) in gaps {
+            let lacking = self.unshipped(lacking);
+            self.on_disks
+                .extend(lacking.first().map(|digest| Violation {
                     promise: Promise::Recovery,
                     evidence: format!("{name} joined without {digest}, saved before it started"),
                 }));
-            }
         }
     }
 }

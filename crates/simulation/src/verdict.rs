@@ -137,9 +137,9 @@ impl World {
         });
     }
 
-    /// Whether every running replica has the same ledger, and a sound copy of every payload.
+    /// Whether every running replica has the same ledger, and a sound copy of every payload that is in no store.
     fn replicas_agree(&self, payloads: &Payloads) -> bool {
-        let digests: Vec<_> = payloads.values().map(|it| Digest::of(it)).collect();
+        let digests = self.unshipped(payloads.values().map(|it| Digest::of(it)));
         let mut first = None;
         self.machines.keys().all(|name| {
             let Some(replica) = self.replica(name) else {

@@ -13,7 +13,7 @@ use protocol::{Caller, Client, Error, Handler, Health, History, Identity, Role};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use registry::api::Service;
-use registry::{Front, Lanes, Replica, Surroundings, Tuning};
+use registry::{Front, Lanes, Replica, Retention, Surroundings, Tuning};
 use summary::Digest;
 use tokio::task::JoinHandle;
 
@@ -21,6 +21,7 @@ use crate::network::{Arrival, SharedNetwork};
 use crate::process::{Process, TICK, result_of};
 use crate::scheduler;
 use crate::site::BoxSite;
+use crate::stores::Stores;
 
 pub const AREAS: [&str; 4] = ["a1", "a2", "a3", "a4"];
 const SCHEDULERS: [&str; 2] = ["scheduler-1", "scheduler-2"];
@@ -70,6 +71,7 @@ pub(crate) struct Machine {
     pub forgets_a_boot: bool,
     /// Whether its disk has damage that shows only when it is read.
     pub has_rot: bool,
+    pub retention: Option<Retention>,
 }
 
 impl Machine {
@@ -88,6 +90,7 @@ impl Machine {
             harmed_at: None,
             forgets_a_boot: false,
             has_rot: false,
+            retention: None,
         }
     }
 }
@@ -129,6 +132,7 @@ pub struct World {
     /// When a replica was last kept from hearing of a start.
     unrest_at: Duration,
     tuning: Tuning,
+    pub(crate) stores: Stores,
 }
 
 impl World {
@@ -152,6 +156,7 @@ impl World {
             on_disks: Vec::new(),
             failures: Vec::new(),
             unrest_at: Duration::ZERO,
+            stores: Stores::default(),
             tuning: Tuning {
                 snapshot_every: [10, 40, 5000][random.random_range(0..3)],
                 log_room_bytes: random.random_range(0..4000),
@@ -485,6 +490,7 @@ impl World {
         if (now.as_millis() / TICK.as_millis()).is_multiple_of(PROBE_EVERY_TICKS) {
             self.probe();
             self.note_saved();
+            self.check_horizon();
             self.check_claims();
             self.end_excuses();
             self.network.lock().cancel_abandoned();
@@ -572,6 +578,7 @@ impl World {
             revoked: Default::default(),
             boot: self.random.random(),
             tuning: self.tuning.clone(),
+            retention: self.machines[name].retention.clone(),
         }
     }
 }

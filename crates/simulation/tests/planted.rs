@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flexgate_simulation::{Loss, World, simulate, simulate_deliveries};
+use objects::Condition;
 use planted::Bug;
 use promises::Promise;
 use protocol::{Error, Role, Submission};
@@ -153,4 +154,33 @@ async fn summary_again(area: &protocol::Client) -> Result<Submission, Error> {
             .encode_naming(summary::Digest::of(b"a stand-in"))
             .into(),
     })
+}
+
+#[test]
+fn a_move_that_is_not_read_back_is_caught() {
+    let a_store_drops_one_bundle = |world: &mut World| {
+        (0..4).for_each(|_| world.run_cycle().unwrap());
+        world.use_stores();
+        for name in REPLICAS {
+            world.kill(name, Loss::Unsynced);
+            world.start(name);
+        }
+        let has = |world: &World, prefix| {
+            let objects = world.store(1).objects();
+            objects.keys().find(|it| it.starts_with(prefix)).map(drop)
+        };
+        for (prefix, then) in [
+            ("whole", Condition::Forgetful),
+            ("bundles", Condition::Well),
+        ] {
+            world.run_until(LIMIT, |it| has(it, prefix)).unwrap();
+            world.store(0).set_condition(then);
+        }
+        world.let_history_move().unwrap();
+    };
+    assert_caught_in(
+        a_store_drops_one_bundle,
+        Bug::MoveNotReadBack,
+        Promise::Saved,
+    );
 }

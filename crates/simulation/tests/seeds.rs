@@ -1,8 +1,8 @@
 //! Random runs: the shipping code keeps every promise.
 
 use flexgate_simulation::{
-    simulate, simulate_bad_input, simulate_deliveries, simulate_orders, simulate_pair,
-    simulate_plant,
+    simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_orders,
+    simulate_pair, simulate_plant,
 };
 use rayon::prelude::*;
 
@@ -36,6 +36,14 @@ fn the_last_acknowledged_order_stands() {
 fn every_acknowledged_delivery_is_kept_and_used() {
     (0..24).into_par_iter().for_each(|seed| {
         let verdict = simulate_deliveries(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+    });
+}
+
+#[test]
+fn history_that_moves_to_faulty_stores_is_all_served() {
+    (0..32).into_par_iter().for_each(|seed| {
+        let verdict = simulate_horizon(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
     });
 }

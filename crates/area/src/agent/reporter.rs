@@ -53,7 +53,13 @@ impl<S: Site> Agent<'_, S> {
                 }
                 outcome
             } else if let Some(&cycle) = owed {
-                self.report_expired(cycle).await.map(|()| Some(cycle))
+                // An old schedule may be in a store that is down, and must not hold up a new one.
+                let delivery = tokio::select! {
+                    biased;
+                    delivery = self.receive(cycle) => delivery,
+                    _ = views.wait_for(|it| it.cycle.number != view.cycle.number) => continue,
+                };
+                async { self.report_expired(delivery?).await.map(|()| Some(cycle)) }.await
             } else {
                 views.changed().await.ok();
                 continue;
@@ -174,8 +180,7 @@ impl<S: Site> Agent<'_, S> {
         self.site.verify(setting, delivery, private).await
     }
 
-    async fn report_expired(&self, cycle: u64) -> Result<(), Error> {
-        let delivery = self.receive(cycle).await?;
+    async fn report_expired(&self, delivery: Delivery) -> Result<(), Error> {
         let expired = Rejection::unverifiable("the schedule expired before the area received it");
         let ties = self.view().ties_revision;
         self.report(&delivery, ties, expired.verification)

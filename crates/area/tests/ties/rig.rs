@@ -186,6 +186,7 @@ impl Rig {
             revoked: Default::default(),
             boot: 1,
             tuning: Tuning::default(),
+            retention: None,
         });
         let (replica, running) = opened.await.unwrap();
         self.service.get_or_init(|| Service::new(replica));

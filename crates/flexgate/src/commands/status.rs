@@ -36,6 +36,9 @@ struct Status<'a> {
     schedulers: &'a [String],
     active_scheduler: Option<&'a String>,
     scheduler_alarms: &'a [String],
+    /// The cycle before which history is in the object stores, or 0.
+    horizon: u64,
+    store_alarms: Vec<String>,
     certificates_ending: BTreeMap<&'a String, &'a Timestamp>,
     /// Absent if the registry doesn't answer.
     exchange: Option<&'a Overview>,
@@ -83,6 +86,8 @@ impl<'a> Status<'a> {
             schedulers: survey.schedulers(),
             active_scheduler: survey.schedulers().first(),
             scheduler_alarms: survey.scheduler_alarms(),
+            horizon: survey.best().map_or(0, |it| it.horizon),
+            store_alarms: survey.store_alarms(),
             certificates_ending: survey.certificates_ending(),
             exchange,
         }
@@ -106,7 +111,10 @@ impl Display for Status<'_> {
                 }
             }?;
         }
-        for alarm in self.scheduler_alarms {
+        if self.horizon > 0 {
+            writeln!(f, "History before cycle {} is in the stores", self.horizon)?;
+        }
+        for alarm in self.scheduler_alarms.iter().chain(&self.store_alarms) {
             writeln!(f, "ALARM: {}", super::one_line(alarm))?;
         }
         for (identity, end) in &self.certificates_ending {

@@ -387,3 +387,87 @@ async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] r
     fs::write(stored.path("backup/raft.log"), later_old_log).unwrap();
     assert!(is_old(stored.succeed("admin restore backup taken-back")));
 }
+
+/// Runs on until all that the release stored has moved, to this store and a folder.
+async fn start_moving(stored: Stored, store: &str) -> Exchange {
+    fs::create_dir(stored.path("spare")).unwrap();
+    for config in (1..=3).map(|n| format!("registry-{n}/config.toml")) {
+        let stores =
+            format!("[[history.stores]]\n{store}\n[[history.stores]]\nfolder = '../spare'");
+        let text = format!(
+            "{}\n[history]\nkeep_cycles = 4\n{stores}",
+            stored.read(&config)
+        );
+        fs::write(stored.path(&config), text).unwrap();
+    }
+    let exchange = Exchange::start(stored);
+    for cycle in OPEN_CYCLE..OPEN_CYCLE + 5 {
+        exchange.publish(cycle).await;
+    }
+    let has_moved =
+        || (exchange.stored.succeed("status")).contains("before cycle 18 is in the stores");
+    exchange.until(|_| has_moved()).await;
+    exchange
+}
+
+/// The same, and then leaves it nowhere but in this store.
+async fn move_whole(stored: Stored, store: &str) {
+    // See the next test.
+    for other in ["registry-2/state/raft.log", "registry-3/state/raft.log"] {
+        fs::copy(stored.path("registry-1/state/raft.log"), stored.path(other)).unwrap();
+    }
+    let disk = disk::RealDisk::open(stored.path("registry-1/state")).unwrap();
+    let old = registry::Packs::list(&disk).unwrap();
+    let mut exchange = start_moving(stored, store).await;
+    let is_cleared = || (registry::Packs::list(&disk).unwrap().iter()).all(|it| !old.contains(it));
+    exchange.until(|_| is_cleared()).await;
+    let said = exchange
+        .stored
+        .succeed("admin back-up registry-1/state copy");
+    assert!(said.contains("is left to the stores"), "{said}");
+
+    exchange.stop();
+    fs::remove_dir_all(exchange.stored.path("backup")).unwrap();
+    fs::rename(exchange.stored.path("copy"), exchange.stored.path("backup")).unwrap();
+    restore_all(&exchange.stored);
+    fs::remove_dir_all(exchange.stored.path("spare")).unwrap();
+    exchange.run_replicas();
+    exchange.assert_whole().await;
+    let says = |words| exchange.stored.succeed("status").contains(words);
+    exchange
+        .until(|_| says("spare: there is no such folder"))
+        .await;
+    fs::create_dir(exchange.stored.path("spare")).unwrap();
+    exchange.until(|_| says("which were mended")).await;
+}
+
+/// These files were made with small pages. This build fills large ones from each replica's own
+/// snapshot on, so their pages differ, as those of real replicas never should.
+#[tokio::test]
+async fn replicas_whose_pages_differ_each_keep_what_their_own_name() {
+    let stored = Stored::unpack(FIRST);
+    fs::create_dir(stored.path("store")).unwrap();
+    let exchange = start_moving(stored, "folder = '../store'").await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    exchange.assert_whole().await;
+    for n in 1..=3 {
+        (exchange.stored).succeed(&format!("admin back-up registry-{n}/state copy-{n}"));
+    }
+}
+
+#[rstest]
+#[tokio::test]
+async fn an_old_history_moves_whole_to_folders(#[values(FIRST, SECOND, THIRD)] release: Release) {
+    let stored = Stored::unpack(release);
+    fs::create_dir(stored.path("store")).unwrap();
+    move_whole(stored, "folder = '../store'").await;
+}
+
+#[rstest]
+#[tokio::test]
+#[ignore = "needs an S3 server"]
+async fn s3_takes_an_old_history_whole(#[values(FIRST, SECOND, THIRD)] release: Release) {
+    let bucket = std::env::var("TEST_S3_STORE").unwrap();
+    let store = format!("{bucket}\nprefix = '{:x}'", rand::random::<u64>());
+    move_whole(Stored::unpack(release), &store).await;
+}

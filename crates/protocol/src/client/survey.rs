@@ -57,6 +57,19 @@ impl Survey {
         self.best().map_or(&[], |health| &health.scheduler_alarms)
     }
 
+    /// What is wrong with the stores of history, each with the replicas that say so.
+    pub fn store_alarms(&self) -> Vec<String> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for health in self.0.iter().filter_map(|(_, health)| health.as_ref().ok()) {
+            for alarm in &health.store_alarms {
+                all.entry(alarm).or_default().push(health.id.to_string());
+            }
+        }
+        let line =
+            |(alarm, ids): (_, Vec<_>)| format!("History, at replica {}: {alarm}", ids.join(", "));
+        all.into_iter().map(line).collect()
+    }
+
     /// By identity, the ends of the certificates in use that are near.
     pub fn certificates_ending(&self) -> BTreeMap<&String, &Timestamp> {
         let answers = self.0.iter().filter_map(|(_, health)| health.as_ref().ok());

@@ -94,6 +94,7 @@ impl Site {
             state: self.state(id),
             metrics: None,
             reserve_mb: None,
+            history: None,
             identity: self.issue(Role::Replica, &format!("registry-{id}"))?,
             replicas: peers.map(|(id, address)| Peer { id, address }).collect(),
         })?;

@@ -1,5 +1,6 @@
 //! Lists of the history.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ledger::{Record, Shelf};
@@ -36,7 +37,9 @@ impl Visit<'_> {
             },
             false,
         );
-        let items = self.list(Shelf::Ended, None, span, |record| match record {
+        let machine = &self.replica.node.machine;
+        let cycles = machine.applied().state.archive.schedules.cycles_of(wanted);
+        let items = self.list_among(Shelf::Ended, cycles, span, |record| match record {
             Record::Ended(ended) if ended.schedule.as_ref()?.id == wanted => Some(ended),
             _ => None,
         });
@@ -158,7 +161,6 @@ impl Visit<'_> {
         span: Span,
         pick: impl Fn(&Record) -> Option<&T>,
     ) -> Result<Vec<T>, Error> {
-        let (first, last) = (span.first_cycle, span.last_cycle.unwrap_or(u64::MAX));
         let machine = &self.replica.node.machine;
         let own = |areas| {
             machine
@@ -168,7 +170,20 @@ impl Visit<'_> {
                 .index
                 .cycles_of(shelf, areas)
         };
-        let cycles = only.map_or(vec![first..=last], own).into_iter();
+        let cycles = only.map_or(vec![0..=u64::MAX], own);
+        self.list_among(shelf, cycles, span, pick).await
+    }
+
+    /// The same, where only these cycles can have any.
+    async fn list_among<T: Clone>(
+        self,
+        shelf: Shelf,
+        cycles: Vec<RangeInclusive<u64>>,
+        span: Span,
+        pick: impl Fn(&Record) -> Option<&T>,
+    ) -> Result<Vec<T>, Error> {
+        let (first, last) = (span.first_cycle, span.last_cycle.unwrap_or(u64::MAX));
+        let cycles = cycles.into_iter();
         let cycles = cycles.map(|it| first.max(*it.start())..=last.min(*it.end()));
         let cycles = Vec::from_iter(cycles.filter(|it| !it.is_empty()));
         // Charged as it goes, since the caller may abandon a search of years.

@@ -171,7 +171,7 @@ impl From<Unavailable> for Error {
 impl From<Missing> for Error {
     fn from(missing: Missing) -> Self {
         match missing {
-            Missing::ForNow(_) => Self::Unavailable(missing.to_string()),
+            Missing::ForNow(_) | Missing::InStores(..) => Self::Unavailable(missing.to_string()),
             Missing::ForGood(_) => Self::NotFound(missing.to_string()),
         }
     }

@@ -46,6 +46,8 @@ impl Visit<'_> {
         });
         let ending = ending.into_iter().map(|(who, end)| (who.to_string(), end));
         let now = (self.replica.clock.own)();
+        let mut health = self.replica.health();
+        health.store_alarms.retain(|_| self.reads_all());
         Ok(Health {
             schedulers,
             scheduler_alarms: alarms.unwrap_or_default(),
@@ -58,7 +60,7 @@ impl Visit<'_> {
                 .agreed()
                 .duration_since(now)
                 .as_secs_f64(),
-            ..self.replica.health()
+            ..health
         })
     }
 
@@ -76,7 +78,11 @@ impl Visit<'_> {
             .await?;
         self.peek(|ledger| {
             check(ledger)?;
-            ledger.view(area).ok_or_else(not_begun)
+            let mut view = ledger.view(area).ok_or_else(not_begun)?;
+            // An area would wait for such a schedule, and verify no new one meanwhile.
+            let is_near = |&cycle: &u64| cycle >= ledger.horizon().extent.due;
+            (view.owed).retain(|it| is_near(it) || self.replica.keeper.are_stores_well());
+            Ok(view)
         })
     }
 

@@ -1,7 +1,6 @@
 //! Publishing a schedule, and handing it out.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use ledger::{Command, Ledger, Particulars, Publish, Published};
@@ -10,30 +9,14 @@ use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
 };
 use protocol::{Error, Role, Span};
-use summary::{Schedule, ScheduleId};
-use tokio::sync::OnceCell;
+use summary::Schedule;
 
 use super::Visit;
 use crate::payloads::Purpose;
-
-const CACHED: usize = 4;
+use crate::recent::Recent;
 
 /// The last few schedules, decoded once for the whole fleet that asks for them together.
-#[derive(Default)]
-pub struct Schedules(Mutex<VecDeque<(ScheduleId, Slot)>>);
-
-type Slot = Arc<OnceCell<Arc<Schedule>>>;
-
-impl Schedules {
-    fn slot(&self, id: ScheduleId) -> Slot {
-        let mut recent = self.0.lock().expect("no holder panics");
-        let known = recent.iter().position(|(known, _)| *known == id);
-        let entry = known.and_then(|index| recent.remove(index));
-        recent.push_front(entry.unwrap_or((id, Slot::default())));
-        recent.truncate(CACHED);
-        recent[0].1.clone()
-    }
-}
+pub type Schedules = Recent<Schedule, 4>;
 
 impl Visit<'_> {
     pub async fn publish(self, offer: With<Offer, Option<Timestamp>>) -> Result<Done, Error> {

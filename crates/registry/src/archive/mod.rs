@@ -4,7 +4,9 @@
 //! page. Links to pages stay there until they fill a page of links, and so on, so the state grows
 //! only with the logarithm of the history. Pages are stored and repaired like any other payload.
 
+mod held;
 mod index;
+mod schedules;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +20,9 @@ use ledger::{Ledger, Record};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
+pub use held::{Fringe, Held, cover};
 use index::Index;
+use schedules::Schedules;
 
 const FORMAT: Format = Format {
     name: "archive page",
@@ -32,6 +36,7 @@ const BYTES_PER_LINK: usize = 2048;
 pub struct Archive {
     shelves: BTreeMap<ledger::Shelf, Shelf>,
     pub index: Index,
+    pub schedules: Schedules,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -44,15 +49,15 @@ struct Shelf {
 
 /// Names a page, and the cycles of the records beneath it.
 #[derive(Clone, Serialize, Deserialize)]
-struct Link {
-    digest: Digest,
-    cycles: RangeInclusive<u64>,
+pub struct Link {
+    pub digest: Digest,
+    pub cycles: RangeInclusive<u64>,
 }
 
 /// Links and then records, oldest first. A stored page has one or the other.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Page {
-    links: Vec<Link>,
+    pub links: Vec<Link>,
     records: Vec<Record>,
 }
 
@@ -88,33 +93,33 @@ impl Page {
 }
 
 impl Archive {
-    /// Before log version 6 it had no index.
+    /// Before log version 6 it had no indexes.
     pub fn decode(bytes: &[u8], ledger: &Ledger) -> postcard::Result<Self> {
         let (shelves, rest) = postcard::take_from_bytes(bytes)?;
-        let index = match rest {
-            [] => Index::assumed(ledger),
+        let (index, schedules) = match rest {
+            [] => (Index::assumed(ledger), Schedules::default()),
             rest => postcard::from_bytes(rest)?,
         };
-        Ok(Self { shelves, index })
+        Ok(Self {
+            shelves,
+            index,
+            schedules,
+        })
     }
 
     /// Adds a record. Returns the pages that it filled, each before the page that links to it.
     pub fn push(&mut self, record: Record, page_bytes: usize) -> io::Result<Vec<Bytes>> {
         self.index.add(&record);
+        self.schedules.add(&record);
         let shelf = self.shelves.entry(record.shelf()).or_default();
-        shelf.recent_bytes += postcard::to_stdvec(&record)
-            .map_err(io::Error::other)?
-            .len();
-        shelf.recent.push(record);
-        let mut sealed = Vec::new();
-        if shelf.recent_bytes < page_bytes {
-            return Ok(sealed);
-        }
-        shelf.recent_bytes = 0;
         let mut page = Page {
             links: Vec::new(),
-            records: std::mem::take(&mut shelf.recent),
+            records: shelf.take_in(record, page_bytes)?,
         };
+        let mut sealed = Vec::new();
+        if page.records.is_empty() {
+            return Ok(sealed);
+        }
         for level in 0.. {
             let (link, bytes) = page.seal()?;
             sealed.push(bytes);
@@ -144,15 +149,20 @@ impl Archive {
     }
 
     /// The pages that the state links to directly.
-    pub fn pages(&self) -> impl Iterator<Item = Digest> {
-        let links = self.shelves.values().flat_map(Shelf::links);
-        links.map(|link| link.digest)
+    pub fn links(&self) -> impl Iterator<Item = &Link> {
+        self.shelves.values().flat_map(Shelf::links)
     }
 
-    /// The payloads of the records that are not on a page yet.
-    pub fn recent_payloads(&self) -> impl Iterator<Item = Digest> {
-        let records = self.shelves.values().flat_map(|shelf| &shelf.recent);
-        records.flat_map(Record::payloads)
+    /// The shelves with records from before this cycle that are not on a page yet.
+    pub fn unsealed(&self, before: u64) -> Vec<ledger::Shelf> {
+        let has_old = |shelf: &Shelf| shelf.recent.iter().any(|it| it.cycle() < before);
+        let shelves = self.shelves.iter().filter(|(_, shelf)| has_old(shelf));
+        shelves.map(|(&kind, _)| kind).collect()
+    }
+
+    /// The records that are not on a page yet.
+    pub fn recent(&self) -> impl Iterator<Item = &Record> {
+        self.shelves.values().flat_map(|shelf| &shelf.recent)
     }
 }
 
@@ -160,6 +170,28 @@ impl Shelf {
     fn links(&self) -> impl Iterator<Item = &Link> {
         self.levels.iter().rev().flatten()
     }
+
+    /// Returns the records for a new page, if one is due.
+    fn take_in(&mut self, record: Record, page_bytes: usize) -> io::Result<Vec<Record>> {
+        let count = if let Record::Seal(_, before) = record {
+            let last = self.recent.iter().rposition(|it| it.cycle() < before);
+            last.map(|last| last + 1)
+        } else {
+            self.recent_bytes += size_of(&record)?;
+            self.recent.push(record);
+            (self.recent_bytes >= page_bytes).then_some(self.recent.len())
+        };
+        let Some(count) = count else {
+            return Ok(Vec::new());
+        };
+        let rest = self.recent.split_off(count);
+        self.recent_bytes = rest.iter().map(size_of).sum::<io::Result<_>>()?;
+        Ok(std::mem::replace(&mut self.recent, rest))
+    }
+}
+
+fn size_of(record: &Record) -> io::Result<usize> {
+    Ok(postcard::to_stdvec(record).map_err(io::Error::other)?.len())
 }
 
 /// The newest `limit` records beneath `top` that `keep` picks, oldest first.

@@ -45,6 +45,13 @@ pub fn every_log() -> impl Iterator<Item = &'static str> {
     [LOG_FILE].into_iter().chain(V5.copies).chain(OWN.copies)
 }
 
+/// The logs of earlier releases, and those that were set aside.
+pub fn other_logs(disk: &dyn Disk) -> Result<Vec<String>> {
+    let mut names = disk.list("")?;
+    names.retain(|it| it.ends_with(".log") && !OWN.copies.contains(&it.as_str()));
+    Ok(names)
+}
+
 /// Whether the folder has copies of a log. Any `raft.log` there is then out of date.
 pub fn is_backup(disk: &dyn Disk) -> Result<bool> {
     let mut copies = V5.copies.into_iter().chain(OWN.copies);

@@ -2,8 +2,10 @@
 //!
 //! A backup holds packs, as a state folder does, and its logs.
 
+mod checked;
 mod copier;
 mod logs;
+mod pruning;
 
 use std::path::Path;
 
@@ -18,6 +20,7 @@ use crate::archive::{self, Page};
 use crate::consensus::{Image, LOG_FILE, addresses_of, position_of, read_committed};
 use crate::peers::BOOTS_FILE;
 use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
+use checked::Checked;
 use copier::{Copier, Lacking};
 pub use logs::is_backup;
 use logs::{best_log, every_log, save_log, save_sure, set_aside, sure_until};
@@ -26,6 +29,8 @@ use logs::{best_log, every_log, save_log, save_sure, set_aside, sure_until};
 #[derive(Debug, PartialEq)]
 pub struct Backup {
     pub last_log_index: u64,
+    /// Some or all of the history before this cycle is only in the stores.
+    pub horizon: u64,
     /// Payloads that the folder didn't have, or had only damaged.
     pub payloads_copied: u64,
     /// Payloads that the log names, and that the folder still lacks.
@@ -63,6 +68,17 @@ fn between(
 
 /// [`back_up`], between any two disks.
 pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
+    loop {
+        let cleared = Inventory::read(source).cleared;
+        let copied = copy_once(source, target);
+        // A running replica may have cleared what its log still named when this began.
+        if copied.is_ok() || Inventory::read(source).cleared <= cleared {
+            return copied;
+        }
+    }
+}
+
+fn copy_once(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     ensure!(
         !(target.exists(BOOTS_FILE)? || target.exists(INVENTORY_FILE)?),
         "the second folder is a replica's state, not a backup"
@@ -78,20 +94,32 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
         image.old_version.is_none(),
         "an earlier release wrote it, and could not restore this program's copy: back it up with that release's program"
     );
-    if let Some(earlier) = best_log(target)? {
-        committed = committed.and(committed.max(sure_until(target, &earlier)));
-        if !follows((source, &image), (target, &earlier))? {
-            set_aside(target, earlier)?;
+    let earlier = best_log(target)?;
+    if let Some(earlier) = &earlier {
+        committed = committed.and(committed.max(sure_until(target, earlier)));
+        if !follows((source, &image), (target, earlier))? {
+            set_aside(target, earlier.clone())?;
         }
     }
     let lacking = Lacking::WaitUnless(Inventory::read(source).lost);
-    let backup = copy_history(source, target, &image, lacking)?;
+    let held = image.replay()?.held()?;
+    let mut copier = Copier::new(source, target, &held, lacking)?;
+    match Checked::take(target, &copier.target.1, &held.horizon)? {
+        Some(checked) => copier.copy_new(checked)?,
+        None => copier.copy_all()?,
+    }
     save_log(target, &image)?;
     // Another leader's commit could have overwritten the end of this copy.
     let leader = image.last().map(|last| last.written_under);
     let since = read_committed(source).filter(|it| Some(it.written_under) == leader);
     save_sure(target, &image, committed.max(since))?;
-    Ok(backup)
+    if let Some(earlier) = &earlier
+        && let Err(error) = pruning::prune(target, &copier.target.1, &copier.lost, earlier, &image)
+    {
+        tracing::warn!("history that has moved to the stores stays in this backup too: {error:#}");
+    }
+    copier.checked().save(target)?;
+    Ok(outcome(&image, copier))
 }
 
 /// [`restore`], between any two disks.
@@ -104,9 +132,12 @@ pub fn restore_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     }
     let mut image = best_log(source)?.context("its log is empty or damaged")?;
     target.remove(INVENTORY_FILE)?;
-    let restored = copy_history(source, target, &image, Lacking::GoOn)?;
+    let held = image.replay()?.held()?;
+    let mut copier = Copier::new(source, target, &held, Lacking::GoOn)?;
+    copier.copy_all()?;
     // Or else it would wait for the word of every replica, and some may be gone.
-    Inventory::save_lost(target, restored.lost.iter().copied().collect())?;
+    Inventory::save_restored(target, copier.lost.clone(), held.horizon.mark())?;
+    let restored = outcome(&image, copier);
     // The first start begins another era, by the replicas' clocks. This machine's may be wrong.
     image.ballot = image.ballot.in_a_new_era(0);
     image.restored_at = image.last();
@@ -114,25 +145,17 @@ pub fn restore_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     Ok(restored)
 }
 
-fn copy_history(
-    source: &dyn Disk,
-    target: &dyn Disk,
-    image: &Image,
-    lacking: Lacking,
-) -> Result<Backup> {
-    let (mut copier, replayed) = (Copier::new(source, target, lacking)?, image.replay()?);
-    copier.copy_pages(replayed.state.archive.pages().collect())?;
-    copier.copy_payloads(replayed.recent_payloads().collect())?;
-    copier.copy_orphans()?;
+fn outcome(image: &Image, copier: Copier) -> Backup {
     let members = image.membership().map(addresses_of).into_iter().flatten();
-    Ok(Backup {
+    Backup {
+        horizon: copier.held.horizon.extent.due,
         last_log_index: image.last().map_or(0, |last| last.index),
         payloads_copied: copier.copied,
         lost: copier.lost.into_iter().collect(),
         members: members
             .map(|(id, address)| Member { id, address })
             .collect(),
-    })
+    }
 }
 
 type Folder<'a> = (&'a dyn Disk, &'a Image);
@@ -171,8 +194,15 @@ fn lacks_last_event(later: Folder, earlier: Folder) -> Result<bool> {
     let Some(last) = newest_event(disks, earlier.1, |_| true)? else {
         return Ok(false);
     };
+    // Its page is then in the stores alone. A history that forked would be of another era.
+    let line = |(_, log): Folder| (log.name(), log.last().map(|it| it.written_under.era()));
+    let due = later.1.replay()?.state.ledger.horizon().extent.due;
+    let may_have_moved = last.cycle < due && line(later) == line(earlier);
     let ends_search = |it: &Event| *it == last || it.revision < last.revision;
-    Ok(newest_event(disks, later.1, ends_search)?.as_ref() != Some(&last))
+    match newest_event(disks, later.1, ends_search) {
+        Err(_) if may_have_moved => Ok(false),
+        found => Ok(found?.as_ref() != Some(&last)),
+    }
 }
 
 fn newest_event(

@@ -9,9 +9,9 @@ use ledger::Record;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{BasicNode, EntryPayload, StoredMembership};
 use serde::{Deserialize, Serialize};
-use summary::Digest;
 
 use super::{Entry, LOG_FILE, LogId, Membership, State, Types, addresses_of, position_of};
+use crate::archive::Held;
 use crate::rule::{Ballot, Name, Position, ReplicaId};
 
 /// The version covers the layout of the ledger, its entries and its records too.
@@ -71,10 +71,8 @@ pub struct Replayed {
 }
 
 impl Replayed {
-    /// The payloads that are on none of the snapshot's pages.
-    pub fn recent_payloads(&self) -> impl Iterator<Item = Digest> {
-        let logged = self.records.iter().flat_map(Record::payloads);
-        self.state.archive.recent_payloads().chain(logged)
+    pub fn held(&self) -> io::Result<Held> {
+        Held::with_later(&self.state.archive, &self.state.ledger, &self.records)
     }
 
     /// The pages that the later records fill, each before the page that links to it.

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 
 use super::waiters::{Changes, Topic, Waiters};
 use super::{Entry, LogId, LogStore, Snapshot, Types};
-use crate::archive::Archive;
+use crate::archive::{Archive, Held};
 use crate::rule::ReplicaId;
 use crate::store::Store;
 
@@ -34,6 +34,10 @@ impl State {
         let (ledger, rest) = Ledger::decode(bytes).map_err(io::Error::other)?;
         let archive = Archive::decode(rest, &ledger).map_err(io::Error::other)?;
         Ok(Self { ledger, archive })
+    }
+
+    pub fn held(&self) -> Held {
+        Held::new(&self.archive, &self.ledger)
     }
 
     pub(super) fn encode(&self) -> io::Result<Vec<u8>> {

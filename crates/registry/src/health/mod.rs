@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 use protocol::{Health, Member, Membership};
 
 use crate::consensus::{Node, addresses_of, position_of};
+use crate::horizon::Keeper;
 use crate::landmark::Landmark;
 use crate::payloads::Repair;
 use crate::peers::Peers;
@@ -21,7 +22,7 @@ use endings::Endings;
 
 type Reading = fn(&Vitals, &Health) -> u64;
 
-const GAUGES: [(&str, &str, Reading); 14] = [
+const GAUGES: [(&str, &str, Reading); 16] = [
     (
         "serving",
         "1 once it has recovered, while a leader is in touch",
@@ -81,6 +82,16 @@ const GAUGES: [(&str, &str, Reading); 14] = [
         "Callers whose certificates have under 30 days left",
         |replica, _| replica.endings.list().len() as u64,
     ),
+    (
+        "horizon",
+        "The cycle before which history is in the stores",
+        |_, it| it.horizon,
+    ),
+    (
+        "store_alarms",
+        "What it finds wrong with the stores of history",
+        |_, it| it.store_alarms.len() as u64,
+    ),
 ];
 
 #[derive(Clone)]
@@ -90,6 +101,7 @@ pub struct Vitals {
     store: Arc<Store>,
     repair: Arc<Repair>,
     landmark: Arc<Landmark>,
+    keeper: Arc<Keeper>,
     pub endings: Arc<Endings>,
 }
 
@@ -100,6 +112,7 @@ impl Vitals {
         store: &Arc<Store>,
         repair: &Arc<Repair>,
         landmark: &Arc<Landmark>,
+        keeper: &Arc<Keeper>,
     ) -> Self {
         Self {
             node: node.clone(),
@@ -107,6 +120,7 @@ impl Vitals {
             store: store.clone(),
             repair: repair.clone(),
             landmark: landmark.clone(),
+            keeper: keeper.clone(),
             endings: Arc::default(),
         }
     }
@@ -130,12 +144,15 @@ impl Vitals {
         let voters: BTreeSet<_> = voters.into_iter().flatten().collect();
         let shortfall = self.repair.shortfall();
         let Membership { era, since } = self.membership();
+        let horizon = (self.node.machine.applied().state.ledger.horizon().extent).cycle;
         let mut health = Health {
             era,
             members_since: since,
             id: self.node.id,
             payloads_missing: shortfall.wanted + shortfall.lost,
             payloads_lost: shortfall.lost,
+            horizon,
+            store_alarms: self.keeper.alarms(),
             voters: voters.into_iter().collect(),
             members: members
                 .into_iter()

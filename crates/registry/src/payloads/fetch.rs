@@ -20,6 +20,7 @@ use crate::consensus::LogStore;
 use crate::peers::{Peers, call};
 use crate::rule::{ReplicaId, are_enough};
 use crate::store::{Holding, Payload, Purpose, Store};
+use crate::vault::Vault;
 
 /// How long one replica is given to supply a payload before the next is asked as well.
 pub const PATIENCE: Duration = Duration::from_millis(100);
@@ -43,6 +44,8 @@ pub enum Missing {
     ForNow(Digest),
     #[error("the registry holds no payload {0}")]
     ForGood(Digest),
+    #[error("{0} may be in the history's stores, which can't be read: {1}")]
+    InStores(Digest, String),
 }
 
 impl From<Missing> for io::Error {
@@ -56,6 +59,7 @@ pub(super) struct Denials(BTreeMap<ReplicaId, Vec<bool>>);
 
 pub struct Fetcher {
     pub store: Arc<Store>,
+    pub vault: Vault,
     me: ReplicaId,
     peers: Arc<Peers>,
     log: LogStore,
@@ -64,9 +68,16 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(me: ReplicaId, store: Arc<Store>, peers: Arc<Peers>, log: LogStore) -> Self {
+    pub fn new(
+        me: ReplicaId,
+        store: Arc<Store>,
+        vault: Vault,
+        peers: Arc<Peers>,
+        log: LogStore,
+    ) -> Self {
         Self {
             store,
+            vault,
             me,
             peers,
             log,

@@ -1,14 +1,17 @@
 //! Summaries and schedules across the replicas. They are content-addressed, and stay out of the log.
 
 mod fetch;
+mod moved;
 mod pages;
 mod repair;
+mod scrub;
 mod spread;
 mod stocktake;
 mod unused;
 
 pub use fetch::{Fetch, Fetcher, Missing};
 pub use repair::{IsWhole, Repair};
+pub use scrub::scrub;
 pub use spread::{Holders, Spreader, Stored, Upload};
 pub use stocktake::Stocktake;
 pub use unused::remove_unused_uploads;

@@ -12,7 +12,7 @@ use summary::Digest;
 
 use super::fetch::GRACE;
 use super::{Fetcher, Missing};
-use crate::archive::{self, Archive, Page};
+use crate::archive::{self, Held, Page};
 use crate::consensus::Machine;
 use crate::rule::ReplicaId;
 use crate::store::{Payload, Purpose};
@@ -38,10 +38,16 @@ impl Fetcher {
         let keep =
             |record: &Record| cycles.iter().any(|it| it.contains(&record.cycle())) && keep(record);
         let top = machine.applied().state.archive.top(shelf, keep);
-        archive::search(|digest| self.page(digest), top, cycles, limit, keep).await
+        let read = |digest| async move {
+            match self.vault.horizon(|it| it.moves.is_empty()) {
+                true => self.page(digest).await,
+                false => Page::decode(digest, &self.look_everywhere(digest).await?),
+            }
+        };
+        archive::search(read, top, cycles, limit, keep).await
     }
 
-    pub(super) async fn page(&self, digest: Digest) -> io::Result<Page> {
+    pub async fn page(&self, digest: Digest) -> io::Result<Page> {
         Page::decode(digest, &self.get(digest).await?)
     }
 
@@ -59,21 +65,27 @@ impl Fetcher {
     ///
     /// A page is saved only after all that it links to, so one that is here ends the search. One
     /// that none of the snapshot's `voters` has is left out, since no wait would bring it back.
-    pub async fn fetch_archive(&self, archive: &Archive, voters: &Voters) -> io::Result<()> {
+    pub async fn fetch_archive(&self, held: &Held, voters: &Voters) -> io::Result<()> {
         self.store.save_pages().await?;
-        self.fetch_pages(archive.pages().collect(), voters).await
+        self.fetch_pages(held.pages.clone(), held, voters).await
     }
 
-    async fn fetch_pages(&self, pages: Vec<Digest>, voters: &Voters) -> io::Result<()> {
-        let absent = self.store.absent(pages).await?;
+    async fn fetch_pages(
+        &self,
+        pages: Vec<Digest>,
+        held: &Held,
+        voters: &Voters,
+    ) -> io::Result<()> {
+        let absent = self.store.absent(held.unmoved(pages)).await?;
         let lots: Vec<_> = absent.chunks(PAGES_A_CALL).map(<[_]>::to_vec).collect();
-        let fetches = stream::iter(lots).map(|lot| self.fetch_lot(lot, voters));
+        let fetches = stream::iter(lots).map(|lot| self.fetch_lot(lot, held, voters));
         fetches.buffer_unordered(CALLS_AT_ONCE).try_collect().await
     }
 
     fn fetch_lot<'a>(
         &'a self,
         mut wanted: Vec<Digest>,
+        held: &'a Held,
         voters: &'a Voters,
     ) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(async move {
@@ -88,7 +100,7 @@ impl Fetcher {
                 };
                 for page in &pages {
                     let (linked, _) = Page::decode(page.digest(), page.bytes())?.contents();
-                    self.fetch_pages(linked, voters).await?;
+                    self.fetch_pages(linked, held, voters).await?;
                     wanted.retain(|&it| it != page.digest());
                 }
                 self.store.put(pages, Purpose::Page).await?;

@@ -1,10 +1,9 @@
-//! Fetches the pages and payloads that this replica lacks, and checks those that it has.
+//! Fetches the pages and payloads that this replica lacks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use summary::Digest;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -20,10 +19,6 @@ const GRACE: Duration = Duration::from_millis(500);
 const FRESH_FOR: Duration = Duration::from_secs(3);
 /// How many packs' lengths each sweep looks at, in turn.
 const PACKS_A_SWEEP: usize = 256;
-const SCRUB_FIRST_AFTER: Duration = Duration::from_secs(3600);
-const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
-/// The rest after each payload, which keeps a scrub from crowding out real work.
-const SCRUB_PAUSE: Duration = Duration::from_millis(5);
 
 /// Asks whether a replica holds every payload that this many entries name, unless none does.
 #[derive(Serialize, Deserialize)]
@@ -102,14 +97,19 @@ impl Repair {
             let (began, last) = (Instant::now(), *self.last.borrow());
             let current_at = catch_up().await.ok().map(|()| began);
             let entries = *self.machine.progress().borrow();
-            let (pages, recent) = self.top();
+            let held = self.machine.applied().state.held();
             if last.is_some() {
                 sleep(GRACE).await;
             }
             if let Err(error) = self.fetcher.store.check_packs(PACKS_A_SWEEP).await {
                 tracing::warn!(%error, "the packs could not be looked at");
             }
-            let lack = self.stocktake.sweep(pages, recent, Purpose::Summary).await;
+            let lack = self.stocktake.sweep(&held, Purpose::Summary).await;
+            // What the others have cleared since the sweep began is no loss.
+            let horizon = self.machine.applied().state.ledger.horizon().mark();
+            if !lack.lost.is_empty() && horizon != held.horizon.mark() {
+                continue;
+            }
             if lack.delayed == 0 {
                 self.fetcher.mark_recovered(lack.losses);
             }
@@ -121,39 +121,5 @@ impl Repair {
                 lost: lack.lost.len() as u64,
             }));
         }
-    }
-
-    /// Reads every payload once a day, so that damage is repaired while other copies are good.
-    pub async fn scrub(&self) {
-        sleep(SCRUB_FIRST_AFTER).await;
-        loop {
-            let (mut pages, mut payloads) = self.top();
-            loop {
-                let checked = if let Some(digest) = payloads.pop() {
-                    self.fetcher.get(digest).await.map(drop).map_err(Into::into)
-                } else if let Some(page) = pages.pop() {
-                    self.fetcher.page(page).await.map(|page| {
-                        let (linked, named) = page.contents();
-                        pages.extend(linked);
-                        payloads = named;
-                    })
-                } else {
-                    break;
-                };
-                if let Err(error) = checked {
-                    tracing::error!(%error, "a stored payload can't be repaired");
-                }
-                sleep(SCRUB_PAUSE).await;
-            }
-            sleep(SCRUB_EVERY).await;
-        }
-    }
-
-    fn top(&self) -> (Vec<Digest>, Vec<Digest>) {
-        let archive = &self.machine.applied().state.archive;
-        (
-            archive.pages().collect(),
-            archive.recent_payloads().collect(),
-        )
     }
 }

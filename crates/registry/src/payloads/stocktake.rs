@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, stream};
+use ledger::{Horizon, Mark};
 use summary::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::fetch::{GRACE, PATIENCE};
 use super::{Fetcher, Missing, Spreader};
+use crate::archive::{Held, cover};
 use crate::store::{Inventory, Purpose};
 
 /// How many answers may be on their way, or waiting for the disk.
@@ -91,7 +93,7 @@ impl Lack {
 
 impl State {
     fn start_afresh(&mut self, losses: u64) {
-        self.known = Inventory::of_lost(std::mem::take(&mut self.known.lost));
+        self.known = std::mem::take(&mut self.known).voided();
         self.recent.clear();
         self.losses = losses;
     }
@@ -148,9 +150,46 @@ impl Stocktake {
         }
     }
 
-    /// Fetches the `recent` payloads, all that is beneath the pages, newest first, and whatever was
-    /// found damaged. The purpose decides how full the disk may get. Calls must not overlap.
-    pub async fn sweep(&self, pages: Vec<Digest>, recent: Vec<Digest>, purpose: Purpose) -> Lack {
+    /// The payloads that no replica has.
+    pub fn lost(&self) -> BTreeSet<Digest> {
+        self.state().known.lost.clone()
+    }
+
+    /// The horizon that the disk's inventory allows for. Nothing later may be cleared.
+    pub async fn saved_horizon(&self) -> Mark {
+        self.saved.lock().await.0.horizon
+    }
+
+    /// Of how many moves nothing is left on this disk.
+    pub fn cleared(&self) -> usize {
+        self.state().known.cleared
+    }
+
+    pub fn set_cleared(&self, moves: usize) {
+        self.state().known.cleared = moves;
+    }
+
+    /// The last move of a horizon that the log has gone back from.
+    pub fn abandoned(&self) -> Option<Digest> {
+        self.state().known.abandoned
+    }
+
+    fn allow_for(&self, horizon: &Horizon) {
+        let known = &mut self.state().known;
+        if !horizon.includes(known.horizon) {
+            tracing::warn!("the horizon has gone back, so the history is looked through again");
+            (known.cleared, known.abandoned) = (0, known.horizon.last());
+            self.fetcher.store.suspect_a_loss();
+        }
+        known.horizon = horizon.mark();
+        known.cleared = known.cleared.min(horizon.moves.len());
+    }
+
+    /// Fetches all that is to be held, newest first, and whatever was found damaged. The purpose
+    /// decides how full the disk may get. Calls must not overlap.
+    pub async fn sweep(&self, held: &Held, purpose: Purpose) -> Lack {
+        self.allow_for(&held.horizon);
+        let (pages, recent) = (held.pages.clone(), held.payloads.clone());
         let losses = self.fetcher.store.losses();
         if losses != self.state().losses {
             self.state().start_afresh(losses);
@@ -160,7 +199,7 @@ impl Stocktake {
         let mut new = recent.clone();
         new.retain(|it| !self.state().recent.contains(it));
         let is_whole =
-            self.fetch_absent(new, purpose).await & self.complete_all(&pages, purpose).await;
+            self.fetch_absent(new, purpose).await & self.complete_all(&pages, held, purpose).await;
         if is_whole {
             let state = &mut *self.state();
             (state.known.whole, state.recent) =
@@ -176,13 +215,22 @@ impl Stocktake {
     }
 
     /// These three return whether nothing is lacking.
-    async fn complete_all(&self, pages: &[Digest], purpose: Purpose) -> bool {
-        let each = pages.iter().rev().map(|&it| self.complete(it, purpose));
+    async fn complete_all(&self, pages: &[Digest], held: &Held, purpose: Purpose) -> bool {
+        let pages = held.unmoved(pages.to_vec());
+        let each = pages
+            .iter()
+            .rev()
+            .map(|&it| self.complete(it, held, purpose));
         let each = stream::iter(each.collect::<Vec<_>>()).buffer_unordered(PAGES_AT_ONCE);
         each.collect::<Vec<_>>().await.into_iter().all(|it| it)
     }
 
-    fn complete(&self, page: Digest, purpose: Purpose) -> BoxFuture<'_, bool> {
+    fn complete<'a>(
+        &'a self,
+        page: Digest,
+        held: &'a Held,
+        purpose: Purpose,
+    ) -> BoxFuture<'a, bool> {
         Box::pin(async move {
             if self.state().known.whole.contains(&page) {
                 return true;
@@ -191,12 +239,10 @@ impl Stocktake {
                 Ok(page) => page.contents(),
                 Err(error) => return self.lacks(&error, 1),
             };
-            let is_whole =
-                self.fetch_absent(named, purpose).await & self.complete_all(&linked, purpose).await;
+            let is_whole = self.fetch_absent(named, purpose).await
+                & self.complete_all(&linked, held, purpose).await;
             if is_whole {
-                let whole = &mut self.state().known.whole;
-                linked.iter().for_each(|page| _ = whole.remove(page));
-                whole.insert(page);
+                cover(&mut self.state().known.whole, page, &linked);
             }
             self.save(SAVE_EVERY).await;
             is_whole

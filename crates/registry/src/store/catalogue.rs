@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock};
 
 use disk::Disk;
 use summary::Digest;
 
+use super::dropped::Dropped;
 use super::index::{Damaged, INDEX_FOLDER, Index};
 use super::pack::{self, Entry, Place, Scan};
 
@@ -25,6 +26,9 @@ pub struct Catalogue {
     pub gaps: BTreeMap<u32, u32>,
     /// How often it has been found that records may be gone, with no telling which.
     pub losses: AtomicU64,
+    pub dropped: Mutex<Dropped>,
+    /// Whether packs may have been dropped since the indexes were last thinned.
+    pub may_thin: AtomicBool,
 }
 
 pub type Scanner = fn(&dyn Disk, u32) -> io::Result<Scan>;
@@ -41,7 +45,7 @@ impl Catalogue {
     /// With the number of the first pack that it has not seen.
     pub fn read(disk: &dyn Disk, scanner: Scanner) -> io::Result<(Self, u32)> {
         let (mut indexes, mut recent, mut next) = (Vec::new(), BTreeMap::new(), 1);
-        let mut gaps = BTreeMap::new();
+        let (mut gaps, dropped) = (BTreeMap::new(), Dropped::read(disk));
         let mut scan = |pack| {
             let Scan { entries, first_gap } = scanner(disk, pack)?;
             gaps.extend(first_gap.map(|gap| (pack, gap)));
@@ -51,28 +55,30 @@ impl Catalogue {
         for index in Index::list(disk)? {
             // A crash may have left a merge's inputs beside its result.
             if index.first >= next {
-                (next..index.first).try_for_each(&mut scan)?;
+                dropped.kept(next..index.first).try_for_each(&mut scan)?;
                 next = index.last + 1;
                 indexes.push(index);
             }
         }
-        let last = pack::last(disk)?;
-        while next <= last {
-            scan(next)?;
-            next += 1;
-        }
+        let end = next.max(pack::last(disk)? + 1).max(dropped.end());
+        dropped.kept(next..end).try_for_each(scan)?;
         let catalogue = Self {
             indexes: RwLock::new(indexes),
             recent: Mutex::new(recent),
             damaged: Mutex::default(),
             gaps,
             losses: AtomicU64::new(0),
+            may_thin: AtomicBool::new(dropped.end() > 1),
+            dropped: Mutex::new(dropped),
         };
-        Ok((catalogue, next))
+        Ok((catalogue, end))
     }
 
-    /// Removes what a killed process has left of its indexing.
+    /// Removes what a killed process has left of its indexing, and of the packs that it was dropping.
     pub fn settle(&self, disk: &dyn Disk) -> io::Result<()> {
+        for pack in pack::all(disk)?.filter(|&it| lock(&self.dropped).has(it)) {
+            disk.remove(&pack::path(pack))?;
+        }
         let used: Vec<_> = self.indexes().into_iter().map(Index::path).collect();
         let names = disk.list(INDEX_FOLDER)?.into_iter();
         let paths = names.map(|name| format!("{INDEX_FOLDER}/{name}"));
@@ -85,7 +91,8 @@ impl Catalogue {
         let Some(index) = lock(&self.damaged).take() else {
             return Ok(false);
         };
-        for pack in index.first..=index.last {
+        let dropped = lock(&self.dropped).clone();
+        for pack in dropped.kept(index.first..index.last + 1) {
             self.add(pack, pack::scan(disk, pack)?.entries);
         }
         let mut indexes = self.indexes.write().unwrap_or_else(PoisonError::into_inner);
@@ -114,6 +121,12 @@ impl Catalogue {
                 }
             }
         }
+        self.without_dropped(all)
+    }
+
+    fn without_dropped(&self, mut all: Vec<Found>) -> Vec<Found> {
+        let dropped = lock(&self.dropped);
+        (all.iter_mut()).for_each(|found| found.places.retain(|it| !dropped.has(it.pack)));
         all
     }
 
@@ -130,7 +143,7 @@ impl Catalogue {
                 is_in_doubt: false,
             }
         };
-        digests.iter().map(find).collect()
+        self.without_dropped(digests.iter().map(find).collect())
     }
 
     /// Indexes the packs before `open`, merges, and mends. Calls must not overlap.
@@ -144,19 +157,31 @@ impl Catalogue {
             self.put_in(disk, Index::create(disk, pack, entries)?)?;
             lock(&self.recent).remove(&pack);
         }
+        let may_thin = self.may_thin.swap(false, SeqCst);
+        let dropped = lock(&self.dropped).clone();
+        for index in self.indexes() {
+            if may_thin && 2 * index.bytes() < disk.free_bytes()? {
+                self.take_up(disk, index.thin(disk, &dropped))?;
+            }
+        }
         loop {
             let damaged = lock(&self.damaged).take();
             if let Some(index) = damaged.filter(|it| self.indexes().contains(it)) {
                 tracing::warn!(path = index.path(), "making a damaged index again");
                 let mut has_gaps = false;
-                let rebuilt = Self::rebuild(disk, index.first, index.last, &mut has_gaps)?;
+                let rebuilt =
+                    Self::rebuild(disk, &dropped, index.first, index.last, &mut has_gaps)?;
                 self.put_in(disk, rebuilt)?;
                 self.losses.fetch_add(has_gaps.into(), SeqCst);
                 *lock(&self.damaged) = None;
             }
             let indexes = self.indexes();
             let is_due = |pair: &&[Index]| {
-                pair[0].last + 1 == pair[1].first && pair[0].buckets < 2 * pair[1].buckets
+                dropped
+                    .kept(pair[0].last + 1..pair[1].first)
+                    .next()
+                    .is_none()
+                    && pair[0].buckets < 2 * pair[1].buckets
             };
             let due = indexes.windows(2).filter(is_due);
             let bytes = |pair: &&[Index]| pair[0].bytes() + pair[1].bytes();
@@ -165,12 +190,18 @@ impl Catalogue {
             let Some(pair) = due.min_by_key(bytes).filter(|it| 2 * bytes(it) < free) else {
                 return Ok(());
             };
-            match pair[0].merge(disk, pair[1]).map_err(io::Error::downcast) {
-                Ok(merged) => self.put_in(disk, merged)?,
-                Err(Ok(Damaged(index))) => *lock(&self.damaged) = Some(index),
-                Err(Err(error)) => return Err(error),
-            }
+            self.take_up(disk, pair[0].merge(disk, pair[1]))?;
         }
+    }
+
+    /// Uses an index that was made of others, or notes which of those was damaged.
+    fn take_up(&self, disk: &dyn Disk, made: io::Result<Index>) -> io::Result<()> {
+        match made.map_err(io::Error::downcast) {
+            Ok(index) => self.put_in(disk, index)?,
+            Err(Ok(Damaged(index))) => *lock(&self.damaged) = Some(index),
+            Err(Err(error)) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Uses a new index in place of those that it covers.
@@ -189,15 +220,24 @@ impl Catalogue {
     }
 
     /// Indexes these packs from their own records, with one pack's entries in memory at a time.
-    fn rebuild(disk: &dyn Disk, first: u32, last: u32, has_gaps: &mut bool) -> io::Result<Index> {
+    fn rebuild(
+        disk: &dyn Disk,
+        dropped: &Dropped,
+        first: u32,
+        last: u32,
+        has_gaps: &mut bool,
+    ) -> io::Result<Index> {
+        if dropped.kept(first..last + 1).next().is_none() {
+            return Index::empty(disk, first, last);
+        }
         if first == last {
             let Scan { entries, first_gap } = pack::scan(disk, first)?;
             *has_gaps |= first_gap.is_some();
             return Index::create(disk, first, entries);
         }
         let middle = first.midpoint(last);
-        let older = Self::rebuild(disk, first, middle, has_gaps)?;
-        let newer = Self::rebuild(disk, middle + 1, last, has_gaps)?;
+        let older = Self::rebuild(disk, dropped, first, middle, has_gaps)?;
+        let newer = Self::rebuild(disk, dropped, middle + 1, last, has_gaps)?;
         let merged = older.merge(disk, newer)?;
         disk.remove(&older.path())?;
         disk.remove(&newer.path()).map(|()| merged)

@@ -11,6 +11,7 @@ use bytes::{Buf, BufMut};
 use disk::{Disk, Format};
 use summary::Digest;
 
+use super::dropped::Dropped;
 use super::pack::{Entry, Place};
 
 /// Everything in it can be made again from the packs.
@@ -98,6 +99,30 @@ impl Index {
             ..self
         };
         merged.write(disk, entries)
+    }
+
+    /// Writes one with no entries.
+    pub fn empty(disk: &dyn Disk, first: u32, last: u32) -> io::Result<Self> {
+        let buckets = 1;
+        Self {
+            first,
+            last,
+            buckets,
+        }
+        .write(disk, std::iter::empty())
+    }
+
+    /// Writes it again without the entries of dropped packs, if they take a third of it.
+    pub fn thin(self, disk: &dyn Disk, dropped: &Dropped) -> io::Result<Self> {
+        let is_kept = |entry: &Entry| !dropped.has(entry.1.pack);
+        let (sample, _) = self.stride(disk, 0)?;
+        if 3 * sample.iter().filter(|it| is_kept(it)).count() >= 2 * sample.len() {
+            return Ok(self);
+        }
+        let kept = || (self.entries(disk)).filter(|it| it.as_ref().map_or(true, is_kept));
+        let count = kept().try_fold(0_usize, |count, entry| entry.map(|_| count + 1))?;
+        let buckets = count.div_ceil(LOAD).max(1) as u64;
+        Self { buckets, ..self }.write(disk, kept())
     }
 
     /// The places of each digest, or `None` where this file is damaged.

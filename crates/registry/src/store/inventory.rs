@@ -6,20 +6,16 @@ use std::collections::BTreeSet;
 use std::io;
 
 use disk::{Disk, Format};
+use ledger::Mark;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use super::Packs;
+use super::{Lengths, Packs};
 
 pub const INVENTORY_FILE: &str = "whole-pages";
 const FORMAT: Format = Format {
     name: "whole pages",
-    version: 2,
-};
-/// It has only the pages.
-const OLD_FORMAT: Format = Format {
-    version: 1,
-    ..FORMAT
+    version: 3,
 };
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +26,12 @@ pub struct Inventory {
     pub lost: BTreeSet<Digest>,
     /// Whether it comes from a file that named no packs.
     pub is_unchecked: bool,
+    /// What is behind this horizon may be missing, even beneath a whole page.
+    pub horizon: Mark,
+    /// Nothing is left here of this many moves.
+    pub cleared: usize,
+    /// The last move of a horizon that the log has since lost. What it took may be nowhere else.
+    pub abandoned: Option<Digest>,
 }
 
 impl Inventory {
@@ -40,13 +42,16 @@ impl Inventory {
 
     /// What the file says, unless packs that were just opened have lost some of what it counted on.
     pub(super) fn open(disk: &dyn Disk, packs: &Packs) -> Self {
-        let (inventory, lengths) = Self::load(disk);
+        let (mut inventory, lengths) = Self::load(disk);
+        if packs.lengths().is_empty() && !packs.has_loose() {
+            inventory.cleared = usize::MAX;
+        }
         if packs.have_kept(&lengths) {
             return inventory;
         }
         tracing::warn!("packs are damaged or missing, so the history is looked through again");
         // The signs of that won't last until the next start. On a full disk, removing must do.
-        let left = Self::of_lost(inventory.lost);
+        let left = inventory.voided();
         _ = (disk.remove(INVENTORY_FILE)).and_then(|()| left.clone().save(disk, packs, 0));
         left
     }
@@ -60,31 +65,41 @@ impl Inventory {
         FORMAT.save(disk, INVENTORY_FILE, &(self, lengths))
     }
 
-    /// For a disk of which nothing else is known.
-    pub fn save_lost(disk: &dyn Disk, lost: BTreeSet<Digest>) -> io::Result<()> {
-        FORMAT.save(
-            disk,
-            INVENTORY_FILE,
-            &(Self::of_lost(lost), Vec::<u32>::new()),
-        )
+    /// For a disk that was just filled as far as this horizon, and of which nothing else is known.
+    pub fn save_restored(disk: &dyn Disk, lost: BTreeSet<Digest>, horizon: Mark) -> io::Result<()> {
+        let inventory = Self {
+            lost,
+            horizon,
+            cleared: horizon.moves(),
+            ..Self::default()
+        };
+        FORMAT.save(disk, INVENTORY_FILE, &(inventory, Lengths::new()))
     }
 
-    /// What no replica has stays so, whatever becomes of this disk.
-    pub fn of_lost(lost: BTreeSet<Digest>) -> Self {
+    /// What no replica has stays so, whatever becomes of this disk, and so does what has moved.
+    pub fn voided(self) -> Self {
         Self {
-            lost,
-            ..Self::default()
+            whole: BTreeSet::new(),
+            is_unchecked: false,
+            ..self
         }
     }
 
-    fn load(disk: &dyn Disk) -> (Self, Vec<u32>) {
+    fn load(disk: &dyn Disk) -> (Self, Lengths) {
+        let of = |version| Format { version, ..FORMAT };
         let old = || {
+            let second = of(2).load(disk, INVENTORY_FILE).ok().flatten();
+            let (whole, lost, is_unchecked, lengths) = second.or_else(|| {
+                let whole = of(1).load(disk, INVENTORY_FILE).ok()??;
+                Some((whole, BTreeSet::new(), true, Vec::<u32>::new()))
+            })?;
             let inventory = Self {
-                whole: OLD_FORMAT.load(disk, INVENTORY_FILE).ok()??,
-                lost: BTreeSet::new(),
-                is_unchecked: true,
+                whole,
+                lost,
+                is_unchecked,
+                ..Self::default()
             };
-            Some((inventory, Vec::new()))
+            Some((inventory, (1..).zip(lengths).collect()))
         };
         let saved = FORMAT.load(disk, INVENTORY_FILE).ok().flatten();
         saved.or_else(old).unwrap_or_default()

@@ -3,6 +3,7 @@
 //! They are appended to large files, the packs, and all that wait share one sync.
 
 mod catalogue;
+mod dropped;
 mod index;
 mod inventory;
 mod loose;
@@ -13,7 +14,7 @@ mod tests;
 mod uploads;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -23,16 +24,17 @@ use bytes::Bytes;
 use disk::{Disk, offload};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
+pub use catalogue::lock;
 pub use index::INDEX_FOLDER;
 pub use inventory::{INVENTORY_FILE, Inventory};
-pub use packs::{Packs, Source};
+pub use packs::{Lengths, Packs, Source};
 pub use uploads::Destination;
 
 use crate::workers::Workers;
 use crate::{Tuning, WallClock};
-use catalogue::lock;
 use writer::Writer;
 
 /// The folder of payloads, within a replica's state folder.
@@ -41,6 +43,8 @@ pub const PAYLOAD_FOLDER: &str = "payloads";
 const MOVE_AT_ONCE: usize = 32;
 const MOVE_PAUSE: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_secs(10);
+/// Longer than an entry takes to follow its upload.
+const PROPOSING: Duration = Duration::from_mins(2);
 
 /// Bytes, with their hash.
 #[derive(Clone)]
@@ -96,6 +100,10 @@ pub struct Store {
     writer: Arc<Writer>,
     /// Archive pages that wait for the next snapshot, each before the page that links to it.
     pages: Mutex<Vec<Payload>>,
+    /// The latest uploads that any cycle may accept. The same bytes may be in old history too.
+    awaiting_entries: Mutex<BTreeMap<Digest, Instant>>,
+    /// What is being cleared just now. Lock `awaiting_entries` first.
+    clearing: watch::Sender<Vec<Digest>>,
 }
 
 impl Store {
@@ -128,6 +136,8 @@ impl Store {
             packs,
             checked: AtomicUsize::new(0),
             pages: Mutex::default(),
+            awaiting_entries: Default::default(),
+            clearing: Default::default(),
         });
         let own = store.clone();
         workers.spawn(async move {
@@ -156,7 +166,37 @@ impl Store {
         purpose: Purpose,
         destination: Option<Destination>,
     ) -> io::Result<()> {
+        if destination.is_none() {
+            self.await_entry(payload.digest).await;
+        }
         self.writer.write(vec![payload], purpose, destination).await
+    }
+
+    /// Keeps a payload that is about to be written from being cleared.
+    async fn await_entry(&self, digest: Digest) {
+        lock(&self.awaiting_entries).retain(|_, at| at.elapsed() < PROPOSING);
+        lock(&self.awaiting_entries).insert(digest, Instant::now());
+        let mut clearing = self.clearing.subscribe();
+        _ = clearing.wait_for(|it| !it.contains(&digest)).await;
+    }
+
+    /// Removes payloads that have moved, but for any that was uploaded again shortly before they were
+    /// `chosen`, or since. Calls must not overlap.
+    pub async fn clear(&self, mut digests: Vec<Digest>, chosen: Instant) -> io::Result<()> {
+        {
+            let awaiting = lock(&self.awaiting_entries);
+            digests.retain(|it| awaiting.get(it).is_none_or(|&at| at + PROPOSING < chosen));
+            self.clearing.send_replace(digests.clone());
+        }
+        let cleared = self.on_disk(move |packs, disk| packs.clear(disk, &digests));
+        let cleared = cleared.await;
+        self.clearing.send_replace(Vec::new());
+        self.writer.written.notify_one();
+        cleared
+    }
+
+    pub fn now(&self) -> jiff::Timestamp {
+        self.writer.now()
     }
 
     /// See [`Packs::holdings`].

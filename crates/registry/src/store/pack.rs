@@ -7,6 +7,7 @@
 //! Numbers are little-endian. A record that was removed keeps its head, marked "FGRM", so zeros
 //! anywhere else are damage.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
@@ -43,11 +44,30 @@ pub fn path(pack: u32) -> String {
     format!("{PAYLOAD_FOLDER}/{pack:08}.pack")
 }
 
+/// The numbers of the packs that are there.
+pub fn all(disk: &dyn Disk) -> io::Result<impl Iterator<Item = u32>> {
+    let number = |name: String| name.strip_suffix(".pack")?.parse().ok();
+    Ok(disk.list(PAYLOAD_FOLDER)?.into_iter().filter_map(number))
+}
+
 /// The number of the last pack, or 0 if there is none.
 pub fn last(disk: &dyn Disk) -> io::Result<u32> {
-    let number = |name: String| name.strip_suffix(".pack")?.parse().ok();
-    let numbers = disk.list(PAYLOAD_FOLDER)?.into_iter().filter_map(number);
-    Ok(numbers.max().unwrap_or(0))
+    Ok(all(disk)?.max().unwrap_or(0))
+}
+
+/// Whether a pack of this length has no record but those at these places. It reads only heads, and
+/// any that is damaged may have been another record's.
+pub fn has_only(disk: &dyn Disk, pack: u32, length: u32, places: &BTreeSet<Place>) -> bool {
+    let mut at = FORMAT.encode(&()).map_or(0, |it| it.len() as u64);
+    while at < length.into()
+        && let Ok(head) = disk.read_span(&path(pack), at..at + HEAD_BYTES as u64)
+        && head.len() == HEAD_BYTES
+        && let (_, place) = parse_head(&head, pack, at as u32)
+        && (places.contains(&place) || is_removed(&head, place.offset))
+    {
+        at = place.span().end;
+    }
+    at == u64::from(length)
 }
 
 /// Starts an empty pack, and returns its length.

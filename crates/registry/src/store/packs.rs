@@ -1,6 +1,6 @@
 //! The payloads in one state folder, with calls that block.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -14,6 +14,9 @@ use super::catalogue::{Catalogue, Found, Scanner, lock};
 use super::pack::{self, End, Place};
 use super::{Holding, Payload, loose};
 
+/// By pack.
+pub type Lengths = BTreeMap<u32, u32>;
+
 /// The payloads in a replica's state folder or in a backup.
 pub struct Packs {
     catalogue: Catalogue,
@@ -21,8 +24,8 @@ pub struct Packs {
     pack_bytes: u32,
     /// Whether there are payloads in files of their own, as earlier releases stored them.
     has_loose: AtomicBool,
-    /// How long each pack is known to be, from the first on.
-    lengths: Mutex<Vec<u32>>,
+    /// How long each pack is known to be, but for those that were dropped.
+    lengths: Mutex<Lengths>,
     /// The payloads that were read, and found damaged, and have not been written again.
     damaged: Mutex<BTreeSet<Digest>>,
 }
@@ -48,7 +51,8 @@ impl Packs {
         // A loose file goes only once a pack has its payload, so they are looked for first.
         let has_loose = AtomicBool::new(loose::any(disk)?);
         let (catalogue, pack) = Catalogue::read(disk, scanner)?;
-        let lengths = (1..pack).map(|pack| length(disk, pack));
+        let dropped = lock(&catalogue.dropped).clone();
+        let lengths = dropped.kept(1..pack).map(|it| Ok((it, length(disk, it)?)));
         Ok(Self {
             catalogue,
             end: Mutex::new(End::at(pack)),
@@ -132,7 +136,7 @@ impl Packs {
 
     /// A pack that was cut short may keep the head of its last record.
     fn has(&self, disk: &dyn Disk, place: Place, digest: Digest) -> bool {
-        let length = lock(&self.lengths).get(place.pack as usize - 1).copied();
+        let length = lock(&self.lengths).get(&place.pack).copied();
         length.is_some_and(|it| place.span().end <= it.into()) && place.has(disk, digest)
     }
 
@@ -154,7 +158,7 @@ impl Packs {
         for first in 0..=u8::MAX {
             all.extend(loose::list(disk, first)?);
         }
-        for pack in 1..=pack::last(disk)? {
+        for pack in pack::all(disk)? {
             all.extend(pack::scan(disk, pack)?.entries.into_iter().map(|it| it.0));
         }
         Ok(all)
@@ -174,48 +178,46 @@ impl Packs {
     }
 
     /// How long each pack is. Read [`Self::losses`] afterwards, to know that none had shrunk.
-    pub(super) fn lengths(&self) -> Vec<u32> {
+    pub(crate) fn lengths(&self) -> Lengths {
         lock(&self.lengths).clone()
     }
 
     /// Whether the packs were as long as this when they were opened, and sound as far as was seen.
-    pub(super) fn have_kept(&self, lengths: &[u32]) -> bool {
-        let now = self.lengths();
-        let gap = |pack| self.catalogue.gaps.get(&pack).copied().unwrap_or(u32::MAX);
-        let has_kept = |(pack, &length): (u32, &u32)| {
-            length <= gap(pack).min(now.get(pack as usize - 1).copied().unwrap_or(0))
-        };
-        (1..).zip(lengths).all(has_kept)
+    pub(crate) fn have_kept(&self, lengths: &Lengths) -> bool {
+        let (now, dropped) = (self.lengths(), lock(&self.catalogue.dropped).clone());
+        let gap = |pack| self.catalogue.gaps.get(pack).copied().unwrap_or(u32::MAX);
+        lengths.iter().all(|(pack, &length)| {
+            dropped.has(*pack) || length <= gap(pack).min(now.get(pack).copied().unwrap_or(0))
+        })
     }
 
     /// Looks for packs that have gone or shrunk, among `count` that follow `after`, going round.
     pub(super) fn check(&self, disk: &dyn Disk, after: usize, count: usize) -> io::Result<()> {
-        let packs = lock(&self.lengths).len();
-        (0..count.min(packs)).try_for_each(|step| {
-            let pack = (after % packs + step) % packs + 1;
-            self.check_length(disk, pack as u32)
+        let packs = Vec::from_iter(lock(&self.lengths).keys().copied());
+        (0..count.min(packs.len())).try_for_each(|step| {
+            self.check_length(disk, packs[(after % packs.len() + step) % packs.len()])
         })
     }
 
     fn check_length(&self, disk: &dyn Disk, pack: u32) -> io::Result<()> {
-        let known = lock(&self.lengths)[pack as usize - 1];
+        let known = lock(&self.lengths).get(&pack).copied();
         let now = length(disk, pack)?;
-        if now < known {
+        // It may have been dropped meanwhile.
+        if Some(now) < known
+            && let Some(length) = lock(&self.lengths).get_mut(&pack)
+        {
             tracing::error!(
                 path = pack::path(pack),
                 "a pack has gone, or has been cut short"
             );
-            let mut lengths = lock(&self.lengths);
-            lengths[pack as usize - 1] = now;
+            *length = now;
             self.suspect_a_loss();
         }
         Ok(())
     }
 
     fn note_length(&self, pack: u32, length: u32) {
-        let lengths = &mut *lock(&self.lengths);
-        lengths.resize(lengths.len().max(pack as usize), 0);
-        lengths[pack as usize - 1] = length;
+        lock(&self.lengths).insert(pack, length);
     }
 
     /// Saves payloads durably, with one sync for all, apart from those that it has.
@@ -305,6 +307,53 @@ impl Packs {
             }
         }
         Ok(())
+    }
+
+    /// [`Self::remove`], durably. It deletes the packs that have nothing else. Calls must not overlap.
+    pub fn clear(&self, disk: &dyn Disk, digests: &[Digest]) -> io::Result<()> {
+        let (open, mut by_pack) = (lock(&self.end).pack, BTreeMap::<_, BTreeSet<_>>::new());
+        for &digest in digests {
+            if self.has_loose() {
+                disk.remove(&loose::path(digest))?;
+            }
+            let found = self.catalogue.find(disk, &[digest]).remove(0);
+            if found.is_in_doubt {
+                return Err(io::Error::other("an index is damaged"));
+            }
+            for place in found.places {
+                by_pack
+                    .entry(place.pack)
+                    .or_default()
+                    .insert((place, digest));
+            }
+        }
+        let (mut spent, mut dropped) = (Vec::new(), lock(&self.catalogue.dropped).clone());
+        for (pack, records) in by_pack {
+            let places = records.iter().map(|it| it.0).collect();
+            let length = lock(&self.lengths).get(&pack).copied().unwrap_or(0);
+            if pack < open && pack::has_only(disk, pack, length, &places) {
+                spent.push(pack);
+                dropped.add(pack);
+            } else if disk.exists(&pack::path(pack))? {
+                let mut present = records.iter().filter(|it| it.0.has(disk, it.1));
+                present.try_for_each(|it| it.0.remove(disk))?;
+                self.sync_removals(disk, pack)?;
+            }
+        }
+        if !spent.is_empty() {
+            dropped.save(disk)?;
+            *lock(&self.catalogue.dropped) = dropped;
+            self.catalogue.may_thin.store(true, SeqCst);
+            lock(&self.lengths).retain(|pack, _| !spent.contains(pack));
+        }
+        (digests.iter()).for_each(|it| _ = lock(&self.damaged).remove(it));
+        (spent.into_iter()).try_for_each(|pack| disk.remove(&pack::path(pack)))
+    }
+
+    /// A failure is reported only once, so this must not come between a write and its own sync.
+    fn sync_removals(&self, disk: &dyn Disk, pack: u32) -> io::Result<()> {
+        let _writing = Some(lock(&self.end)).filter(|end| end.pack == pack);
+        disk.sync(&pack::path(pack))
     }
 
     /// Indexes the full packs, so that a start needn't read them. Calls must not overlap.

@@ -212,3 +212,64 @@ async fn loose_files_are_served_at_once_and_moved_into_packs_through_power_cuts(
     let left = (0..=u8::MAX).flat_map(|first| loose::list(&*disk, first).unwrap());
     assert_eq!(left.collect::<Vec<_>>(), [damaged.digest]);
 }
+
+fn digests(payloads: &[Payload]) -> Vec<Digest> {
+    payloads.iter().map(Payload::digest).collect()
+}
+
+#[test]
+fn packs_and_indexes_stop_growing_while_the_oldest_payloads_are_cleared() {
+    let disk = SimulatedDisk::new(0);
+    let (mut packs, mut sizes) = (Packs::open(&disk, PACK_BYTES).unwrap(), Vec::new());
+    let day = |day: u32| payloads(day * 100..(day + 1) * 100);
+    for today in 5..200 {
+        (day(today).chunks(7)).for_each(|lot| add(&packs, &disk, lot).unwrap());
+        packs.clear(&disk, &digests(&day(today - 5))).unwrap();
+        packs.index(&disk).unwrap();
+        sizes.push(u64::MAX - disk.free_bytes().unwrap());
+        if today % 30 == 0 {
+            let lengths = packs.lengths();
+            packs = Packs::open(&disk, PACK_BYTES).unwrap();
+            assert!(packs.have_kept(&lengths) && packs.lengths() == lengths);
+        }
+    }
+    let [early, late] = [&sizes[..30], &sizes[150..]].map(|it| *it.iter().max().unwrap());
+    assert!(late < early * 5 / 4, "{early} bytes, then {late}");
+    // Every index is made again, over ranges that are mostly dropped.
+    for name in disk.list(INDEX_FOLDER).unwrap() {
+        let path = format!("{INDEX_FOLDER}/{name}");
+        disk.erase(&path, 512..u64::MAX).unwrap();
+    }
+    let kept = payloads(19_500..20_000);
+    for _ in 0..20 {
+        lacking(&packs, &disk, &kept[..1]);
+        packs.index(&disk).unwrap();
+    }
+    assert_eq!(lacking(&packs, &disk, &kept), 0);
+    assert_eq!(packs.holding(&disk, day(190)[0].digest), Holding::Nothing);
+    packs.check(&disk, 0, usize::MAX).unwrap();
+    assert_eq!(packs.losses(), 0);
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_clearing_loses_nothing_else_and_shows_no_loss() {
+    let all = payloads(0..200);
+    let (old, kept) = all.split_at(110);
+    for steps in 0.. {
+        let disk = SimulatedDisk::new(steps.into());
+        let packs = filled(&disk, &all);
+        let lengths = packs.lengths();
+        disk.fail_after(steps);
+        let done = (packs.clear(&disk, &digests(old))).and_then(|()| packs.index(&disk));
+        let disk = disk.after_power_cut();
+        let packs = Packs::open(&disk, PACK_BYTES).unwrap();
+        assert!(packs.have_kept(&lengths));
+        packs.clear(&disk, &digests(old)).unwrap();
+        assert_eq!(lacking(&packs, &disk, kept), 0);
+        assert_eq!(lacking(&packs, &disk, old), old.len());
+        assert!(disk.list(PAYLOAD_FOLDER).unwrap().len() <= lengths.len() * 2 / 3);
+        if done.is_ok() {
+            return assert!(steps > 10);
+        }
+    }
+}

@@ -53,6 +53,7 @@ impl Exchange {
             revoked: Default::default(),
             boot: 1,
             tuning: Tuning::default(),
+            retention: None,
         };
         let (replica, running) = Replica::open(world).await.unwrap();
         let service = Service::new(replica.clone());

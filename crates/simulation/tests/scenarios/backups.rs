@@ -558,7 +558,7 @@ fn a_restore_and_later_backups_save_the_payloads_that_a_lost_page_named() {
     (0..24).for_each(|_| world.run_cycle().unwrap());
     let backup = backup_of(&mut world);
     let image = Image::load_from(&backup, "backup-v6-1.log").unwrap();
-    let pages = Vec::from_iter(image.replay().unwrap().state.archive.pages());
+    let pages = Vec::from_iter(image.replay().unwrap().state.held().pages);
     spoil(&backup, pages[0]);
     restore(&mut world, &backup, &REPLICAS[..3]);
     world.run_for(LONG);

@@ -5,6 +5,7 @@ mod clocks;
 mod damage;
 mod elections;
 mod former_members;
+mod horizon;
 mod lasting;
 mod late;
 mod members;

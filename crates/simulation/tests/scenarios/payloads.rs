@@ -28,7 +28,7 @@ pub fn holding(world: &World, name: &str, digest: Digest) -> Holding {
     Packs::read(disk).unwrap().holding(disk, digest)
 }
 
-fn holds(world: &World, name: &str, digest: Digest) -> bool {
+pub fn holds(world: &World, name: &str, digest: Digest) -> bool {
     holding(world, name, digest) != Holding::Nothing
 }
 

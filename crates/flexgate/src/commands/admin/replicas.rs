@@ -198,6 +198,12 @@ fn report(copy: &registry::Backup) {
         "copied the log as far as entry {}, and {} payloads",
         copy.last_log_index, copy.payloads_copied
     );
+    if copy.horizon > 0 {
+        println!(
+            "history before cycle {} is left to the stores",
+            copy.horizon
+        );
+    }
     for digest in &copy.lost {
         eprintln!("payload {digest} is lost: there is no sound copy of it");
     }

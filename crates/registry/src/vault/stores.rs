@@ -1,0 +1,222 @@
+//! The configured stores as one: all take each write, any may serve a read, and they mend each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use objects::Store;
+use planted::Bug;
+use summary::Digest;
+use tokio::time::{Instant, timeout};
+
+use crate::store::lock;
+
+/// How long one store has to answer a read before the next is asked as well.
+const PATIENCE: Duration = Duration::from_millis(300);
+/// A store that takes longer than this over a few bytes is in trouble.
+const SLOW: Duration = Duration::from_secs(5);
+/// How long damage is reported after it was mended.
+const REMEMBERED: Duration = Duration::from_hours(24);
+/// The audit finds any others.
+const MOST_SUSPECTS: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Object {
+    Bundle(Digest),
+    Manifest(Digest),
+    Node(Digest),
+}
+
+impl Object {
+    fn digest(self) -> Digest {
+        let (Self::Bundle(digest) | Self::Manifest(digest) | Self::Node(digest)) = self;
+        digest
+    }
+
+    fn key(self) -> String {
+        match self {
+            Self::Bundle(digest) => format!("bundles/{digest:.2}/{digest}"),
+            Self::Manifest(digest) => format!("manifests/{digest:.2}/{digest}"),
+            Self::Node(digest) => format!("index/{digest:.2}/{digest}"),
+        }
+    }
+}
+
+/// It holds its own key. The one for no moves shows that a new store works, long before it is needed.
+fn marker(last_move: Option<Digest>) -> String {
+    last_move.map_or("whole/none".into(), |it| format!("whole/{it}"))
+}
+
+fn naming(store: &dyn Store) -> String {
+    format!("store {}", store.name())
+}
+
+#[derive(Default)]
+pub struct Stores {
+    all: Vec<Arc<dyn Store>>,
+    /// The one that last served a read.
+    preferred: AtomicUsize,
+    /// Objects that a store failed to give.
+    suspects: Mutex<BTreeSet<Object>>,
+    /// By store, how many objects it had lost or damaged, and when the last was found.
+    damage: Mutex<BTreeMap<String, (u64, Instant)>>,
+}
+
+impl Stores {
+    pub fn new(all: Vec<Arc<dyn Store>>) -> Self {
+        Self {
+            all,
+            ..Self::default()
+        }
+    }
+
+    pub async fn read(&self, object: Object) -> Result<Bytes> {
+        self.read_part(object, None, object.digest()).await
+    }
+
+    /// The first answer that has the `wanted` digest.
+    pub(super) async fn read_part(
+        &self,
+        object: Object,
+        part: Option<Range<u64>>,
+        wanted: Digest,
+    ) -> Result<Bytes> {
+        ensure!(!self.all.is_empty(), "this replica's config lists none");
+        // S3 has no empty range.
+        if part.as_ref().is_some_and(Range::is_empty) {
+            return Ok(Bytes::new());
+        }
+        let (count, first, key) = (self.all.len(), self.preferred.load(Relaxed), object.key());
+        let (mut unasked, mut calls) = (first..first + count, FuturesUnordered::new());
+        let mut causes = Vec::new();
+        loop {
+            if let Some(at) = unasked.next().map(|it| it % count) {
+                calls.push(self.all[at].get(&key, part.clone()).map(move |it| (at, it)));
+            }
+            let (at, cause) = match timeout(PATIENCE, calls.next()).await {
+                Ok(Some((at, Ok(Some(bytes))))) if Digest::of(&bytes) == wanted => {
+                    self.preferred.store(at, Relaxed);
+                    return Ok(bytes);
+                }
+                Ok(Some((at, Ok(Some(_))))) => (at, format!("{key} is damaged")),
+                Ok(Some((at, Ok(None)))) => (at, format!("{key} is missing")),
+                Ok(Some((at, Err(error)))) => (at, error.to_string()),
+                Ok(None) => bail!(causes.join("; ")),
+                Err(_) => continue,
+            };
+            causes.push(format!("{}: {cause}", naming(&*self.all[at])));
+            let mut suspects = lock(&self.suspects);
+            if suspects.len() < MOST_SUSPECTS {
+                suspects.insert(object);
+            }
+        }
+    }
+
+    /// Returns once every store has given the object back whole.
+    pub(super) async fn write(&self, kind: fn(Digest) -> Object, bytes: Vec<u8>) -> Result<Digest> {
+        let digest = Digest::of(&bytes);
+        self.put(&kind(digest).key(), &bytes.into()).await?;
+        Ok(digest)
+    }
+
+    /// Notes in each store that it has given back this move, and all before it.
+    pub async fn mark_whole(&self, last_move: Option<Digest>) -> Result<()> {
+        self.put(&marker(last_move), &marker(last_move).into())
+            .await
+    }
+
+    /// A sound copy is never written over, since the write may go wrong.
+    async fn put(&self, key: &str, bytes: &Bytes) -> Result<()> {
+        let puts = self.all.iter().map(|store| {
+            let put = async move {
+                match store.get(key, None).await? {
+                    Some(there) if there == bytes => Ok(()),
+                    _ if Bug::MoveNotReadBack.is_planted() => store.put(key, bytes.clone()).await,
+                    _ => store.put_checked(key, bytes.clone()).await,
+                }
+            };
+            put.map(|it| it.with_context(|| naming(&**store)))
+        });
+        try_join_all(puts).await.map(drop)
+    }
+
+    /// Reads an object from every store, and mends those that lack it. `None` if they all do.
+    pub async fn mend(&self, object: Object) -> Result<Option<Bytes>> {
+        let key = object.key();
+        let copies = join_all(self.all.iter().map(|it| it.get(&key, None))).await;
+        let mut found = copies.iter().flatten().flatten();
+        let sound = found.find(|it| Digest::of(it) == object.digest()).cloned();
+        let mut outcome = Ok(());
+        for (store, copy) in self.all.iter().zip(copies) {
+            // A read may fail for this object alone, as at a bad sector.
+            let mended = match (&sound, copy) {
+                (Some(sound), Ok(Some(copy))) if copy == sound => continue,
+                (Some(sound), _) => store.put_checked(&key, sound.clone()).await,
+                (None, copy) => copy.map(drop),
+            };
+            if mended.is_ok() && sound.is_some() {
+                tracing::warn!(store = store.name(), key, "mended an object");
+                let mut damage = lock(&self.damage);
+                let count = damage.get(store.name()).map_or(0, |it| it.0);
+                damage.insert(store.name().into(), (count + 1, Instant::now()));
+            }
+            outcome = outcome.and(mended.with_context(|| naming(&**store)));
+        }
+        outcome.map(|()| sound)
+    }
+
+    /// Mends what reads have found wrong.
+    pub async fn mend_suspects(&self) -> Result<()> {
+        loop {
+            let Some(object) = lock(&self.suspects).pop_first() else {
+                return Ok(());
+            };
+            self.mend(object).await?;
+        }
+    }
+
+    /// How many objects have been mended lately, by store.
+    pub fn mended(&self) -> BTreeMap<String, u64> {
+        let mut damage = lock(&self.damage);
+        damage.retain(|_, (_, at)| at.elapsed() < REMEMBERED);
+        (damage.iter().map(|(name, it)| (name.clone(), it.0))).collect()
+    }
+
+    /// The names of the stores that are not known to hold this move and all before it.
+    pub async fn behind(&self, last_move: Option<Digest>) -> Result<Vec<String>> {
+        let key = marker(last_move);
+        let answers = join_all(self.all.iter().map(|it| timeout(SLOW, it.get(&key, None)))).await;
+        let (mut behind, mut causes) = (Vec::new(), Vec::new());
+        for (store, answer) in self.all.iter().map(|it| naming(&**it)).zip(answers) {
+            match answer {
+                Ok(Ok(Some(found))) if found == key => {}
+                Ok(Ok(_)) => behind.push(store),
+                Ok(Err(error)) => causes.push(format!("{store}: {error}")),
+                Err(_) => causes.push(format!("{store}: it took over {SLOW:?} to answer")),
+            }
+        }
+        ensure!(causes.is_empty(), causes.join("; "));
+        Ok(behind)
+    }
+
+    /// Fails unless every store answers, and none is [`Self::behind`].
+    pub async fn witness(&self, last_move: Option<Digest>) -> Result<()> {
+        ensure!(
+            !self.all.is_empty(),
+            "its config lists no stores of history"
+        );
+        let behind = self.behind(last_move).await?.join(" and ");
+        ensure!(
+            behind.is_empty(),
+            "what the leader wrote is not all in {behind}"
+        );
+        Ok(())
+    }
+}
