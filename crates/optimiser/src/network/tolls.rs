@@ -146,7 +146,7 @@ impl<'a> Tolled<'_, 'a> {
         let path = |tap: &Tap| {
             tap.pull_at(rank, 1.0, &mut pull);
             let first = tap.supply.feeds.iter().map(|it| rank(it.bus)).min();
-            dispatch!(simd => grid.matrix.climb(simd, &grid.model.grid.pattern, first, &mut pull))
+            dispatch!(simd => grid.matrix.climb(simd, grid.pattern(), first, &mut pull))
         };
         let paths: Vec<_> = taps.iter().map(path).collect();
         let mut responses = vec![vec![0.0; taps.len()]; taps.len()];

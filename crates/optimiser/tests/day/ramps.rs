@@ -1,6 +1,6 @@
 //! Ramps and plants' forecasts, where the answers are known.
 
-use flexgate_optimiser::{Ending, Haste, Outcome, Ramp};
+use flexgate_optimiser::{Contingency, Ending, Haste, Outcome, Ramp};
 use grid::matpower::Cost;
 
 use crate::by_hand::{pair, plant};
@@ -102,6 +102,27 @@ fn forecasts_move_a_load_and_a_plant_with_stepped_costs_even_under_its_least() {
         (50.0 + 2900.0 + 760.0 + 135.0 * 100.0) / 4.0,
         0.1,
     );
+}
+
+#[test]
+fn ramps_and_security_hold_together() {
+    for seed in 0..4 {
+        let mut fleet = Fleet::generated(20, 8, seed).with_ramps(0.15);
+        let branches = fleet.case.branches.iter_mut();
+        branches.for_each(|it| it.rate_c_mva = Some(1.6 * it.rate_mva));
+        let tripping = |row: usize| Contingency {
+            name: row.to_string(),
+            branches: vec![row],
+            ..Contingency::default()
+        };
+        fleet.rules.contingencies = (0..fleet.case.branches.len()).map(tripping).collect();
+        let outcome = fleet.solve();
+        assert!(
+            outcome.ending == Ending::Optimal && outcome.violations.is_none(),
+            "{outcome}"
+        );
+        assert_eq!(outcome.security.unsecured().next(), None);
+    }
 }
 
 #[test]
