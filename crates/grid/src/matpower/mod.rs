@@ -5,6 +5,7 @@ mod constants;
 mod elements;
 mod expression;
 mod extras;
+mod foreign;
 mod matrix;
 mod program;
 mod scanner;
@@ -143,6 +144,7 @@ impl Case {
     /// Runs a case file. `file` names it in messages.
     pub fn parse(file: &str, bytes: &[u8]) -> Result<Self> {
         Self::parse_as(Meaning::default(), file, bytes)
+            .map_err(|error| foreign::refusal(file, bytes).unwrap_or(error))
     }
 
     pub(crate) fn parse_as(meaning: Meaning, file: &str, bytes: &[u8]) -> Result<Self> {
