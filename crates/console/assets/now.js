@@ -12,6 +12,7 @@ export async function now(_, memory) {
   const nodes = [
     el("h1", {}, exchange ? `Cycle ${exchange.cycle.number}, from ${minute(exchange.cycle.start)} UTC` : "No data yet"),
     exchange ? headline(exchange, data.now) : el("p", {}),
+    el("p", { class: "faint" }, exchange?.security ? `The schedule in force: ${exchange.security}` : ""),
     el("div", { class: "beside" }, operators(areas, data.identity), el("div", { class: "stack" }, side)),
   ];
   return { nodes, error: data.error };

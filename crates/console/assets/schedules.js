@@ -24,7 +24,7 @@ export async function schedules(query) {
 
 export async function schedule(query, memory) {
   const cycle = Number(query.get("cycle"));
-  const { id, header, parts, periods, violations, findings, inputs } = await read(`schedules/${cycle}`);
+  const { id, header, parts, periods, violations, findings, inputs, security, outages, binding } = await read(`schedules/${cycle}`);
   const { cost, cost_on_plan, cost_lower_bound } = header.costs;
   const fallbacks = parts.filter((part) => part.reason);
   const nodes = [
@@ -37,6 +37,7 @@ export async function schedule(query, memory) {
       el("span", { id: "export", class: "bad", role: "status" }, memory.exportFailure ?? ""),
     ),
     el("p", { class: "bad" }, violations.map((text) => `⚠ It ${text}. `)),
+    el("p", {}, security),
     figures([
       ["Cost (currency units)", number(cost)],
       ["On plan (currency units)", number(cost_on_plan)],
@@ -48,6 +49,7 @@ export async function schedule(query, memory) {
     ...(findings ? [proved(findings)] : []),
     el("p", { class: "faint" }, `Costs are for all ${(periods ?? 0) / 4} hours, in the currency of the areas' prices and the generators' costs.`),
     el("div", { class: "columns" }, reasons(fallbacks, cycle), congestion(header.congested)),
+    el("div", { class: "columns" }, worst(outages, header.start), limits(binding)),
     named(parts, cycle),
   ];
   return { nodes };
@@ -62,6 +64,7 @@ function proved({ ending, totals }) {
     ["Unserved (Mvar)", number(totals.unserved_mvar, 2)],
     ["Overload (MVA)", number(totals.overload_mva, 2)],
     ["Voltage excess (pu)", number(totals.voltage_pu, 4)],
+    ["Ramp excess (MW)", number(totals.ramp_mw, 2)],
   ]);
 }
 
@@ -80,6 +83,22 @@ function congestion(lines) {
   ];
   const headings = ["Branch", "Buses", "Rating (MVA)", "Peak (MVA)", "Periods at limit"];
   return section("Congested lines", table(headings, lines.map(row), "None"));
+}
+
+function worst(outages, start) {
+  const row = ({ contingency, trouble, period, unsecured_periods }) => [
+    contingency,
+    el("span", { class: unsecured_periods ? "bad" : null }, trouble),
+    minute(Date.parse(start) + period * 15 * 60_000),
+    `${unsecured_periods}`,
+  ];
+  const headings = ["Contingency", "At its worst", "When (UTC)", "Periods not secured"];
+  return section("Worst outages", table(headings, outages.map(row), "None that was studied comes near a limit"));
+}
+
+function limits(binding) {
+  const rows = binding.map(([limit, periods]) => [limit, `${periods}`]);
+  return section("Ramps and voltages that bind", table(["Limit", "Periods at limit"], rows, "None"));
 }
 
 function named(parts, cycle) {

@@ -69,6 +69,17 @@ def test_each_violation_is_an_alarm(page):
     expect(page.get_by_text("Proved nearby")).to_be_visible()
 
 
+def test_it_says_that_no_outage_was_studied_and_then_names_the_worst(cluster, page):
+    expect(page.get_by_text("No outage was studied")).to_be_visible()
+    draft = cluster.top / "draft"
+    draft.write_text("contingency,element,row\nnorth-ring,branch,2\n")
+    draft.rename(cluster.top / "s1/input/contingencies.csv")
+    expect(page.get_by_text("in force: Not secure against 1 of 1")).to_be_visible()
+    page.locator(".figure", has_text="In force").get_by_role("link").click()
+    expect(page.locator("section", has_text="Worst outages")).to_contain_text("north-ring")
+    expect(page.locator("section", has_text="that bind")).to_contain_text("lowest voltage")
+
+
 def test_what_both_schedulers_doubt_is_one_alarm(page):
     expect(page.get_by_text("s1 and s2: interfaces.csv: the flows leave out a002")).to_be_visible()
 

@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use ledger::Ended;
 use protocol::Error;
-use summary::{FallbackReason, Part, ScheduleId};
+use summary::{FallbackReason, Part, ScheduleId, Studied};
 use tokio::sync::Mutex;
 
 use crate::Console;
+use crate::schedules::studied;
 
 pub struct InForce {
     id: ScheduleId,
     pub alarms: Vec<String>,
+    pub security: Studied,
     /// Why each area on fallback is, and the MW that it holds.
     pub fallbacks: HashMap<String, (FallbackReason, f64)>,
 }
@@ -36,6 +38,7 @@ impl Console {
             *known = Some(Arc::new(InForce {
                 id,
                 alarms: schedule.alarms(),
+                security: studied(&schedule),
                 fallbacks: schedule.parts().iter().filter_map(held).collect(),
             }));
         }

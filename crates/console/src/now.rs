@@ -117,6 +117,7 @@ async fn look(console: &Arc<Console>, events: &mut Notable) -> Value {
             "cycle": cycle,
             "gate": gate,
             "last_ended": last,
+            "security": in_force.map(|it| it.security.to_string()),
             "areas": areas.collect::<Vec<_>>(),
             // The page keeps these up while the registry is silent.
             "alarms": own,

@@ -10,7 +10,7 @@ use grid::table::{Cell, Writer};
 use protocol::Span;
 use serde::Deserialize;
 use serde_json::json;
-use summary::{PERIOD, Part, Schedule};
+use summary::{PERIOD, Part, Schedule, Studied};
 
 use crate::{Answer, Console};
 
@@ -54,7 +54,20 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
             "result": results.get(&part.area),
         })
     };
+    let security = studied(&schedule);
+    let outages = security.worst.iter().map(|it| {
+        json!({
+            "contingency": it.contingency,
+            "trouble": it.trouble.to_string(),
+            "period": it.period,
+            "unsecured_periods": it.unsecured_periods,
+        })
+    });
+    let binding = schedule.findings().into_iter().flat_map(|it| &it.binding);
     Ok(Json(json!({
+        "security": security.to_string(),
+        "outages": Vec::from_iter(outages),
+        "binding": Vec::from_iter(binding.map(|it| (it.to_string(), it.periods))),
         "id": schedule.id(),
         "inputs": ended.pop().and_then(|it| it.schedule?.inputs),
         "header": schedule.header(),
@@ -63,6 +76,13 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
         "periods": schedule.parts().first().map(|part| part.setpoints.len()),
         "parts": schedule.parts().iter().map(part).collect::<Vec<_>>(),
     })))
+}
+
+pub fn studied(schedule: &Schedule) -> Studied {
+    schedule
+        .findings()
+        .map(|it| it.security.clone())
+        .unwrap_or_default()
 }
 
 pub async fn export(

@@ -1,12 +1,15 @@
 //! Gives new inputs to one scheduler, and checks that no fault undid or bypassed them.
 
+mod generation;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
-use protocol::{Client, Span};
+use protocol::Span;
 use summary::Digest;
 
+use crate::control::Control;
 use crate::events::Node;
 use crate::host::Host;
 use crate::layout::INPUT;
@@ -49,8 +52,11 @@ impl Deliveries {
     }
 
     /// Waits until the last of each file is in force. Returns all that has gone wrong so far.
-    pub async fn check(&self, client: &Client) -> Result<Vec<String>> {
-        if self.is_empty() {
+    pub async fn check(&self, control: &Control) -> Result<Vec<String>> {
+        let (client, fleet) = (&control.client, &control.host.layout.fleet.folder);
+        let has = |name: &&str| self.given.contains_key(*name) || fleet.join(name).exists();
+        let has_rules = ["units.csv", "contingencies.csv"].iter().any(has);
+        if self.is_empty() && !has_rules {
             return Ok(Vec::new());
         }
         let mut newest = client.inputs().await?;
@@ -63,7 +69,11 @@ impl Deliveries {
         }
         let ended = client.cycles(Span::ALL).await?.into_iter();
         let used = ended.filter_map(|it| Some((it.cycle.number, it.schedule?.inputs.unwrap_or(0))));
-        Ok(self.judge(&versions, used))
+        let mut wrong = self.judge(&versions, used);
+        if has_rules {
+            wrong.extend(generation::check(&control.as_scheduler()?).await?);
+        }
+        Ok(wrong)
     }
 
     /// `used` has each schedule's cycle and version.

@@ -283,7 +283,7 @@ impl Player {
                 .wait("the replicas' recovery", faults.probes.whole())
                 .await?;
             let deliveries = deliveries.lock().await.clone();
-            let checked = deliveries.check(&control.client);
+            let checked = deliveries.check(control);
             let wrong = patience
                 .wait("the last inputs to be in force", checked)
                 .await?;

@@ -20,6 +20,10 @@ pub struct Config {
     pub outputs: Option<PathBuf>,
     /// Default: every core.
     pub threads: Option<usize>,
+    /// As the standby, it solves a closed gate only once the other has failed. That spares a machine that
+    /// both share one solve. It is off because a takeover then starts from nothing: see `journal/both-solve.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub standby_waits: bool,
     /// The local API's address.
     pub listen: Option<SocketAddr>,
     /// The address for Prometheus metrics and the health check.
@@ -37,6 +41,7 @@ impl Config {
             state,
             outputs: None,
             threads: None,
+            standby_waits: false,
             listen: None,
             metrics: None,
             clock: None,

@@ -1,16 +1,63 @@
-//! The branches that a schedule's header names.
+//! The limits that a schedule names as binding.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use grid::matpower::Case;
-use optimiser::GridState;
-use summary::{Congestion, Element, Kind};
+use optimiser::{GridState, Ramp};
+use summary::{Binding, Congestion, Element, Kind};
 
 /// Every area gets the header, so it names only the worst branches.
 const CONGESTED_LISTED: usize = 10;
 /// A branch counts as congested above this share of its rating.
 const CONGESTED_SHARE: f64 = 0.999;
+/// How many of each other kind of limit are named, and how near one counts as at it.
+const BINDING_LISTED: usize = 5;
+const NEAR_MW: f64 = 0.05;
+const NEAR_PU: f64 = 1e-4;
+
+/// The ramps within the day, and the buses' own voltage limits.
+pub fn binding(case: &Case, ramps: &[Ramp], periods: &[GridState]) -> Vec<Binding> {
+    let mut all = Vec::new();
+    let mut note = |kind, element, periods: usize| {
+        let periods = periods as u32;
+        all.extend((periods > 0).then_some(Binding {
+            kind,
+            element,
+            periods,
+        }));
+    };
+    for &Ramp { generator, mw, .. } in ramps.iter().filter(|it| it.mw > NEAR_MW) {
+        let binds = |pair: &&[GridState; 2]| {
+            let [before, after] = pair.each_ref().map(|it| it.generation[generator].re);
+            before * after != 0.0 && (after - before).abs() >= mw - NEAR_MW
+        };
+        note(
+            Kind::Ramp,
+            Element::Generator(generator as u32 + 1),
+            periods.array_windows().filter(binds).count(),
+        );
+    }
+    let mut counts = vec![[0; 2]; case.buses.len()];
+    for state in periods {
+        for ((bus, voltage), [low, high]) in case.buses.iter().zip(&state.voltages).zip(&mut counts)
+        {
+            let pu = voltage.norm_sqr().sqrt();
+            *low += usize::from(pu > 0.0 && pu <= bus.v_min + NEAR_PU);
+            *high += usize::from(pu > 0.0 && pu >= bus.v_max - NEAR_PU);
+        }
+    }
+    for (bus, [low, high]) in case.buses.iter().zip(counts) {
+        note(Kind::LowVoltage, Element::Bus(bus.id), low);
+        note(Kind::HighVoltage, Element::Bus(bus.id), high);
+    }
+    all.sort_by_key(|it| Reverse((it.kind, it.periods)));
+    let kinds = all.chunk_by(|a, b| a.kind == b.kind);
+    kinds
+        .flat_map(|it| it.iter().take(BINDING_LISTED))
+        .cloned()
+        .collect()
+}
 
 /// The greatest excess comes first, since a larger imbalance hides it in `overload_mw`.
 pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {

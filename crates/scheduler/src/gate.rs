@@ -1,7 +1,7 @@
 //! The scheduler's loop: close each gate, and publish or skip its cycle.
 //!
-//! Safety needs no lease between schedulers, because the first accepted schedule wins. Being on
-//! standby only saves work.
+//! Safety needs no lease between schedulers, because the first accepted schedule wins. Both solve
+//! every gate, and being on standby only saves an upload.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -14,7 +14,7 @@ use ledger::{Cycle, Overview, Rule};
 use protocol::Client;
 use summary::{Schedule, ScheduleId};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::alarms::{Alarm, Alarms, some_of};
 use crate::clock::SOLVES_IN_TIME;
@@ -25,7 +25,9 @@ use crate::solver::{Solved, Solver};
 use crate::time::Time;
 use crate::{Clock, plan};
 
-/// How long a standby waits for an active scheduler that is alive but has published nothing.
+/// How long a standby holds its schedule back, since the active one's is probably on its way.
+const STANDBY_DELAY: Duration = Duration::from_millis(100);
+/// How long one that waits to solve does so, if the active one is alive but has published nothing.
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Only new input can mend a solve that failed.
@@ -43,6 +45,7 @@ pub struct Gate {
     pub clock: Option<Clock>,
     pub time: Time,
     pub is_active: watch::Receiver<bool>,
+    pub standby_waits: bool,
     pub metrics: Metrics,
     pub alarms: Alarms,
     /// Tells the outputs which schedule to hold.
@@ -166,6 +169,11 @@ impl Gate {
         }
     }
 
+    /// Returns then, or once it is active.
+    async fn stand_by(&self, until: Instant) {
+        _ = timeout_at(until, self.is_active.clone().wait_for(|active| *active)).await;
+    }
+
     async fn publish(
         &self,
         overview: &Overview,
@@ -173,16 +181,16 @@ impl Gate {
         solve_time: Duration,
     ) -> anyhow::Result<()> {
         let make = async {
-            let mut is_active = self.is_active.clone();
-            tokio::select! {
-                _ = is_active.wait_for(|active| *active) => {}
-                () = sleep_until(seen + STANDBY_PATIENCE.min(solve_time)) => {}
+            if self.standby_waits {
+                self.stand_by(seen + STANDBY_PATIENCE.min(solve_time)).await;
             }
             let frozen = self.client.frozen(overview.cycle.number);
             let (frozen, shared) = tokio::join!(frozen, self.solver.deliveries.newest());
             let (frozen, shared) = (Arc::new(frozen?), shared?);
             let solved = self.solver.solve(shared.inputs()?, &frozen, solve_time);
-            anyhow::Ok((solved.await?, frozen, shared.version.version))
+            let solved = solved.await?;
+            self.stand_by(Instant::now() + STANDBY_DELAY).await;
+            anyhow::Ok((solved, frozen, shared.version.version))
         };
         let (solved, frozen, version) = tokio::select! {
             made = make => made?,

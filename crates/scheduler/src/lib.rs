@@ -20,6 +20,7 @@ mod outputs;
 mod plan;
 mod sets;
 mod solver;
+pub mod study;
 mod time;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub use clock::Clock;
 pub use config::Config;
 pub use earlier::Earlier;
 pub use inputs::{FILES, Inputs};
+pub use listings::outputs_mw;
 pub use memory::grow_heaps_in_large_steps;
 pub use outputs::{names as output_names, write as write_outputs};
 
@@ -97,6 +99,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         time: time.clone(),
         metrics: metrics.clone(),
         is_active: is_active.clone(),
+        standby_waits: config.standby_waits,
     };
     tasks.spawn(async move {
         loop {
@@ -116,6 +119,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         time,
         latest,
         is_active,
+        standby_waits: config.standby_waits,
         metrics,
         alarms,
     };

@@ -6,7 +6,7 @@
 use grid::matpower::Case;
 use optimiser::GridState;
 use serde::{Deserialize, Serialize};
-use summary::{Security, Violation};
+use summary::{Schedule, Security, Violation};
 
 /// Values are kept in millionths.
 const PER_UNIT: f64 = 1e6;
@@ -143,6 +143,17 @@ impl Listed {
         let output = |it: &Element| Some((*it.labels.get(1)?, it.series().into_iter().next()?));
         self.lists[0].iter().map_while(output)
     }
+}
+
+/// Each generator's P in each period, if the schedule holds them.
+pub fn outputs_mw(schedule: &Schedule) -> Option<Vec<Vec<f64>>> {
+    Some(
+        decode(schedule.grid()?)
+            .ok()?
+            .outputs_mw()
+            .map(|it| it.1)
+            .collect(),
+    )
 }
 
 pub fn decode(bytes: &[u8]) -> postcard::Result<Listed> {

@@ -35,6 +35,7 @@ pub struct Lookout {
     pub time: Time,
     pub metrics: Metrics,
     pub is_active: watch::Receiver<bool>,
+    pub standby_waits: bool,
 }
 
 impl Lookout {
@@ -63,9 +64,10 @@ impl Lookout {
             let awaited = to_come.len();
             let stretch = self.last_stretch(&seen.cycle).await;
             let is_open = seen.cycle.closed_at.is_none();
+            let is_eager = !self.standby_waits || *is_active.borrow();
             let is_ripe = match self.clock {
                 Some(_) => stretch.is_none(),
-                None => awaited == 0 && *is_active.borrow(),
+                None => awaited == 0 && is_eager,
             };
             if is_open {
                 let (cycle, areas) = (seen.cycle.clone(), areas.clone());
@@ -94,7 +96,7 @@ impl Lookout {
             let bases = areas.values().map(|area| area.basis);
             let wanted = bases.filter(|basis| is_ripe || !is_open || !is_coarse(*basis));
             let wanted: Vec<_> = wanted.filter_map(digest).collect();
-            let effort = match (is_ripe || !is_open, *is_active.borrow()) {
+            let effort = match (is_ripe || !is_open, is_eager) {
                 // The standby has time to prepare while it waits to hear that the other is gone.
                 (false, false) => Effort::Fetch,
                 (false, true) if awaited > TEAM => Effort::FullTeams,

@@ -30,6 +30,9 @@ pub struct Metrics {
     unserved_mw: Real,
     unserved_mvar: Real,
     unproven: Gauge,
+    ramp_excess_mw: Real,
+    contingencies: Gauge,
+    unsecured: Gauge,
 }
 
 impl Metrics {
@@ -103,6 +106,21 @@ impl Metrics {
             "1 if that schedule's violation may be avoidable",
             all.unproven,
         );
+        registry.register(
+            "ramp_excess_mw",
+            "The most that a ramp is passed by",
+            all.ramp_excess_mw,
+        );
+        registry.register(
+            "contingencies",
+            "Contingencies that it studied",
+            all.contingencies,
+        );
+        registry.register(
+            "unsecured",
+            "Those that it is not secure against",
+            all.unsecured,
+        );
         registry
     }
 
@@ -122,6 +140,10 @@ impl Metrics {
         if let Some(findings) = schedule.findings() {
             self.unserved_mw.set(findings.totals.unserved_mw);
             self.unserved_mvar.set(findings.totals.unserved_mvar);
+            self.ramp_excess_mw.set(findings.totals.ramp_mw);
+            self.contingencies
+                .set(findings.security.contingencies.into());
+            self.unsecured.set(findings.security.unsecured.into());
             self.unproven
                 .set((findings.ending == Ending::Unproven).into());
         }

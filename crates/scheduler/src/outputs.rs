@@ -81,7 +81,7 @@ pub fn names() -> impl Iterator<Item = String> {
         .chain(tables)
 }
 
-fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()> {
+pub fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()> {
     let disk = RealDisk::open(folder)?;
     let whole = disk.read(JSON)?.unwrap_or_default();
     let whole: Value = serde_json::from_slice(&whole).unwrap_or_default();

@@ -9,7 +9,7 @@ use optimiser::{
 use protocol::calls::MAX_MESSAGE_BYTES;
 use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Schedule, Violation};
 
-use crate::congestion::congested;
+use crate::congestion::{binding, congested};
 use crate::sets::Sets;
 use crate::{Earlier, Inputs, listings};
 
@@ -231,7 +231,9 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
         Ending::Stopped => summary::Ending::Stopped,
         Ending::Unproven | Ending::Failed => summary::Ending::Unproven,
     };
+    let ramps = inputs.rules(frozen.cycle.start, &Earlier::default()).ramps;
     let findings = Findings {
+        binding: binding(inputs.grid.case(), &ramps, &outcome.periods),
         security: outcome.security.studied(),
         ..Findings::new(ending, outcome.penalty, &violations)
     };

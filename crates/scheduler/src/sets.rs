@@ -105,6 +105,18 @@ impl Cache {
     }
 }
 
+/// Prepares summaries that are at hand.
+pub fn prepare(payloads: Vec<(Digest, Bytes)>) -> Sets {
+    let mut stock = Stock::default();
+    stock.fetched.extend(
+        payloads
+            .into_iter()
+            .map(|(digest, bytes)| (digest, Ok(bytes))),
+    );
+    stock.prepare(Effort::All);
+    stock.prepared
+}
+
 impl Stock {
     /// Returns those that it lacks.
     fn keep_only(&mut self, mut wanted: HashSet<Digest>) -> Vec<Digest> {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, Kind, PERIOD, Studied, Violation, Violations};
+use crate::{Element, Header, Kind, PERIOD, Studied, Violation, Violations};
 
 /// A branch that is only full may pass its rating by this much.
 const ROUNDING_MVA: f64 = 1e-3;
@@ -22,6 +22,28 @@ pub struct Findings {
     pub worst: Vec<Violation>,
     #[serde(default)]
     pub security: Studied,
+    /// The ramps and voltages that are at a limit in most periods.
+    #[serde(default)]
+    pub binding: Vec<Binding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Binding {
+    pub kind: Kind,
+    pub element: Element,
+    pub periods: u32,
+}
+
+impl std::fmt::Display for Binding {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let limit = match self.kind {
+            Kind::Ramp => "ramp",
+            Kind::LowVoltage => "lowest voltage",
+            Kind::HighVoltage => "highest voltage",
+            _ => "limit",
+        };
+        write!(f, "{}'s {limit}", self.element)
+    }
 }
 
 /// What is proved of a schedule. In every case its setpoints lie in their sets, its AC equations
@@ -52,6 +74,7 @@ impl Findings {
             totals: Violations::of(violations),
             worst: worst.into_values().cloned().collect(),
             security: Studied::default(),
+            binding: Vec::new(),
         }
     }
 }

@@ -25,7 +25,7 @@ pub use digest::Digest;
 pub use encoding::{Encoded, MAX_SUMMARY_BYTES};
 pub use envelope::DecodeError;
 pub use facets::Facets;
-pub use findings::{Ending, Findings};
+pub use findings::{Binding, Ending, Findings};
 pub use grid::PERIOD;
 pub use grid::limits::PERIODS as MAX_PERIODS;
 pub use schedule::{

@@ -33,6 +33,8 @@ pub struct Options {
     pub cycles: usize,
     /// A MATPOWER case to attach the areas to, in place of a generated transmission grid.
     pub transmission: Option<PathBuf>,
+    /// Whether the scheduler gets its optional lists.
+    pub secure: bool,
 }
 
 impl Options {
@@ -46,6 +48,7 @@ impl Options {
             forecast_error: None,
             cycles: 2,
             transmission: None,
+            secure: false,
         }
     }
 

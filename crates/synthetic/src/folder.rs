@@ -8,13 +8,14 @@ use grid::AreaFiles;
 use grid::matpower::Case;
 use jiff::Timestamp;
 
-use crate::Options;
 use crate::events::Script;
 use crate::transmission::{self, Demand};
+use crate::{Options, secure};
 
 pub(crate) struct Folder<'a> {
     path: &'a Path,
     seed: u64,
+    secure: bool,
     /// The text of a given transmission grid, and its case.
     given: Option<(String, Case)>,
 }
@@ -30,8 +31,13 @@ impl<'a> Folder<'a> {
         let is_free = fs::read_dir(path).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_free, "{} isn't empty: name a new folder", path.display());
         fs::create_dir_all(path.join("weather")).with_context(|| failed(path))?;
-        let seed = options.seed;
-        Ok(Self { path, seed, given })
+        let (seed, secure) = (options.seed, options.secure);
+        Ok(Self {
+            path,
+            seed,
+            secure,
+            given,
+        })
     }
 
     pub fn save(&self, name: &str, bytes: &[u8]) -> Result<()> {
@@ -51,10 +57,19 @@ impl<'a> Folder<'a> {
         times: &[Timestamp],
         script: &Script,
     ) -> Result<()> {
-        let grid = match self.given.take() {
+        let mut grid = match self.given.take() {
             Some((text, case)) => transmission::attach(text, &case, areas, times, self.seed),
             None => transmission::generate(areas, times, self.seed),
         };
+        let mut script = script.clone();
+        if self.secure {
+            let case = Case::parse("transmission.m", grid.case.as_bytes())?;
+            grid.profiles = secure::profiles(&grid.profiles, times);
+            for (name, text) in secure::lists(&case, times[0], 0) {
+                self.save(name, text.as_bytes())?;
+            }
+            script.deliver_before_gates(|edition| secure::lists(&case, times[0], edition));
+        }
         self.save("transmission.m", grid.case.as_bytes())?;
         self.save("profiles.csv", grid.profiles.as_bytes())?;
         self.save("interfaces.csv", grid.interfaces.as_bytes())?;

@@ -37,6 +37,9 @@ pub struct Args {
     /// Attach the areas to this MATPOWER case, in place of a generated transmission grid
     #[arg(long, value_name = "FILE")]
     transmission: Option<PathBuf>,
+    /// Give the scheduler plants' forecasts, ramps and every branch's outage, and deliver new lists before each gate
+    #[arg(long)]
+    secure: bool,
     /// Which drill to write
     #[arg(long, value_enum, default_value_t = Drill::Storm)]
     drill: Drill,
@@ -96,6 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         around,
         cycles,
         transmission,
+        secure,
         drill,
         replicas,
     } = args;
@@ -107,6 +111,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         forecast_error,
         cycles,
         transmission,
+        secure,
     };
     if !around.is_empty() {
         synthetic::around::write(&around, &options, &out)?;

@@ -1,6 +1,6 @@
 //! `flexgate inputs`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<()> {
             println!("  {name}  from {by} at {:.0}: {state}", file.dated);
         }
         match &args.out {
-            Some(folder) => save(&client, &inputs, folder).await,
+            Some(folder) => scheduler::study::save_inputs(&client, &inputs, folder).await,
             None => Ok(()),
         }
     })
@@ -63,22 +63,4 @@ async fn find(client: &Client, args: &Args) -> Result<Inputs> {
     Ok(client
         .inputs_at(schedule.inputs.with_context(unnamed)?)
         .await?)
-}
-
-/// A file of another version, left in the folder, would pass for one of this.
-async fn save(client: &Client, inputs: &Inputs, folder: &Path) -> Result<()> {
-    let is_free = folder.read_dir().map_or(true, |mut it| it.next().is_none());
-    ensure!(
-        is_free,
-        "{} isn't empty: name a new folder",
-        folder.display()
-    );
-    let files = client.fetch_inputs(inputs).await?;
-    std::fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
-    for (name, bytes) in files {
-        let is_plain = Path::new(&name).file_name() == Some(name.as_ref());
-        ensure!(is_plain, "{name:?} can't be a file's name");
-        protocol::pki::write_private(&folder.join(name), &bytes)?;
-    }
-    Ok(())
 }

@@ -20,6 +20,7 @@ mod reprove;
 mod scheduler;
 mod spread;
 mod status;
+mod study;
 mod summarize;
 mod up;
 mod validate;
@@ -70,6 +71,8 @@ pub enum Command {
     Status(status::Args),
     /// List or fetch the schedulers' inputs: those in force, or those that a schedule used
     Inputs(inputs::Args),
+    /// Solve a saved cycle against edited inputs, and show what changes
+    Study(study::Args),
     /// Check an old schedule against the summaries that it names
     Audit(audit::Args),
     /// Prove an archived summary again, from the inputs archived with it
@@ -100,6 +103,7 @@ impl Command {
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),
             Self::Inputs(args) => inputs::run(args),
+            Self::Study(args) => study::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Reprove(args) => reprove::run(args),
         }

@@ -13,5 +13,6 @@ mod plant;
 mod processes;
 mod results;
 mod rig;
+mod secure;
 mod spread;
 mod standby;

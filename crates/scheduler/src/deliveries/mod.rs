@@ -28,8 +28,8 @@ use crate::alarms::{Alarm, Alarms};
 use crate::gate::RETRY_PAUSE;
 use crate::inputs::{CASE, InputReader, LISTS};
 use crate::time::Time;
-pub use desk::{Desk, Shared};
-use desk::{Receipts, undated};
+use desk::Receipts;
+pub use desk::{Desk, Shared, undated};
 use receipt::Standing;
 
 const RECEIPTS: &str = "receipts";

@@ -14,6 +14,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Context;
+use bytes::Bytes;
 use grid::matpower::{Case, Part};
 use grid::table::Table;
 use grid::{Error, Forecast};
@@ -21,6 +23,7 @@ use inbox::{Files, Inbox};
 use jiff::Timestamp;
 use optimiser::{Bus, Transmission};
 
+use crate::deliveries::undated;
 use contingencies::Contingencies;
 use outages::Outage;
 pub(crate) use reader::InputReader;
@@ -77,6 +80,28 @@ impl Inputs {
             .map_err(anyhow::Error::msg)
     }
 
+    /// Reads a folder, and an edited copy whose case must not have moved the lists' rows.
+    pub(crate) fn read_edited(
+        first: &Path,
+        edited: &Path,
+        start: Timestamp,
+    ) -> anyhow::Result<(Arc<Self>, Arc<Self>)> {
+        let read = |folder: &Path| Self::read(folder).with_context(|| folder.display().to_string());
+        let (first, edited) = (read(first)?, read(edited)?);
+        edited
+            .check_rows_kept(&first, start)
+            .map_err(anyhow::Error::msg)?;
+        Ok((first, edited))
+    }
+
+    /// Reads a version that was fetched from the registry.
+    pub fn of(files: BTreeMap<String, Bytes>) -> anyhow::Result<Self> {
+        let files = files
+            .into_iter()
+            .map(|(name, bytes)| (name, undated(&bytes[..].into())));
+        Self::parse(&files.collect(), None).map_err(anyhow::Error::msg)
+    }
+
     /// Where an area connects.
     pub fn bus(&self, area: &str) -> Option<Bus> {
         self.interfaces.get(area).copied()
@@ -112,6 +137,14 @@ impl Inputs {
         };
         rows::check_kept(meant.mentions(name), self.mentions(name), Timestamp::MIN)
             .map_err(|cause| format!("{name}: it came before the {CASE} in force: {cause}"))
+    }
+
+    fn check_rows_kept(&self, before: &Self, start: Timestamp) -> Result<(), String> {
+        LISTS.into_iter().try_for_each(|(name, noun)| {
+            rows::check_kept(before.mentions(name), self.mentions(name), start).map_err(|cause| {
+                format!("{CASE}: it would move {noun}: {cause}, with another row or name in {name}")
+            })
+        })
     }
 
     /// Takes the name of one of the [`LISTS`].

@@ -8,9 +8,7 @@ use jiff::Timestamp;
 use protocol::calls::MAX_MESSAGE_BYTES;
 
 use super::profiles::LOAD;
-use super::{
-    CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LISTS, LOADS, OUTAGES, PROFILES, UNITS, rows,
-};
+use super::{CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LOADS, OUTAGES, PROFILES, UNITS};
 use crate::alarms::{Alarm, some_of};
 
 /// The files that change together go to the registry in one message.
@@ -50,15 +48,7 @@ impl InputReader {
                 "{CASE}: {lost}. To lift a limit, widen it, and a rating by twenty times at most"
             ));
         }
-        LISTS.into_iter().try_for_each(|(name, noun)| {
-            rows::check_kept(before.mentions(name), inputs.mentions(name), self.start).map_err(
-                |cause| {
-                    format!(
-                        "{CASE}: it would move {noun}: {cause}, with another row or name in {name}"
-                    )
-                },
-            )
-        })
+        inputs.check_rows_kept(before, self.start)
     }
 
     /// Each way in which these inputs may give a schedule that looks better than it is, or none.

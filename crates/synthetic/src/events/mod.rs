@@ -84,6 +84,31 @@ impl Script {
         (self.deliveries).push((path, format!("element,row,from,until\nbranch,1,,{until}\n")));
     }
 
+    /// Delivers each list's next edition before each gate. A list always goes to the same scheduler, so
+    /// its editions have one order.
+    pub(crate) fn deliver_before_gates<const N: usize>(
+        &mut self,
+        lists: impl Fn(usize) -> [(&'static str, String); N],
+    ) {
+        let mut edition = 0;
+        for (at_s, row) in std::mem::take(&mut self.rows) {
+            if row[0] == "gate" {
+                edition += 1;
+                for (index, (name, text)) in lists(edition).into_iter().enumerate() {
+                    let path = format!("deliveries/{edition}/{name}");
+                    self.event(
+                        at_s,
+                        "deliver",
+                        &format!("scheduler-{}", 1 + index % 2),
+                        &path,
+                    );
+                    self.deliveries.push((path, text));
+                }
+            }
+            self.rows.push((at_s, row));
+        }
+    }
+
     pub(crate) fn table(&self) -> Vec<u8> {
         let mut rows = self.rows.clone();
         rows.sort_by(|a, b| a.0.total_cmp(&b.0));
