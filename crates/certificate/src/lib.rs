@@ -17,6 +17,7 @@ mod fallback;
 mod figures;
 mod flows;
 mod frame;
+mod halves;
 pub mod outer;
 mod packed;
 mod peaks;

@@ -18,7 +18,7 @@ use summary::Digest;
 
 use crate::energy::Gains;
 use crate::evidence::Page;
-use crate::outer::{Bounds, CHARGE_NOISE, Curbed, curbed};
+use crate::outer::{Bounds, CHARGE_NOISE, Curbed, StoredHint, curbed};
 use crate::packed::Packed;
 use crate::physics::Model;
 use crate::spool::Blob;
@@ -135,7 +135,7 @@ impl<'a> Checker<'a> {
             figures,
             inputs,
             frame,
-            draft,
+            mut draft,
             triangulation,
             is_firm,
             gains,
@@ -150,6 +150,10 @@ impl<'a> Checker<'a> {
             .map_err(|cause| Rejected::period(period, cause))?;
         let least_use =
             least_use(&triangulation, &cut).ok_or(Rejected::period(period, "its set is empty"))?;
+        // So `check` finds the same bound from the evidence.
+        for (_, hint) in &mut draft.hints {
+            *hint = StoredHint::new(hint).read();
+        }
         // The outer bound is of all that the plants could give.
         let unheld = is_firm.then(|| self.day.period(period));
         let (stated, hints) = (

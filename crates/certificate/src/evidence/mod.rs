@@ -2,19 +2,19 @@
 
 mod file;
 mod fourth;
+mod page;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use grid::{AreaFiles, Basis, Day, Edition, StoredDay};
-use serde::{Deserialize, Serialize};
-use serde_bytes::{ByteBuf, Bytes};
+use serde::Deserialize;
+use serde_bytes::Bytes;
 use summary::Digest;
 
-use crate::outer::Hint;
-use crate::packed::Packed;
 use crate::spool::Blob;
-use crate::{Frame, Patterns, Rejected, Spool, Triangulation};
+use crate::{Frame, Patterns, Rejected};
+pub use page::Page;
 
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
@@ -41,51 +41,6 @@ enum Kept {
     Edition(Edition),
     /// The parts of a [`StoredDay`].
     Day([Blob; 2]),
-}
-
-/// One period's evidence.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Page<B = ByteBuf> {
-    pub frame: Frame,
-    pub witnesses: Packed<B>,
-    pub triangulation: Triangulation,
-    /// Stored last, since only `check` reads them.
-    #[serde(skip)]
-    pub hints: Vec<(u8, Hint)>,
-    /// Each device's most power in the proof, and then each store's least. Before version 6 it has
-    /// only the first part, and that only under a solar error.
-    pub proved_powers: Vec<f32>,
-}
-
-impl<'a, B: Deserialize<'a>> Page<B> {
-    /// A page of version 4 has its own patterns, and is given none.
-    fn decode(bytes: &'a [u8], patterns: Option<&Patterns>, with_hints: bool) -> Option<Self> {
-        let (mut page, rest) = match patterns {
-            None => fourth::page(bytes)?,
-            Some(patterns) => {
-                let (mut page, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
-                page.frame.patterns = patterns.clone();
-                (page, rest)
-            }
-        };
-        if with_hints {
-            page.hints = postcard::from_bytes(rest).ok()?;
-        }
-        Some(page)
-    }
-}
-
-impl Page {
-    /// One that [`Self::store`] wrote, with no patterns in its frame. `None` if it is lost or damaged.
-    pub(crate) fn load(blob: &Blob) -> Option<Self> {
-        Self::decode(&blob.read()?, Some(&Patterns::default()), true)
-    }
-
-    pub(crate) fn store(&self, spool: &Spool) -> Blob {
-        let room = Vec::with_capacity(self.witnesses.size() * 3 / 2);
-        let bytes = postcard::to_extend(&(self, &self.hints), room);
-        spool.put(bytes.expect("a vector accepts any bytes"))
-    }
 }
 
 impl Evidence {

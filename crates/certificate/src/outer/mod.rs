@@ -6,6 +6,7 @@ use grid::{Complex, Limit, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
+use crate::halves::{halved, whole};
 use crate::physics::disc::abs;
 pub use stores::{CHARGE_NOISE, Curbed, bounds_cover, curbed};
 
@@ -45,6 +46,44 @@ pub struct Hint {
 
 /// A hint, with every flexible device's output at its point.
 pub type Hinted<'a> = (&'a Hint, &'a [Complex32]);
+
+/// A hint as the evidence has it. Each limit is a step from the last, and each price has 16 bits.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredHint([f32; 2], usize, Vec<(usize, [u8; 2])>);
+
+impl StoredHint {
+    pub fn new(hint: &Hint) -> Self {
+        let coded = |&(limit, price): &(Limit, f32)| {
+            let code = match limit {
+                Limit::LowVoltage(bus) => 3 * bus,
+                Limit::HighVoltage(bus) => 3 * bus + 1,
+                Limit::Current(branch) => 3 * branch + 2,
+            };
+            (code, halved(price))
+        };
+        let mut prices = Vec::from_iter(hint.prices.iter().map(coded));
+        prices.sort_by_key(|it| it.0);
+        for place in (1..prices.len()).rev() {
+            prices[place].0 -= prices[place - 1].0;
+        }
+        Self(hint.direction, hint.end, prices)
+    }
+
+    pub fn read(self) -> Hint {
+        let (Self(direction, end, prices), mut code) = (self, 0_usize);
+        let price = |(step, price)| {
+            code = code.wrapping_add(step);
+            let limit = [Limit::LowVoltage, Limit::HighVoltage, Limit::Current][code % 3];
+            (limit(code / 3), whole(price))
+        };
+        let prices = prices.into_iter().map(price).collect();
+        Hint {
+            direction,
+            end,
+            prices,
+        }
+    }
+}
 
 impl Hint {
     /// Its direction, with length 1.

@@ -7,6 +7,7 @@
 
 mod facet;
 mod poles;
+mod stored;
 mod support;
 
 use grid::Complex;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::polygon::dot;
 pub use facet::Facet;
 pub use poles::PoleView;
+pub(crate) use stored::StoredTriangulation;
 
 /// Covers the rounding of this file's arithmetic, for each MVA of exchange.
 const ROUNDING: f64 = 1e-10;
@@ -195,10 +197,11 @@ impl Triangulation {
     /// Whether it is the one that was `stored`.
     pub(crate) fn is_same(&self, stored: &Self) -> bool {
         let swings = Vec::new();
-        Self {
+        let unrounded = Self {
             swings,
             ..self.clone()
-        } == *stored
+        };
+        unrounded == *stored || StoredTriangulation::new(self).read() == *stored
     }
 
     /// The least height over a cell, with no pole in play.

@@ -1,0 +1,177 @@
+//! One period's evidence, and its bytes.
+
+use std::hint::select_unpredictable;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::fourth;
+use crate::outer::{Hint, StoredHint};
+use crate::packed::Packed;
+use crate::spool::Blob;
+use crate::triangulation::StoredTriangulation;
+use crate::{Frame, Patterns, Spool, Triangulation};
+
+/// How a page of version 7 starts. Earlier ones start with a length, which is never written like this.
+const MARK: [u8; 2] = [0x80, 0];
+
+/// One period's evidence. Versions 5 and 6 stored these fields as they are.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Page<B = ByteBuf> {
+    pub frame: Frame,
+    pub witnesses: Packed<B>,
+    pub triangulation: Triangulation,
+    /// Stored last, since only `check` reads them.
+    #[serde(skip)]
+    pub hints: Vec<(u8, Hint)>,
+    /// Each device's most power in the proof, and then each store's least. Before version 6 it has
+    /// only the first part, and that only under a solar error.
+    pub proved_powers: Vec<f32>,
+}
+
+impl<'a, B: Deserialize<'a>> Page<B> {
+    /// A page of version 4 has its own patterns, and is given none.
+    pub(super) fn decode(
+        bytes: &'a [u8],
+        patterns: Option<&Patterns>,
+        with_hints: bool,
+    ) -> Option<Self> {
+        let (mut page, rest) = match (patterns, bytes.strip_prefix(&MARK)) {
+            (None, _) => fourth::page(bytes)?,
+            (Some(patterns), Some(bytes)) => return Self::seventh(bytes, patterns, with_hints),
+            (Some(patterns), None) => {
+                let (mut page, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+                page.frame.patterns = patterns.clone();
+                (page, rest)
+            }
+        };
+        if with_hints {
+            page.hints = postcard::from_bytes(rest).ok()?;
+        }
+        Some(page)
+    }
+
+    fn seventh(bytes: &'a [u8], patterns: &Patterns, with_hints: bool) -> Option<Self> {
+        let ((lists, mut witnesses, index, triangulation), rest): (
+            ([Numbers; 4], Packed<B>, _, StoredTriangulation),
+            _,
+        ) = postcard::take_from_bytes(bytes).ok()?;
+        witnesses.index = index;
+        let [baseline, up, down, proved_powers] = lists;
+        let hints: Vec<(u8, StoredHint)> = match with_hints {
+            true => postcard::from_bytes(rest).ok()?,
+            false => Vec::new(),
+        };
+        Some(Self {
+            frame: Frame {
+                baseline: baseline.read(f64::from_le_bytes)?.into(),
+                up: up.read(f32::from_le_bytes)?.into(),
+                down: down.read(f32::from_le_bytes)?.into(),
+                patterns: patterns.clone(),
+                play: Default::default(),
+            },
+            witnesses,
+            triangulation: triangulation.read(),
+            hints: hints
+                .into_iter()
+                .map(|(slot, hint)| (slot, hint.read()))
+                .collect(),
+            proved_powers: proved_powers.read(f32::from_le_bytes)?,
+        })
+    }
+}
+
+impl Page {
+    /// One that [`Self::store`] wrote, with no patterns in its frame. `None` if it is lost or damaged.
+    pub(crate) fn load(blob: &Blob) -> Option<Self> {
+        Self::decode(&blob.read()?, Some(&Patterns::default()), true)
+    }
+
+    /// Its hints' prices and its triangulation's edges are rounded.
+    pub(crate) fn store(&self, spool: &Spool) -> Blob {
+        let Frame {
+            baseline, up, down, ..
+        } = &self.frame;
+        let [up, down, powers] =
+            [up, down, &self.proved_powers[..]].map(|it| Numbers::new(it, f32::to_le_bytes));
+        let lists = [Numbers::new(baseline, f64::to_le_bytes), up, down, powers];
+        let hints = Vec::from_iter(
+            self.hints
+                .iter()
+                .map(|(slot, hint)| (slot, StoredHint::new(hint))),
+        );
+        let triangulation = StoredTriangulation::new(&self.triangulation);
+        let mut room = Vec::with_capacity(2 * self.witnesses.size() + (1 << 14));
+        room.extend(MARK);
+        let stored = (
+            lists,
+            &self.witnesses,
+            &self.witnesses.index,
+            triangulation,
+            hints,
+        );
+        spool.put(postcard::to_extend(&stored, room).expect("a vector accepts any bytes"))
+    }
+}
+
+/// A list of numbers, with a byte for each. That names one seen lately, or says that a new one follows.
+#[derive(Serialize, Deserialize)]
+struct Numbers {
+    tags: ByteBuf,
+    news: ByteBuf,
+}
+
+impl Numbers {
+    const NEW: u8 = u8::MAX;
+
+    fn place(bytes: &[u8]) -> usize {
+        let word = u32::from_le_bytes(*bytes.last_chunk().expect("a number has four bytes"));
+        (word.wrapping_mul(0x9e37_79b9) >> 24).min(u32::from(Self::NEW) - 1) as usize
+    }
+
+    fn new<T: Copy, const N: usize>(numbers: &[T], to_bytes: impl Fn(T) -> [u8; N]) -> Self {
+        let (mut recent, mut news, mut count) = ([[0; N]; 256], vec![[0; N]; numbers.len()], 0);
+        let tag = |&number: &T| {
+            let bytes = to_bytes(number);
+            let place = Self::place(&bytes);
+            let is_new = std::mem::replace(&mut recent[place], bytes) != bytes;
+            // Whether it is new can't be predicted, so this doesn't branch.
+            news[count] = bytes;
+            count += usize::from(is_new);
+            place as u8 | (Self::NEW * u8::from(is_new))
+        };
+        Self {
+            tags: Vec::from_iter(numbers.iter().map(tag)).into(),
+            news: news[..count].as_flattened().to_vec().into(),
+        }
+    }
+
+    fn read<T, const N: usize>(&self, from_bytes: impl Fn([u8; N]) -> T) -> Option<Vec<T>> {
+        let (mut recent, news, mut count) = ([[0; N]; 256], self.news.as_chunks().0, 0);
+        let number = |&tag: &u8| {
+            let (is_new, new) = (tag == Self::NEW, news.get(count).copied().unwrap_or([0; N]));
+            count += usize::from(is_new);
+            // A known number's write goes to a spare place.
+            let place = Self::place(&new);
+            recent[select_unpredictable(is_new, place, Self::NEW.into())] = new;
+            from_bytes(recent[select_unpredictable(is_new, place, tag.into())])
+        };
+        let numbers = self.tags.iter().map(number).collect();
+        (count * N == self.news.len()).then_some(numbers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::Numbers;
+
+    proptest! {
+        #[test]
+        fn numbers_come_back_bit_for_bit(bits in prop::collection::vec(prop_oneof![0..3_u64, any::<u64>()], 0..600)) {
+            let stored = Numbers::new(&bits.repeat(2), u64::to_le_bytes);
+            prop_assert_eq!(stored.read(u64::from_le_bytes), Some(bits.repeat(2)));
+        }
+    }
+}
