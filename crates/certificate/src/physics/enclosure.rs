@@ -1,6 +1,6 @@
 //! Runs the steps of the proof in turn, for one set of witnesses and one guess at the tube.
 
-use grid::lanes::dispatch;
+use grid::lanes::{F32s, dispatch};
 use grid::{Limit, Period, widen};
 
 use super::deviations::{Discs, Follower};
@@ -9,7 +9,7 @@ use super::lanes::LANES;
 use super::limits::{Judge, Judged};
 use super::model::Model;
 use super::proof::Exchanges;
-use super::skeleton::Skeleton;
+use super::skeleton::{CENTRE, Skeleton};
 use super::states::{Outputs, Witnesses};
 use super::terms::Terms;
 use super::tube::{Scene, Tube, Widths};
@@ -131,23 +131,22 @@ impl Enclosure {
         let turn = |place: usize| self.tube.buses[place].turns[0];
         let is_ring = |mesh: usize| self.tube.meshes[mesh].ring.is_some();
         self.terms.of_meshes(model, witnesses, (turn, is_ring));
-        let (follower, judge, watchlist) =
-            (&mut self.follower, &mut self.judge, &self.tube.watchlist);
+        let (follower, judge, tube) = (&mut self.follower, &mut self.judge, &self.tube);
         follower.begin(scene, &self.tube)?;
         if scene.has_doubt() {
             follower.refine_doubt(model, &self.tube)?;
         }
-        dispatch!(simd => judge.begin(simd, (scene, watchlist), follower));
+        dispatch!(simd => judge.begin(simd, (scene, tube), follower));
         self.tops.clear();
         for group in 0..self.terms.groups() {
             follower.follow((scene, &self.tube), &self.terms, group, is_thorough)?;
             self.tops.push(follower.found.top);
             match group.checked_sub(batches) {
                 None => {
-                    dispatch!(simd => judge.vertices(simd, (scene, watchlist), follower, group))
+                    dispatch!(simd => judge.vertices(simd, (scene, tube), follower, group))
                 }
                 Some(index) => {
-                    dispatch!(simd => judge.edges(simd, (skeleton, watchlist), follower, index))
+                    dispatch!(simd => judge.edges(simd, (skeleton, tube), follower, index))
                 }
             }
             if group + 1 == batches {
@@ -172,7 +171,16 @@ impl Enclosure {
             Err(Judged::Current(place)) => {
                 Limit::Current(self.tube.watchlist.ratings[place].rating.branch)
             }
-            Err(Judged::Voltage { node, side }) => {
+            Err(Judged::Voltage { cluster, side }) => {
+                let excess = |node: &usize| {
+                    let [low, high] = dispatch!(simd => self.witnesses.batches[0].excesses(simd, model, *node)[side].map(F32s::from));
+                    low.0[CENTRE].max(high.0[CENTRE]) + self.follower.doubt.voltages[*node][side]
+                };
+                let nodes = (0..model.nodes())
+                    .filter(|&it| self.tube.clusters.places[it] as usize == cluster);
+                let node = nodes
+                    .max_by(|one, other| excess(one).total_cmp(&excess(other)))
+                    .unwrap_or(0);
                 let bus = self.witnesses.tightest(model, node, side);
                 [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side]
             }

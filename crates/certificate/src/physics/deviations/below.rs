@@ -10,7 +10,7 @@ use crate::physics::model::Outlet;
 pub struct Below {
     /// The slots of the running sums.
     pub sums: Vec<Sum>,
-    /// For each feed, what its laterals pass on.
+    /// For each feed, what its laterals pass on. Those that have only idle ones are last, and may be missing.
     pub feeds: Vec<Sum>,
 }
 
@@ -20,8 +20,8 @@ impl Below {
     pub fn flow<S: Simd>(&self, simd: S, sources: &Sources, index: usize) -> Sum {
         let row = &sources.model.rows[index];
         let mut sum = self.sums[row.from as usize];
-        if let Some(feed) = row.feed {
-            sum.add(simd, &self.feeds[feed as usize]);
+        if let Some(feed) = row.feed.and_then(|it| self.feeds.get(it as usize)) {
+            sum.add(simd, feed);
         }
         if let Some(injected) = sources.injected(simd, index) {
             sum.add(simd, &injected);

@@ -9,6 +9,7 @@ use num_complex::Complex32;
 use super::sum::{Discs, Span};
 use super::sweep::Deviations;
 use crate::physics::lanes::{add_multiple, fused};
+use crate::physics::tube::Clusters;
 
 /// The most that the unit may move a squared voltage, both ways together.
 const MOST_FEEDBACK: f64 = 0.95;
@@ -60,10 +61,23 @@ impl Unit {
         self.found.reach[1]
     }
 
-    /// Adds the feedback to what a sweep found with no given voltages. The squared voltages that move
+    /// From here on, it serves only sweeps that go by cluster.
+    pub fn gather(&mut self, clusters: &Clusters) {
+        let join =
+            |most: &mut [f32; 2], own: [f32; 2]| *most = [most[0].max(own[0]), most[1].max(own[1])];
+        clusters.gather(&mut self.found.voltages, join);
+    }
+
+    /// Adds the feedback to what a sweep found at some `nodes`, with no given voltages. The squared voltages that move
     /// l are up to `misfits` further out than those.
     #[inline(always)]
-    pub fn close<S: Simd>(&self, simd: S, found: &mut Deviations, misfits: &Span) {
+    pub fn close<S: Simd>(
+        &self,
+        simd: S,
+        found: &mut Deviations,
+        nodes: impl Iterator<Item = usize>,
+        misfits: &Span,
+    ) {
         let fall = found.reach[0].load(simd) + misfits[0].load(simd);
         let rise = found.reach[1].load(simd) + misfits[1].load(simd);
         let [same, other] = self.scales;
@@ -73,7 +87,8 @@ impl Unit {
         ];
         found.reach = [reach[0].into(), reach[1].into()];
 
-        for (own, &[against, with]) in found.voltages.iter_mut().zip(&self.found.voltages) {
+        for node in nodes {
+            let (own, [against, with]) = (&mut found.voltages[node], self.found.voltages[node]);
             for way in 0..2 {
                 own[way].store(fused(
                     reach[way],

@@ -15,7 +15,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 
-use grid::lanes::{F32s, dispatch};
+use grid::lanes::{F32s, dispatch, prelude::*};
 
 use super::lanes::LANES;
 use super::model::Model;
@@ -102,14 +102,15 @@ impl Follower {
             .witnesses
             .misfits
             .map(|it| noise(it * model.round_up()));
-        dispatch!(simd => self.unit.close(simd, &mut self.found, &misfits));
+        dispatch!(simd => self.unit.close(simd, &mut self.found, 0..model.nodes(), &misfits));
+        self.unit.gather(&tube.clusters);
         self.noise.take(&self.found, NOISE);
         self.doubt.take(&self.found, DOUBT);
         self.firm_doubt.take(&self.found, FIRM);
         // A root's fall is against the voltage that the states took as given.
         let both =
             |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.any_misfits()[0];
-        self.steady = self.found.strays(model).map(both).collect();
+        self.steady = self.found.strays(model, |it| it).map(both).collect();
         // So is the rise. The reach has the trunk's misfit, but not the laterals'.
         self.steady[1] += scene.witnesses.lateral_misfits[1];
         self.most = [(); 2].map(|()| vec![F32s::ZERO; self.steady.len()]);
@@ -162,8 +163,10 @@ impl Follower {
             top: [dip * model.round_up(), -least_dip / model.round_up()].map(F32s::splat),
         };
         self.sweeper.run(&sources, &mut self.found);
-        dispatch!(simd => self.unit.close(simd, &mut self.found, &[F32s::ZERO; 2]));
+        let leaders = || tube.clusters.list.iter().map(|it| it.leader as usize);
+        dispatch!(simd => self.unit.close(simd, &mut self.found, leaders(), &[F32s::ZERO; 2]));
         if is_twice {
+            tube.clusters.spread(&mut self.found.voltages);
             std::mem::swap(&mut self.given, &mut self.found.voltages);
             let given = Some(&self.given[..]);
             self.sweeper.run(
@@ -174,9 +177,13 @@ impl Follower {
                 },
                 &mut self.found,
             );
+            dispatch!(simd => tube.clusters.gather(&mut self.found.voltages, #[inline(always)] |most, own| {
+                most[0].store(most[0].load(simd).max(own[0].load(simd)));
+                most[1].store(most[1].load(simd).max(own[1].load(simd)));
+            }));
         }
 
-        let found = self.found.strays(model);
+        let found = self.found.strays(model, |it| tube.clusters.leader(it));
         for (most, found) in self.most[usize::from(of_edges)].iter_mut().zip(found) {
             *most = F32s(std::array::from_fn(|lane| most.0[lane].max(found.0[lane])));
         }

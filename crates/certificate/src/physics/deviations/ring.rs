@@ -54,7 +54,12 @@ pub fn follow<S: Simd>(
     let (loss, spread) = sources.loss_with(simd, (zero, zero), &gain.row, mesh.root);
     let unsigned = fused(largest, contraction, gain.rest(ring.step, most) + hosted);
     let radius = fused(unsigned, 2.0, fused(moved, gain.row.per_flow, spread));
-    found.voltages[mesh.rows.clone()].fill([
+    let rows = if sources.is_by_cluster() {
+        1
+    } else {
+        mesh.rows.len()
+    };
+    found.voltages[mesh.rows.start..][..rows].fill([
         fused(most, ring.backlash, radius - loss).into(),
         fused(rise.load(simd), round_up, radius + loss).into(),
     ]);

@@ -43,7 +43,7 @@ impl<'a> Group<'a> {
         Self {
             ahead: (terms.rows.of(next), terms.laterals.of(next)),
             rows: terms.rows.of(group),
-            laterals: terms.laterals.of(group),
+            laterals: &terms.laterals.of(group)[..terms.busy],
             rings: terms.rings.of(group),
             places: &terms.meshes.places,
             kept: terms.meshes.kept.of(group),
@@ -79,6 +79,19 @@ struct Lost<S: Simd> {
 }
 
 impl Sources<'_> {
+    /// Whether all nodes of a cluster move alike, so that only the leaders' voltages are found.
+    #[inline(always)]
+    pub fn is_by_cluster(&self) -> bool {
+        self.group.is_some() && self.given.is_none()
+    }
+
+    /// The number of laterals that pass anything on.
+    #[inline(always)]
+    pub fn laterals(&self) -> usize {
+        let group = self.group.filter(|_| self.is_by_cluster());
+        group.map_or(self.model.laterals.len(), |it| it.laterals.len())
+    }
+
     #[inline(always)]
     pub fn gain(&self, row: usize) -> &Gain {
         &self.tube.gains[self.kind][row]
@@ -176,9 +189,10 @@ impl Sources<'_> {
             sizes: [zero; 2],
             steps: [zero; 2],
         };
-        if let Some(group) = self.group {
+        if let Some(group) = self.group
+            && let Some([active, reactive, rise]) = group.laterals.get(lateral)
+        {
             prefetch_one(group.laterals, lateral + AHEAD);
-            let [active, reactive, rise] = &group.laterals[lateral];
             (lost.active, lost.reactive) = (unpack(simd, active), unpack(simd, reactive));
             lost.sizes[0] =
                 ((lost.active.0 + lost.active.1) + (lost.reactive.0 + lost.reactive.1)) * slant;

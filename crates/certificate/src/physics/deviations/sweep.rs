@@ -16,7 +16,7 @@ use crate::physics::tube::Place;
 /// How far the true solution is from a blend, with one source in each lane.
 #[derive(Clone, Debug, Default)]
 pub struct Deviations {
-    /// For each node, its squared voltages.
+    /// For each node, its squared voltages. Of a group's, only the leaders' count, and hold their clusters'.
     pub voltages: Vec<Span>,
     /// The most of those, and at least 0.
     pub reach: Span,
@@ -67,6 +67,7 @@ impl Sweeper {
             .iter()
             .zip(&mut found.voltages[first..])
             .enumerate()
+            .take(sources.laterals())
         {
             let sum;
             (sum, *steps) = sources.lateral(simd, index);
@@ -136,10 +137,15 @@ impl Sweeper {
 
 impl Deviations {
     /// The greatest fall and rise, and then for each mesh the most that any e moves and its root's fall.
-    pub fn strays(&self, model: &Model) -> impl Iterator<Item = &F32s> {
+    pub fn strays(
+        &self,
+        model: &Model,
+        leader: impl Fn(usize) -> usize,
+    ) -> impl Iterator<Item = &F32s> {
         let meshes = self.meshes.iter().zip(&model.meshes);
-        (self.reach.iter())
-            .chain(meshes.flat_map(|(moved, mesh)| [moved, &self.voltages[mesh.root][0]]))
+        (self.reach.iter()).chain(
+            meshes.flat_map(move |(moved, mesh)| [moved, &self.voltages[leader(mesh.root)][0]]),
+        )
     }
 
     /// Sums the steps in `voltages`.
@@ -150,17 +156,27 @@ impl Deviations {
         for (reach, top) in reach.iter_mut().zip(&sources.top) {
             *reach = reach.max(top.load(simd));
         }
-        for node in 1..model.nodes() {
-            let parent = match model.rows.get(node) {
-                Some(row) => row.parent as usize,
-                None => model.laterals[node - model.rows.len()].parent,
-            };
-            let (above, own) = (self.voltages[parent], &mut self.voltages[node]);
-            for way in 0..2 {
-                own[way].accumulate(above[way].load(simd));
-                reach[way] = reach[way].max(own[way].load(simd));
+        if sources.is_by_cluster() {
+            for it in &sources.tube.clusters.list[1..] {
+                self.step(simd, [it.leader as usize, it.above as usize], &mut reach);
+            }
+        } else {
+            for (node, row) in model.rows.iter().enumerate().skip(1) {
+                self.step(simd, [node, row.parent as usize], &mut reach);
+            }
+            for (lateral, node) in model.laterals.iter().zip(model.rows.len()..) {
+                self.step(simd, [node, lateral.parent], &mut reach);
             }
         }
         self.reach = [reach[0].into(), reach[1].into()];
+    }
+
+    #[inline(always)]
+    fn step<S: Simd>(&mut self, simd: S, [node, parent]: [usize; 2], reach: &mut [F32<S>; 2]) {
+        let (above, own) = (self.voltages[parent], &mut self.voltages[node]);
+        for way in 0..2 {
+            own[way].accumulate(above[way].load(simd));
+            reach[way] = reach[way].max(own[way].load(simd));
+        }
     }
 }

@@ -15,11 +15,11 @@ mod pull;
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
-use super::deviations::Follower;
+use super::deviations::{Follower, Single};
 use super::lanes::{Ends, LANES, at, fit, grow};
 use super::skeleton::{CENTRE, Rank, Skeleton};
 use super::states::Witnesses;
-use super::tube::{Scene, Watchlist};
+use super::tube::{Scene, Tube, Watchlist};
 use currents::{Meter, exposed};
 use edges::Group;
 pub use pull::Quadratics;
@@ -27,8 +27,8 @@ pub use pull::Quadratics;
 /// The limits that are judged.
 #[derive(Clone, Copy, Debug)]
 pub enum Judged {
-    /// A node's lower voltage limits (side 0) or its upper ones (1).
-    Voltage { node: usize, side: usize },
+    /// A cluster's lower voltage limits (side 0) or its upper ones (1).
+    Voltage { cluster: usize, side: usize },
     /// A place in the watchlist.
     Current(usize),
 }
@@ -36,9 +36,11 @@ pub enum Judged {
 /// Call `begin`, `vertices` for each batch, `survey`, `edges` for each group of those, and `quadratics`.
 #[derive(Clone, Debug, Default)]
 pub struct Judge {
-    nodes: usize,
+    clusters: usize,
     batches: usize,
     meters: Vec<Meter>,
+    /// For each cluster and side, the worst of its nodes in the batch at hand.
+    worst: Vec<[Ends<F32s>; 2]>,
     /// For each limit and batch, each vertex's g.
     excesses: Vec<F32s>,
     /// For each limit, the most of g_j + g_k: over all pairs, and over those with the centre or a pole.
@@ -55,10 +57,17 @@ impl Judge {
     pub fn begin<S: Simd>(
         &mut self,
         simd: S,
-        (scene, watchlist): (Scene, &Watchlist),
+        (
+            scene,
+            Tube {
+                watchlist,
+                clusters,
+                ..
+            },
+        ): (Scene, &Tube),
         follower: &Follower,
     ) {
-        (self.nodes, self.batches) = (scene.model.nodes(), scene.witnesses.batches());
+        (self.clusters, self.batches) = (clusters.list.len(), scene.witnesses.batches());
         self.meters.clear();
         let states = watchlist.states.chunks_exact(self.batches);
         for (place, (watched, states)) in watchlist.ratings.iter().zip(states).enumerate() {
@@ -76,14 +85,14 @@ impl Judge {
     }
 
     fn limits(&self) -> usize {
-        2 * self.nodes + self.meters.len()
+        2 * self.clusters + self.meters.len()
     }
 
     fn judged(&self, limit: usize) -> Judged {
-        match limit.checked_sub(2 * self.nodes) {
+        match limit.checked_sub(2 * self.clusters) {
             Some(place) => Judged::Current(place),
             None => Judged::Voltage {
-                node: limit / 2,
+                cluster: limit / 2,
                 side: limit % 2,
             },
         }
@@ -94,7 +103,14 @@ impl Judge {
     pub fn vertices<S: Simd>(
         &mut self,
         simd: S,
-        (scene, watchlist): (Scene, &Watchlist),
+        (
+            scene,
+            Tube {
+                watchlist,
+                clusters,
+                ..
+            },
+        ): (Scene, &Tube),
         follower: &Follower,
         batch: usize,
     ) {
@@ -107,20 +123,33 @@ impl Judge {
         } = follower;
         let exposures = scene.witnesses.batches[batch].exposures.load(simd);
         let steady = |node: usize, way: usize| {
-            [firm_doubt, doubt].map(|it| noise.voltages[node][way] + it.voltages[node][way])
+            let with = |it: &Single| noise.voltages[node][way] + it.voltages[node][way];
+            [with(firm_doubt), with(doubt)]
         };
         let mut excesses = self.excesses[batch..].iter_mut().step_by(self.batches);
-        for (node, spans) in found.voltages.iter().enumerate() {
+        self.worst.clear();
+        self.worst
+            .resize(self.clusters, [[F32s::splat(f32::MIN); 2]; 2]);
+        for (node, &cluster) in clusters.places.iter().enumerate() {
             let own = scene.witnesses.batches[batch].excesses(simd, scene.model, node);
-            for (side, excess) in (0..2).zip(&mut excesses) {
-                excess.store(
-                    peak(own[side], spans[side].load(simd))
-                        + exposed(exposures, steady(node, side)),
-                );
+            for (side, worst) in self.worst[cluster as usize].iter_mut().enumerate() {
+                let steady = exposed(exposures, steady(node, side));
+                for (worst, &own) in worst.iter_mut().zip(&own[side]) {
+                    worst.store(worst.load(simd).max(own + steady));
+                }
+            }
+        }
+        for (cluster, worst) in clusters.list.iter().zip(&self.worst) {
+            let spans = &found.voltages[cluster.leader as usize];
+            for (([low, high], span), excess) in worst.iter().zip(spans).zip(&mut excesses) {
+                excess.store(peak([low.load(simd), high.load(simd)], span.load(simd)));
             }
         }
         for ((place, watched), excess) in watchlist.ratings.iter().enumerate().zip(excesses) {
-            let (meter, spans) = (&self.meters[place], &found.voltages[watched.node]);
+            let (meter, spans) = (
+                &self.meters[place],
+                &found.voltages[clusters.leader(watched.node)],
+            );
             let added = meter.added(
                 found.flows[place].most(simd),
                 [spans[0].load(simd), spans[1].load(simd)],
@@ -182,22 +211,31 @@ impl Judge {
     pub fn edges<S: Simd>(
         &mut self,
         simd: S,
-        (skeleton, watchlist): (&Skeleton, &Watchlist),
+        (
+            skeleton,
+            Tube {
+                watchlist,
+                clusters,
+                ..
+            },
+        ): (&Skeleton, &Tube),
         follower: &Follower,
         index: usize,
     ) {
         let (found, first) = (&follower.found, index * LANES);
         let group = Group::new(&skeleton.edges[first..skeleton.edges.len().min(first + LANES)]);
-        for (limit, added) in found.voltages.as_flattened().iter().enumerate() {
-            self.judge(simd, (&group, index), limit, added.load(simd));
+        for (place, cluster) in clusters.list.iter().enumerate() {
+            let [fall, rise] = &found.voltages[cluster.leader as usize];
+            self.judge(simd, (&group, index), 2 * place, fall.load(simd));
+            self.judge(simd, (&group, index), 2 * place + 1, rise.load(simd));
         }
         for (place, watched) in watchlist.ratings.iter().enumerate() {
-            let spans = &found.voltages[watched.node];
+            let spans = &found.voltages[clusters.leader(watched.node)];
             let added = self.meters[place].added(
                 found.flows[place].most(simd),
                 [spans[0].load(simd), spans[1].load(simd)],
             );
-            self.judge(simd, (&group, index), 2 * self.nodes + place, added);
+            self.judge(simd, (&group, index), 2 * self.clusters + place, added);
         }
     }
 

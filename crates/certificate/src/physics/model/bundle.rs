@@ -46,6 +46,11 @@ impl Bundle {
         bundle
     }
 
+    /// Whether all of its laterals are.
+    pub fn is_idle(&self) -> bool {
+        self.weights.is_empty()
+    }
+
     /// The block and the lane of a member's segment.
     #[inline(always)]
     pub fn place(&self, member: usize, segment: usize) -> (usize, usize) {

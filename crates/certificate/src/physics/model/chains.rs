@@ -36,6 +36,14 @@ pub struct Lateral {
     pub segments: Vec<[f32; 3]>,
 }
 
+impl Lateral {
+    /// Whether it has no device. Such laterals are the model's last.
+    #[inline(always)]
+    pub fn is_idle(&self) -> bool {
+        self.segments.is_empty()
+    }
+}
+
 /// What the witnesses' sweeps need of a lateral's row. Its rows count from 1, and 0 is its parent.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Line {

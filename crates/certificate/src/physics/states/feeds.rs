@@ -16,6 +16,8 @@ pub struct LateralRange {
     /// The least and the most w, and the same of a row's w at the high end over that at the low end.
     pub squares: [f32; 2],
     pub swings: [f32; 2],
+    /// The greatest scatter.
+    pub scatter: f32,
 }
 
 impl Witnesses {
@@ -35,7 +37,7 @@ impl Witnesses {
             self.solve_batch(model, bundle, index, batch);
         }
         dispatch!(simd => self.survey(simd, index - bundle.laterals.start));
-        if index + 1 == bundle.laterals.end {
+        if index + 1 == bundle.laterals.end && !bundle.is_idle() {
             dispatch!(simd => self.means.turn(simd, batches));
         }
     }
@@ -78,11 +80,14 @@ impl Witnesses {
     #[inline(always)]
     fn survey<S: Simd>(&mut self, simd: S, member: usize) {
         let mut ranges = bundle::ranges(simd, &self.means.spans[member]);
+        let mut scatter = self.means.spans[member][6].load(simd);
         for batch in 1..self.batches() {
+            scatter = scatter.max(self.means.spans[batch * LANES + member][6].load(simd));
             let [squares, swings] = bundle::ranges(simd, &self.means.spans[batch * LANES + member]);
             widen(&mut ranges[0], squares);
             widen(&mut ranges[1], swings);
         }
+        self.range.scatter = scatter.reduce_max();
         self.range.squares = [ranges[0][0].reduce_min(), ranges[0][1].reduce_max()];
         self.range.swings = [ranges[1][0].reduce_min(), ranges[1][1].reduce_max()];
         self.lateral.currents(simd, &mut self.range.currents);

@@ -35,8 +35,8 @@ pub use trunk::{State, Trunk, ratios, state};
 const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
 /// The most that a last round may move a squared voltage. The next would move it a tenth as far.
 /// A misfit costs only its share of the losses, but a mesh's residual counts in full.
-const SETTLED: f32 = 4e-3;
-const MESHES_SETTLED: f32 = 2e-4;
+const SETTLED: f32 = 8e-3;
+const MESHES_SETTLED: f32 = 1e-3;
 const AT_REST: f32 = 1e-6;
 
 #[derive(Clone, Debug, Default)]

@@ -37,6 +37,8 @@ pub struct Terms {
     pub laterals: Table<3>,
     pub meshes: Outlines,
     pub rings: Rings,
+    /// The number of laterals that aren't idle.
+    pub busy: usize,
     /// For each block of the trunk's rows, and for each of the meshes' buses.
     pub ranges: Vec<Range>,
     pub extents: Vec<Extent>,
@@ -48,7 +50,8 @@ impl Terms {
     pub fn begin(&mut self, model: &Model, skeleton: &Skeleton) {
         self.list = table::list(skeleton);
         self.rows.begin(&self.list, model.rows.len());
-        self.laterals.begin(&self.list, model.laterals.len());
+        self.busy = model.laterals.partition_point(|it| !it.is_idle());
+        self.laterals.begin(&self.list, self.busy);
     }
 
     /// The vertices' groups are first, and match the witnesses' batches.
@@ -58,10 +61,14 @@ impl Terms {
 
     /// Takes the bundle that the witnesses have just solved.
     pub fn of_bundle(&mut self, model: &Model, witnesses: &Witnesses, bundle: &Bundle) {
+        if bundle.is_idle() {
+            return;
+        }
+        let busy = bundle.laterals.start..bundle.laterals.end.min(self.busy);
         let (means, packer) = (&witnesses.means, Packer::new(model, UNLIKENESS));
         dispatch!(simd => {
             let swing = laterals::swing(simd, &means.spans[..witnesses.count]);
-            self.laterals.fill(simd, &self.list, bundle.laterals.clone(), #[inline(always)] |term| {
+            self.laterals.fill(simd, &self.list, busy.clone(), #[inline(always)] |term| {
                 laterals::of_laterals(simd, term, (bundle, means), (&swing, packer))
             });
         });

@@ -144,8 +144,12 @@ impl Rings {
             let (mut sums, mut squares) = ([[zero; 2]; 4], [[zero; 2]; 2]);
             match term {
                 Term::Edge([j, k]) => {
-                    for (block, (one, other)) in ring.blocks.iter().zip(of(j).iter().zip(of(k))) {
-                        add(simd, &mut sums, apart(simd, one, other), block);
+                    // Both ends' sums at once wouldn't fit AVX2's registers.
+                    for end in 0..2 {
+                        for (block, (one, other)) in ring.blocks.iter().zip(of(j).iter().zip(of(k)))
+                        {
+                            add(simd, (&mut sums, end), apart(simd, one, other)[end], block);
+                        }
                     }
                     for (end, range) in squares.iter_mut().enumerate() {
                         let (one, other) = (
@@ -159,8 +163,8 @@ impl Rings {
                     for (block, own @ &[low_re, low_im, ..]) in ring.blocks.iter().zip(of(k)) {
                         add(
                             simd,
-                            &mut sums,
-                            apart(simd, own, &[low_re, low_im, low_re, low_im]),
+                            (&mut sums, 1),
+                            apart(simd, own, &[low_re, low_im, low_re, low_im])[1],
                             block,
                         );
                     }
@@ -212,13 +216,14 @@ fn apart<S: Simd>(simd: S, one: &[F32s; 4], other: &[F32s; 4]) -> Ends<F32<S>> {
 }
 
 #[inline(always)]
-fn add<S: Simd>(simd: S, sums: &mut [Ends<F32<S>>; 4], [low, high]: Ends<F32<S>>, block: &Block) {
-    let scale = block.sizes[2].load(simd);
-    sums[3] = [sums[3][0].max(low * scale), sums[3][1].max(high * scale)];
+fn add<S: Simd>(
+    simd: S,
+    (sums, end): (&mut [Ends<F32<S>>; 4], usize),
+    value: F32<S>,
+    block: &Block,
+) {
+    sums[3][end] = sums[3][end].max(value * block.sizes[2].load(simd));
     for (sum, weight) in sums.iter_mut().zip(&block.weights) {
-        *sum = [
-            fused(low, weight.load(simd), sum[0]),
-            fused(high, weight.load(simd), sum[1]),
-        ];
+        sum[end] = fused(value, weight.load(simd), sum[end]);
     }
 }

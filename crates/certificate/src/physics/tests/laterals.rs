@@ -53,8 +53,11 @@ fn for_each_lateral(mut test: impl FnMut(&Pair, usize, &[LateralRow], &[f64])) {
                     })));
                 }
                 for (member, rows) in found.iter().enumerate() {
-                    let spans = witnesses.means.spans[..count].iter();
-                    let scatters = Vec::from_iter(spans.map(|it| f64::from(it[6].0[member])));
+                    let scatter = |k: usize| match bundle.is_idle() {
+                        true => witnesses.means.spans[k / LANES * LANES + member][6].0[k % LANES],
+                        false => witnesses.means.spans[k][6].0[member],
+                    };
+                    let scatters = Vec::from_iter((0..count).map(|k| f64::from(scatter(k))));
                     test(pair, bundle.laterals.start + member, rows, &scatters);
                 }
             }
@@ -102,9 +105,36 @@ fn a_segment_has_alike_cables_and_the_references_weights() {
 }
 
 #[test]
+fn an_idle_laterals_noise_holds_the_variance_between_any_two_states() {
+    let mut sharp = 0;
+    for_each_lateral(|pair, index, rows, scatters| {
+        if !pair.claim.model.laterals[index].is_idle() {
+            return;
+        }
+        let states = 2 * scatters.len();
+        let lost = |both: usize| -> f64 {
+            let own = |row: &LateralRow| {
+                let [(u, v), (other, w)] =
+                    [both / states, both % states].map(|it| row.states[it / 2][it % 2]);
+                row.z.norm() * 0.5 * v * w / (v + w) * (u - other).norm_sqr()
+            };
+            rows.iter().map(own).sum()
+        };
+        let most = (0..states * states).map(lost).fold(0.0, f64::max);
+        let noise = f64::from(pair.space.tube.laterals[index].noise[0]);
+        assert!(most <= noise, "{}: {noise} for {most}", pair.case.name);
+        sharp += usize::from(most > 0.1 * noise);
+    });
+    assert!(sharp > 0);
+}
+
+#[test]
 fn a_laterals_sums_hold_those_of_its_rows() {
     let mut totals = [0.0; 2];
     for_each_lateral(|pair, index, rows, _| {
+        if pair.claim.model.laterals[index].is_idle() {
+            return;
+        }
         let (skeleton, first_edge) = (pair.claim.skeleton, pair.space.witnesses.batches() * LANES);
         let vertices = (0..skeleton.vertices.len()).map(|k| (k, lateral::vertex_sums(rows, k)));
         let edges = (first_edge..).zip(&skeleton.edges);

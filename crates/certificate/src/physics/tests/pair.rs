@@ -152,6 +152,7 @@ impl Pair<'_> {
                 .follower
                 .follow((scene, &space.tube), &space.terms, group, is_thorough)
                 .unwrap();
+            (space.tube.clusters).spread(&mut space.follower.found.voltages);
             let left = match group.checked_sub(space.witnesses.batches()) {
                 None => skeleton.vertices.len() - group * LANES,
                 Some(index) => skeleton.edges.len() - index * LANES,

@@ -142,6 +142,10 @@ pub fn fit(
         let lines = &model.lines[lateral.rows.clone()];
         spare(lines, below, &mut watchlist.ratings[first..]);
     }
+    // No V is above the blend of the states' w |u - c|², so an idle lateral needs no terms.
+    if lateral.is_idle() {
+        gain.noise[0] += range.scatter * range.squares[1];
+    }
     gain.finish(lateral, below[0], range.squares[1], round_up);
     gain
 }

@@ -4,6 +4,7 @@
 //! sweep on magnitudes then bounds how far each flow can stray. That gives the *gains*, the slopes
 //! of the nonlinear equations. Whether the widths hold is seen afterwards.
 
+mod clusters;
 mod gain;
 mod laterals;
 mod mesh;
@@ -20,6 +21,7 @@ use grid::lanes::F32s;
 use super::lanes::{LANES, UNIT, refill};
 use super::model::{Part, Ring, places};
 use super::terms::Terms;
+pub use clusters::Clusters;
 use gain::Bounds;
 pub use gain::{Gain, TREE_RISE, most_rise};
 use laterals::Below;
@@ -54,6 +56,7 @@ pub struct Tube {
     pub steady: Vec<Steady>,
     pub laterals: Vec<LateralGain>,
     pub meshes: Vec<MeshGain>,
+    pub clusters: Clusters,
     /// For each bus of a mesh.
     pub buses: Vec<BusGain>,
     /// The laterals' come first.
@@ -113,6 +116,7 @@ impl Tube {
                 &Part::Mesh(mesh) => self.fit_mesh(scene, terms, mesh, widths)?,
             }
         }
+        self.clusters.find(model, &self.meshes);
 
         // Each step of a squared voltage is off by 12 units, and each sum by one. Judging takes the rest.
         let highest = scene.witnesses.highest + scene.witnesses.any_misfits()[1];
