@@ -7,7 +7,7 @@ use grid::{Day, Store};
 /// store's for each period, and `give` says how readily a period's may change.
 pub fn fit_stores(day: &Day, outputs: &mut [Vec<f64>], give: impl Fn(usize) -> f64) {
     let powers = |period| {
-        let figures = day.period(period);
+        let figures = day.period_on_forecast(period);
         day.stores
             .iter()
             .map(|store| power_range(day, &figures, store.device))

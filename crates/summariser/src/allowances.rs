@@ -14,6 +14,9 @@ const SURE_PACE: f64 = 0.8;
 const SLOW_START: usize = 2;
 /// The level of `energy_use` by which chargers reach their whole power, if they have the energy.
 const CHARGERS_LEVEL: f64 = 0.2;
+/// Beside classes, a store in none is allowed this share of its headroom for a unit of `energy_use`. With
+/// all of it, the least use of the smallest such store would curb every class, or call for a new proof of the day.
+const LONE_PORTION: f64 = 0.5;
 /// Headroom below this share of one period at full power isn't worth offering.
 const NEGLIGIBLE: f64 = 1e-3;
 /// No allowance need exceed what a store's whole range of power moves in this many days.
@@ -35,10 +38,18 @@ const BLOCK_IMPORTANCE: f64 = 12.0;
 /// How much even spacing counts against keeping the stores' range. Long edges cost coverage too.
 const SPACING_PRICE: f64 = 0.03;
 
+/// For each side and store, the share of what it has to spend that its allowances are.
+pub type Portions = [Vec<f32>; 2];
+
 /// Each period's frame, given each period's baseline.
 ///
-/// A store in no class may use all the headroom that it has for the rest of the day.
-pub fn frames(day: &Day, fleet: &Fleet, baselines: Vec<Vec<f64>>, play: &Arc<[f32]>) -> Vec<Frame> {
+/// A store in no class has to spend all the headroom that it has for the rest of the day.
+pub fn frames(
+    day: &Day,
+    fleet: &Fleet,
+    baselines: Vec<Vec<f64>>,
+    play: &Arc<[f32]>,
+) -> (Vec<Frame>, Portions) {
     let mut headroom =
         Headroom::new(day, &baselines.iter().map(|it| &it[..]).collect::<Vec<_>>()).less(play);
     let classes = Classes::new(&fleet.patterns);
@@ -47,16 +58,33 @@ pub fn frames(day: &Day, fleet: &Fleet, baselines: Vec<Vec<f64>>, play: &Arc<[f3
         trim_chargers(day, fleet, period, &baselines[period], shares);
     }
     headroom.make_lasting();
-    let first = day.period(0);
+    let first = day.period_on_forecast(0);
     let span = |store: &grid::Store| {
         store.drain(first.p_max[store.device] + day.devices[store.device].most_draw())
     };
     let spans: Vec<f64> = day.stores.iter().map(span).collect();
     let in_class: Vec<bool> = (0..spans.len()).map(|it| fleet.energy(it) > 0.0).collect();
+    let portion = |side: usize, store: usize| match fleet.patterns.is_empty() || in_class[store] {
+        true => 1.0,
+        // It must still reach its whole power.
+        false => (spans[store] / headroom.0[side][0][store].max(f64::MIN_POSITIVE))
+            .clamp(LONE_PORTION, 1.0) as f32,
+    };
+    let portions: Portions =
+        [0, 1].map(|side| (0..spans.len()).map(|it| portion(side, it)).collect());
     let allowances = |period: usize, side: usize| {
-        let own = headroom.0[side][period].iter().zip(&in_class);
+        let own = headroom.0[side][period]
+            .iter()
+            .zip(&portions[side])
+            .zip(&in_class);
         let mut energies: Vec<f64> = own
-            .map(|(&own, &in_class)| if in_class { 0.0 } else { own })
+            .map(|((&own, &portion), &in_class)| {
+                if in_class {
+                    0.0
+                } else {
+                    own * f64::from(portion)
+                }
+            })
             .collect();
         classes.take(&mut energies, shares[period][side].map(|share| -share));
         let allowance = |(energy, span): (f64, &f64)| match energy > (NEGLIGIBLE * span).max(1e-12)
@@ -73,7 +101,10 @@ pub fn frames(day: &Day, fleet: &Fleet, baselines: Vec<Vec<f64>>, play: &Arc<[f3
         patterns: fleet.patterns.clone(),
         play: play.clone(),
     };
-    baselines.into_iter().enumerate().map(frame).collect()
+    (
+        baselines.into_iter().enumerate().map(frame).collect(),
+        portions,
+    )
 }
 
 /// Chargers can often move far less than their pattern in one period, and are booked no more than they need.
@@ -134,7 +165,7 @@ pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
     let shares: Vec<f32> = [0.0].into_iter().chain(steps).collect();
     let (mut ranges, mut of_all) = (vec![0.0; shares.len()], 0.0);
     for (period, frame) in frames.iter().enumerate().step_by(16) {
-        let figures = day.period(period);
+        let figures = day.period_on_forecast(period);
         of_all += figures
             .p_max
             .iter()

@@ -92,7 +92,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                 let drain = energy - after.max(least).min(store.energy_max[period]);
                 *output = begun(index, period);
                 if (drain - resting).abs() > 1e-12 {
-                    let figures = figures[period].get_or_init(|| day.period(period));
+                    let figures = figures[period].get_or_init(|| day.period_on_forecast(period));
                     let [low, high] = power_range(day, figures, store.device);
                     *output = store.output_for(drain).clamp(low, high);
                 }

@@ -120,7 +120,7 @@ impl Trial {
             allowances::shorten(share * shares.fold(f64::MAX, f64::min))
         };
         let play = (0..day.stores.len()).map(play).collect();
-        let frames = allowances::frames(day, &Fleet::default(), outputs, &play);
+        let (frames, _) = allowances::frames(day, &Fleet::default(), outputs, &play);
         let powers =
             |&period: &usize| frames[period].powers(day, &day.period(period), Role::Share(0.0));
         let powers = Vec::from_iter(periods.iter().map(powers));

@@ -3,10 +3,13 @@
 //! A period's proof doesn't depend on what the stores hold: only the links do, and the checker
 //! works those out afresh. So when the window moves on, most periods need no work at all.
 
+use std::iter::repeat;
+
 use certificate::{Checker, Frame, ProvenPeriod};
 use grid::{Day, Flexible, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
+use crate::allowances::Portions;
 use crate::centres::Known;
 use crate::walk::{Ending, LONGEST_STEP, Trail};
 use crate::{Error, Run};
@@ -86,7 +89,7 @@ impl WarmStart {
         let shift = self.shift(day).filter(|_| tolerance == self.tolerance);
         let keep = |(period, fresh): (usize, &Frame)| {
             let old = self.periods.get(period + shift?)?.as_ref()?;
-            is_as_good(old.frame(), fresh).then(|| checker.carry(period, old))?
+            is_as_good(old.frame(), fresh, &run.portions).then(|| checker.carry(period, old))?
         };
         let periods: Vec<_> = frames.iter().enumerate().map(keep).collect();
         if let Some(kept) = periods.iter().flatten().next() {
@@ -103,8 +106,8 @@ impl WarmStart {
         };
         self.outlines = (0..day.periods).map(outline).collect();
         // A new forecast may have moved far from where the lanes stand.
-        let open = periods.iter().filter(|it| it.is_none()).count();
-        if open > LONGEST_STEP.min(day.periods / 2) {
+        let is_new = |&period: &usize| shift.and(self.proven(checker, period)).is_none();
+        if (0..day.periods).filter(is_new).count() > LONGEST_STEP.min(day.periods / 2) {
             self.endings = Default::default();
         }
         // A centre that has play doesn't keep to its baseline.
@@ -121,24 +124,31 @@ impl WarmStart {
     }
 }
 
-fn is_as_good(old: &Frame, fresh: &Frame) -> bool {
+fn is_as_good(old: &Frame, fresh: &Frame, portions: &Portions) -> bool {
     let patterns = old.patterns.iter().zip(&*fresh.patterns);
     (&old.baseline, &old.play) == (&fresh.baseline, &fresh.play)
-        && (0..2).all(|side| offered(old.allowances(side), fresh.allowances(side)) >= ENOUGH)
+        && (0..2).all(|side| {
+            offered(
+                old.allowances(side),
+                fresh.allowances(side),
+                &portions[side],
+            ) >= ENOUGH
+        })
         && old.patterns.len() == fresh.patterns.len()
         && patterns
             .into_iter()
-            .all(|(old, fresh)| old == fresh || offered(old, fresh) >= ALIKE)
+            .all(|(old, fresh)| old == fresh || offered(old, fresh, &[]) >= ALIKE)
 }
 
 /// The share of the fresh allowances that the old ones offer, once the links have scaled them to
 /// fit the store that has lost most headroom.
-fn offered(old: &[f32], fresh: &[f32]) -> f64 {
+fn offered(old: &[f32], fresh: &[f32], portions: &[f32]) -> f64 {
     let ratios = old
         .iter()
         .zip(fresh)
-        .filter(|(old, _)| **old > 0.0)
-        .map(|(old, fresh)| fresh / old);
+        .zip(portions.iter().chain(repeat(&1.0)))
+        .filter(|((old, _), _)| **old > 0.0)
+        .map(|((old, fresh), portion)| fresh / (portion * old));
     let fit = f64::from(ratios.fold(1.0, f32::min));
     let [old, fresh] =
         [old, fresh].map(|allowances| allowances.iter().copied().map(f64::from).sum::<f64>());

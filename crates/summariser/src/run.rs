@@ -30,6 +30,8 @@ pub struct Run<'a> {
     calm: OnceLock<Vec<Option<Arc<Traced>>>>,
     /// What the stores may do in each period.
     pub(crate) frames: Vec<Frame>,
+    /// Empty lists stand for whole ones.
+    pub(crate) portions: allowances::Portions,
     /// The stores' outputs while they are brought level.
     pub(crate) levelling: Vec<Vec<f64>>,
     /// Each device's step between positions.
@@ -78,6 +80,7 @@ impl<'a> Run<'a> {
             meter,
             centres,
             frames,
+            portions: Default::default(),
             fleet: Fleet::default(),
             levelling: Vec::new(),
             steps: point::steps(day),
@@ -188,6 +191,7 @@ impl<'a> Run<'a> {
         };
         let mut low = centres::unless_known(known, &baseline.outputs, |it| it.low.clone(), trace)?;
         reserves::sift(&checker, &mut low);
+        let (frames, portions) = allowances::frames(day, &fleet, baseline.outputs, &Arc::default());
         Ok(Self {
             low,
             calm: OnceLock::new(),
@@ -196,7 +200,8 @@ impl<'a> Run<'a> {
             model,
             meter,
             centres: baseline.centres,
-            frames: allowances::frames(day, &fleet, baseline.outputs, &Arc::default()),
+            frames,
+            portions,
             fleet,
             levelling: baseline.levelling,
             steps: point::steps(day),

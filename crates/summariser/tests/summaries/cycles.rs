@@ -71,6 +71,34 @@ fn stores_that_are_still_being_levelled_keep_their_periods() {
 }
 
 #[test]
+fn a_small_charger_that_is_in_no_class_may_be_used_without_a_new_proof_of_the_day() {
+    let area = Area::parse(&feeder::files(&[
+        BATTERY,
+        "van,3,charger,0.04,,,0.05,,,cars,",
+    ]))
+    .unwrap();
+    let (settings, mut warm) = (Settings::default(), WarmStart::default());
+    let day = area
+        .day(&Conditions::new(area.forecast.start, PERIODS))
+        .unwrap();
+    summarise(&day, &settings, &mut warm, &()).unwrap();
+    let open_after = |ahead_mwh: f64| {
+        let (mut conditions, mut warm) = (Conditions::new(day.time(1), PERIODS), warm.clone());
+        conditions.stores.insert("van".into(), ahead_mwh);
+        let next = area.day(&conditions).unwrap();
+        let run = Run::resuming(&next, Spool::default(), &(), &mut warm).unwrap();
+        let pending = run.begin_full(&settings, &mut warm);
+        let (open, second) = (pending.open_periods(), pending.finish().unwrap());
+        assert_safe(&next, &second, 6);
+        check(&next, second.summary().clone(), second.evidence().clone()).unwrap();
+        open
+    };
+    assert_eq!([-0.02, 0.02].map(open_after), [1, 1]);
+    // With so little left, the old proofs would curb the battery.
+    assert_eq!(open_after(-0.045), PERIODS);
+}
+
+#[test]
 fn a_summary_covers_a_reading_only_if_its_links_still_keep_every_store() {
     let day = |soc: &str| feeder::day(&[&BATTERY.replace(",0.5,", soc), CHARGER]);
     let certified = full(&day(",0.5,")).unwrap();
