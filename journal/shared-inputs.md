@@ -52,3 +52,10 @@ put its old file after the other's newer one. Only what was known when the file 
 | An unusable summary's cause, a failed solve, a short forecast, unwritten outputs, no replica, no time | Alarms |
 
 Alarms travel on the heartbeat and stay out of the log. They end with their scheduler, and one that flaps costs no entries.
+
+## Four more lists
+
+`units.csv`, `meter.csv` and `contingencies.csv` name rows as `outages.csv` does, so one check serves all four. Trusting any list that changes together with a case was rejected: a meter changes every cycle, and would release a refused case.
+Every branch's outage is a row, `*,branch,*`, and not a config key, which two schedulers could have set differently and no schedule would name.
+
+Of 229 ways to save the four files, four were misread, all alike: a contingency's name that was spelt in two ways split a double outage in two. Names that differ only in letter case, spaces or hyphens are now refused. Any other difference still makes two names.

@@ -152,6 +152,7 @@ impl Layout {
                     let connection = self.connection(node, replicas);
                     let config = scheduler::Config {
                         outputs: Some(OUTPUTS.into()),
+                        standby_waits: options.standby_waits,
                         ..scheduler::Config::new(INPUT.into(), STATE.into(), connection)
                     };
                     (Role::Scheduler, toml::to_string(&config)?)

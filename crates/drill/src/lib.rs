@@ -60,6 +60,8 @@ pub struct Options {
     pub coarse: bool,
     /// The most that a charge reading is off, as a share of the store's range.
     pub charge_noise: f64,
+    /// As in a scheduler's config.
+    pub standby_waits: bool,
 }
 
 fn unix_ns() -> u64 {

@@ -33,7 +33,7 @@ const FIRST_BARRIER_MW: f64 = 0.005;
 /// The periods start from this barrier, times their weight.
 const WARMTH_MW: f64 = 0.015;
 /// Where ramps must first join them, they are left apart at this one.
-const APART_WARMTH_MW: f64 = 2.0;
+const APART_WARMTH_MW: f64 = 0.3;
 /// About the share to which a step brings the barrier, by which teams aim before it is known.
 const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;

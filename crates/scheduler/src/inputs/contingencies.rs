@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use grid::Forecast;
 use grid::matpower::{Case, Part};
 use grid::table::Row;
 use jiff::Timestamp;
@@ -20,6 +21,7 @@ pub struct Contingencies {
     pub all: Vec<Contingency>,
     /// Each with its contingency's place.
     named: Vec<(usize, Named)>,
+    /// By what is the same in every spelling of a name.
     places: HashMap<String, usize>,
 }
 
@@ -46,6 +48,13 @@ impl Contingencies {
                 _ => {
                     let named = catalogue.in_cell(kind.1, row, "row")?;
                     let place = it.add(name, named.part, named.row);
+                    let first = &it.all[place].name;
+                    if first != name {
+                        let cause = format!(
+                            "which is nearly {first:?}: spell them alike if they trip together, or else less so"
+                        );
+                        return Err(row.bad_cell("contingency", cause));
+                    }
                     it.named.push((place, named));
                 }
             }
@@ -84,7 +93,7 @@ impl Contingencies {
             .collect();
         for row in (0..in_service.len()).filter(|row| in_service[*row] && !listed.contains(row)) {
             let name = format!("{noun}-{}", row + 1);
-            if self.places.contains_key(&name) {
+            if self.places.contains_key(&Forecast::key(&name)) {
                 return Err(source.error(format_args!(
                     "it needs the name {name}, which another row has"
                 )));
@@ -95,7 +104,7 @@ impl Contingencies {
     }
 
     fn add(&mut self, name: &str, part: Part, row: usize) -> usize {
-        let place = *self.places.entry(name.into()).or_insert_with(|| {
+        let place = *self.places.entry(Forecast::key(name)).or_insert_with(|| {
             let name = name.into();
             self.all.push(Contingency {
                 name,

@@ -56,8 +56,9 @@ pub fn run(folder: &Path, threads: usize) -> anyhow::Result<String> {
         true => Some(Schedule::decode(&read(LAST)?).context(LAST)?),
         false => None,
     };
+    let then = Some(folder.join(LAST_INPUTS)).filter(|it| it.exists());
     let (then, sets) = (
-        Inputs::read(&folder.join(LAST_INPUTS)).ok(),
+        then.map(|it| Inputs::read(&it)).transpose()?,
         read_sets(folder, frozen)?,
     );
     let solve = |inputs: &Inputs, name: &str| {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use protocol::calls::Ping;
 use summary::Digest;
 
-use crate::rig::{Rig, eventually, free_address, http};
+use crate::rig::{AREAS, Rig, eventually, free_address, http, stand_in};
 
 const OUTAGES: &str = "outages.csv";
 
@@ -47,6 +47,20 @@ async fn a_standby_with_an_empty_folder_takes_an_outage_for_the_active_one() {
     let whole: serde_json::Value = rig.text("one/schedule.json").await.parse().unwrap();
     assert_eq!(whole["generators"][0]["p_mw"][0], 0.0);
     assert!(http(health, "GET /health", "", "").await.contains(" 200 "));
+}
+
+#[tokio::test]
+async fn the_standby_solves_ahead_as_well() {
+    let rig = with_one_scheduler().await;
+    let [_, metrics] = start_apart(&rig);
+    for area in AREAS {
+        rig.submit(&stand_in(area)).await;
+    }
+    eventually(async || {
+        let text = http(metrics, "GET /metrics", "", "").await;
+        (text.contains("_active 0\n") && text.contains("_solving_ahead 1\n")).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

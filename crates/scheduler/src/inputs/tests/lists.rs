@@ -53,6 +53,7 @@ fn a_bad_row_is_refused_by_its_line() {
             "no generator 3",
         ),
         (CONTINGENCIES, "a,branch,1\nb,branch,3", "no branch 3"),
+        (CONTINGENCIES, "a,branch,1\nA,branch,2", "trip together"),
         (CONTINGENCIES, "a,branch,1\nb,bus,1", "must be branch"),
         (CONTINGENCIES, "a,branch,1\n,branch,2", "needs a name"),
         (CONTINGENCIES, "a,branch,1\nall,branch,*", "*,branch,*"),
