@@ -23,6 +23,8 @@ pub struct Config {
     pub outputs: Option<PathBuf>,
     /// Where it keeps the inputs and proof of every summary that a schedule named.
     pub archive: Option<PathBuf>,
+    /// How long a proof stays there once `archive_store` has it. Default: for ever.
+    pub archive_days: Option<f64>,
     /// Default: one, and more while a summary is slow and cores are idle.
     pub threads: Option<usize>,
     /// The share of a period's region that a full summary may leave out.
@@ -46,6 +48,8 @@ pub struct Config {
     pub max_age: MaxAge,
     #[serde(default)]
     pub ties: Vec<Tie>,
+    /// Gets a copy of the archive.
+    pub archive_store: Option<objects::Config>,
     /// How it reaches its other copy, if it has one.
     pub standby: Option<Standby>,
     pub registry: Connection,
@@ -94,6 +98,8 @@ impl Config {
             state,
             outputs: None,
             archive: None,
+archive_days: None,
+archive_store: None,
             threads: None,
             tolerance: None,
             coarse: true,

@@ -7,6 +7,7 @@ pub mod agent;
 mod api;
 mod archive;
 mod config;
+mod depot;
 mod enrolment;
 mod operator;
 mod os;
@@ -31,6 +32,8 @@ use protocol::{Client, Role};
 use archive::reprove;
 pub use archive::reprove_with;
 pub use config::{Config, MaxAge, Standby, Tie};
+use depot::Depot;
+pub use depot::retrieve;
 pub use enrolment::{first_fallback, limits, terms};
 pub use operator::{CONFIG, areas_in, run_all};
 pub use os::SOLVER_THREAD;
@@ -106,6 +109,7 @@ pub async fn hand_over(config: &Config, limit: Duration) -> anyhow::Result<bool>
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     let _claim = config.claim_folders(area)?;
+    let depot = Depot::open(area, config)?;
     let (mut around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
     let mut door = None;
     if let Some(Standby { listen, peer }) = config.standby.clone() {
@@ -127,6 +131,16 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             unsaved.changed().await?;
         }
     };
+    let fill_depot = async {
+        if let Some(depot) = depot {
+            let mut faults = depot.keep_filled()?;
+            while faults.changed().await.is_ok() {
+                agent::Site::fault(&station, "store", faults.borrow_and_update().clone());
+            }
+            agent::Site::fault(&station, "store", Some("copying the archive has stopped".into()));
+        }
+        std::future::pending().await
+    };
     let answer_other = async {
         match &door {
             Some((link, listener)) => link.serve(listener, |it| station.answer(it)).await,
@@ -140,6 +154,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             never = station.run(jobs, client) => match never {},
             never = answer_other => match never {},
             stop = report_unsaved => stop,
+            stop = fill_depot => stop,
             cause = inbox.failed() => Err(anyhow!(cause)),
         }
     };

@@ -17,6 +17,7 @@ mod inputs;
 mod plot;
 mod registry;
 mod reprove;
+mod retrieve;
 mod scheduler;
 mod spread;
 mod status;
@@ -77,6 +78,8 @@ pub enum Command {
     Audit(audit::Args),
     /// Prove an archived summary again, from the inputs archived with it
     Reprove(reprove::Args),
+    /// Bring a proof back from an area's archive store
+    Retrieve(retrieve::Args),
 }
 
 impl Command {
@@ -106,6 +109,7 @@ impl Command {
             Self::Study(args) => study::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Reprove(args) => reprove::run(args),
+Self::Retrieve(args) => retrieve::run(args),
         }
     }
 }

@@ -35,13 +35,13 @@ pub fn summaries(areas: usize, bytes: usize) -> Vec<Bytes> {
 /// A valid summary of about this size.
 pub fn summary(area: &str, start: Timestamp, bytes: usize) -> Bytes {
     const TRIAL_SIDES: usize = 100;
-    let sides = TRIAL_SIDES * bytes / polygons(area, start, TRIAL_SIDES).len();
-    let sides = sides * bytes / polygons(area, start, sides.max(3)).len();
-    polygons(area, start, sides.max(3)).into()
+    let sides = TRIAL_SIDES * bytes / polygons(area, start, PERIODS, TRIAL_SIDES).len();
+    let sides = sides * bytes / polygons(area, start, PERIODS, sides.max(3)).len();
+    polygons(area, start, PERIODS, sides.max(3)).into()
 }
 
 /// A summary whose set in each period is a polygon around the origin.
-fn polygons(area: &str, start: Timestamp, sides: usize) -> Vec<u8> {
+pub fn polygons(area: &str, start: Timestamp, periods: usize, sides: usize) -> Vec<u8> {
     let period = |index| {
         let mut facets = Facets::new(2);
         let turn: f64 = rand::random();
@@ -64,7 +64,7 @@ fn polygons(area: &str, start: Timestamp, sides: usize) -> Vec<u8> {
         area: area.into(),
         quality: Quality::Full,
         interface_voltage_pu: [1.0, 1.01],
-        periods: (0..PERIODS).map(period).collect(),
+        periods: (0..periods).map(period).collect(),
         links: Vec::new(),
     };
     summary.encode_naming(summary::Digest::of(b"a stand-in"))
@@ -249,7 +249,7 @@ pub fn on_plan(frozen: &Frozen) -> Schedule {
         area: name.clone(),
         basis: area.basis,
         ties: area.ties.clone(),
-        setpoints: vec![vec![0.0; 2]; PERIODS],
+        setpoints: vec![vec![0.0; 2]; frozen.cycle.periods as usize],
     });
     Schedule::new(header, parts.collect())
 }

@@ -8,8 +8,6 @@ use disk::{Disk, RealDisk};
 use flexgate_registry::{Image, Packs, Payload, Source, State, Tuning};
 use ledger::{Record, Version};
 use protocol::Role;
-use protocol::calls::Ping;
-use tokio::time::sleep;
 
 use crate::Figures;
 use crate::burst::millis;
@@ -78,28 +76,20 @@ impl History {
         // No pack or index changes once it is written, so the replicas can share their files.
         (2..=replicas).try_for_each(|id| link(&site.state(1), &site.state(id)))?;
         (1..=replicas).try_for_each(|id| site.start(id))?;
-        let (admin, addresses) = (site.connect(Role::Admin, "admin")?, site.addresses());
-        let whole = async |id: usize| {
-            let began = Instant::now();
-            let ping = || admin.call_at(&addresses[id - 1], Ping {});
-            while !(ping().await).is_ok_and(|it| it.serving && it.payloads_missing == 0) {
-                sleep(Duration::from_millis(10)).await;
-            }
-            began.elapsed()
-        };
+let admin = site.connect(Role::Admin, "admin")?;
         for id in 1..=replicas {
-            whole(id).await;
+            site.until_whole(&admin, id).await;
         }
         site.servers.kill_last().await?;
         site.start(replicas)?;
-        let restart = whole(replicas).await;
+        let restart = site.until_whole(&admin, replicas).await;
 
         site.servers.kill_last().await?;
         std::fs::remove_dir_all(site.state(replicas))?;
         let bytes = self.payloads as usize * self.bytes;
         let plain = plain_file(folder, bytes)?;
         site.start(replicas)?;
-        let copy = whole(replicas).await;
+        let copy = site.until_whole(&admin, replicas).await;
         let speed = |time: Duration| bytes as f64 / 1e6 / time.as_secs_f64();
         let figures = vec![
             ("a restart, ms", millis(restart)),
@@ -116,7 +106,7 @@ impl History {
     }
 }
 
-fn link(from: &Path, to: &Path) -> Result<()> {
+pub fn link(from: &Path, to: &Path) -> Result<()> {
     std::fs::create_dir(to)?;
     for entry in std::fs::read_dir(from)? {
         let name = entry?.file_name();

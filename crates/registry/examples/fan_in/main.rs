@@ -12,6 +12,7 @@ mod history;
 mod remote;
 mod replay;
 mod servers;
+mod years;
 
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -58,6 +59,8 @@ enum Mode {
     Cycles(cycles::Cycles),
     /// Time a restart on a long history, and a wiped replica that copies it
     History(history::History),
+    /// Move years of history to a store, and then time recovery, a backup and reads of an old cycle
+    Years(years::Years),
     /// Send one machine's share of the burst to a registry elsewhere, and print its times as JSON
     Share(remote::Share),
     /// Give the figures of a whole burst, from what each machine printed
@@ -95,6 +98,9 @@ fn main() -> Result<()> {
                 runtime.block_on(history.run(folder, replicas))
             }),
         },
+        Some(Mode::Years(years)) => args.report("years", |folder| {
+            runtime.block_on(years.run(folder, replicas, args.areas, bytes))
+        }),
         Some(Mode::Share(share)) => {
             let times = runtime.block_on(share.run(bytes))?;
             println!("{}", serde_json::to_string(&times)?);

@@ -2,9 +2,11 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use flexgate_registry::{Config, Peer};
+use flexgate_registry::{Config, History, Peer};
+use protocol::calls::Ping;
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Credentials, Identity, Role};
 use tokio::net::TcpSocket;
@@ -60,6 +62,8 @@ impl Servers {
 /// The keys, folders and addresses of a cluster on this machine.
 pub struct Site {
     pub servers: Servers,
+    /// For the replicas that start from now on.
+    pub history: Option<History>,
     folder: PathBuf,
     authority: Authority,
     addresses: Vec<SocketAddr>,
@@ -71,6 +75,7 @@ impl Site {
         let (_held, addresses) = reserve_addresses(replicas)?;
         Ok(Self {
             servers: Servers::default(),
+history: None,
             folder: folder.to_owned(),
             authority: Authority::create(&folder.join("authority"))?,
             addresses,
@@ -94,11 +99,21 @@ impl Site {
             state: self.state(id),
             metrics: None,
             reserve_mb: None,
-            history: None,
+            history: self.history.clone(),
             identity: self.issue(Role::Replica, &format!("registry-{id}"))?,
             replicas: peers.map(|(id, address)| Peer { id, address }).collect(),
         })?;
         (self.servers).start(Command::new(std::env::current_exe()?).args(["--serve", &config]))
+    }
+
+    /// How long it is until a replica serves, and lacks nothing.
+    pub async fn until_whole(&self, admin: &Client, id: usize) -> Duration {
+        let (began, address) = (Instant::now(), self.addresses[id - 1].to_string());
+        let ping = || admin.call_at(&address, Ping {});
+        while !(ping().await).is_ok_and(|it| it.serving && it.payloads_missing == 0) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        began.elapsed()
     }
 
     pub fn connect(&self, role: Role, name: &str) -> Result<Client> {
