@@ -61,16 +61,23 @@ struct Shelf {
 
 impl Shelf {
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(block_on(self.store.get(&format!("{}/{name}", self.area), None))?)
+        Ok(block_on(
+            self.store.get(&format!("{}/{name}", self.area), None),
+        )?)
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        Ok(block_on(self.store.put_checked(&format!("{}/{name}", self.area), bytes))?)
+        Ok(block_on(
+            self.store
+                .put_checked(&format!("{}/{name}", self.area), bytes),
+        )?)
     }
 
     /// `None` if it is missing or damaged.
     fn page(&self, digest: Digest) -> Result<Option<Bytes>> {
-        Ok(self.get(&page_name(digest))?.filter(|it| Digest::of(it) == digest))
+        Ok(self
+            .get(&page_name(digest))?
+            .filter(|it| Digest::of(it) == digest))
     }
 }
 
@@ -93,7 +100,10 @@ impl Depot {
     /// `None` if the config names no store.
     pub fn open(area: &str, config: &Config) -> Result<Option<Self>> {
         let Some(store) = &config.archive_store else {
-            ensure!(config.archive_days.is_none(), "archive_days needs an archive_store");
+            ensure!(
+                config.archive_days.is_none(),
+                "archive_days needs an archive_store"
+            );
             return Ok(None);
         };
         let archive = (config.archive.clone()).context("archive_store needs an archive")?;
@@ -143,7 +153,11 @@ impl Depot {
         }
         for (name, modified) in old {
             // The store may have lost some of it since.
-            if self.send(&name, modified).with_context(|| name.clone())?.is_none() {
+            if self
+                .send(&name, modified)
+                .with_context(|| name.clone())?
+                .is_none()
+            {
                 return Ok(());
             }
             self.disk.remove(&name)?;
@@ -152,7 +166,10 @@ impl Depot {
         // A proof that has yet to be archived may share a file that is still in the state.
         for file in page_files.iter().filter(|it| !needed.contains(*it)) {
             let path = self.archive.join(PAGES).join(file);
-            let is_old = path.metadata().and_then(|it| it.modified()).is_ok_and(|it| self.is_old(it));
+            let is_old = path
+                .metadata()
+                .and_then(|it| it.modified())
+                .is_ok_and(|it| self.is_old(it));
             if is_old && !self.working.join(file).try_exists()? {
                 fs::remove_file(path)?;
             }
@@ -164,11 +181,15 @@ impl Depot {
     fn proofs(&self) -> Result<BTreeSet<(SystemTime, String)>> {
         let names = self.disk.list("")?.into_iter();
         let dated = |name| Ok((self.archive.join(&name).metadata()?.modified()?, name));
-        names.filter(|it| it.ends_with(".proof")).map(dated).collect()
+        names
+            .filter(|it| it.ends_with(".proof"))
+            .map(dated)
+            .collect()
     }
 
     fn is_old(&self, modified: SystemTime) -> bool {
-        self.keep.is_some_and(|keep| age(modified) > keep.max(ARRIVING))
+        self.keep
+            .is_some_and(|keep| age(modified) > keep.max(ARRIVING))
     }
 
     /// Sends the proof, unless that has been done.
@@ -203,7 +224,10 @@ impl Depot {
             Some(_) => evidence.ok(),
             None => Some(evidence?),
         };
-        let mut pages = earlier.as_ref().map(|it| it.pages.clone()).unwrap_or_default();
+        let mut pages = earlier
+            .as_ref()
+            .map(|it| it.pages.clone())
+            .unwrap_or_default();
         let mut confirmed = BTreeSet::new();
         for (file, offset, bytes) in evidence.iter().flat_map(Evidence::intact_pages) {
             let digest = Digest::of(&bytes);
@@ -239,18 +263,25 @@ fn age(modified: SystemTime) -> Duration {
 /// Writes one of an area's proofs, and its pages, from a store into a folder. Returns the proof's path.
 pub fn retrieve(store: &objects::Config, area: &str, name: &str, to: &Path) -> Result<PathBuf> {
     let is_plain = |name: &str| Path::new(name).file_name().is_some_and(|it| it == name);
-    ensure!(is_plain(name), "give only the proof's name, such as cycle-42.proof");
+    ensure!(
+        is_plain(name),
+        "give only the proof's name, such as cycle-42.proof"
+    );
     let (store, area) = (store.open()?, area.to_owned());
     let shelf = Shelf { store, area };
     let lacks = |what: &str| format!("{} has no {}/{what}", shelf.store.name(), shelf.area);
-    let stored = shelf.get(name).with_context(|| shelf.store.name().to_owned())?;
+    let stored = shelf
+        .get(name)
+        .with_context(|| shelf.store.name().to_owned())?;
     let parcel: Parcel = PARCEL.decode(name, &stored.with_context(|| lacks(name))?)?;
     let disk = RealDisk::open(to)?;
     let is_free = disk.read(name)?.is_none_or(|there| there == *parcel.proof);
     ensure!(is_free, "{} holds another proof of that name", to.display());
     for (file, offset, digest) in parcel.pages {
         ensure!(is_plain(&file), "{name} names the file {file:?}");
-        let page = shelf.page(digest)?.with_context(|| lacks(&(page_name(digest) + " that is sound")))?;
+        let page = shelf
+            .page(digest)?
+            .with_context(|| lacks(&(page_name(digest) + " that is sound")))?;
         disk.write(&format!("{PAGES}/{file}"), offset, &page)?;
     }
     disk::replace(&disk, name, &parcel.proof)?;

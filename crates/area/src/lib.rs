@@ -137,7 +137,11 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             while faults.changed().await.is_ok() {
                 agent::Site::fault(&station, "store", faults.borrow_and_update().clone());
             }
-            agent::Site::fault(&station, "store", Some("copying the archive has stopped".into()));
+            agent::Site::fault(
+                &station,
+                "store",
+                Some("copying the archive has stopped".into()),
+            );
         }
         std::future::pending().await
     };

@@ -13,6 +13,7 @@ mod identity;
 mod membership;
 mod memo;
 pub mod metrics;
+pub mod patch;
 pub mod pki;
 mod revoked;
 mod room;

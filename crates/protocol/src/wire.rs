@@ -206,7 +206,6 @@ structs! {
     Heartbeat = HeartbeatRequest { area, incarnation }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
     SetAlarms = SetAlarmsRequest { stamp, alarms }
-    Upload = SubmitRequest { stamp, submission }
     Submission = Submission { version, cycle, ties, terms, payload }
     Switch = SwitchRequest { tie, feeder, at, revision, token }
     DeliverInputs = DeliverInputsRequest { previous, changes }
@@ -277,6 +276,7 @@ macro_rules! extended {
     )*};
 }
 extended! {
+    Upload = SubmitRequest { stamp, submission } + base: Option<Digest>;
     Declare = DeclareRequest { stamp, ties_revision, fallback } + whole: bool;
     Offer = PublishRequest { refreezes, payload, inputs } + deadline: Option<Timestamp>;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;

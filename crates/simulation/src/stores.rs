@@ -82,8 +82,11 @@ fn unbundle(bundle: &Bytes) -> Vec<Digest> {
         rest.advance(CHECKSUM_BYTES + length);
     }
     let item = || {
-        let length = rest.try_get_u32_le().ok()?;
-        Some(Digest::of(&rest.split_to(length as usize)))
+        let digest = Digest(*rest.first_chunk()?);
+        rest.advance(digest.0.len());
+        let length = rest.get_u32_le();
+        rest.advance(length as usize);
+        Some(digest)
     };
     std::iter::from_fn(item).collect()
 }

@@ -159,7 +159,7 @@ async fn summary_again(area: &protocol::Client) -> Result<Submission, Error> {
 #[test]
 fn a_move_that_is_not_read_back_is_caught() {
     let a_store_drops_one_bundle = |world: &mut World| {
-        (0..4).for_each(|_| world.run_cycle().unwrap());
+        (0..12).for_each(|_| world.run_cycle().unwrap());
         world.use_stores();
         for name in REPLICAS {
             world.kill(name, Loss::Unsynced);

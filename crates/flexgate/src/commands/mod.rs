@@ -109,7 +109,7 @@ impl Command {
             Self::Study(args) => study::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Reprove(args) => reprove::run(args),
-Self::Retrieve(args) => retrieve::run(args),
+            Self::Retrieve(args) => retrieve::run(args),
         }
     }
 }

@@ -480,10 +480,21 @@ fn archive_to(exchange: &mut Exchange, store: &str) -> Vec<String> {
     fs::write(stored.path("east/config.toml"), config).unwrap();
     let mut names = Vec::new();
     for folder in ["east/archive", "east/archive/pages"] {
-        for file in fs::read_dir(stored.path(folder)).unwrap().map(Result::unwrap) {
+        for file in fs::read_dir(stored.path(folder))
+            .unwrap()
+            .map(Result::unwrap)
+        {
             let long_ago = std::time::SystemTime::UNIX_EPOCH;
-            File::open(file.path()).unwrap().set_modified(long_ago).unwrap();
-            names.extend(file.file_name().into_string().ok().filter(|it| it.ends_with(".proof")));
+            File::open(file.path())
+                .unwrap()
+                .set_modified(long_ago)
+                .unwrap();
+            names.extend(
+                file.file_name()
+                    .into_string()
+                    .ok()
+                    .filter(|it| it.ends_with(".proof")),
+            );
         }
     }
     exchange.run("area", "east");
@@ -494,14 +505,23 @@ async fn assert_retrieved(exchange: &Exchange, names: &[String]) {
     let stored = &exchange.stored;
     let is_pruned = || {
         let mut pages = fs::read_dir(stored.path("east/archive/pages")).unwrap();
-        let is_old = |it: fs::Metadata| it.modified().unwrap().elapsed().is_ok_and(|it| it > 10 * STUCK);
-        let old = pages.by_ref().filter(|it| it.as_ref().unwrap().metadata().is_ok_and(is_old));
+        let is_old = |it: fs::Metadata| {
+            it.modified()
+                .unwrap()
+                .elapsed()
+                .is_ok_and(|it| it > 10 * STUCK)
+        };
+        let old = pages
+            .by_ref()
+            .filter(|it| it.as_ref().unwrap().metadata().is_ok_and(is_old));
         old.count() < names.len() / 2
             && (names.iter()).all(|it| !stored.path(&format!("east/archive/{it}")).exists())
     };
     exchange.until(|_| is_pruned()).await;
     for name in names {
-        stored.succeed(&format!("retrieve {name} --config east/config.toml --out {name}.d"));
+        stored.succeed(&format!(
+            "retrieve {name} --config east/config.toml --out {name}.d"
+        ));
         stored.succeed(&format!("reprove {name}.d/{name}"));
     }
 }
@@ -514,8 +534,12 @@ async fn an_old_archive_moves_whole_but_not_while_its_store_is_away(
     let mut exchange = Exchange::start(Stored::unpack(release));
     let names = archive_to(&mut exchange, "folder = '../proofs'");
     let status = || exchange.stored.read("east/state/status.json");
-    exchange.until(|_| status().contains("there is no such folder")).await;
-    exchange.stored.succeed("reprove east/archive/cycle-1.proof");
+    exchange
+        .until(|_| status().contains("there is no such folder"))
+        .await;
+    exchange
+        .stored
+        .succeed("reprove east/archive/cycle-1.proof");
     exchange.stop();
     fs::create_dir(exchange.stored.path("proofs")).unwrap();
     exchange.run_replicas();

@@ -258,21 +258,36 @@ impl Client {
         open: impl FnOnce(C::Reply) -> Result<T, Error>,
         describe: impl FnOnce(&T) -> Value,
     ) -> Result<T, Error> {
-        let Some(history) = &self.history else {
-            return open(self.call(call).await?);
-        };
-        let name = history
-            .begin(line)
+        self.recorded_as_any(line, vec![call], open, describe).await
+    }
+
+    /// The same for one call in several forms. Each is sent if the one before it is invalid.
+    async fn recorded_as_any<C: Call, T>(
+        &self,
+        line: Value,
+        forms: Vec<C>,
+        open: impl FnOnce(C::Reply) -> Result<T, Error>,
+        describe: impl FnOnce(&T) -> Value,
+    ) -> Result<T, Error> {
+        let name = (self.history.as_ref().map(|it| it.begin(line)).transpose())
             .map_err(|error| Error::Unavailable(format!("can't record the call: {error}")))?;
-        let answer = self.replicas.call(C::METHOD, call.encode(), self.limit);
-        let answer = answer.await;
+        let (mut reply, mut in_doubt) = (Err(Error::invalid("it has no form")), false);
+        for call in forms {
+            if matches!(reply, Err(Error::Invalid(_))) {
+                let answer = self.replicas.call(C::METHOD, call.encode(), self.limit);
+                let answer = answer.await;
+                (reply, in_doubt) = (answer.reply, in_doubt || answer.in_doubt);
+            }
+        }
         // A refusal speaks only for the last attempt.
-        let certain = answer.reply.is_err() && !answer.in_doubt;
-        let reply = answer.reply.and_then(C::Reply::decode).and_then(open);
-        match &reply {
-            Ok(value) => history.end(name, "ok", describe(value)),
-            Err(_) if certain => history.end(name, "refused", json!({})),
-            Err(_) => history.end(name, "unknown", json!({})),
+        let certain = reply.is_err() && !in_doubt;
+        let reply = reply.and_then(C::Reply::decode).and_then(open);
+        if let Some((history, name)) = self.history.as_ref().zip(name) {
+            match &reply {
+                Ok(value) => history.end(name, "ok", describe(value)),
+                Err(_) if certain => history.end(name, "refused", json!({})),
+                Err(_) => history.end(name, "unknown", json!({})),
+            }
         }
         reply
     }

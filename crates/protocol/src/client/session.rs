@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use jiff::Timestamp;
@@ -18,7 +19,7 @@ use summary::{Digest, ScheduleId};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::calls::{Call, HEARTBEAT, Heartbeat, Upload, With};
-use crate::{Client, Error, Submission};
+use crate::{Client, Error, Submission, patch};
 
 const BEAT_LIMIT: Duration = HEARTBEAT.saturating_mul(3);
 const PROMPT: Duration = Duration::from_millis(150);
@@ -35,6 +36,8 @@ pub struct Session {
     area: String,
     incarnation: u64,
     counter: Arc<AtomicU64>,
+    /// The last summary that was saved, with its cycle.
+    saved: Arc<Mutex<Option<(u64, Bytes)>>>,
 }
 
 impl Client {
@@ -80,6 +83,7 @@ impl Client {
             area: start.area.clone(),
             incarnation: start.previous + 1,
             counter: Arc::new(AtomicU64::new(1)),
+            saved: Arc::default(),
         })
     }
 }
@@ -192,9 +196,22 @@ impl Session {
             "digest": Digest::of(&submission.payload),
             "ties": submission.ties,
         });
-        let stamp = self.stamp();
-        let done = self.client.write(line, Upload { stamp, submission });
-        done.await.map(drop)
+        let (stamp, saved) = (self.stamp(), (submission.cycle, submission.payload.clone()));
+        let whole = With(Upload { stamp, submission }, None);
+        let forms = self.patched(&whole.0).into_iter().chain([whole]).collect();
+        (self.client.recorded_as_any(line, forms, Ok, |_| json!({}))).await?;
+        *self.saved.lock().expect("no holder panics") = Some(saved);
+        Ok(())
+    }
+
+    /// Only a cycle's first summary can repeat much: another follows new input, and is in a hurry.
+    fn patched(&self, whole: &Upload) -> Option<With<Upload, Option<Digest>>> {
+        let saved = self.saved.lock().expect("no holder panics").take();
+        let (_, base) = saved.filter(|(cycle, _)| *cycle != whole.submission.cycle)?;
+        let mut upload = whole.clone();
+        upload.submission.payload = patch::make(&base, &whole.submission.payload).ok()?.into();
+        let is_smaller = upload.submission.payload.len() < whole.submission.payload.len();
+        is_smaller.then(|| With(upload, Some(Digest::of(&base))))
     }
 
     /// Returns the result that stands, which is the first ever reported for this schedule.

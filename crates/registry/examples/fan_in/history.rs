@@ -76,7 +76,7 @@ impl History {
         // No pack or index changes once it is written, so the replicas can share their files.
         (2..=replicas).try_for_each(|id| link(&site.state(1), &site.state(id)))?;
         (1..=replicas).try_for_each(|id| site.start(id))?;
-let admin = site.connect(Role::Admin, "admin")?;
+        let admin = site.connect(Role::Admin, "admin")?;
         for id in 1..=replicas {
             site.until_whole(&admin, id).await;
         }

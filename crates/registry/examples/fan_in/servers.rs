@@ -75,7 +75,7 @@ impl Site {
         let (_held, addresses) = reserve_addresses(replicas)?;
         Ok(Self {
             servers: Servers::default(),
-history: None,
+            history: None,
             folder: folder.to_owned(),
             authority: Authority::create(&folder.join("authority"))?,
             addresses,

@@ -30,13 +30,19 @@ const BATCH: usize = 500;
 #[derive(clap::Args)]
 pub struct Years {
     /// How much history there is before the month that the replicas keep
-    #[arg(long, default_value_t = 3620)]
+    #[arg(long, default_value_t = 3620, value_parser = clap::value_parser!(u64).range(15..))]
     days: u64,
 }
 
 impl Years {
     /// Returns the ID of the full cycle's schedule.
-    fn invent(&self, site: &Site, replicas: usize, areas: usize, bytes: usize) -> Result<ScheduleId> {
+    fn invent(
+        &self,
+        site: &Site,
+        replicas: usize,
+        areas: usize,
+        bytes: usize,
+    ) -> Result<ScheduleId> {
         let (disk, tuning) = (&RealDisk::open(site.state(1))?, Tuning::default());
         // Small packs, so that ten years have thousands.
         let packs = Packs::open(disk, 1)?;
@@ -61,7 +67,11 @@ impl Years {
             full = full.or((number == FULL_CYCLE).then_some(id));
             // The ledger skips each cycle, which only moves it on and gives the timeline.
             let (cycle, advance, cause) = (number, 1, String::new());
-            let skip = Command::SkipV4(Skip { cycle, advance, cause });
+            let skip = Command::SkipV4(Skip {
+                cycle,
+                advance,
+                cause,
+            });
             for command in [Command::Close(Close { cycle }, 0), skip] {
                 let events = apply(&mut state.ledger, command)?.into_iter();
                 records.extend(events.filter(|it| it.shelf() == Shelf::Events));
@@ -76,16 +86,30 @@ impl Years {
             }
         }
         for area in (0..areas).map(fleet::name) {
-            let (operator, terms, fallback) = ("operator".into(), Terms::default(), Fallback::default());
-            let enrol = Enrol { area, operator, terms, fallback };
+            let (operator, terms, fallback) =
+                ("operator".into(), Terms::default(), Fallback::default());
+            let enrol = Enrol {
+                area,
+                operator,
+                terms,
+                fallback,
+            };
             apply(&mut state.ledger, Command::Enrol(enrol, 0))?;
         }
         let members = (1..=replicas as u64).zip(site.addresses());
-        Image::founding(members.collect())?.with_state(&state)?.save(disk)?;
+        Image::founding(members.collect())?
+            .with_state(&state)?
+            .save(disk)?;
         full.context("there is no full cycle")
     }
 
-    pub async fn run(&self, folder: &Path, replicas: usize, areas: usize, bytes: usize) -> Result<Figures> {
+    pub async fn run(
+        &self,
+        folder: &Path,
+        replicas: usize,
+        areas: usize,
+        bytes: usize,
+    ) -> Result<Figures> {
         let mut site = Site::new(folder, replicas)?;
         let id = self.invent(&site, replicas, areas, bytes)?;
         // They share their files, and each removes from them only what has moved.
@@ -150,17 +174,28 @@ impl Years {
 }
 
 /// A published cycle's records. Its payloads go into the batch.
-fn records_of(cycle: Cycle, summaries: Vec<Bytes>, batch: &mut Vec<Payload>) -> (ScheduleId, Vec<Record>) {
+fn records_of(
+    cycle: Cycle,
+    summaries: Vec<Bytes>,
+    batch: &mut Vec<Payload>,
+) -> (ScheduleId, Vec<Record>) {
     let (number, quality, mut records) = (cycle.number, Quality::Full, Vec::new());
     let mut frozen = Frozen {
         cycle: cycle.clone(),
         refreezes: 0,
         areas: Default::default(),
     };
-    for (area, summary) in (0..).map(fleet::name).zip(summaries.into_iter().map(Payload::new)) {
+    for (area, summary) in (0..)
+        .map(fleet::name)
+        .zip(summaries.into_iter().map(Payload::new))
+    {
         let (digest, bytes) = (summary.digest(), summary.bytes().len() as u64);
         let part = FrozenArea {
-            basis: Basis::Summary { version: number, digest, quality },
+            basis: Basis::Summary {
+                version: number,
+                digest,
+                quality,
+            },
             fallback: [0.0; 2],
             ties: Default::default(),
             terms: Default::default(),
@@ -207,7 +242,14 @@ fn records_of(cycle: Cycle, summaries: Vec<Bytes>, batch: &mut Vec<Payload>) -> 
         alarms: Vec::new(),
     });
     let at = cycle.start;
-    records.extend([Record::Frozen(frozen), Record::Ended(Ended { cycle, at, schedule })]);
+    records.extend([
+        Record::Frozen(frozen),
+        Record::Ended(Ended {
+            cycle,
+            at,
+            schedule,
+        }),
+    ]);
     batch.push(payload);
     (id, records)
 }
@@ -223,7 +265,8 @@ async fn read_old_cycle(admin: &Client, id: ScheduleId) -> Result<Figures> {
         Basis::Fallback(_) => None,
     });
     let summaries = admin.fetch(&Vec::from_iter(digests)).await?;
-    (schedule.parts().iter().zip(summaries)).try_for_each(|(part, it)| check_setpoints(part, &it))?;
+    (schedule.parts().iter().zip(summaries))
+        .try_for_each(|(part, it)| check_setpoints(part, &it))?;
     let audit = began.elapsed();
     let (span, area) = (Span::cycles(cycle, cycle), fleet::name(0));
     let (reports, versions, events) = tokio::try_join!(
@@ -234,7 +277,10 @@ async fn read_old_cycle(admin: &Client, id: ScheduleId) -> Result<Figures> {
     ensure!(reports.len() == schedule.parts().len() && versions.len() == 1 && !events.is_empty());
     Ok(vec![
         ("an old cycle's audit, ms", millis(audit)),
-        ("its console pages' calls, ms", millis(began.elapsed() - audit)),
+        (
+            "its console pages' calls, ms",
+            millis(began.elapsed() - audit),
+        ),
     ])
 }
 

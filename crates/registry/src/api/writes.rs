@@ -1,19 +1,26 @@
 //! The calls that end in a log entry, apart from publishing.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use ledger::{
     Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Refusal, Reply, Report, Rule,
     SetAlarms, Start, Submit, Switch, Terms, Verification, Version, Withdraw,
 };
 use protocol::calls::{Done, ListReports, Upload, With};
-use protocol::{Error, Role, Span};
-use summary::{Digest, Summary};
+use protocol::{Error, Role, Span, patch};
+use summary::{Digest, MAX_SUMMARY_BYTES, Summary};
 use tokio::time::{Instant, timeout};
 
 use super::Visit;
 use super::access::allow;
-use super::limits::Write;
+use super::limits::{Use, Write};
+use crate::Holding;
 use crate::barrier::PROMPT;
 use crate::payloads::{Purpose, Stored};
+
+/// How long a patch waits for this disk to give its base.
+const BASE_LIMIT: Duration = Duration::from_millis(100);
 
 impl Visit<'_> {
     pub async fn propose(
@@ -102,10 +109,36 @@ impl Visit<'_> {
         self.commit(set, Command::SetAlarms).await
     }
 
-    pub async fn submit(self, Upload { stamp, submission }: Upload) -> Result<Done, Error> {
+    /// The base can only be the area's own last summary, so a patch shows nothing of any other.
+    async fn unpatched(self, area: &str, base: Digest, patch: &[u8]) -> Result<Bytes, Error> {
+        let last = self.replica.peek(|it| it.view(area)?.status.last_version);
+        if last.is_none_or(|it| it.digest != base) {
+            return Err(Error::invalid("the base is not the area's last version"));
+        }
+        // The sender can do without it sooner than another replica or a store could give it.
+        let own = self.replica.fetcher.store.holdings(vec![base], usize::MAX);
+        let own = timeout(BASE_LIMIT, own)
+            .await
+            .ok()
+            .and_then(|it| it.ok()?.pop());
+        let Some(Holding::Intact(base)) = own else {
+            return Err(Error::invalid("this replica doesn't have the base at hand"));
+        };
+        let bytes = patch::apply(&base, patch, MAX_SUMMARY_BYTES);
+        self.charge(Use::RequestBytes(
+            bytes.as_ref().map_or(MAX_SUMMARY_BYTES, Vec::len),
+        ));
+        Ok(bytes.map_err(Error::invalid)?.into())
+    }
+
+    pub async fn submit(self, call: With<Upload, Option<Digest>>) -> Result<Done, Error> {
+        let With(Upload { stamp, submission }, base) = call;
         self.check_is(&stamp.area)?;
         self.screen().await?;
-        let payload = submission.payload;
+        let payload = match base {
+            Some(base) => (self.unpatched(&stamp.area, base, &submission.payload)).await?,
+            None => submission.payload,
+        };
         let summary = Summary::decode(&payload).map_err(Error::invalid)?;
         self.check_is(&summary.area)?;
         let periods = &summary.periods;

@@ -58,7 +58,7 @@ pub struct Link {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Page {
     pub links: Vec<Link>,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
 }
 
 impl Page {

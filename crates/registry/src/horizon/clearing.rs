@@ -93,7 +93,7 @@ impl Keeper {
         {
             let manifest = Manifest::read(self.stores(), name).await?;
             for digest in lost.clone() {
-                if let Some(bytes) = self.vault().read(&manifest, digest).await? {
+                if let Some(bytes) = manifest.item(self.stores(), digest).await? {
                     keep(bytes).await?;
                     lost.remove(&digest);
                 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use ledger::{Command, Extent};
+use ledger::{Command, Extent, Record};
 use summary::Digest;
 
 use super::{Keeper, Witness};
@@ -136,12 +136,14 @@ impl Walk<'_> {
         if named.iter().any(|it| self.lost.contains(it)) || !self.take_all(&page.links).await? {
             return Ok(false);
         }
-        for digest in named {
-            self.keeper.give_way().await;
-            let payload = self.keeper.fetcher.look_everywhere(digest).await?;
-            self.shipment.add(digest, &payload).await?;
+        for record in &page.records {
+            for digest in record.payloads() {
+                self.keeper.give_way().await;
+                let payload = self.keeper.fetcher.look_everywhere(digest).await?;
+                self.shipment.add(digest, payload, series(record)).await?;
+            }
         }
-        self.shipment.add(link.digest, &bytes).await?;
+        self.shipment.add(link.digest, bytes, None).await?;
         cover(&mut self.moved, link.digest, &linked);
         Ok(true)
     }
@@ -160,5 +162,13 @@ impl Walk<'_> {
             Err(_) if self.lost.contains(&page) => Ok(None),
             read => Ok(Some(read?)),
         }
+    }
+}
+
+/// Payloads of one series may be much alike.
+fn series(record: &Record) -> Option<String> {
+    match record {
+        Record::Version { area, version } => Some(format!("{area} {:?}", version.quality)),
+        _ => None,
     }
 }

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use bytes::Bytes;
 use disk::Format;
+use protocol::calls::MAX_MESSAGE_BYTES;
+use protocol::patch;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
@@ -28,6 +31,8 @@ pub(super) struct Place {
     /// Among the manifest's own.
     pub bundle: u32,
     pub span: Range<u32>,
+    /// Another of its items, which has no base itself. What is stored is a patch against that.
+    pub base: Option<Digest>,
 }
 
 impl Manifest {
@@ -52,10 +57,29 @@ impl Manifest {
         (bundles.chain(self.index_nodes.iter().copied().map(Object::Node))).collect()
     }
 
-    pub(super) fn place_of(&self, digest: Digest) -> Option<(Object, Range<u64>)> {
-        let at = self.items.binary_search_by_key(&digest, |it| it.0).ok()?;
-        let Place { bundle, span } = &self.items[at].1;
+    /// The checked bytes, or `None` if this move didn't take them.
+    pub async fn item(&self, stores: &Stores, digest: Digest) -> Result<Option<Bytes>> {
+        let base = match self.place_of(digest).map(|it| it.base) {
+            None => return Ok(None),
+            Some(None) => Bytes::new(),
+            Some(Some(base)) => self.unpack(stores, base, &[]).await?,
+        };
+        self.unpack(stores, digest, &base).await.map(Some)
+    }
+
+    async fn unpack(&self, stores: &Stores, digest: Digest, base: &[u8]) -> Result<Bytes> {
+        let Place { bundle, span, .. } = self.place_of(digest).context("a base is unlisted")?;
+        let open = |stored: Bytes| {
+            let bytes = patch::apply(base, &stored, MAX_MESSAGE_BYTES).ok()?;
+            (Digest::of(&bytes) == digest).then(|| bytes.into())
+        };
         let bundle = Object::Bundle(self.bundles[*bundle as usize]);
-        Some((bundle, span.start.into()..span.end.into()))
+        let part = span.start.into()..span.end.into();
+        stores.read_part(bundle, Some(part), open).await
+    }
+
+    pub(super) fn place_of(&self, digest: Digest) -> Option<&Place> {
+        let at = self.items.binary_search_by_key(&digest, |it| it.0).ok()?;
+        Some(&self.items[at].1)
     }
 }

@@ -1,7 +1,7 @@
 //! The history that has moved to object stores.
 //!
 //! ```text
-//! bundles/ab/DIGEST     pages and payloads, end to end
+//! bundles/ab/DIGEST     pages and payloads, each compressed, end to end
 //! manifests/ab/DIGEST   what one move wrote, and where in its bundles each thing is
 //! index/ab/DIGEST       a node of the tree that says which move took a digest
 //! whole/MANIFEST        this store has given back that move, and all before it
@@ -62,7 +62,7 @@ impl Vault {
     /// The checked bytes, or `None` if no move took them.
     pub async fn find(&self, digest: Digest) -> Result<Option<Bytes>> {
         for manifest in self.manifests.loaded() {
-            if let Some(bytes) = self.read(&manifest, digest).await? {
+            if let Some(bytes) = manifest.item(&self.stores, digest).await? {
                 return Ok(Some(bytes));
             }
         }
@@ -79,20 +79,12 @@ impl Vault {
                     Manifest::read(&self.stores, name),
                 );
                 let manifest = slot.get_or_try_init(|| async { load.await.map(Arc::new) });
-                if let Some(bytes) = self.read(manifest.await?, digest).await? {
+                if let Some(bytes) = manifest.await?.item(&self.stores, digest).await? {
                     return Ok(Some(bytes));
                 }
             }
             (next, depth) = (node.child(digest, depth), depth + 1);
         }
         Ok(None)
-    }
-
-    /// The checked bytes, or `None` if this move didn't take them.
-    pub async fn read(&self, manifest: &Manifest, digest: Digest) -> Result<Option<Bytes>> {
-        let Some((bundle, part)) = manifest.place_of(digest) else {
-            return Ok(None);
-        };
-        (self.stores.read_part(bundle, Some(part), digest).await).map(Some)
     }
 }

@@ -4,15 +4,17 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use bytes::Bytes;
 use disk::Format;
 use ledger::{Extent, Horizon, Move};
+use protocol::patch;
 use summary::Digest;
 
 use super::index::Growth;
 use super::manifest::Place;
 use super::{Manifest, Object, Stores};
 
-/// After the title, each item follows its length as a little-endian u32.
+/// After the title, each item is its digest, a length as a little-endian u32, and a zstd frame.
 const BUNDLE: Format = Format {
     name: "bundle of moved history",
     version: 1,
@@ -25,6 +27,11 @@ const PAGES_A_BUNDLE: usize = 64;
 const PAGE_BYTES_AN_ITEM: usize = 4;
 /// 4 GB.
 const MOST_BUNDLES: usize = 512;
+/// A summary whose patch is over this share of it becomes its series' new base. Patches grow by 1% a
+/// cycle, so this gives the least in all.
+const NEW_BASE_AT: f64 = 0.125;
+/// A larger fleet's other areas have no base.
+const MOST_BASE_BYTES: usize = 256 << 20;
 
 pub struct Shipment<'a> {
     stores: &'a Stores,
@@ -32,6 +39,9 @@ pub struct Shipment<'a> {
     bundle: Vec<u8>,
     bundles: Vec<Digest>,
     items: BTreeMap<Digest, Place>,
+    /// By series. No patch is a base, so any item takes two reads at most.
+    bases: BTreeMap<String, (Digest, Bytes)>,
+    base_bytes: usize,
 }
 
 impl<'a> Shipment<'a> {
@@ -42,6 +52,8 @@ impl<'a> Shipment<'a> {
             bundle: Vec::new(),
             bundles: Vec::new(),
             items: BTreeMap::new(),
+            bases: BTreeMap::new(),
+            base_bytes: 0,
         }
     }
 
@@ -55,23 +67,54 @@ impl<'a> Shipment<'a> {
             || self.bundles.len() >= MOST_BUNDLES
     }
 
-    pub async fn add(&mut self, digest: Digest, bytes: &[u8]) -> Result<()> {
+    pub async fn add(
+        &mut self,
+        digest: Digest,
+        bytes: Bytes,
+        series: Option<String>,
+    ) -> Result<()> {
         if self.items.contains_key(&digest) {
             return Ok(());
         }
         if self.bundle.is_empty() {
             self.bundle = BUNDLE.encode(&())?;
         }
+        let (bytes, base) = self.pack(digest, bytes, series)?;
+        self.bundle.extend(digest.0);
         let length = u32::try_from(bytes.len())?;
         self.bundle.extend(length.to_le_bytes());
         let (bundle, start) = (self.bundles.len() as u32, self.bundle.len() as u32);
         let span = start..start + length;
-        self.items.insert(digest, Place { bundle, span });
+        self.items.insert(digest, Place { bundle, span, base });
         self.bundle.extend(bytes);
         if self.bundle.len() >= PAGES_A_BUNDLE * self.page_bytes {
             self.send_bundle().await?;
         }
         Ok(())
+    }
+
+    /// What to store, and its base.
+    fn pack(
+        &mut self,
+        digest: Digest,
+        bytes: Bytes,
+        series: Option<String>,
+    ) -> Result<(Vec<u8>, Option<Digest>)> {
+        if let Some((name, base)) = series.as_ref().and_then(|it| self.bases.get(it))
+            && let patch = patch::make(base, &bytes)?
+            && patch.len() as f64 <= NEW_BASE_AT * bytes.len() as f64
+        {
+            return Ok((patch, Some(*name)));
+        }
+        let alone = patch::make(&[], &bytes)?;
+        let has_room =
+            |it: &String| self.base_bytes < MOST_BASE_BYTES || self.bases.contains_key(it);
+        if let Some(series) = series.filter(has_room) {
+            self.base_bytes += bytes.len();
+            let replaced = self.bases.insert(series, (digest, bytes));
+            self.base_bytes -= replaced.map_or(0, |it| it.1.len());
+        }
+        Ok((alone, None))
     }
 
     /// Returns once every store has given it all back. Each must hold all that is `earlier`.
@@ -110,5 +153,32 @@ impl<'a> Shipment<'a> {
             (self.bundles).push(self.stores.write(Object::Bundle, bundle).await?);
         }
         Ok(())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calm_summaries_share_their_periods_and_each_reads_back_whole() {
+    let store = std::sync::Arc::new(objects::SimulatedStore::new("only"));
+    let stores = Stores::new(vec![store.clone()]);
+    let period =
+        |it: usize| (0..20).flat_map(move |row| Digest::of(&(it * 20 + row).to_le_bytes()).0);
+    let summary = |first| Bytes::from_iter((first..first + 96).flat_map(period));
+    let all = (0..96).flat_map(|cycle| [0, 1000].map(|area| (area, summary(area + cycle))));
+    let (all, mut shipment) = (Vec::from_iter(all), Shipment::new(&stores, 2000));
+    for (area, bytes) in all.clone() {
+        let added = shipment.add(Digest::of(&bytes), bytes, Some(area.to_string()));
+        added.await.unwrap();
+    }
+    let made = shipment
+        .finish(&Horizon::default(), Extent::default())
+        .await;
+    let stored: usize = store.objects().values().map(Bytes::len).sum();
+    assert!(stored < all.len() * all[0].1.len() / 5, "{stored}");
+    let manifest = Manifest::read(&stores, made.unwrap().manifest)
+        .await
+        .unwrap();
+    for (_, bytes) in all {
+        let read = manifest.item(&stores, Digest::of(&bytes)).await;
+        assert!(read.unwrap() == Some(bytes));
     }
 }

@@ -78,21 +78,18 @@ impl Stores {
     }
 
     pub async fn read(&self, object: Object) -> Result<Bytes> {
-        self.read_part(object, None, object.digest()).await
+        let check = |bytes: Bytes| (Digest::of(&bytes) == object.digest()).then_some(bytes);
+        self.read_part(object, None, check).await
     }
 
-    /// The first answer that has the `wanted` digest.
+    /// What `open` makes of the first answer that it finds sound.
     pub(super) async fn read_part(
         &self,
         object: Object,
         part: Option<Range<u64>>,
-        wanted: Digest,
+        open: impl Fn(Bytes) -> Option<Bytes>,
     ) -> Result<Bytes> {
         ensure!(!self.all.is_empty(), "this replica's config lists none");
-        // S3 has no empty range.
-        if part.as_ref().is_some_and(Range::is_empty) {
-            return Ok(Bytes::new());
-        }
         let (count, first, key) = (self.all.len(), self.preferred.load(Relaxed), object.key());
         let (mut unasked, mut calls) = (first..first + count, FuturesUnordered::new());
         let mut causes = Vec::new();
@@ -101,11 +98,13 @@ impl Stores {
                 calls.push(self.all[at].get(&key, part.clone()).map(move |it| (at, it)));
             }
             let (at, cause) = match timeout(PATIENCE, calls.next()).await {
-                Ok(Some((at, Ok(Some(bytes))))) if Digest::of(&bytes) == wanted => {
-                    self.preferred.store(at, Relaxed);
-                    return Ok(bytes);
-                }
-                Ok(Some((at, Ok(Some(_))))) => (at, format!("{key} is damaged")),
+                Ok(Some((at, Ok(Some(bytes))))) => match open(bytes) {
+                    Some(bytes) => {
+                        self.preferred.store(at, Relaxed);
+                        return Ok(bytes);
+                    }
+                    None => (at, format!("{key} is damaged")),
+                },
                 Ok(Some((at, Ok(None)))) => (at, format!("{key} is missing")),
                 Ok(Some((at, Err(error)))) => (at, error.to_string()),
                 Ok(None) => bail!(causes.join("; ")),

@@ -268,3 +268,30 @@ async fn a_watch_for_changes_lists_only_the_areas_that_have_changed() {
     scheduler.close(1).await.unwrap();
     assert_eq!(changes(revision).await.1, ["a", "b", "c"]);
 }
+
+#[tokio::test]
+async fn a_summary_may_come_as_a_patch_against_its_own_areas_last_alone() {
+    use protocol::calls::{Upload, With};
+    let exchange = Exchange::new().await;
+    let ((client, session), _) = tokio::join!(exchange.ready("a"), exchange.ready("b"));
+    let whole = submission("a", 2).payload;
+    let send = |counter, base: &str| {
+        let (base, mut submission) = (submission(base, 1).payload, submission("a", 2));
+        submission.payload = protocol::patch::make(&base, &whole).unwrap().into();
+        let (area, incarnation) = ("a".into(), session.incarnation());
+        let stamp = ledger::Stamp {
+            area,
+            incarnation,
+            counter,
+        };
+        client.call(With(
+            Upload { stamp, submission },
+            Some(summary::Digest::of(&base)),
+        ))
+    };
+    assert!(matches!(send(8, "b").await, Err(Error::Invalid(_))));
+    send(9, "a").await.unwrap();
+    let saved = client.view("a").await.unwrap().status.last_version.unwrap();
+    assert_eq!((saved.number, saved.bytes), (2, whole.len() as u64));
+    assert_eq!(client.fetch(&[saved.digest]).await.unwrap(), [whole]);
+}
