@@ -23,7 +23,7 @@ use crate::{Error, Run};
 use contest::Contest;
 use probing::learn;
 use retries::{Tries, Usual};
-use route::{LEAP, Leg};
+use route::{Leg, STRETCH};
 pub use threads::COLD_START;
 
 /// A layout is of no use this many periods later.
@@ -31,7 +31,7 @@ pub const LONGEST_STEP: usize = 6;
 /// The share of the day's energy that thin periods may need between them, even on plan.
 const STANDING_USE: f64 = 0.25;
 /// How often a new layout is traced and adapted before its first period counts.
-const SETTLING_ROUNDS: usize = 4;
+const SETTLING_ROUNDS: usize = 2;
 /// Until this many tries, cold lanes are pulled for other reasons than strain.
 const SETTLING_TRIES: usize = 2;
 /// While the first period's layout settles.
@@ -44,7 +44,7 @@ const RETRYING: Pace = Pace {
     moves: 4,
 };
 /// Once in this many periods, since every change costs the tracer iterations.
-const STRIDE: usize = 2;
+const STRIDE: usize = 4;
 const WALKING: Pace = Pace {
     turn: 0.06,
     moves: 4,
@@ -94,7 +94,7 @@ impl Job<'_> {
         let mut left = SPARE_USE * periods.len() as f64 / self.run.day.periods as f64;
         let mut walked = self.share(periods, left, threads).map_err(|failure| {
             // A long walk starts in the middle, but a fault in every period is best told of the first.
-            let first = (periods.len() > LEAP).then(|| self.share(&periods[..1], left, 1));
+            let first = (periods.len() > STRETCH).then(|| self.share(&periods[..1], left, 1));
             first.and_then(Result::err).unwrap_or(failure)
         })?;
         let cost = |it: &Walked| if it.period == 0 { 0.0 } else { it.spare_use };
@@ -198,7 +198,7 @@ impl<'a> Walker<'a> {
         let poles = self.poles()?;
         // Across a gap in the open periods, the last run's layout is the better start.
         let furthest = if self.leg.next > 0 {
-            LEAP
+            run.day.periods
         } else {
             LONGEST_STEP
         };
@@ -235,16 +235,11 @@ impl<'a> Walker<'a> {
         })
     }
 
-    /// The next period's poles. They are traced for the whole leg at once, but the middle period leaves
-    /// those of each half to its own leg.
+    /// The next period's poles. They are traced for the whole stretch at once.
     fn poles(&mut self) -> Result<Vec<Pole>, Error> {
         let (Job { run, frames, .. }, leg) = (self.job, &mut self.leg);
         if leg.steps[leg.next].1.is_none() {
-            let places = match leg.stance.last {
-                None if leg.next > 0 => leg.next..leg.next + 1,
-                _ => 0..leg.steps.len(),
-            };
-            let mut steps = Vec::from_iter(leg.steps.range_mut(places));
+            let mut steps = Vec::from_iter(leg.steps.range_mut(leg.stretch()));
             steps.sort_by_key(|step| step.0);
             let periods = Vec::from_iter(steps.iter().map(|step| step.0));
             let poles = poles::trace(run, frames, &periods, leg.stance.is_weak, &mut self.across)?;

@@ -22,7 +22,7 @@ const ROUGH: f32 = 3.2;
 /// A follower's price is gone this share of the region's size beyond the leader.
 const FOLLOWER_LEAD: f32 = 0.005;
 /// A follower has room to spare, so it can be this much rougher than its leader.
-const FOLLOWER_EASE: f32 = 5.0;
+const FOLLOWER_EASE: f32 = 9.0;
 /// The weight that draws a follower's devices towards the leader's. It must be weak against the
 /// goal's price, unless a tether can raise that price as far as it needs.
 const FOLLOWER_PULL: f32 = 0.3;

@@ -21,7 +21,7 @@ const RAISING: f32 = 1.0 / 0.7;
 /// A trace solves its tasks again at most this often.
 const MOST_ROUNDS: usize = 8;
 /// A follower that falls short by this share of the region's size leads at once, not next time.
-const FAR_SHORT: f64 = 2e-2;
+const FAR_SHORT: f64 = 4e-2;
 
 /// One thread's working space.
 pub struct Tracer<'a> {

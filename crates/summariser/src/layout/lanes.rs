@@ -5,6 +5,7 @@
 //! probe that would open another batch of its kind must be worth more than an ordinary one.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tracer::{LANES, Ring, Seed};
 
@@ -26,14 +27,15 @@ pub enum Kind {
     Boundary,
 }
 
-/// The lanes' warm state. A probe's index is its lane, counted through all batches.
+/// The lanes' warm state. A probe's index is its lane, counted through all batches. Legs that wait share theirs.
 #[derive(Clone, Default)]
-pub struct Batches([Ring; 2 * MOST_BATCHES]);
+pub struct Batches([Arc<Ring>; 2 * MOST_BATCHES]);
 
 impl Layout {
     /// Each batch's warm state and probes, in the order of the probes.
     pub fn batches(&mut self) -> impl Iterator<Item = (&mut Ring, &mut [Probe])> {
-        self.batches.0.iter_mut().zip(self.probes.chunks_mut(LANES))
+        let batches = self.batches.0.iter_mut().zip(self.probes.chunks_mut(LANES));
+        batches.map(|(ring, probes)| (Arc::make_mut(ring), probes))
     }
 
     pub(super) fn kind(&self, level: usize) -> Kind {
@@ -80,7 +82,7 @@ impl Layout {
     }
 
     pub(super) fn restart(&mut self, probe: usize, seed: &Seed) {
-        self.batches.0[probe / LANES].set(probe % LANES, seed);
+        Arc::make_mut(&mut self.batches.0[probe / LANES]).set(probe % LANES, seed);
     }
 
     /// An inner probe may move to the end to make room for it.

@@ -16,7 +16,7 @@ const DENTED_SIDE: f64 = 0.08;
 const DENT_WEIGHT: f64 = 2.0;
 /// A tether's stiffness where nothing sags, times the diameter, and what each unit of sag adds.
 const LEAST_STIFFNESS: f64 = 0.15;
-const SAG_STIFFNESS: f64 = 6.0;
+const SAG_STIFFNESS: f64 = 4.5;
 
 impl Layout {
     /// Whether it may go, and its level's directions stay close enough together without it.

@@ -15,7 +15,7 @@ const INNER_TOLERANCE: f64 = 10.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
-const WORTH_ADDING: f64 = 0.07;
+const WORTH_ADDING: f64 = 0.09;
 const WORTH_KEEPING: f64 = 0.03;
 /// How much more area counts where an inner ring's side faces straight towards export.
 const EXPORT_DEMAND: f64 = 3.0;

@@ -16,8 +16,8 @@ use crate::{Error, Run};
 use purpose::purposes;
 use search::{Search, Setting, slowed};
 
-/// One period in this many is a key, and so are the first, which are followed.
-const STRIDE: usize = 4;
+/// A key serves a run of at most this many periods. The first, which are followed, are their own keys.
+const STRIDE: usize = 6;
 const FIRST_KEYS: usize = 2;
 /// A network is weak once a proof pulls the poles in by this much, on average. Ordinary ones stay below 0.25.
 const WEAK_PULL: f64 = 0.5;
@@ -57,28 +57,26 @@ pub fn trace(
         }
     };
     let settings: Vec<Setting> = periods.iter().map(setting).collect();
-    let key = |place: usize| {
-        let period = periods[place];
-        let near = periods.binary_search(&((period + STRIDE / 2) / STRIDE * STRIDE));
-        near.ok().filter(|_| period >= FIRST_KEYS).unwrap_or(place)
-    };
-    let keys: Vec<usize> = (0..periods.len())
-        .filter(|&place| key(place) == place)
-        .collect();
+    let runs = periods.chunk_by(|&one, &next| one + 1 == next && one >= FIRST_KEYS);
+    let (mut keys, mut keys_of) = (Vec::new(), Vec::new());
+    for served in runs.flat_map(|run| run.chunks(run.len().div_ceil(run.len().div_ceil(STRIDE)))) {
+        let first = keys_of.len();
+        keys_of.resize(first + served.len(), keys.len());
+        keys.push(first + served.len() / 2);
+    }
     // One pole after another, so that a lane mostly moves only through time.
     let mut searches = Vec::new();
     for &purpose in &purposes {
         searches.extend((keys.iter()).map(|&key| Search::new(run, &settings[key], purpose)));
     }
     search::run_all(run, &mut searches, is_weak, across)?;
-    let poles = |(place, setting): (usize, &Setting)| {
-        let first = keys.partition_point(|&it| it < key(place));
+    let poles = |(first, setting): (usize, &Setting)| {
         let searches = searches.iter().skip(first).step_by(keys.len());
         searches
             .map(|search| pole(day, &run.fleet, search, setting))
             .collect()
     };
-    Ok(settings.iter().enumerate().map(poles).collect())
+    Ok(keys_of.into_iter().zip(&settings).map(poles).collect())
 }
 
 /// What a search found, for its own period or one beside it.

@@ -1,18 +1,17 @@
-//! Finds the fastest pace at which the network carries each pole, by bisection.
+//! Finds the fastest pace at which the network carries each pole, by bisection. Spare lanes try more paces at once.
+
+use std::ops::Range;
 
 use certificate::{Leeway, Rates, Role};
 use grid::Period;
-use tracer::{Goal, Margin, Status, Task, Witness};
+use tracer::{Goal, LANES, Margin, Status, Task, Witness};
 
 use super::purpose::Purpose;
 use crate::across::Across;
 use crate::{Error, Run, centres, pace, reserves};
 
-/// The shares of its rates that a pole tries first. Later tries halve what is left open.
-const FIRST_PACES: [f32; 2] = [1.0, 0.8];
-const SLOWEST: f32 = 0.15;
-const MOST_TRIES: usize = 4;
-const PRECISION: f32 = 0.06;
+/// The shares of its rates that a pole may have. Most have the first, so that is tried alone.
+const PACES: [f32; 8] = [1.0, 0.95, 0.89, 0.8, 0.7, 0.58, 0.45, 0.31];
 /// A release may curtail plants by this share of its power, beyond what they lose while the stores charge.
 const MOST_SPILT: f64 = 0.05;
 /// A pole seeks no more than this share of the margin that its period has with the stores at rest.
@@ -33,8 +32,8 @@ pub struct Search<'a> {
     pub setting: &'a Setting<'a>,
     pub purpose: Purpose,
     rates: Rates,
-    /// The fastest pace that has passed, and the slowest that has failed.
-    open: [f32; 2],
+    /// The paces between the slowest that has failed and the fastest that has passed.
+    open: Range<usize>,
     /// The best dispatch so far, and the share of its rates that it has.
     pub found: Option<(f32, Witness)>,
 }
@@ -52,12 +51,23 @@ pub fn run_all(
     across: &mut Across,
 ) -> Result<(), Error> {
     let (margin, mut least_spilt) = (pace::margin(run.day), vec![f64::MAX; run.day.periods]);
-    for round in 0..MOST_TRIES {
-        let is_open = |it: &&mut Search| it.open[1] - it.open[0] > PRECISION;
-        let open: Vec<&mut Search> = searches.iter_mut().filter(is_open).collect();
-        let tries: Vec<(f32, Vec<[f64; 2]>)> = open.iter().map(|it| it.next(round)).collect();
-        let traced = across.trace(&Vec::from_iter(0..open.len()), |item| {
-            let (search, powers) = (&open[item], &tries[item].1);
+    while let count @ 1.. = searches.iter().filter(|it| !it.open.is_empty()).count() {
+        let mut tries = Vec::new();
+        for (index, search) in searches.iter().enumerate() {
+            let powers = |place: usize| {
+                search
+                    .setting
+                    .leeway
+                    .powers(slowed(search.rates, PACES[place]))
+            };
+            tries.extend(
+                search
+                    .next(LANES / count)
+                    .map(|place| (index, place, powers(place))),
+            );
+        }
+        let traced = across.trace(&Vec::from_iter(0..tries.len()), |item| {
+            let (search, powers) = (&searches[tries[item].0], &tries[item].2);
             let period = search.setting.period;
             let at_rest = centres::margin_for(run.centres[period].slack()).voltage;
             let margin = Margin {
@@ -73,7 +83,11 @@ pub fn run_all(
                 ..pace::task(period, search.goal(run, powers, is_weak), margin)
             }
         })?;
-        for ((search, traced), (pace, powers)) in open.into_iter().zip(traced).zip(tries) {
+        for (traced, (index, place, powers)) in traced.into_iter().zip(tries) {
+            let search = &mut searches[index];
+            if !search.open.contains(&place) {
+                continue;
+            }
             let (setting, witness) = (search.setting, traced.witness);
             let (spilt, least) = (
                 setting.spilt(run, &witness),
@@ -88,12 +102,15 @@ pub fn run_all(
                 .map(|(power, baseline)| (power[0] - baseline).abs())
                 .sum();
             let spills = search.purpose.releases() && spilt - *least > MOST_SPILT * moved;
-            let (passes, has_passed) = (is_carried && !spills, search.open[0] > SLOWEST);
-            search.open[usize::from(!passes)] = pace;
+            let (passes, has_passed) = (is_carried && !spills, search.open.end < PACES.len());
+            match passes {
+                true => search.open.end = place,
+                false => search.open.start = place + 1,
+            }
             // Until one passes, a dispatch that spills or lacks its margin is better than none.
             let will_do = is_carried || witness.slack > 0.0 && search.found.is_none();
             if passes || will_do && !has_passed {
-                search.found = Some((pace, witness));
+                search.found = Some((PACES[place], witness));
             }
         }
     }
@@ -116,16 +133,17 @@ impl<'a> Search<'a> {
             setting,
             purpose,
             rates: purpose.rates(&run.fleet, &setting.leeway, setting.period),
-            open: [SLOWEST, 1.0],
+            open: 0..PACES.len(),
             found: None,
         }
     }
 
-    /// The pace to try, and the stores' powers there.
-    fn next(&self, round: usize) -> (f32, Vec<[f64; 2]>) {
-        let middle = (self.open[0] + self.open[1]) / 2.0;
-        let pace = FIRST_PACES.get(round).copied().unwrap_or(middle);
-        (pace, self.setting.leeway.powers(slowed(self.rates, pace)))
+    /// The paces to try if it may have so many lanes, from the fastest.
+    fn next(&self, lanes: usize) -> impl Iterator<Item = usize> {
+        let (first, left) = (self.open.start, self.open.len());
+        let left = if first == 0 { left.min(1) } else { left };
+        let count = lanes.max(1).min(left);
+        (1..=count).map(move |it| first + it * (left + 1) / (count + 1) - 1)
     }
 
     fn goal(&self, run: &Run, powers: &[[f64; 2]], is_weak: bool) -> Goal {

@@ -12,7 +12,7 @@ use crate::layout::Probe;
 /// The boundary's directions that are tried, in degrees. An inner ring tries only the most export.
 const HEADINGS: [f64; 5] = [108.0, 144.0, 180.0, 216.0, 252.0];
 /// A verdict serves the periods that are nearer to it than this.
-const LASTS: usize = 4;
+const LASTS: usize = 7;
 
 #[derive(Clone, Default)]
 pub struct Contest {

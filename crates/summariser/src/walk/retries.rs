@@ -5,18 +5,18 @@
 //! the proof costs as much in every period, another try would only waste time.
 
 /// A try may always lose one tolerance of its outline, and this many more than is usual.
-const UNUSUAL: f64 = 0.3;
+const UNUSUAL: f64 = 1.0;
 /// Or this many times what periods usually differ by, if that is more. So few are tried again on any network.
 const SPREADS: f64 = 1.5;
 /// With each further try it may lose this many tolerances more, so only deep losses get many.
 const EASING: f64 = 0.1;
 /// A try that gains fewer tolerances than this is in vain.
-const LEAST_GAIN: f64 = 0.05;
+const LEAST_GAIN: f64 = 0.15;
 /// The tries in a row that may be in vain, since each may set another probe astray.
-const PATIENCE: usize = 4;
+const PATIENCE: usize = 2;
 /// The same for cold lanes. Where losses can be made large, they are slow to agree on which feeders
 /// import and which export.
-const COLD_PATIENCE: usize = 7;
+const COLD_PATIENCE: usize = 3;
 /// No period has more than this many times its patience in all.
 const MOST_PATIENCES: usize = 3;
 /// The weight of the last period in what is usual.
