@@ -210,7 +210,7 @@ fn a_realistic_fleet_has_every_kind_in_its_share() {
     let areas = Fleet::new(options).unwrap().areas;
     let count = |kind| areas.iter().filter(|area| area.kind == kind).count();
     let counts: Vec<usize> = AreaKind::all().map(count).collect();
-    assert_eq!(counts, [0, 110, 48, 8, 6, 6, 6, 12, 4]);
+    assert_eq!(counts, [0, 110, 48, 8, 6, 6, 6, 12, 4, 0, 0, 0]);
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_name = "MIN-MAX", default_value = "500-3000", value_parser = bus_range)]
     buses: RangeInclusive<usize>,
     /// Which kinds of area: realistic, or only plain, radial, rings, congested, weak-feeders,
-    /// long-lv, wide-band, mixed-stores or city-mesh
+    /// long-lv, wide-band, mixed-stores, city-mesh, lattice, few-devices or depots
     #[arg(long, default_value_t = Mix::Realistic)]
     mix: Mix,
     /// The forecast errors that every area states, as shares, or `none`

@@ -138,6 +138,9 @@ impl<R: Rng> Customers<'_, R> {
         self.maybe(0.27 * sunny, node, Kind::Solar, size * (0.011 + mw));
         self.maybe(0.15, node, Kind::Battery, size * 0.012);
         self.maybe(0.12, node, Kind::Charger, size * 0.011);
+        if self.traits.depots > 0.0 {
+            self.maybe(self.traits.depots, node, Kind::Battery, 0.4);
+        }
     }
 
     /// A farm or a hamlet, on a transformer of its own.

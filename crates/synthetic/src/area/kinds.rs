@@ -19,10 +19,13 @@ pub enum AreaKind {
     WideBand,
     MixedStores,
     CityMesh,
+    Lattice,
+    FewDevices,
+    Depots,
 }
 
 /// Each kind's name, its share of a realistic fleet in percent, and what it is.
-const KINDS: [(AreaKind, &str, usize, &str); 9] = {
+const KINDS: [(AreaKind, &str, usize, &str); 12] = {
     use AreaKind::*;
     [
         (Plain, "plain", 0, "stiff, with stores that are much alike"),
@@ -34,6 +37,9 @@ const KINDS: [(AreaKind, &str, usize, &str); 9] = {
         (WideBand, "wide-band", 3, "a wide band, line regulators"),
         (MixedStores, "mixed-stores", 6, "unlike stores, bold plans"),
         (CityMesh, "city-mesh", 2, "meshes with many transformers"),
+        (Lattice, "lattice", 0, "meshes with a loop for three buses"),
+        (FewDevices, "few-devices", 0, "little that is flexible"),
+        (Depots, "depots", 0, "large batteries on thin rings"),
     ]
 };
 
@@ -114,6 +120,19 @@ impl AreaKind {
                 substation: 0.7,
                 base_mva: 1.0,
                 ..usual
+            },
+            Self::Lattice => Traits {
+                buses_per_crossing: 3,
+                ..Self::CityMesh.traits(congestion)
+            },
+            Self::FewDevices => Traits {
+                uptake: 0.08,
+                plant_size: 0.02,
+                ..usual
+            },
+            Self::Depots => Traits {
+                depots: 0.01,
+                ..Self::Rings.traits(congestion)
             },
         }
     }
@@ -217,6 +236,12 @@ pub(super) struct Traits {
     pub home_solar: f64,
     /// And the size of a plant on a medium-voltage feeder.
     pub plant_size: f64,
+    /// And the chance of every flexible device.
+    pub uptake: f64,
+    /// The chance that a building has a battery that its street can't carry.
+    pub depots: f64,
+    /// In a street mesh: a crossing and the houses on two of its streets.
+    pub buses_per_crossing: usize,
     pub base_mva: f64,
 }
 
@@ -239,5 +264,8 @@ pub(super) const PLAIN: Traits = Traits {
     home_size: 1.0,
     home_solar: 1.0,
     plant_size: 1.0,
+    uptake: 1.0,
+    depots: 0.0,
+    buses_per_crossing: 11,
     base_mva: 10.0,
 };

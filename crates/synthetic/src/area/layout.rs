@@ -58,7 +58,7 @@ impl Layout {
             devices: Vec::new(),
             sections: Vec::new(),
             traits: spec.traits(),
-            uptake: 0.9 + 0.6 * spec.congestion,
+            uptake: (0.9 + 0.6 * spec.congestion) * spec.traits().uptake,
         };
         layout.add(0, Level::High, None, 1.0);
         layout.add(0, Level::Medium, None, 1.0);

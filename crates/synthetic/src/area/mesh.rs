@@ -8,16 +8,15 @@ use rand_chacha::ChaCha8Rng;
 
 use super::layout::{Layout, Level};
 
-/// A crossing and the houses on two of its streets.
-const BUSES_PER_CROSSING: usize = 11;
 const BUSES_PER_TRANSFORMER: usize = 64;
 
 impl Layout {
     /// Adds a mesh of at least 8 `buses`. Each crossing's parent is on its shortest way to a
     /// transformer, and every other street closes a loop.
     pub(super) fn street_mesh(&mut self, random: &mut ChaCha8Rng, hosts: &[usize], buses: usize) {
-        let width = (buses / BUSES_PER_CROSSING).isqrt().max(2);
-        let crossings = width * (buses / BUSES_PER_CROSSING / width).max(2);
+        let most = buses / self.traits.buses_per_crossing;
+        let width = most.isqrt().max(2);
+        let crossings = width * (most / width).max(2);
         let east = (0..crossings).filter(|at| (at + 1) % width > 0);
         let south = (0..crossings - width).map(|at| [at, at + width]);
         let mut streets: Vec<[usize; 2]> = east.map(|at| [at, at + 1]).chain(south).collect();

@@ -95,7 +95,10 @@ impl AreaSpec {
         Self {
             kind,
             congestion: stream(seed, 0).random_range(congestion),
-            meshed: matches!(kind, AreaKind::Rings | AreaKind::CityMesh),
+            meshed: matches!(
+                kind,
+                AreaKind::Rings | AreaKind::CityMesh | AreaKind::Lattice | AreaKind::Depots
+            ),
             ..Self::new(seed, buses)
         }
     }

@@ -50,34 +50,6 @@ impl Block {
         }
     }
 
-    /// Adds the sum of several such products.
-    #[inline(always)]
-    pub fn add_products<S: Simd>(&mut self, simd: S, lefts: &[Self], rights: &[Self]) {
-        let [[mut a, mut b], [mut c, mut d]] = self.load(simd).0;
-        for (left, right) in lefts.iter().zip(rights) {
-            for ([upper, lower], [first, second]) in left.0.iter().zip(&right.0) {
-                let (first, second) = (first.load(simd), second.load(simd));
-                let upper = upper.load(simd).transpose();
-                (a, b) = (upper.mul_add(first, a), upper.mul_add(second, b));
-                let lower = lower.load(simd).transpose();
-                (c, d) = (lower.mul_add(first, c), lower.mul_add(second, d));
-            }
-        }
-        self.store(&Parts([[a, b], [c, d]]));
-    }
-
-    #[inline(always)]
-    pub fn store<S: Simd>(&mut self, parts: &Parts<S>) {
-        for (own, &part) in self
-            .0
-            .as_flattened_mut()
-            .iter_mut()
-            .zip(parts.0.as_flattened())
-        {
-            own.store(part);
-        }
-    }
-
     /// Sets it to `left * right`.
     #[inline(always)]
     pub fn set_product<S: Simd>(&mut self, simd: S, left: &Parts<S>, right: &Self) {

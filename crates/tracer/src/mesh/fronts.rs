@@ -2,9 +2,6 @@
 //!
 //! A block is a kilobyte. Each subtree of the elimination is finished before the next is begun, and
 //! a block's slot is used again once it is done with, so those that wait stay in the cache.
-//!
-//! In a dense mesh, several nodes in a row have the same neighbours but for each other. Such a **panel**
-//! adds its products among those at once, which reads and writes each of their blocks once.
 
 use std::ops::Range;
 
@@ -12,16 +9,12 @@ use grid::Factor;
 
 use super::{Link, entry, parent};
 
-/// The most nodes in a panel, and the fewest neighbours that they must share.
-pub const PANEL: usize = 6;
-const LEAST_SHARED: usize = 6;
-
 pub struct Fronts {
     pub fronts: Vec<Front>,
     /// For each entry of each front in turn: its neighbour, and its weight's slot.
     pub neighbours: Vec<(u32, u32)>,
     /// For each front in turn: the slots of its neighbours' grounds, and then those of the weights
-    /// between each neighbour and every later one. Those among a panel's shared neighbours follow its last front's.
+    /// between each neighbour and every later one.
     pub targets: Vec<u32>,
     pub lines: Vec<FrontLine>,
     /// How many slots there are. The root's ground has the first.
@@ -36,10 +29,6 @@ pub struct Front {
     pub neighbours: Range<usize>,
     /// The links that join it to those.
     pub lines: Range<usize>,
-    /// How many of its neighbours, from the first, its panel shares. None if it is in no panel.
-    pub shared: usize,
-    /// Its place in that panel.
-    pub place: usize,
 }
 
 /// A link, with the slots of its weight and of its ends' grounds.
@@ -81,23 +70,17 @@ impl Fronts {
         slots.of(0);
         let (mut fronts, mut neighbours, mut targets, mut lines) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (node, shared, place) in panels(factor) {
+        for node in postorder(factor) {
             let (entries, first, first_line) =
                 (factor.entries_of(node), neighbours.len(), lines.len());
             let ground = slots.of(node);
             let own = entries.iter().zip(nodes + factor.starts[node]..);
             neighbours.extend(own.map(|(entry, block)| (entry.bus as u32, slots.of(block))));
-            let mut join = |highs: Range<usize>| {
-                targets.extend(entries[highs.clone()].iter().map(|it| slots.of(it.bus)));
-                for (place, low) in entries[..highs.end].iter().enumerate() {
-                    let later = entries[highs.start.max(place + 1)..highs.end].iter();
-                    let blocks = later.map(|high| nodes + entry(factor, high.bus, low.bus));
-                    targets.extend(blocks.map(|block| slots.of(block)));
-                }
-            };
-            join(shared..entries.len());
-            if shared == entries.len() {
-                join(0..shared);
+            targets.extend(entries.iter().map(|entry| slots.of(entry.bus)));
+            for (place, low) in entries.iter().enumerate() {
+                let later = entries[place + 1..].iter();
+                targets
+                    .extend(later.map(|high| slots.of(nodes + entry(factor, high.bus, low.bus))));
             }
             lines.extend(own_links[node].iter().map(|&link| FrontLine {
                 link,
@@ -113,8 +96,6 @@ impl Fronts {
                 ground: ground as usize,
                 neighbours: first..neighbours.len(),
                 lines: first_line..lines.len(),
-                shared,
-                place,
             });
         }
         Self {
@@ -127,33 +108,11 @@ impl Fronts {
     }
 }
 
-/// The nodes in turn, each with how many neighbours its panel shares, and its place there.
-fn panels(factor: &Factor) -> Vec<(usize, usize, usize)> {
-    let width = |node: usize| factor.entries_of(node).len();
-    let goes_on = |&node: &usize, &next: &usize| {
-        parent(factor, node) == next
-            && width(node) == width(next) + 1
-            && width(next) >= LEAST_SHARED
-    };
-    let (order, mut fronts) = (postorder(factor), Vec::new());
-    for run in order.chunk_by(goes_on) {
-        for panel in run.chunks(run.len().div_ceil(run.len().div_ceil(PANEL))) {
-            let shared = panel[1..].last().map_or(0, |&last| width(last));
-            fronts.extend((panel.iter().zip(0..)).map(|(&node, place)| (node, shared, place)));
-        }
-    }
-    fronts
-}
-
 /// Every node but the root, each after all of its subtree.
 fn postorder(factor: &Factor) -> Vec<usize> {
     let mut children = vec![Vec::new(); factor.no_load.len()];
     for node in 1..children.len() {
         children[parent(factor, node)].push(node);
-    }
-    // The widest goes last, since it may be in a panel with its parent.
-    for own in &mut children {
-        own.sort_by_key(|&it| std::cmp::Reverse(factor.entries_of(it).len()));
     }
     let (mut pending, mut order) = (children[0].clone(), Vec::new());
     while let Some(node) = pending.pop() {

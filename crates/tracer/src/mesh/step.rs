@@ -12,19 +12,16 @@
 //! Elimination keeps that form. No diagonal is formed by subtraction, so `f32` is enough even
 //! beside very short lines.
 
-use grid::lanes::{C32, F32, F32s, Simd, dispatch, prelude::*};
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::block::{Block, Vector, load};
 use super::flow::Flow;
-use super::fronts::{FrontLine, PANEL};
+use super::fronts::FrontLine;
 use super::{Link, Mesh};
 use crate::algebra::{Matrix, Symmetric, scale_add, splat};
 use crate::limits::Limits;
 use crate::response::{Response, Responses, Toll};
 use crate::tree::Cell;
-
-/// A panel's weights to this many neighbours stay in the first cache together.
-const STRIP: usize = 3;
 
 /// One mesh's elimination.
 pub struct Step {
@@ -38,10 +35,8 @@ pub struct Step {
 pub struct Waiting {
     /// The grounds and weights that wait for their nodes' turn. All are zero between eliminations.
     blocks: Vec<Block>,
-    /// For each neighbour that a panel shares, its nodes' shares.
-    shares: Vec<[Block; PANEL]>,
-    /// Those nodes' grounds, and then their weights to each of those neighbours but the last.
-    weights: Vec<[Block; PANEL]>,
+    /// One front's shares. Reading them back from their mesh's list would wait for memory.
+    shares: Vec<Block>,
 }
 
 /// A mesh as it was last evaluated.
@@ -56,26 +51,9 @@ impl Waiting {
     pub fn new(meshes: &[Mesh]) -> Self {
         let slots = meshes.iter().map(|mesh| mesh.fronts.slots).max();
         let fronts = meshes.iter().flat_map(|mesh| &mesh.fronts.fronts);
-        let widest = fronts.map(|front| front.shared).max().unwrap_or(0);
-        Self {
-            blocks: vec![Block::default(); slots.unwrap_or(0)],
-            shares: vec![Default::default(); widest],
-            weights: vec![Default::default(); widest],
-        }
-    }
-
-    /// Adds the products that a panel of some `nodes` has left among its `shared` neighbours.
-    #[inline(never)]
-    fn close_panel(&mut self, nodes: usize, shared: usize, targets: &[u32]) {
-        let row = |first: usize| first * (2 * shared - 1 - first) / 2;
-        dispatch!(simd => for strip in (0..shared).step_by(STRIP) {
-            for (high, shares) in self.shares[..shared].iter().enumerate().skip(strip) {
-                for first in strip..(strip + STRIP).min(high + 1) {
-                    let target = &mut self.blocks[targets[row(first) + high] as usize];
-                    target.add_products(simd, &shares[..nodes], &self.weights[first]);
-                }
-            }
-        });
+        let widest = fronts.map(|front| front.neighbours.len()).max();
+        let [blocks, shares] = [slots, widest].map(|it| vec![Block::default(); it.unwrap_or(0)]);
+        Self { blocks, shares }
     }
 }
 
@@ -186,11 +164,14 @@ impl Step {
         limits: &Limits,
         waiting: &mut Waiting,
     ) -> Response<S> {
-        let (fronts, values) = (&state.mesh.fronts, &mut self.values[..]);
+        let (fronts, blocks, values) = (
+            &state.mesh.fronts,
+            &mut waiting.blocks[..],
+            &mut self.values[..],
+        );
         values.fill(Vector::default());
         let mut targets = fronts.targets.iter();
         for front in &fronts.fronts {
-            let blocks = &mut waiting.blocks[..];
             for line in &fronts.lines[front.lines.clone()] {
                 state.join(simd, line, limits, blocks, values);
             }
@@ -202,7 +183,7 @@ impl Step {
                 &mut values[front.node],
             );
             let neighbours = &fronts.neighbours[front.neighbours.clone()];
-            let shares = &mut self.shares[front.neighbours.clone()];
+            let shares = &mut waiting.shares[..neighbours.len()];
             let mut pivot = blocks[front.ground].load(simd);
             for &(_, weight) in neighbours {
                 pivot = pivot.plus(blocks[weight as usize].load(simd));
@@ -214,33 +195,23 @@ impl Step {
             let source = load(simd, &values[front.node]);
             values[front.node] = Vector::default();
             inverse.apply(source, &mut values[front.node]);
-            for (share, &(node, _)) in shares.iter().zip(neighbours) {
+            let kept = &mut self.shares[front.neighbours.clone()];
+            for ((share, kept), &(node, _)) in shares.iter().zip(kept).zip(neighbours) {
+                *kept = *share;
                 (share.load(simd).transpose()).apply(source, &mut values[node as usize]);
-            }
-            for (kept, share) in waiting.shares.iter_mut().zip(&shares[..front.shared]) {
-                kept[front.place].store(&share.load(simd));
             }
             let weights = neighbours[..neighbours.len() - 1]
                 .iter()
                 .map(|it| it.1 as usize);
             for (first, slot) in std::iter::once(front.ground).chain(weights).enumerate() {
                 let right = blocks[slot].take(simd);
-                if first < front.shared {
-                    waiting.weights[first][front.place].store(&right);
-                }
-                for (share, &target) in shares[first.max(front.shared)..].iter().zip(&mut targets) {
+                for (share, &target) in shares[first..].iter().zip(&mut targets) {
                     blocks[target as usize].add_product(simd, share, &right);
                 }
             }
             blocks[neighbours[neighbours.len() - 1].1 as usize].take(simd);
-            if front.shared == neighbours.len() {
-                let (own, rest) =
-                    (targets.as_slice()).split_at(front.shared * (front.shared + 1) / 2);
-                waiting.close_panel(front.place + 1, front.shared, own);
-                targets = rest.iter();
-            }
         }
-        let [[stiffness, _], [coupling, compliance]] = waiting.blocks[0].take(simd).0;
+        let [[stiffness, _], [coupling, compliance]] = blocks[0].take(simd).0;
         let ([push, drift], inverse) = (
             load(simd, &values[0]),
             (state.cell(0).voltage.load(simd) * 2.0).recip(),
