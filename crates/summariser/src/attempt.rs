@@ -74,6 +74,11 @@ impl Attempt {
         self.proven.triangulation()
     }
 
+    /// Has the checker bound it.
+    pub fn bound(self, run: &Run) -> Result<ProvenPeriod, Error> {
+        Ok(run.checker.bound(self.proven, self.facets)?)
+    }
+
     /// How far its sketch's boundary was pulled in, on average.
     pub fn boundary_pull(&self, sketch: &Sketch) -> f64 {
         let (Triangulation { corners, poles, .. }, boundary) =
@@ -121,8 +126,7 @@ impl<'a> Attempts<'a> {
     /// Settles on an attempt, and has the checker bound it.
     pub fn accept(&mut self, attempt: Attempt) -> Result<ProvenPeriod, Error> {
         self.drafts.spare_use -= attempt.spare_use;
-        let checker = &self.drafts.run.checker;
-        Ok(checker.bound(attempt.proven, attempt.facets)?)
+        attempt.bound(self.drafts.run)
     }
 
     /// Proves a sketch. One that can't be proved is shrunk, and one with no inside is nudged.

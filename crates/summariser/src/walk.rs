@@ -22,7 +22,7 @@ use crate::sketch::Sketch;
 use crate::{Error, Run};
 use contest::Contest;
 use probing::learn;
-use retries::{Tries, Usual};
+use retries::{LEG_RETRIES, Tries, Usual};
 use route::{Leg, STRETCH};
 pub use threads::COLD_START;
 
@@ -31,7 +31,7 @@ pub const LONGEST_STEP: usize = 6;
 /// The share of the day's energy that thin periods may need between them, even on plan.
 const STANDING_USE: f64 = 0.25;
 /// How often a new layout is traced and adapted before its first period counts.
-const SETTLING_ROUNDS: usize = 2;
+const SETTLING_ROUNDS: usize = 3;
 /// Until this many tries, cold lanes are pulled for other reasons than strain.
 const SETTLING_TRIES: usize = 2;
 /// While the first period's layout settles.
@@ -44,7 +44,7 @@ const RETRYING: Pace = Pace {
     moves: 4,
 };
 /// Once in this many periods, since every change costs the tracer iterations.
-const STRIDE: usize = 4;
+const STRIDE: usize = 7;
 const WALKING: Pace = Pace {
     turn: 0.06,
     moves: 4,
@@ -76,13 +76,28 @@ pub struct Job<'a> {
 }
 
 /// A period that is done, and where its probes stood.
-pub struct Walked {
+pub struct Walked<P = ProvenPeriod> {
     pub period: usize,
-    pub proven: ProvenPeriod,
+    pub proven: P,
     pub outline: Trail,
     pub ending: Option<Ending>,
     /// The standing use that it needs beyond its own share.
     spare_use: f64,
+}
+
+impl Walked<Attempt> {
+    /// The rest of its work, which no other period waits for.
+    fn bound(self, run: &Run) -> Result<Walked, Error> {
+        let proven = self.proven.bound(run)?;
+        run.meter.finish(1)?;
+        Ok(Walked {
+            period: self.period,
+            proven,
+            outline: self.outline,
+            ending: self.ending,
+            spare_use: self.spare_use,
+        })
+    }
 }
 
 impl Job<'_> {
@@ -131,6 +146,8 @@ struct Stance {
     centre: Centre,
     /// For how many more periods no other centre is tried.
     rest: usize,
+    /// The further tries that its leg has left.
+    retries: usize,
     is_weak: bool,
     /// The last period, and how many came before it.
     last: Option<usize>,
@@ -145,12 +162,16 @@ impl Stance {
             usual: None,
             centre: Centre::Low,
             rest: 0,
+            retries: 2 * LEG_RETRIES,
             is_weak: job.endings.iter().flatten().any(|it| it.is_weak),
             last: None,
             count: 0,
         }
     }
 }
+
+/// Takes the legs that part from a walker's.
+type Fork<'a> = &'a dyn Fn(Vec<Leg>);
 
 /// Working space, which goes from leg to leg and has no effect on any.
 type Tools<'a> = (Across<'a>, Prover<'a>);
@@ -191,8 +212,12 @@ impl<'a> Walker<'a> {
         self.leg.stance.is_weak
     }
 
+    fn finds_weakness(&self, attempt: &Attempt) -> bool {
+        !self.is_weak() && poles::show_weakness(attempt.triangulation())
+    }
+
     /// Proves the leg's next period. If that shows the network to be weak, it starts the period again.
-    fn step(&mut self, spare_use: f64) -> Result<Walked, Error> {
+    fn step(&mut self, spare_use: f64, fork: Fork) -> Result<Walked<Attempt>, Error> {
         let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
         (*self.attempts.spare_use(), self.attempts.drafts.is_weak) = (spare_use, self.is_weak());
         let poles = self.poles()?;
@@ -207,13 +232,12 @@ impl<'a> Walker<'a> {
         if self.is_first {
             self.resume(period);
         }
-        let attempt = self.prove(period, poles)?;
-        let stance = &mut self.leg.stance;
-        if !stance.is_weak && poles::show_weakness(attempt.triangulation()) {
-            stance.is_weak = true;
-            return self.step(spare_use);
+        let attempt = self.prove(period, poles, fork)?;
+        let (finds_weakness, stance) = (self.finds_weakness(&attempt), &mut self.leg.stance);
+        if finds_weakness {
+            (stance.is_weak, stance.last) = (true, Some(period));
+            return self.step(spare_use, fork);
         }
-        let (spare_use, proven) = (attempt.spare_use, self.attempts.accept(attempt)?);
         if stance.count.is_multiple_of(STRIDE) {
             stance.layout.adapt(WALKING);
         }
@@ -225,13 +249,12 @@ impl<'a> Walker<'a> {
             usual: stance.usual,
             is_weak: stance.is_weak,
         });
-        run.meter.finish(1)?;
         Ok(Walked {
             period,
-            proven,
+            spare_use: attempt.spare_use,
+            proven: attempt,
             outline: (stance.layout.outline(), stance.usual, stance.centre),
             ending,
-            spare_use,
         })
     }
 
@@ -273,7 +296,7 @@ impl<'a> Walker<'a> {
     /// the layout adapted to it. Each leaves more margin where the last proof pulled the boundary in.
     /// Where losses can be made large, cold lanes also need several such goes to agree on which
     /// feeders import and which export.
-    fn prove(&mut self, period: usize, poles: Vec<Pole>) -> Result<Attempt, Error> {
+    fn prove(&mut self, period: usize, poles: Vec<Pole>, fork: Fork) -> Result<Attempt, Error> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
         let centre = run.centre(scribe, self.leg.stance.centre);
@@ -298,12 +321,20 @@ impl<'a> Walker<'a> {
         if !is_first && (self.gap > 1 || period == 0 && self.leg.stance.last.is_some()) {
             self.trace(scribe, sketch)?;
             let stance = &mut self.leg.stance;
+            stance.layout.forget_flats();
             stance.layout.adapt(SETTLING);
+            stance.count = 0;
             (stance.rest, stance.usual) = (0, stance.usual.map(Usual::after_leap));
         }
         let (kept, mut best) = self.go(scribe, sketch)?;
+        if self.finds_weakness(&best) {
+            return Ok(best);
+        }
         let mut tries = Tries::new(kept, self.leg.stance.usual, tolerance, is_first);
-        while tries.is_another_due() && !best.is_nudged {
+        (self.leg.stance.last, self.leg.stance.usual) = (Some(period), Some(tries.usual()));
+        fork(self.leg.leap());
+        while tries.is_another_due() && !best.is_nudged && self.leg.stance.retries > 0 {
+            self.leg.stance.retries -= 1;
             self.is_first &= tries.count() < SETTLING_TRIES;
             self.leg.stance.layout.adapt(RETRYING);
             match self.go(scribe, sketch) {
@@ -320,7 +351,7 @@ impl<'a> Walker<'a> {
     }
 
     /// Fits the layout to a period, starting from the last run's if there is one. A new one
-    /// needs proofs to tell it how much blends sag.
+    /// needs a proof to tell it how much blends sag.
     fn settle(
         &mut self,
         period: usize,
@@ -333,7 +364,7 @@ impl<'a> Walker<'a> {
         self.leg.stance.usual = outline.filter(|_| is_resumed).and_then(|it| it.1);
         for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
             self.trace(scribe, sketch)?;
-            if !is_resumed && round % 2 == 0 {
+            if !is_resumed && round == 0 {
                 let (layout, base) = (
                     &mut self.leg.stance.layout,
                     self.job.run.day.network.base_mva,
@@ -354,6 +385,10 @@ impl<'a> Walker<'a> {
     /// Traces and proves a period once. Also returns its merit, as a share of its outline.
     fn go(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(f64, Attempt), Error> {
         self.trace(scribe, sketch)?;
+        if (self.leg.stance.layout).misses_corner(&sketch.rings[sketch.rings.len() - 1]) {
+            self.leg.stance.layout.adapt(RETRYING);
+            self.trace(scribe, sketch)?;
+        }
         if let Some(plan) = self.job.run.on_plan(scribe) {
             sketch.include(plan);
         }

@@ -17,11 +17,11 @@ const MOST_ITERATIONS: u32 = 30;
 const SLOW_AGE: u32 = 10;
 const SLOW_SHARE: f32 = 0.7;
 /// The curvature added to every position. A slow lane adds three times as much each iteration.
-const DAMPING: f32 = 0.1;
+const DAMPING: f32 = 0.08;
 /// The damping of a lane whose gap is the size of the region. It goes with the gap's square root.
 const FAR_DAMPING: f32 = 2.0;
 /// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.
-const HASTY_GAP: f32 = 4.0;
+const HASTY_GAP: f32 = 3.0;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;

@@ -22,13 +22,13 @@ const ROUGH: f32 = 3.2;
 /// A follower's price is gone this share of the region's size beyond the leader.
 const FOLLOWER_LEAD: f32 = 0.005;
 /// A follower has room to spare, so it can be this much rougher than its leader.
-const FOLLOWER_EASE: f32 = 9.0;
+const FOLLOWER_EASE: f32 = 5.0;
 /// The weight that draws a follower's devices towards the leader's. It must be weak against the
 /// goal's price, unless a tether can raise that price as far as it needs.
 const FOLLOWER_PULL: f32 = 0.3;
 const TETHERED_PULL: f32 = 8.0;
 /// What a change of places must promise, as a share of the region's size.
-const WORTH_SWAPPING: f32 = 8e-3;
+const WORTH_SWAPPING: f32 = 4e-3;
 /// How much of the other order's shortfall is remembered from one trace to the next.
 const MEMORY: f32 = 0.9;
 /// The share of its room above the floors that a low centre moves to below the ceilings.

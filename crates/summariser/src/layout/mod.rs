@@ -167,6 +167,11 @@ impl Layout {
         self.probes.iter_mut().for_each(|probe| probe.strain = 0.0);
     }
 
+    /// For a period whose region may have another shape.
+    pub fn forget_flats(&mut self) {
+        self.probes.iter_mut().for_each(|probe| probe.flat_for = 0);
+    }
+
     /// Adds, drops and turns probes, given where they all last ended.
     pub fn adapt(&mut self, pace: Pace) {
         self.diameter = self.measure_diameter();

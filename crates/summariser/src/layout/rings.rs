@@ -13,6 +13,8 @@ pub const LONGEST_SIDE: f64 = 0.33;
 /// How far a probe may lie within its neighbours' chord, as a share of the diameter. On the boundary it is of the width.
 const DEEPEST_HOLLOW: f64 = 0.01;
 const DEEPEST_IN_BOUNDARY: f64 = 0.008;
+/// The tolerances that one side may seem to leave out before the period is traced again.
+const MOST_MISSED: f64 = 0.6;
 /// In spreading probes, a straight side counts as turning by this much, since losses bend it.
 const LEAST_TURN: f64 = 0.2;
 
@@ -137,30 +139,44 @@ impl Layout {
         typical.max(found) * chord.norm_sqr()
     }
 
+    /// Whether the boundary seems to have a corner that no probe has found.
+    pub fn misses_corner(&self, ring: &[usize]) -> bool {
+        let most = MOST_MISSED * self.tolerance * self.area(ring).max(0.01 * self.diameter.powi(2));
+        sides(ring).any(|[tail, head]| beyond(&self.probes[tail], &self.probes[head]) > most)
+    }
+
     /// The area likely lost between two neighbours of a ring.
     pub(super) fn gap(&self, [tail, head]: [usize; 2]) -> f64 {
         let [tail, head] = [tail, head].map(|lane| &self.probes[lane]);
         let chord = head.point - tail.point;
-        let outward = chord * -Complex::I;
-        let slope = |a: Complex, b: Complex| (cross(a, b) / dot(a, b).max(1e-30)).clamp(1e-9, 3.0);
-        let (mut before, mut after) =
-            (slope(tail.normal(), outward), slope(outward, head.normal()));
-        // A lower level's tangent says nothing of this level's boundary.
-        match tail.level.cmp(&head.level) {
-            std::cmp::Ordering::Less => before = before.max(after / 2.0),
-            std::cmp::Ordering::Greater => after = after.max(before / 2.0),
-            std::cmp::Ordering::Equal => {}
-        }
         let beyond = if tail.flat_for > 0 {
             0.0
         } else {
-            before * after / (before + after) / 3.0
+            beyond(tail, head)
         };
         let is_too_long =
             tail.level + 1 == self.levels && length(chord) > LONGEST_SIDE * self.diameter;
-        chord.norm_sqr() * beyond.max(if is_too_long { 0.01 } else { 0.0 })
-            + self.sag_area(chord, tail.dent)
+        beyond.max(if is_too_long {
+            0.01 * chord.norm_sqr()
+        } else {
+            0.0
+        }) + self.sag_area(chord, tail.dent)
     }
+}
+
+/// The area that likely lies beyond the chord of two probes, by their tangents.
+pub fn beyond(tail: &Probe, head: &Probe) -> f64 {
+    let chord = head.point - tail.point;
+    let outward = chord * -Complex::I;
+    let slope = |a: Complex, b: Complex| (cross(a, b) / dot(a, b).max(1e-30)).clamp(1e-9, 3.0);
+    let (mut before, mut after) = (slope(tail.normal(), outward), slope(outward, head.normal()));
+    // A lower level's tangent says nothing of this level's boundary.
+    match tail.level.cmp(&head.level) {
+        std::cmp::Ordering::Less => before = before.max(after / 2.0),
+        std::cmp::Ordering::Greater => after = after.max(before / 2.0),
+        std::cmp::Ordering::Equal => {}
+    }
+    chord.norm_sqr() * before * after / (before + after) / 3.0
 }
 
 pub fn sides(ring: &[usize]) -> impl Iterator<Item = [usize; 2]> {

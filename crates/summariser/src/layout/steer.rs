@@ -13,10 +13,12 @@ const WIDEST_TURN: f64 = 0.3 * TAU;
 /// A side that sags more than usual is hollow, and a probe would slide off it. So its dent stiffens
 /// the tether, if the side is this share of the diameter. A shorter one's is mostly noise.
 const DENTED_SIDE: f64 = 0.08;
-const DENT_WEIGHT: f64 = 2.0;
+const DENT_WEIGHT: f64 = 1.0;
 /// A tether's stiffness where nothing sags, times the diameter, and what each unit of sag adds.
 const LEAST_STIFFNESS: f64 = 0.15;
-const SAG_STIFFNESS: f64 = 4.5;
+const SAG_STIFFNESS: f64 = 6.0;
+/// The cosine between the normals on either side of a corner.
+const CORNER: f64 = 0.6;
 
 impl Layout {
     /// Whether it may go, and its level's directions stay close enough together without it.
@@ -72,13 +74,16 @@ impl Layout {
                     .abs()
                     .max(dent(before, probe))
                     .max(dent(probe, after));
+                // A corner holds a probe by itself, and a tether would only keep it off the tip.
+                let cosine = (after.normal() * before.normal().conj()).arg().cos();
+                let flatness = ((cosine - CORNER) / (1.0 - CORNER) * 2.0).clamp(0.1, 1.0);
                 let along = probe.direction * Complex::I;
                 let point = probe.point
                     + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
                 probe.goal = Goal::Guided {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
-                    stiffness: LEAST_STIFFNESS / diameter + SAG_STIFFNESS * sag,
+                    stiffness: flatness * (LEAST_STIFFNESS / diameter + SAG_STIFFNESS * sag),
                 };
             }
         }

@@ -7,7 +7,7 @@ use certificate::polygon::{dot, length};
 use grid::Complex;
 use tracer::Seed;
 
-use super::rings::{LONGEST_SIDE, sides};
+use super::rings::{LONGEST_SIDE, beyond, sides};
 use super::{Kind, Layout, Probe};
 
 /// Inner rings may leave out this many times the share that the outermost may.
@@ -15,8 +15,10 @@ const INNER_TOLERANCE: f64 = 10.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
-const WORTH_ADDING: f64 = 0.09;
+const WORTH_ADDING: f64 = 0.07;
 const WORTH_KEEPING: f64 = 0.03;
+/// A probe on a flat side holds no area, but shows that none lies beyond. The outer bound needs that.
+const DOUBT_WEIGHT: f64 = 0.15;
 /// How much more area counts where an inner ring's side faces straight towards export.
 const EXPORT_DEMAND: f64 = 3.0;
 
@@ -113,7 +115,9 @@ impl Layout {
                     f64::INFINITY
                 } else {
                     let demand = self.demand(level, after.point - before.point);
-                    weights[level] * demand * (self.held([before, own, after]) - instead)
+                    let doubt =
+                        f64::from(level + 1 == self.levels) * DOUBT_WEIGHT * beyond(before, after);
+                    weights[level] * demand * (self.held([before, own, after]) - instead).max(doubt)
                 };
             }
         }

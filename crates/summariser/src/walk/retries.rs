@@ -19,6 +19,8 @@ const PATIENCE: usize = 2;
 const COLD_PATIENCE: usize = 3;
 /// No period has more than this many times its patience in all.
 const MOST_PATIENCES: usize = 3;
+/// The further tries that a leg may have in all. A walk's first, whose lanes are cold, has twice as many.
+pub const LEG_RETRIES: usize = 6;
 /// The weight of the last period in what is usual.
 const RECENT: f64 = 0.3;
 

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::Stance;
+use super::retries::LEG_RETRIES;
 use crate::poles::Pole;
 
 /// The most periods in a stretch. A day has eight.
@@ -49,23 +50,31 @@ impl Leg {
         (self.stretches().find(|it| it.contains(&self.next))).unwrap_or_default()
     }
 
-    /// Takes off the next step, once it is done. Returns the legs that part from this one there.
-    pub fn pass(&mut self) -> Vec<Self> {
+    /// Takes off every stretch but its own, as legs that leap to their posts.
+    pub fn leap(&mut self) -> Vec<Self> {
         let (own, mut legs) = (self.stretch(), Vec::new());
         for other in self.stretches().rev().filter(|it| *it != own) {
             let (next, steps) = (other.len() / 2, self.steps.drain(other).collect());
             legs.extend(self.branch(steps).map(|leg| Self { next, ..leg }));
         }
-        let behind = self.steps.drain(..self.next - own.start).rev().collect();
+        self.next -= own.start;
+        legs
+    }
+
+    /// Takes off the next step, once it is done. Returns a leg for any that lie behind it.
+    pub fn pass(&mut self) -> Option<Self> {
+        let behind = self.steps.drain(..self.next).rev().collect();
         self.steps.pop_front();
         self.next = 0;
-        legs.extend(self.branch(behind));
-        legs
+        self.branch(behind)
     }
 
     fn branch(&self, steps: VecDeque<Step>) -> Option<Self> {
         (!steps.is_empty()).then(|| Self {
-            stance: self.stance.clone(),
+            stance: Stance {
+                retries: LEG_RETRIES,
+                ..self.stance.clone()
+            },
             steps,
             next: 0,
         })

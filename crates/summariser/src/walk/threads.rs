@@ -6,6 +6,7 @@ use std::thread::{self, Scope};
 use super::route::Leg;
 use super::{Job, Stance, Walked, Walker};
 use crate::Error;
+use crate::attempt::Attempt;
 
 /// A walk's first period costs about as much as this many others.
 pub const COLD_START: usize = 8;
@@ -21,6 +22,8 @@ struct Crew<'a> {
 #[derive(Default)]
 struct State {
     waiting: Vec<Leg>,
+    /// Periods that are left for idle threads to bound.
+    unbounded: Vec<Walked<Attempt>>,
     /// The threads that have a leg, those that have none, and those that may yet start without a spare core.
     busy: usize,
     idle: usize,
@@ -28,6 +31,11 @@ struct State {
     walked: Vec<Walked>,
     /// Each with its period.
     failures: Vec<(usize, Error)>,
+}
+
+enum Chore {
+    Walk(Box<Leg>),
+    Bound(Box<Walked<Attempt>>),
 }
 
 /// Counts a thread as busy until it is dropped, so that a panic leaves no other waiting.
@@ -83,41 +91,66 @@ impl<'a> Crew<'a> {
 
     fn work<'s>(&'s self, scope: &'s Scope<'s, '_>) {
         let mut tools = None;
-        while let Some((leg, _busy)) = self.take() {
-            let mut walker = Walker::new(self.job, leg, tools.take());
-            while let Some(&(period, _)) = walker.leg.steps.get(walker.leg.next) {
-                while self.has_room_for_another() {
-                    scope.spawn(|| self.work(scope));
-                }
-                match walker.step(self.spare_use) {
-                    Ok(walked) => {
-                        let (others, mut state) = (walker.leg.pass(), self.lock());
-                        state.walked.push(walked);
-                        state.waiting.extend(others);
-                        self.changed.notify_all();
-                    }
-                    Err(failure) => {
-                        self.lock().failures.push((period, failure));
-                        break;
-                    }
+        while let Some((chore, _busy)) = self.take() {
+            match chore {
+                Chore::Bound(walked) => self.bound(*walked),
+                Chore::Walk(leg) => {
+                    let mut walker = Walker::new(self.job, *leg, tools.take());
+                    self.walk(&mut walker, scope);
+                    tools = Some(walker.into_tools());
                 }
             }
-            tools = Some(walker.into_tools());
         }
     }
 
-    /// Waits for a leg, unless none can come any more.
-    fn take(&self) -> Option<(Leg, Busy<'_, 'a>)> {
-        let is_early = |it: &mut State| it.waiting.is_empty() && it.busy > 0;
+    fn walk<'s>(&'s self, walker: &mut Walker, scope: &'s Scope<'s, '_>) {
+        let fork = |legs: Vec<Leg>| {
+            self.lock().waiting.extend(legs);
+            self.changed.notify_all();
+            while self.has_room_for_another() {
+                scope.spawn(|| self.work(scope));
+            }
+        };
+        while let Some(&(period, _)) = walker.leg.steps.get(walker.leg.next) {
+            let walked = match walker.step(self.spare_use, &fork) {
+                Ok(walked) => walked,
+                Err(failure) => return self.lock().failures.push((period, failure)),
+            };
+            fork(Vec::from_iter(walker.leg.pass()));
+            let mut state = self.lock();
+            if state.idle > state.waiting.len() + state.unbounded.len() {
+                state.unbounded.push(walked);
+                self.changed.notify_all();
+            } else {
+                drop(state);
+                self.bound(walked);
+            }
+        }
+    }
+
+    fn bound(&self, walked: Walked<Attempt>) {
+        let period = walked.period;
+        match walked.bound(self.job.run) {
+            Ok(walked) => self.lock().walked.push(walked),
+            Err(failure) => self.lock().failures.push((period, failure)),
+        }
+    }
+
+    /// Waits for a chore, unless none can come any more.
+    fn take(&self) -> Option<(Chore, Busy<'_, 'a>)> {
+        let is_early =
+            |it: &mut State| it.waiting.is_empty() && it.unbounded.is_empty() && it.busy > 0;
         let state = self.changed.wait_while(self.lock(), is_early);
         let mut state = state.unwrap_or_else(PoisonError::into_inner);
         // The longest leads to most others. A lone thread takes the shortest, to keep few copies of its lanes.
         let is_alone = state.busy + state.idle == 1;
         state.waiting.sort_by_key(|leg| leg.steps.len());
-        let last = state.waiting.len().checked_sub(1)?;
-        let leg = state.waiting.remove(if is_alone { 0 } else { last });
+        let chore = match state.waiting.len().checked_sub(1) {
+            Some(last) => Chore::Walk(state.waiting.remove(if is_alone { 0 } else { last }).into()),
+            None => Chore::Bound(state.unbounded.pop()?.into()),
+        };
         (state.busy, state.idle) = (state.busy + 1, state.idle - 1);
-        Some((leg, Busy(self)))
+        Some((chore, Busy(self)))
     }
 
     /// Whether a leg waits for a thread that may start. If so, the caller must start it.

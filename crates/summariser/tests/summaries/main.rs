@@ -28,3 +28,4 @@ mod tap_steps;
 mod thin;
 mod town;
 mod updates;
+mod work;

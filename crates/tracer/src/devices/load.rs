@@ -3,7 +3,7 @@
 use grid::lanes::{C32, F32, Simd, prelude::*};
 
 use super::{Devices, Powers, Range, Single};
-use crate::algebra::{Mask, mask, splat};
+use crate::algebra::{Mask, choose, mask, splat};
 use crate::model::{Device, Model, Pairs};
 use crate::ring::Estimate;
 use crate::{LANES, Task};
@@ -15,10 +15,17 @@ impl Devices {
     /// Sets the loads and the plain devices, unless the last trace had the same periods.
     #[inline(always)]
     pub fn enter<S: Simd>(&mut self, simd: S, model: &Model, periods: [usize; LANES]) {
-        if self.periods.replace(periods) != Some(periods) {
+        // Which lane has which of a pair makes no difference here.
+        let (is_shared, mut key) = (model.pair(periods).is_some(), periods);
+        if is_shared {
+            key.sort_unstable();
+            let last = key[LANES - 1];
+            key[1..].fill(last);
+        }
+        if self.periods.replace(key) != Some(key) {
             self.powers.sort(simd, model, periods);
         }
-        if periods != [periods[0]; LANES] {
+        if !is_shared {
             // Every device is one of the others, whose range holds its least and most P for now.
             let p_ranges = periods.map(|period| &model.periods[period].p_range);
             for (index, tile) in self.powers.ranges[1..]
@@ -41,13 +48,12 @@ impl Devices {
         tasks: &[Task; LANES],
         estimates: &[Estimate],
     ) {
-        let one_period = tasks.iter().all(|task| task.period == tasks[0].period);
+        let periods = tasks.each_ref().map(|task| task.period);
+        let pair = (model.pair(periods)).map(|pair| pair.map(|it| it.p_range.all()));
+        let is_first = mask(simd, periods.map(|it| it == periods[0]));
         let costed = tasks.iter().any(|task| task.store_pull.is_some());
         let hasty = tasks.iter().all(|task| task.hasty);
-        let (bounds, p_ranges) = (
-            store_bounds(simd, tasks, &mut self.bounds),
-            model.periods[tasks[0].period].p_range.all(),
-        );
+        let bounds = store_bounds(simd, tasks, &mut self.bounds);
         let Powers {
             others,
             ranges,
@@ -70,13 +76,15 @@ impl Devices {
             let cosine = pool.re.load(simd);
             for _ in 0..own {
                 let (index, (other, range)) = others.next().expect("it was counted");
-                let (device, [least, most]) = (
-                    &devices[other.place as usize],
-                    p_ranges[other.place as usize],
-                );
-                let mut p_range = match one_period {
-                    true => C32::new(splat(simd, least), splat(simd, most)),
-                    false => range.middle.load(simd),
+                let device = &devices[other.place as usize];
+                let mut p_range = match pair {
+                    Some([first, second]) => {
+                        let ([a, b], [c, d]) =
+                            (first[other.place as usize], second[other.place as usize]);
+                        let first = C32::new(splat(simd, a), splat(simd, b));
+                        choose(is_first, first, C32::new(splat(simd, c), splat(simd, d)))
+                    }
+                    None => range.middle.load(simd),
                 };
                 if let Some(store) = device.store {
                     p_range = narrowed(p_range, store as usize, &bounds);

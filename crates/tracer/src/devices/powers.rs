@@ -108,10 +108,11 @@ impl Powers {
     }
 
     /// Sets each lane's fixed loads, and sorts out the plain devices. There are none if the lanes'
-    /// periods differ.
+    /// loads differ.
     #[inline(always)]
     pub fn sort<S: Simd>(&mut self, simd: S, model: &Model, periods: [usize; LANES]) {
-        let (period, is_shared) = (&model.periods[periods[0]], periods == [periods[0]; LANES]);
+        let (period, pair) = (&model.periods[periods[0]], model.pair(periods));
+        let (twin, is_shared) = (pair.map_or(period, |it| it[1]), pair.is_some());
         let scale = -f32::from(is_shared);
         for (supply, demand) in self.supplies.iter_mut().zip(period.demand.all()) {
             *supply = Supply::default();
@@ -127,10 +128,10 @@ impl Powers {
         }
         self.sections.fill(Default::default());
         let mut count = 1;
-        for (place, (device, p_range)) in model.devices.iter().zip(period.p_range.all()).enumerate()
-        {
-            let plain =
-                Plain::of(device, Complex32::new(p_range[0], p_range[1])).filter(|_| is_shared);
+        let p_ranges = period.p_range.all().iter().zip(twin.p_range.all());
+        for (place, (device, (p_range, twins))) in model.devices.iter().zip(p_ranges).enumerate() {
+            let plain = Plain::of(device, Complex32::new(p_range[0], p_range[1]));
+            let plain = plain.filter(|_| is_shared & (p_range == twins));
             let (is_other, plain) = (u32::from(plain.is_none()), plain.unwrap_or_default());
             let (supply, slot) = (&mut self.supplies[device.member as usize], device.section);
             supply.plain.middle += plain.middle;

@@ -13,7 +13,7 @@ mod watched;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*, transposed};
 
 use crate::LANES;
-use crate::algebra::splat;
+use crate::algebra::{mask, splat};
 use crate::model::{Level, Model};
 use crate::plan::Plan;
 use crate::response::Responses;
@@ -90,9 +90,21 @@ impl Limits {
         self.voltages.clear(model.sections.len());
         self.currents.clear(model.current_limits());
         let periods = plans.each_ref().map(|plan| plan.period);
-        if self.periods.replace(periods) != Some(periods) {
-            self.take_reserves(periods.map(|it| model.periods[it].reserves.as_flattened()));
+        if self.periods.replace(periods) == Some(periods) {
+            return;
         }
+        let pair = (model.pair(periods)).map(|pair| pair.map(|it| &it.reserves));
+        let Some([first, second]) = pair.filter(|it| it[0].len() == it[1].len()) else {
+            return self.take_reserves(periods.map(|it| model.periods[it].reserves.as_flattened()));
+        };
+        self.reserves.resize(first.len(), Default::default());
+        dispatch!(simd => {
+            let is_first = mask(simd, periods.map(|it| it == periods[0]));
+            let both = first.as_flattened().iter().zip(second.as_flattened());
+            for (lanes, (&first, &second)) in self.reserves.as_flattened_mut().iter_mut().zip(both) {
+                lanes.store(is_first.select(splat(simd, first), splat(simd, second)));
+            }
+        });
     }
 
     /// Each list is empty or has whole tiles.

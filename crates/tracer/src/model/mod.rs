@@ -70,6 +70,8 @@ pub struct Model {
 
 #[derive(Clone)]
 pub(crate) struct Period {
+    /// The day's period that it is, or is a copy of.
+    pub origin: usize,
     /// What each member's fixed loads and shunts draw.
     pub demand: Pairs,
     /// Each device's least and most P.
@@ -111,9 +113,10 @@ impl Model {
             &extremes.p_range,
             bounds.whole_flexibility,
         );
-        let arrange = |mut figures: Figures| {
+        let arrange = |(origin, mut figures): (usize, Figures)| {
             folded.share_out(&mut figures.demand);
             Period {
+                origin,
                 demand: Pairs::new(member_nodes.iter().map(|&node| figures.demand[node])),
                 p_range: Pairs::new(
                     devices
@@ -123,7 +126,7 @@ impl Model {
                 reserves: Vec::new(),
             }
         };
-        let periods = figures.into_iter().map(arrange).collect();
+        let periods = figures.into_iter().enumerate().map(arrange).collect();
         let mut node_members = vec![0; nodes.nodes.len()];
         for (member, &node) in member_nodes.iter().enumerate() {
             node_members[node] = member;
@@ -222,6 +225,15 @@ impl Model {
             }
             self.periods[period].reserves = reserves;
         }
+    }
+
+    /// The first lane's period and the one other, if the lanes have no more and both have the same loads.
+    pub(crate) fn pair(&self, periods: [usize; LANES]) -> Option<[&Period; 2]> {
+        let first = periods[0];
+        let other = periods.into_iter().find(|&it| it != first).unwrap_or(first);
+        let pair = [first, other].map(|it| &self.periods[it]);
+        let is_all = periods.iter().all(|&it| it == first || it == other);
+        (is_all && pair[0].origin == pair[1].origin).then_some(pair)
     }
 
     /// The stretch of a line's end.
