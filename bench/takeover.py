@@ -51,7 +51,7 @@ def main() -> None:
 
         print("| the standby | a ready gate: median, s | a late input | and the active one dies |")
         print("| --- | --- | --- | --- |")
-        for name, flags in ("solves", []), ("waits", ["--standby-waits"]):
+        for name, flags in ("solves", ["--both-solve"]), ("waits", []):
             ready = seconds(flags, READY * args.repeats)
             calm = seconds(flags, late(0))
             death = seconds(flags, late(SHARE * calm))

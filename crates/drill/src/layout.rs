@@ -152,7 +152,7 @@ impl Layout {
                     let connection = self.connection(node, replicas);
                     let config = scheduler::Config {
                         outputs: Some(OUTPUTS.into()),
-                        standby_waits: options.standby_waits,
+                        standby_waits: options.both_solve.then_some(false),
                         ..scheduler::Config::new(INPUT.into(), STATE.into(), connection)
                     };
                     (Role::Scheduler, toml::to_string(&config)?)

@@ -60,8 +60,8 @@ pub struct Options {
     pub coarse: bool,
     /// The most that a charge reading is off, as a share of the store's range.
     pub charge_noise: f64,
-    /// As in a scheduler's config.
-    pub standby_waits: bool,
+    /// Whether the standby scheduler solves every gate, even on the active one's cores.
+    pub both_solve: bool,
 }
 
 fn unix_ns() -> u64 {

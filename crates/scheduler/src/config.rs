@@ -20,10 +20,9 @@ pub struct Config {
     pub outputs: Option<PathBuf>,
     /// Default: every core.
     pub threads: Option<usize>,
-    /// As the standby, it solves a closed gate only once the other has failed. That spares a machine that
-    /// both share one solve. It is off because a takeover then starts from nothing: see `journal/both-solve.md`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub standby_waits: bool,
+    /// As the standby, it solves a closed gate only once the other has failed. By default it does so
+    /// while an active one has the same cores: see `journal/both-solve.md`.
+    pub standby_waits: Option<bool>,
     /// The local API's address.
     pub listen: Option<SocketAddr>,
     /// The address for Prometheus metrics and the health check.
@@ -41,7 +40,7 @@ impl Config {
             state,
             outputs: None,
             threads: None,
-            standby_waits: false,
+            standby_waits: None,
             listen: None,
             metrics: None,
             clock: None,

@@ -1,7 +1,7 @@
 //! The scheduler's loop: close each gate, and publish or skip its cycle.
 //!
-//! Safety needs no lease between schedulers, because the first accepted schedule wins. Both solve
-//! every gate, and being on standby only saves an upload.
+//! Safety needs no lease between schedulers, because the first accepted schedule wins. Being on
+//! standby only saves work.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -45,7 +45,7 @@ pub struct Gate {
     pub clock: Option<Clock>,
     pub time: Time,
     pub is_active: watch::Receiver<bool>,
-    pub standby_waits: bool,
+    pub is_eager: watch::Receiver<bool>,
     pub metrics: Metrics,
     pub alarms: Alarms,
     /// Tells the outputs which schedule to hold.
@@ -169,11 +169,6 @@ impl Gate {
         }
     }
 
-    /// Returns then, or once it is active.
-    async fn stand_by(&self, until: Instant) {
-        _ = timeout_at(until, self.is_active.clone().wait_for(|active| *active)).await;
-    }
-
     async fn publish(
         &self,
         overview: &Overview,
@@ -181,15 +176,13 @@ impl Gate {
         solve_time: Duration,
     ) -> anyhow::Result<()> {
         let make = async {
-            if self.standby_waits {
-                self.stand_by(seen + STANDBY_PATIENCE.min(solve_time)).await;
-            }
+            stand_by(&self.is_eager, seen + STANDBY_PATIENCE.min(solve_time)).await;
             let frozen = self.client.frozen(overview.cycle.number);
             let (frozen, shared) = tokio::join!(frozen, self.solver.deliveries.newest());
             let (frozen, shared) = (Arc::new(frozen?), shared?);
             let solved = self.solver.solve(shared.inputs()?, &frozen, solve_time);
             let solved = solved.await?;
-            self.stand_by(Instant::now() + STANDBY_DELAY).await;
+            stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
             anyhow::Ok((solved, frozen, shared.version.version))
         };
         let (solved, frozen, version) = tokio::select! {
@@ -237,4 +230,9 @@ impl Gate {
         }
         Ok(())
     }
+}
+
+/// Returns once it may go on, or else then.
+async fn stand_by(may_go: &watch::Receiver<bool>, until: Instant) {
+    _ = timeout_at(until, may_go.clone().wait_for(|it| *it)).await;
 }

@@ -7,6 +7,7 @@ mod alarms;
 mod clock;
 mod config;
 mod congestion;
+mod cores;
 mod deliveries;
 mod earlier;
 mod gate;
@@ -77,6 +78,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = config.threads.unwrap_or(cores).max(1);
     let (sender, is_active) = watch::channel(false);
+    let (eager, is_eager) = watch::channel(false);
+    tasks.spawn(cores::share(config.standby_waits, is_active.clone(), eager));
     let heartbeat = Heartbeat {
         name,
         is_active: sender,
@@ -98,8 +101,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         clock: config.clock.clone(),
         time: time.clone(),
         metrics: metrics.clone(),
-        is_active: is_active.clone(),
-        standby_waits: config.standby_waits,
+        is_eager: is_eager.clone(),
     };
     tasks.spawn(async move {
         loop {
@@ -119,7 +121,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         time,
         latest,
         is_active,
-        standby_waits: config.standby_waits,
+        is_eager,
         metrics,
         alarms,
     };

@@ -34,8 +34,8 @@ pub struct Lookout {
     pub clock: Option<Clock>,
     pub time: Time,
     pub metrics: Metrics,
-    pub is_active: watch::Receiver<bool>,
-    pub standby_waits: bool,
+    /// Whether it is active, or a standby with cores of its own.
+    pub is_eager: watch::Receiver<bool>,
 }
 
 impl Lookout {
@@ -43,7 +43,7 @@ impl Lookout {
         let mut seen = self.client.overview().await?;
         let (mut areas, mut to_come) = (BTreeMap::new(), BTreeSet::new());
         let mut recalled = None;
-        let mut is_active = self.is_active.clone();
+        let mut is_eager = self.is_eager.clone();
         let mut inputs = self.solver.deliveries.changes();
         loop {
             for status in std::mem::take(&mut seen.areas) {
@@ -64,10 +64,9 @@ impl Lookout {
             let awaited = to_come.len();
             let stretch = self.last_stretch(&seen.cycle).await;
             let is_open = seen.cycle.closed_at.is_none();
-            let is_eager = !self.standby_waits || *is_active.borrow();
             let is_ripe = match self.clock {
                 Some(_) => stretch.is_none(),
-                None => awaited == 0 && is_eager,
+                None => awaited == 0 && *is_eager.borrow(),
             };
             if is_open {
                 let (cycle, areas) = (seen.cycle.clone(), areas.clone());
@@ -96,7 +95,7 @@ impl Lookout {
             let bases = areas.values().map(|area| area.basis);
             let wanted = bases.filter(|basis| is_ripe || !is_open || !is_coarse(*basis));
             let wanted: Vec<_> = wanted.filter_map(digest).collect();
-            let effort = match (is_ripe || !is_open, is_eager) {
+            let effort = match (is_ripe || !is_open, *is_eager.borrow()) {
                 // The standby has time to prepare while it waits to hear that the other is gone.
                 (false, false) => Effort::Fetch,
                 (false, true) if awaited > TEAM => Effort::FullTeams,
@@ -106,7 +105,7 @@ impl Lookout {
             tokio::join!(self.solver.cache.load(wanted, effort), pause).0?;
             tokio::select! {
                 changes = self.client.watch_changes(seen.revision) => seen = changes?,
-                Ok(()) = is_active.changed() => {}
+                Ok(()) = is_eager.changed() => {}
                 Ok(()) = inputs.changed() => {}
                 () = self.time.sleep_until(stretch.unwrap_or(Timestamp::MAX)) => {}
             }

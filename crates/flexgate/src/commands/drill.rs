@@ -34,9 +34,9 @@ pub struct ClusterArgs {
     /// Areas save only full summaries
     #[arg(long)]
     no_coarse: bool,
-    /// The standby scheduler solves only if the other fails
+    /// Both schedulers solve every gate, as they would on separate machines
     #[arg(long)]
-    standby_waits: bool,
+    both_solve: bool,
     /// Outputs are always written, so this changes nothing
     #[arg(long, hide = true)]
     outputs: bool,
@@ -63,7 +63,7 @@ impl ClusterArgs {
             area_threads: self.area_threads.map(usize::from),
             coarse: !self.no_coarse,
             charge_noise: self.charge_noise,
-            standby_waits: self.standby_waits,
+            both_solve: self.both_solve,
         })
     }
 }

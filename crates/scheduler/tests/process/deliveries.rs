@@ -52,7 +52,10 @@ async fn a_standby_with_an_empty_folder_takes_an_outage_for_the_active_one() {
 #[tokio::test]
 async fn the_standby_solves_ahead_as_well() {
     let rig = with_one_scheduler().await;
-    let [_, metrics] = start_apart(&rig);
+    let metrics = free_address();
+    rig.scheduler("two", |it| {
+        (it.metrics, it.standby_waits) = (Some(metrics), Some(false))
+    });
     for area in AREAS {
         rig.submit(&stand_in(area)).await;
     }
