@@ -142,6 +142,13 @@ impl Board {
         (!self.slots.is_empty()).then(|| self.time_for(self.live(now())))
     }
 
+    /// How long a claim needs a core, in the mean.
+    pub fn mean_work(self) -> Duration {
+        let claims = Vec::from_iter(self.live(now()));
+        let count = claims.len().max(1) as u32;
+        self.time_for(claims.into_iter()) * self.cores as u32 / count
+    }
+
     fn time_for(self, slots: impl Iterator<Item = &'static Slot>) -> Duration {
         let work = slots.fold(0, |sum, it| it.work.load(SeqCst).saturating_add(sum));
         Duration::from_micros(work / self.cores as u64)

@@ -21,6 +21,9 @@ const SLOW_RUN: Duration = Duration::from_millis(500);
 /// The same for a process's first summary. Areas that start together come to the board over seconds,
 /// and those there first would all take threads, whose memory they then keep.
 const SLOW_FIRST_RUN: Duration = Duration::from_secs(4);
+/// A summary that is this many times slower than the mean aims to end this many times sooner than the
+/// rest. Its pace is hard to foresee, and threads that join late find no legs left to share.
+const OUTLIER: u32 = 3;
 /// A walk seldom has legs for more.
 const MOST_THREADS: usize = 8;
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
@@ -201,12 +204,13 @@ impl summariser::Progress for Pace<'_> {
         let settled = (self.asked + SPREAD_AFTER).max(self.outlook.restless_until);
         let (left, board) = (self.time_left(), self.place.board);
         let is_first = lock(&self.effort).is_first;
+        let may_be_last = |backlog: Duration| {
+            left > backlog * 9 / 8 || left > (backlog / OUTLIER).max(board.mean_work() * OUTLIER)
+        };
         let is_wanted = self.outlook.threads.is_none()
             && Instant::now() >= settled
             && left > if is_first { SLOW_FIRST_RUN } else { SLOW_RUN }
-            && board
-                .backlog()
-                .is_some_and(|backlog| left > backlog * 9 / 8);
+            && board.backlog().is_some_and(may_be_last);
         let most = MOST_THREADS.min(board.cores);
         let more = |threads| (threads < most).then_some(threads + 1);
         is_wanted && self.threads.fetch_update(Relaxed, Relaxed, more).is_ok()

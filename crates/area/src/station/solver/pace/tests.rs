@@ -85,6 +85,17 @@ fn a_summary_spreads_only_while_it_would_be_the_last_to_end() {
 }
 
 #[test]
+fn a_summary_that_is_far_slower_than_the_rest_spreads_early() {
+    let board = board(4);
+    let _crowd = Vec::from_iter((0..40).map(|_| other(board, HOUR)));
+    let threads = |takes| {
+        let pace = pace(board, takes);
+        1 + (0..9).filter(|_| pace.has_spare_core()).count()
+    };
+    assert_eq!([2 * HOUR, 8 * HOUR].map(threads), [1, 3]);
+}
+
+#[test]
 fn a_quick_summary_keeps_to_one_thread() {
     let pace = pace(board(2), SLOW_RUN / 2);
     assert!(pace.step(0, 96).is_continue() && !pace.has_spare_core());
