@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use certificate::polygon::nearest_along;
-use certificate::{ALLOWED_MISS, Dispatch, Judge, power_range};
+use certificate::{ALLOWED_MISS, Dispatch, Judge, LANES, power_range};
 use grid::{Complex, Day, Limit};
 use tracer::{Goal, Model, Pull, Ring, Status, Task, Tracer, Witness};
 
@@ -14,6 +14,10 @@ use crate::{Error, borrowed, hopeless};
 const HELPER_REACH: f64 = 3e-3;
 const HELPERS: usize = 12;
 const MOST_AIMS: usize = 4;
+/// A blend is worth judging if it gains this share of the miss that is allowed.
+const WORTHWHILE: f64 = 0.02;
+/// An aim that leaves this share of a large miss has stalled.
+const STALLED: f64 = 0.9;
 const HALVINGS: i32 = 10;
 /// The shares of the curtailed power to try taking off the stores. The network may need the rest.
 const SWAPS: [f64; 2] = [0.97, 0.5];
@@ -39,6 +43,12 @@ struct Safe {
     exchange: Complex,
 }
 
+/// Outputs to blend towards. Few are of use, so only the blends are judged.
+struct Candidate {
+    outputs: Dispatch,
+    exchange: Complex,
+}
+
 /// How far a search goes. Each has those before it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Reach {
@@ -56,7 +66,8 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
     find(day, &Judge::new(day), exchange, Reach::Borrowed)
 }
 
-/// The same, without the slow last resort of borrowing a summary's outputs.
+/// The same, without the slow last resort of borrowing a summary's outputs, and with less care for
+/// the nearest exchange if the one asked for is out of reach.
 pub fn hold_quickly(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
     find(day, &Judge::new(day), exchange, Reach::Ends)
 }
@@ -114,6 +125,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
             judge,
             model,
             is_single,
+            is_hasty: reach == Reach::Ends,
             lead: lead.flatten().unwrap_or_default(),
             was_refused,
         };
@@ -242,6 +254,8 @@ struct Search<'a> {
     model: Model,
     /// Whether one dispatch must serve the whole band.
     is_single: bool,
+    /// Whether it ends once an aim comes hardly any nearer.
+    is_hasty: bool,
     /// How far beside the target it aims first.
     lead: Complex,
     /// Set once the judge refuses the lane that aims straight at the target.
@@ -308,21 +322,27 @@ impl Search<'_> {
         };
         let (mut tracer, mut ring) = (Tracer::new(&self.model), Ring::default());
         let (mut aim, mut found, mut best) = (target + self.lead, Vec::new(), None);
+        let mut hopeless = far(day, figures);
         for _ in 0..MOST_AIMS {
             let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
-            let safe = |witness| try_out(self.judge, lawful(day, figures, powers, &witness));
-            let judged = Vec::from_iter(tracer.trace(&mut ring, &tasks).into_iter().map(safe));
-            self.was_refused.update(|it| it || judged[0].is_none());
-            found.extend(judged.into_iter().flatten());
-            let Some(first) = best.or_else(|| found.first().cloned()) else {
+            let traced = tracer.trace(&mut ring, &tasks);
+            let traced = Vec::from_iter(traced.iter().map(|it| lawful(day, figures, powers, it)));
+            found.extend(measured(day, figures, &traced));
+            let mut judged = traced.into_iter().map(|it| try_out(self.judge, it));
+            let straight = judged.next().flatten();
+            self.was_refused.update(|it| it || straight.is_none());
+            let Some(first) = best.or(straight).or_else(|| judged.flatten().next()) else {
                 let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
                 return Err(Error::infeasible(day, &[0], limit, false));
             };
-            let trimmed = trim(self.judge, target, first, &found);
+            let trimmed = trim(self.judge, target, first, &mut found);
             let miss = target - trimmed.exchange;
             (aim, best) = (aim + miss, Some(trimmed));
-            if miss.norm() <= ALLOWED_MISS || miss.norm() > far(day, figures) {
+            if miss.norm() <= ALLOWED_MISS || miss.norm() > hopeless {
                 break;
+            }
+            if self.is_hasty && miss.norm() > HELPER_REACH * range * day.network.base_mva {
+                hopeless = STALLED * miss.norm();
             }
         }
         Ok(best.expect("it aims at least once"))
@@ -368,31 +388,53 @@ fn blend(own: &[Complex], other: &[Complex], share: f64) -> Vec<Complex> {
         .collect()
 }
 
-/// Blends into `best` whichever candidate brings it nearest to the target, again and again.
-fn trim(judge: &Judge, target: Complex, mut best: Safe, candidates: &[Safe]) -> Safe {
-    for _ in 0..HELPERS {
-        let toward = |other: &Safe| {
-            let share = nearest_along(best.exchange, other.exchange, target);
-            (
-                share,
-                (best.exchange + (other.exchange - best.exchange) * share - target).norm(),
-            )
-        };
-        let other = candidates
+/// Those that have a power flow at the middle of the band.
+fn measured(day: &Day, figures: &grid::Period, dispatches: &[Dispatch]) -> Vec<Candidate> {
+    let cases = Vec::from_iter(
+        dispatches
             .iter()
-            .min_by(|a, b| toward(a).1.total_cmp(&toward(b).1))
-            .expect("there is one");
-        let ((share, _), own, other) = (toward(other), &best.outputs, &other.outputs);
+            .map(|it| (&it.middle[..], day.middle_voltage())),
+    );
+    let flows = cases
+        .chunks(LANES)
+        .flat_map(|it| day.solve_each(figures, it));
+    let candidates = flows.zip(dispatches).filter_map(|(flow, outputs)| {
+        let ((exchange, _), _) = flow?;
+        Some(Candidate {
+            outputs: outputs.clone(),
+            exchange: exchange * day.network.base_mva,
+        })
+    });
+    candidates.collect()
+}
+
+/// Blends into `best` whichever candidate brings it nearest to the target, again and again. One whose
+/// blend is unsafe, or no nearer after all, is dropped.
+fn trim(judge: &Judge, target: Complex, mut best: Safe, candidates: &mut Vec<Candidate>) -> Safe {
+    let mut blends = 0;
+    while blends < HELPERS {
+        let miss = (best.exchange - target).norm();
+        let toward = |(place, other): (usize, &Candidate)| {
+            let share = nearest_along(best.exchange, other.exchange, target);
+            let left = (best.exchange + (other.exchange - best.exchange) * share - target).norm();
+            (place, share, miss - left)
+        };
+        let steps = candidates.iter().enumerate().map(toward);
+        let steps = steps.filter(|it| it.2 > WORTHWHILE * ALLOWED_MISS);
+        let Some((place, share, _)) = steps.max_by(|a, b| a.2.total_cmp(&b.2)) else {
+            break;
+        };
+        let (own, other) = (&best.outputs, &candidates[place].outputs);
         let at_end = |end| blend(own.at_end(end), other.at_end(end), share);
         let blended = Dispatch {
             middle: blend(&own.middle, &other.middle, share),
             ends: own.ends.as_ref().map(|_| [0, 1].map(at_end)),
         };
         match try_out(judge, blended) {
-            Some(next) if (next.exchange - target).norm() < (best.exchange - target).norm() => {
-                best = next
+            Some(next) if (next.exchange - target).norm() < miss => {
+                (best, blends) = (next, blends + 1)
             }
-            _ => break,
+            _ => drop(candidates.remove(place)),
         }
     }
     best
@@ -435,6 +477,6 @@ mod tests {
         let day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
         let held = hold(&day, [-5.0, 0.0]).unwrap();
         assert!((held.exchange[0] + 1.0).abs() < 0.01, "{held:?}");
-        assert!(TRIES.get() <= 6 * (HELPERS + 1), "{}", TRIES.get());
+        assert!(TRIES.get() <= 2 * (HELPERS + 1), "{}", TRIES.get());
     }
 }
