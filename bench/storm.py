@@ -30,6 +30,11 @@ def area_times(out: Path) -> tuple[list[float], list[float]]:
         files = [folder / name for name in ("now.csv", "devices.csv")]
         # Renaming a file sets its ctime. A drill that ends first leaves the last cycle's file.
         placed_ns = min((file.stat().st_ctime_ns for file in files if file.exists()), default=0)
+        # A reading may have had them replaced since. Newer drills note each time.
+        noted = history.with_suffix(".outputs")
+        if noted.exists():
+            times = map(int, noted.read_text().split())
+            placed_ns = min((time for time in times if time > received_ns), default=0)
         if placed_ns > received_ns:
             waits.append(max(placed_ns - result_ns, 0) / 1e9)
     return verifications, waits

@@ -50,7 +50,8 @@ class Timeline:
         for file in Path("/proc").glob("[0-9]*/cmdline"):
             words = read(file).split("\0")
             if any(str(self.out) in word for word in words):
-                self.roles |= {file.parent.name: role for role in ROLES if role in words}
+                for role in set(ROLES) & set(words):
+                    self.roles[file.parent.name] = role
 
     def counters(self) -> Counters:
         counters: Counters = defaultdict(float)
