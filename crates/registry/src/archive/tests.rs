@@ -55,3 +55,63 @@ async fn a_search_for_an_area_finds_everything_and_reads_only_its_own_cycles() {
         assert!(reads.get() <= most, "{area}: {reads:?}");
     }
 }
+
+#[tokio::test]
+async fn a_schedule_is_found_by_its_id_in_a_few_pages_and_an_earlier_releases_by_a_scan() {
+    let id = |cycle: u64| Digest::of(&cycle.to_le_bytes());
+    let (at, settings, mut ledger) = Default::default();
+    let begin = ledger::Command::Begin(ledger::Begin {
+        start: at,
+        settings,
+    });
+    Ledger::apply(&mut ledger, ledger::Entry::new(at, begin), &mut Vec::new()).unwrap();
+    let (mut archive, mut pages) = (Archive::default(), BTreeMap::new());
+    for number in 1..5000 {
+        let cycle = ledger::Cycle {
+            number,
+            ..ledger.cycle().unwrap().clone()
+        };
+        let schedule = Some(ledger::Published {
+            id: id(number),
+            payload: id(0),
+            scheduler: String::new(),
+            areas: 0,
+            on_fallback: 0,
+            inputs: None,
+            alarms: Vec::new(),
+        });
+        let sealed = archive.push(
+            Record::Ended(ledger::Ended {
+                cycle,
+                at,
+                schedule,
+            }),
+            1000,
+        );
+        pages.extend(sealed.unwrap().into_iter().map(|it| (Digest::of(&it), it)));
+        if number == 20 {
+            archive.schedules = Schedules::default();
+        }
+    }
+    assert!(pages.len() > 500);
+    for cycle in [1, 20, 21, 2500, 4999, 9000] {
+        let reads = Cell::new(0);
+        let read = |digest| {
+            reads.set(reads.get() + 1);
+            std::future::ready(Page::decode(digest, &pages[&digest]))
+        };
+        let (keep, cycles) = (
+            |it: &Record| it.cycle() == cycle,
+            archive.schedules.cycles_of(id(cycle)),
+        );
+        let found = search(
+            read,
+            archive.top(ledger::Shelf::Ended, keep),
+            &cycles,
+            1,
+            keep,
+        );
+        assert_eq!(found.await.unwrap().len(), usize::from(cycle < 5000));
+        assert!(reads.get() <= 8, "{cycle}: {reads:?}");
+    }
+}

@@ -18,6 +18,9 @@ use crate::rule::is_majority;
 use crate::store::lock;
 use crate::vault::Shipment;
 
+/// A backlog moves a week at a time, since clearing reads every page that is due and has yet to move.
+const CYCLES_AT_ONCE: usize = 672;
+
 impl Keeper {
     /// Only a leader knows.
     pub fn has_moved_all_that_is_due(&self) -> bool {
@@ -35,7 +38,10 @@ impl Keeper {
         if !shelves.is_empty() {
             self.record(Command::Seal(shelves, due)).await?;
         }
-        while self.move_some(due).await? {}
+        let reached = self.vault().horizon(|it| it.extent.due);
+        for before in (reached..due).step_by(CYCLES_AT_ONCE).chain([due]) {
+            while self.move_some(before).await? {}
+        }
         *lock(&self.moved_before) = Some(due);
         Ok(())
     }
