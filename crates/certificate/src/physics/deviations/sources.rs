@@ -102,9 +102,10 @@ impl Sources<'_> {
     pub fn loss<S: Simd>(&self, simd: S, index: usize) -> Interval<S> {
         let own = match self.group {
             Some(group) => {
-                prefetch_one(group.ahead.0, index);
-                prefetch_one(group.ahead.1, index);
-                unpack(simd, &group.rows[index][0])
+                let place = self.model.rows[index].place as usize;
+                prefetch_one(group.ahead.0, place);
+                prefetch_one(group.ahead.1, place);
+                unpack(simd, &group.rows[place][0])
             }
             None => self.loss_noise(simd, index),
         };

@@ -76,7 +76,7 @@ impl Deref for Model<'_> {
 pub struct Tables {
     /// The trunk's. The first is the interface's.
     pub(super) rows: Vec<Row>,
-    /// For every 16 of those, their axes.
+    /// For every 16 of those that are branches', their axes.
     pub(super) axes: Vec<C32s>,
     /// In order of their rows.
     pub(super) meshes: Vec<Mesh>,
@@ -158,6 +158,7 @@ impl<'a> Model<'a> {
             &row_of,
         )?;
         let parts = trunk::parts(rows.len(), &meshes);
+        let branches = trunk::place(&mut rows, &meshes);
         let head = |&branch: &usize| {
             let branch = &day.network.branches[branch];
             (
@@ -168,7 +169,7 @@ impl<'a> Model<'a> {
         let mut model = Tables {
             slots: trunk::allocate(&parts, &mut rows, &mut meshes),
             rounding: trunk::rounding(&rows, &meshes) + FORMULA_ROUNDING,
-            axes: rows.chunks(LANES).map(axes).collect(),
+            axes: branches.chunks(LANES).map(axes).collect(),
             rows,
             meshes,
             parts,
@@ -222,16 +223,6 @@ impl<'a> Model<'a> {
     /// The number of the meshes' buses, but for their roots.
     pub(super) fn meshed(&self) -> usize {
         self.meshes.last().map_or(0, |mesh| mesh.places.end)
-    }
-
-    /// Whether one mesh has all of some rows.
-    pub(super) fn is_in_a_mesh(&self, rows: Range<usize>) -> bool {
-        let after = self
-            .meshes
-            .partition_point(|it| it.rows.start <= rows.start);
-        self.meshes[..after]
-            .last()
-            .is_some_and(|it| rows.end <= it.rows.end)
     }
 
     /// The place of the meshes' first terminal among the ratings.

@@ -26,6 +26,8 @@ pub const ZERO: u32 = 0;
 pub struct Row {
     pub bus: u32,
     pub parent: u32,
+    /// In the trunk, its place in lists that have the branches' rows first, and the meshes' from the next block on.
+    pub place: u32,
     /// The slot in which a sweep up the rows finds its children's sum.
     pub from: u32,
     pub outlet: Outlet,

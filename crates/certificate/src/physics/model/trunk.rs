@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::layout::Layout;
 use super::mesh::Mesh;
 use super::row::{Row, Slots};
-use crate::physics::lanes::UNIT;
+use crate::physics::lanes::{LANES, UNIT};
 
 /// One step of a sweep up the trunk.
 #[derive(Clone, Debug)]
@@ -84,4 +84,18 @@ pub fn rounding(rows: &[Row], meshes: &[Mesh]) -> f32 {
         above[index] += above[row.parent as usize] + row.slack + 10.0 * UNIT as f32;
     }
     2.0 * (rows[0].slack + above.into_iter().fold(0.0, f32::max))
+}
+
+/// Gives each row its [`Row::place`]. Returns the branches' rows.
+pub fn place(rows: &mut [Row], meshes: &[Mesh]) -> Vec<Row> {
+    let meshed: usize = meshes.iter().map(|it| it.rows.len()).sum();
+    let (first, mut branches) = ((rows.len() - meshed).next_multiple_of(LANES), Vec::new());
+    for (row, place) in meshes.iter().flat_map(|it| it.rows.clone()).zip(first..) {
+        rows[row].place = place as u32;
+    }
+    for row in rows.iter_mut().filter(|it| it.place == 0) {
+        row.place = branches.len() as u32;
+        branches.push(row.clone());
+    }
+    branches
 }

@@ -43,7 +43,7 @@ impl Trunk {
         self.squares.clear();
         self.squares.resize(rows, band);
         fit(&mut self.linear, rows);
-        fit(&mut self.states, rows.next_multiple_of(LANES));
+        fit(&mut self.states, model.axes.len() * LANES);
         self.meshes.begin(model);
         self.linear[0] = band;
     }
@@ -77,7 +77,7 @@ impl Trunk {
 
     /// What a branch's row passes on in one witness, and how far its state's own may be from that.
     pub fn passed(&self, model: &Model, row: usize, lane: usize) -> Ends<(Complex, f64)> {
-        let state = self.states[row].map(|it| f64::from(it.0[lane]));
+        let state = self.states[model.rows[row].place as usize].map(|it| f64::from(it.0[lane]));
         [0, 1].map(|end| {
             let ratio = Complex::new(state[2 * end], state[2 * end + 1]);
             let flow = ratio * state[4 + end];
@@ -103,7 +103,8 @@ impl Trunk {
             match part {
                 Part::Branches(indices) => {
                     let (rows, first) = ((&model.rows[indices.clone()], injected), indices.start);
-                    let (squares, states) = (&self.squares[first..], &mut self.states[first..]);
+                    let place = rows.0.first().map_or(0, |it| it.place as usize);
+                    let (squares, states) = (&self.squares[first..], &mut self.states[place..]);
                     let (sums, steps) = (&mut scratch.sums, &mut scratch.steps[first..]);
                     dispatch!(simd => up(simd, rows, sums, (squares, steps), #[inline(always)] |index, ratios| {
                         if KEEPS {

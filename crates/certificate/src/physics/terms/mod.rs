@@ -15,7 +15,7 @@ mod table;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::lanes::{LANES, fit, prefetch, turn_into};
-use super::model::{Bundle, Model, UNLIKENESS};
+use super::model::{Bundle, Model, Row, UNLIKENESS};
 use super::skeleton::Skeleton;
 pub use super::states::Extent;
 use super::states::{Batch, State, Witnesses};
@@ -39,7 +39,7 @@ pub struct Terms {
     pub rings: Rings,
     /// The number of laterals that aren't idle.
     pub busy: usize,
-    /// For each block of the trunk's rows, and for each of the meshes' buses.
+    /// For each block of the trunk's rows by place, and for each of the meshes' buses.
     pub ranges: Vec<Range>,
     pub extents: Vec<Extent>,
     /// For each witness, the block at hand.
@@ -49,7 +49,7 @@ pub struct Terms {
 impl Terms {
     pub fn begin(&mut self, model: &Model, skeleton: &Skeleton) {
         self.list = table::list(skeleton);
-        self.rows.begin(&self.list, model.rows.len());
+        self.rows.begin(&self.list, model.axes.len() * LANES);
         self.busy = model.laterals.partition_point(|it| !it.is_idle());
         self.laterals.begin(&self.list, self.busy);
     }
@@ -57,6 +57,15 @@ impl Terms {
     /// The vertices' groups are first, and match the witnesses' batches.
     pub fn groups(&self) -> usize {
         self.list.len() / LANES
+    }
+
+    /// The block that has a row's range, and its lane there.
+    #[inline(always)]
+    pub fn range(&self, row: &Row) -> (&Range, usize) {
+        (
+            &self.ranges[row.place as usize / LANES],
+            row.place as usize % LANES,
+        )
     }
 
     /// Takes the bundle that the witnesses have just solved.
@@ -82,10 +91,6 @@ impl Terms {
         fit(&mut self.states, batches.len() * LANES);
         self.ranges.clear();
         for (block, axes) in model.axes.iter().enumerate() {
-            if model.is_in_a_mesh(block * LANES..(block + 1) * LANES) {
-                self.ranges.push(Range::default());
-                continue;
-            }
             // One line of the next block is asked for with each term.
             let ahead = |term: usize| {
                 let (batch, line) = (batches.get(term / (6 * LANES))?, term % (6 * LANES));
@@ -116,15 +121,17 @@ impl Terms {
     #[inline(always)]
     fn survey_meshes<S: Simd>(&mut self, simd: S, model: &Model, batches: &[Batch]) {
         self.extents.clear();
-        for row in model.meshes.iter().flat_map(|mesh| mesh.rows.clone()) {
+        let first = self.ranges.len() * LANES;
+        (self.ranges).resize((first + model.meshed()).div_ceil(LANES), Range::default());
+        for place in first..first + model.meshed() {
             let mut most = F32::splat(simd, f32::MIN);
             for batch in batches {
                 most = most.max(batch.trunk.meshes.extents[self.extents.len()].load(simd));
             }
             let (extent, range, lane) = (
                 Extent::new(most),
-                &mut self.ranges[row / LANES],
-                row % LANES,
+                &mut self.ranges[place / LANES],
+                place % LANES,
             );
             for (own, [least, most]) in [
                 (&mut range.along, extent.real),

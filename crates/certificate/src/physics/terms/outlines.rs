@@ -47,10 +47,8 @@ impl Outlines {
         for (place, &(mesh, _)) in strands.iter().enumerate() {
             self.places[mesh].1.push(place);
         }
-        let outlines = || model.meshes.iter().map(|it| &it.outline);
-        self.kept.begin(terms, outlines().map(|it| it.kept).sum());
-        self.strands
-            .begin(terms, outlines().map(|it| it.strands.len()).sum());
+        self.kept.begin(terms, kept.len());
+        self.strands.begin(terms, strands.len());
 
         let (given, packer) = ((batches, model), Packer::new(model, 0.0));
         for (own, first) in kept.chunks(LANES).zip((0..).step_by(LANES)) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use grid::lanes::{F32, F32s, Simd};
 
-use crate::physics::lanes::{LANES, prefetch_one, turn_into};
+use crate::physics::lanes::{LANES, grow, prefetch_one, turn_into};
 use crate::physics::skeleton::Skeleton;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,9 +33,12 @@ pub struct Table<const N: usize> {
 
 impl<const N: usize> Table<N> {
     pub fn begin(&mut self, terms: &[Term], items: usize) {
-        let count = self.groups.len().max(terms.len() / LANES);
-        let blank = || vec![[F32s::ZERO; N]; items.next_multiple_of(LANES)];
-        self.groups.resize_with(count, blank);
+        grow(&mut self.groups, terms.len() / LANES);
+        for group in &mut self.groups[..terms.len() / LANES] {
+            if group.len() < items {
+                *group = vec![[F32s::ZERO; N]; items.next_multiple_of(LANES)];
+            }
+        }
     }
 
     /// Fills in up to 16 items. `value` has those in its lanes.

@@ -90,7 +90,7 @@ fn the_terms_hold_what_every_blend_leaves() {
             for row in 0..model.rows.len() {
                 let packed = |group: usize| match meshed().find(|it| it.0 == row) {
                     Some((_, place)) => &terms.meshes.kept.of(group)[place][3],
-                    None => &terms.rows.of(group)[row][0],
+                    None => &terms.rows.of(group)[model.rows[row].place as usize][0],
                 };
                 let interval = |group: usize| {
                     dispatch!(simd => {

@@ -17,7 +17,7 @@ use super::ring::RingGain;
 use super::steady::Scene;
 use super::strands::StrandGain;
 use super::watch::{Place, Watched, Watchlist};
-use crate::physics::lanes::{LANES, UNDERFLOW, UNIT, dot, fit, prefetch_one};
+use crate::physics::lanes::{UNDERFLOW, UNIT, dot, fit, prefetch_one};
 use crate::physics::model::Mesh;
 use crate::physics::states::{Batch, state};
 use crate::physics::terms::{Terms, Turn};
@@ -77,7 +77,8 @@ impl BusGain {
             (bounds.squares, [0.0, width].map(|it| bounds.most_ratio(it)));
 
         // A disc that holds ν if y_e is 0. Its image under 1/ν* is a disc too.
-        let [middle, half_widths] = bounds.ratio_box(&terms.ranges[index / LANES], index % LANES);
+        let (block, lane) = terms.range(&model.rows[index]);
+        let [middle, half_widths] = bounds.ratio_box(block, lane);
         let boxed = (half_widths[0].powi(2) + half_widths[1].powi(2)).sqrt() * round_up;
         let (centre, radius) = match boxed < ratios[0] {
             true => (Complex32::new(1.0 + middle[0], middle[1]), boxed),

@@ -18,9 +18,9 @@ use std::ops::Range;
 
 use grid::lanes::F32s;
 
-use super::lanes::{LANES, UNIT, refill};
+use super::lanes::{UNIT, refill};
 use super::model::{Part, Ring, places};
-use super::terms::Terms;
+use super::terms::{self, Terms};
 pub use clusters::Clusters;
 use gain::Bounds;
 pub use gain::{Gain, TREE_RISE, most_rise};
@@ -165,24 +165,25 @@ impl Tube {
                         spared: [0.0; 2],
                     },
                 };
-                self.watchlist
-                    .push(watched, batches.map(|it| it.trunk.states[index]));
+                self.watchlist.push(
+                    watched,
+                    batches.map(|it| it.trunk.states[row.place as usize]),
+                );
             }
         }
         self.steady[index].watched = first..self.watchlist.len();
-        self.fit_row(terms, (index, bounds), (noise, doubts), stray);
+        self.fit_row(terms.range(row), (index, bounds), (noise, doubts), stray);
         (loss < MOST_LOSS).then_some(())
     }
 
     fn fit_row(
         &mut self,
-        terms: &Terms,
+        (range, lane): (&terms::Range, usize),
         (index, bounds): (usize, Bounds),
         (noise, doubts): (f32, Doubts),
         stray: f32,
     ) {
-        [self.gains[0][index], self.gains[1][index]] =
-            bounds.gains(&terms.ranges[index / LANES], index % LANES, stray);
+        [self.gains[0][index], self.gains[1][index]] = bounds.gains(range, lane, stray);
         let steady = &mut self.steady[index];
         steady.noise = [noise, bounds.loss_noise()];
         steady.doubts = doubts;
@@ -213,7 +214,7 @@ impl Tube {
             ];
             self.buses[place] = BusGain::new(scene, (terms, bounds), (mesh, [row, place]), strays)?;
             self.fit_row(
-                terms,
+                terms.range(&scene.model.rows[row]),
                 (row, bounds),
                 (self.buses[place].noise, doubts),
                 width,
@@ -269,10 +270,6 @@ fn add(sums: &mut [f32; 2], [firm, whole]: [f32; 2]) {
 }
 
 fn bounds_of(scene: Scene, terms: &Terms, row: usize, fall: f32) -> Bounds {
-    Bounds::of_lane(
-        &terms.ranges[row / LANES],
-        row % LANES,
-        fall,
-        scene.model.round_up(),
-    )
+    let (range, lane) = terms.range(&scene.model.rows[row]);
+    Bounds::of_lane(range, lane, fall, scene.model.round_up())
 }
