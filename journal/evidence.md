@@ -42,3 +42,21 @@ verification from 22.4 ms of processor time to 17.4. That is 0.2 s for 380 areas
 
 What is left is a fifth each of power flows, blending and reading pages. Reading only the bundles that a blend needs would
 save about a tenth. It needs a checksum for each, and was not built.
+
+## Half the size: missed
+
+Pages are now **0.63 of their size** over 13 areas of two generators, from 0.54 to 0.69. Packing takes about 2.5 times as long, which is 2% of a summary.
+Over a whole period, 44% of the columns repeat another. These are kB a period for the rest, from a model of each form, for an area of 487 devices:
+
+| each distinct column is stored as | kB |
+| --- | --- |
+| it is | 50 |
+| its difference from the last in the order of their sums, in the bits that each eight need | 38 |
+| the same from the nearest of the last 8 | 26 |
+| **of the last 16** | about 25 |
+| of all | 23 |
+| that, differenced between dispatches too, at its entropy | 18 |
+
+An entropy coder would read several times as slowly after the gate, by our estimate, and wasn't built. The rest of a page was a third of it or more. Its edges and prices now have 16 bits, and its lists name repeated numbers.
+
+Positions of 124 steps in place of 248 took off only another 7%. They also cost one area 0.5% of its set and a quarter more proofs, so we kept 248.

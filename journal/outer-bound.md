@@ -242,4 +242,9 @@ We recorded every stage of 14 areas. These are mean gaps, in percent of the diam
 | its second pass | 3.39 | 3.39 | 3.36 | 3.36 | 3.34 | 3.34 |
 
 So a stage must now close the gap to earn another, and the second pass is only for far aims. Whole summaries of ten strained areas took 3 to 53% less time, and their mean `error_mva` grew by
-0.5 to 6% of itself, and once by 14%. The pass also starts at a slack of 1.5%, not 0.6%. On a rural area between the two, that saved 28% of the time, and took the median error from 2.0 to 2.9% of the diameter.
+0.5 to 6% of itself, and once by 14%. Starting at a slack of 1.5%, not 0.6%, saved 28% of a rural area's time, and took its median error from 2.0 to 2.9% of the diameter.
+But it left 10% in some periods of a city. So it stays at 0.6%, and the pass starts only if the gap is over 3%.
+
+Four upgrade tests then failed: `check` no longer found the tighter bounds that 0.2.0 and 0.3.0 had stored, even by aiming at them. It now falls back on the patient pass first.
+And [an old bug](bugs/city-mesh-error-too-large.md) came back, since our 14 areas lacked its kind: its gap stays at 10% for two or three stages, and then falls to 3.5. So a gap that has hardly moved gets six stages, and the rest too if it then moves. So does one over 8.5%, since two periods still stopped at 10.5%.
+The times above are from before that.

@@ -43,17 +43,41 @@ const LANES: usize = F32s::LANES;
 /// The laterals' share of the losses. It adds 0.01% of the diameter to an ordinary error. Twice the share
 /// would save a fifth of the first pass's time, but add up to 0.3% after the careful pass.
 const LATERAL_SHARE: f64 = 0.05;
-/// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
-/// takes several times as long. They cost 0.1 to 1.5% on ordinary networks, and up to 13% on strained ones.
-const MOST_SLACK: f64 = 0.015;
-/// It isn't worth that while the polygon is within this share of the hints themselves.
-const SMALL_GAP: f64 = 0.03;
+/// Ceilings that cost more than this share of the polygon's diameter call for the careful pass.
+/// They cost 0.1 to 0.4% on ordinary networks, and 1 to 13% on strained ones.
+const MOST_SLACK: f64 = 0.006;
 /// The careful pass needs this many only where the hints leave out a whole side of the region.
 const MOST_STAGES: usize = 10;
+/// Prices that start far off take up to this many to move a wide gap at all, which is to below this share of itself.
+const WAITING_STAGES: usize = 6;
+const UNMOVED: f64 = 0.9;
+/// One of over this share of the diameter counts as unmoved too.
+const HUGE_GAP: f64 = 0.085;
 /// Across a wider band a hint's own end may reach well beyond what the other does, which hides a gap.
-/// So it always gets the careful pass, and that runs this many stages whatever they gain.
+/// So it always gets the careful pass.
 const WIDE_BAND: f64 = 0.045;
-const WIDE_STAGES: usize = 3;
+
+/// How readily the careful pass runs. It takes several times as long as the first.
+#[derive(Clone, Copy, Debug)]
+struct Care {
+    /// It starts only if the polygon reaches this share of its diameter beyond the hints.
+    gap: f64,
+    /// A wide band gets this many stages, whatever they gain.
+    wide_stages: usize,
+    /// Whether it goes on as if its aims were far from every hint.
+    is_patient: bool,
+}
+
+const USUAL: Care = Care {
+    gap: 0.03,
+    wide_stages: 3,
+    is_patient: false,
+};
+const PATIENT: Care = Care {
+    gap: 0.0,
+    wide_stages: 5,
+    is_patient: true,
+};
 
 /// Spare lanes repeat the last hint.
 #[inline(always)]
@@ -66,6 +90,7 @@ fn of_lane<'a>(hints: &[Hinted<'a>], lane: usize) -> Hinted<'a> {
 pub struct Bounder<'a> {
     day: &'a Day,
     lines: Lines,
+    care: Care,
 
     /// Every instruction set gets the same bits, so that `check` finds a summary's bound again at once.
     level: Level,
@@ -109,10 +134,15 @@ impl Bounds for Bounder<'_> {
 
 impl<'a> Bounder<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
+        Self::with_laterals(day, LATERAL_SHARE).map(|it| Self { care: USUAL, ..it })
+    }
+
+    /// One whose careful pass starts sooner and goes on longer, as it did up to 0.3.0.
+    pub fn patient(day: &'a Day) -> Result<Self, Unproven> {
         Self::with_laterals(day, LATERAL_SHARE)
     }
 
-    /// One with every line in the trunk. It is slower, and mostly a little tighter.
+    /// The same with every line in the trunk. It is slower, and mostly a little tighter.
     pub fn in_full(day: &'a Day) -> Result<Self, Unproven> {
         Self::with_laterals(day, 0.0)
     }
@@ -121,6 +151,7 @@ impl<'a> Bounder<'a> {
         Ok(Self {
             day,
             lines: Lines::new(day, share)?,
+            care: PATIENT,
             level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),
@@ -164,29 +195,30 @@ impl<'a> Bounder<'a> {
 
         let is_wide = self.day.band[1] - self.day.band[0] > WIDE_BAND;
         let outline = Polygon(exchanges);
-        for pass in 0..if is_wide {
-            2
-        } else {
-            usize::from(
-                slack > MOST_SLACK * hull.diameter()
-                    && aims::gap(&hull, &outline) > SMALL_GAP * hull.diameter(),
-            )
-        } {
+        let (care, diameter) = (self.care, hull.diameter());
+        let is_loose =
+            slack > MOST_SLACK * diameter && aims::gap(&hull, &outline) >= care.gap * diameter;
+        for pass in 0..if is_wide { 2 } else { usize::from(is_loose) } {
             let mut aims = aims::widest(hints, &outline.0, &hull);
             // Far from any hint, the other end of the band may be the one that binds.
-            let is_far = aims::any_is_far(&aims, hints);
+            let is_far = care.is_patient || aims::any_is_far(&aims, hints);
             if pass == 1 && !is_far {
                 break;
             }
             aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            let mut stages = 0;
+            let mut is_slow = false;
+            let (mut stages, first_gap) = (0, aims::gap(&hull, &outline));
             self.refine(&problem, &aims, |curves| {
                 let cut = polygon::cut(hull.clone(), curves);
                 let before = std::mem::replace(&mut hull, cut);
                 stages += 1;
-                (is_wide && stages < WIDE_STAGES)
-                    || aims::is_worth_more([&before, &hull], &outline, is_far)
+                let is_unmoved =
+                    aims::gap(&hull, &outline) > (UNMOVED * first_gap).min(HUGE_GAP * diameter);
+                is_slow |= is_unmoved;
+                let is_waiting = is_slow && !(is_unmoved && stages >= WAITING_STAGES);
+                (is_wide && stages < care.wide_stages)
+                    || aims::is_worth_more([&before, &hull], &outline, is_far || is_waiting)
             });
         }
         for pass in (0..=usize::from(is_wide)).filter(|_| !disputed.is_empty()) {

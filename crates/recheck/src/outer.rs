@@ -58,6 +58,7 @@ pub fn check_outer(day: &Day, summary: &Summary, evidence: &Evidence) -> Result<
     let bounders = Bounders {
         day,
         usual,
+        patient: OnceLock::new(),
         in_full: OnceLock::new(),
         curbed: [CHARGE_NOISE, 0.0].map(|noise| curbed(day, noise)),
     };
@@ -104,6 +105,7 @@ type Way<'a> = &'a dyn Fn(&[Complex]) -> Option<Polygon>;
 struct Bounders<'a> {
     day: &'a Day,
     usual: Bounder<'a>,
+    patient: OnceLock<Option<Bounder<'a>>>,
     in_full: OnceLock<Option<Bounder<'a>>>,
     /// As a summary is made, and for exactly the charges that were read.
     curbed: [Vec<Vec<Curbed>>; 2],
@@ -117,6 +119,11 @@ impl Bounders<'_> {
         let period = &day.period(index);
         let hints = &Vec::from_iter(hints.found.iter().map(|it| (&it.0, &it.1[..])));
         let [noisy, exact] = self.curbed.each_ref().map(|it| &it[index]);
+        let patient = || {
+            self.patient
+                .get_or_init(|| Bounder::patient(day).ok())
+                .as_ref()
+        };
         let in_full = || {
             self.in_full
                 .get_or_init(|| Bounder::in_full(day).ok())
@@ -125,8 +132,9 @@ impl Bounders<'_> {
         let aimed = |bounder: &Bounder, curbed: &[Curbed], aims: &[Complex]| {
             bounder.enclose(period, curbed, hints, tolerance, aims).1
         };
-        let ways: [Way; 3] = [
-            &|aims| Some(aimed(&self.usual, exact, aims)),
+        let ways: [Way; 4] = [
+            &|_| Some(aimed(patient()?, noisy, &[])),
+            &|aims| Some(aimed(patient()?, exact, aims)),
             &|aims| Some(aimed(in_full()?, exact, aims)),
             &|_| first_polygon(day, period, hints, tolerance),
         ];

@@ -7,7 +7,7 @@ use grid::lanes::{Simd, dispatch, prelude::*};
 
 use super::bytes::{planes, split};
 use super::{BUNDLE, Index, MOST_BACK};
-use crate::physics::prefetch_one;
+use crate::physics::prefetch;
 
 /// The columns in one vector of each dispatch.
 const TILE: usize = 32;
@@ -22,6 +22,8 @@ pub fn pack(ends: &[&[i16]]) -> (Index, Vec<Vec<u8>>) {
     if bundles == 0 {
         return Default::default();
     }
+    // The tiles read all of them at once, which is too many for the processor to foresee.
+    ends.iter().for_each(|end| prefetch(end));
     let columns = dispatch!(simd => Columns::new(simd, ends));
     let (index, distinct) = dispatch!(_simd => columns.index());
     let bundles = dispatch!(_simd => columns.bundles(bundles, &distinct, &index.backs));
@@ -167,14 +169,10 @@ fn distance(one: &[Block], other: &[Block]) -> u32 {
 fn turn<S: Simd>(simd: S, ends: [&[i16]; BUNDLE], first: usize) -> [[u8; 2 * TILE]; BUNDLE] {
     let mut rows = [u8x64::splat(simd, 0); BUNDLE];
     for (row, end) in rows.iter_mut().zip(ends) {
-        prefetch_one(end, first + 2 * TILE);
-        let (rest, mut padded) = (&end[first..], [0; TILE]);
-        if rest.len() < TILE {
-            padded[..rest.len()].copy_from_slice(rest);
-        }
         let mut both = [0; TILE];
-        for (both, &position) in both.iter_mut().zip(rest.first_chunk().unwrap_or(&padded)) {
-            *both = split(position);
+        match end[first..].first_chunk::<TILE>() {
+            Some(whole) => split_all(whole, &mut both),
+            None => split_all(&end[first..], &mut both),
         }
         *row = u16x32::load_array_ref(simd, &both).bitcast();
     }
@@ -190,4 +188,10 @@ fn turn<S: Simd>(simd: S, ends: [&[i16]; BUNDLE], first: usize) -> [[u8; 2 * TIL
         row.store_array(bytes);
     }
     tile
+}
+#[inline(always)]
+fn split_all(positions: &[i16], both: &mut [u16; TILE]) {
+    for (both, &position) in both.iter_mut().zip(positions) {
+        *both = split(position);
+    }
 }

@@ -37,7 +37,7 @@ use num_complex::Complex32;
 
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
-pub(crate) use lanes::{prefetch, prefetch_one};
+pub(crate) use lanes::prefetch;
 pub use model::{Model, Piece};
 pub use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
@@ -76,6 +76,7 @@ impl<'a> Prover<'a> {
     ///
     /// Witnesses are named by their slots, and a face is any list of those. Poles are witnesses that,
     /// like the centre, have room at the limits. `outputs` must give the same each time it is asked.
+    /// Panics for over 256 witnesses.
     pub fn prove(
         &mut self,
         period: &Period,

@@ -6,6 +6,8 @@
 
 /// The slot of the witness that the others are pulled towards. It needs room at every limit.
 pub const CENTRE: usize = 0;
+/// A byte names any vertex.
+pub const MOST_VERTICES: usize = 256;
 
 /// Ranks change how tight a proof is, but any ranks give a valid one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +72,7 @@ impl Skeleton {
         let vertices: Vec<usize> = (0..places.len())
             .filter(|&it| places[it].is_some())
             .collect();
+        assert!(vertices.len() <= MOST_VERTICES, "too many witnesses");
         for (place, &slot) in vertices.iter().enumerate() {
             places[slot] = Some(place);
         }

@@ -226,7 +226,8 @@ impl Response {
         if sharp.is_empty() {
             sharp.extend(&self.radii[pass.sweep.first_terminal..][..pass.mesh.ratings.len()]);
         }
-        for watched in &pass.sources.tube.watchlist.ratings[pass.watched.clone()] {
+        let watched = pass.sources.tube.watchlist.ratings[pass.watched.clone()].iter();
+        for watched in watched.take_while(|_| pass.sources.reads_doubts) {
             if let Place::Terminal(terminal) = watched.place {
                 for (lane, currents) in [(DOUBT, &doubts), (FIRM, &firm)] {
                     let own = &mut sharp[terminal].0[lane];

@@ -77,6 +77,7 @@ impl Follower {
                     group,
                     given,
                     reads_currents: kind == 0,
+                    reads_doubts: false,
                     top,
                 },
                 found,
@@ -128,6 +129,7 @@ impl Follower {
             group: None,
             given: Some(&self.given),
             reads_currents: true,
+            reads_doubts: true,
             top: Span::default(),
         };
         self.sweeper.run(&sources, &mut self.found);
@@ -155,6 +157,7 @@ impl Follower {
         let is_twice = is_thorough || of_edges && self.unit.strength() > STRONG_UNIT;
         let sources = Sources {
             reads_currents: !is_twice,
+            reads_doubts: false,
             model,
             tube,
             kind: 0,

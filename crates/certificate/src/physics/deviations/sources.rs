@@ -62,8 +62,9 @@ pub struct Sources<'a> {
     pub group: Option<Group<'a>>,
     /// For each node, how far its squared voltages deviate where they move l. With none, they don't.
     pub given: Option<&'a [Span]>,
-    /// Whether the watched ratings' flows are wanted.
+    /// Whether the watched ratings' flows are wanted, and whether those of forecast error are.
     pub reads_currents: bool,
+    pub reads_doubts: bool,
     /// How far the interface's squared voltage deviates.
     pub top: Span,
 }

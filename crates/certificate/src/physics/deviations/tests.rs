@@ -21,6 +21,7 @@ fn follow(pair: &Pair, tube: &Tube, swing: f32) -> Deviations {
         )),
         given: Some(&vec![[F32s::splat(swing); 2]; model.nodes()]),
         reads_currents: true,
+        reads_doubts: false,
         top: [F32s::ZERO; 2],
     };
     Sweeper::default().run(&sources, &mut found);

@@ -2,13 +2,13 @@
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
-use crate::physics::lanes::{LANES, at};
-use crate::physics::skeleton::{Edge, Rank};
+use crate::physics::lanes::LANES;
+use crate::physics::skeleton::{Edge, MOST_VERTICES, Rank};
 
 /// The edges in one group's lanes.
 #[derive(Clone, Default)]
 pub struct Group {
-    ends: [[u32; LANES]; 2],
+    ends: [[u8; LANES]; 2],
     /// Four times the square of each edge's share.
     shares: F32s,
     /// A bit for each lane that has an edge.
@@ -25,8 +25,8 @@ impl Group {
             ..Self::default()
         };
         for (lane, edge) in edges.iter().enumerate() {
-            group.ends[0][lane] = edge.ends[0] as u32;
-            group.ends[1][lane] = edge.ends[1] as u32;
+            group.ends[0][lane] = edge.ends[0] as u8;
+            group.ends[1][lane] = edge.ends[1] as u8;
             group.shares.0[lane] = (3.999 * edge.share * edge.share) as f32;
         }
         group
@@ -45,12 +45,12 @@ impl Group {
         &self,
         simd: S,
         added: F32<S>,
-        excesses: &[F32s],
+        excesses: &[f32; MOST_VERTICES],
     ) -> (impl Iterator<Item = usize> + use<S>, F32s) {
         let mut ends = [F32s::ZERO; 2];
         for (end, vertices) in ends.iter_mut().zip(&self.ends) {
             for (own, &vertex) in end.0.iter_mut().zip(vertices) {
-                *own = at(excesses, vertex as usize);
+                *own = excesses[usize::from(vertex)];
             }
         }
         let (first, second) = (ends[0].load(simd), ends[1].load(simd));

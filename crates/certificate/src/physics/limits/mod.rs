@@ -17,7 +17,7 @@ use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::deviations::{Follower, Single};
 use super::lanes::{Ends, LANES, at, fit, grow};
-use super::skeleton::{CENTRE, Rank, Skeleton};
+use super::skeleton::{CENTRE, MOST_VERTICES, Rank, Skeleton};
 use super::states::Witnesses;
 use super::tube::{Scene, Tube, Watchlist};
 use currents::{Meter, exposed};
@@ -41,8 +41,8 @@ pub struct Judge {
     meters: Vec<Meter>,
     /// For each cluster and side, the worst of its nodes in the batch at hand.
     worst: Vec<[Ends<F32s>; 2]>,
-    /// For each limit and batch, each vertex's g.
-    excesses: Vec<F32s>,
+    /// For each limit and batch, each vertex's g. A whole window of vertices can be read from any of them.
+    excesses: Vec<[f32; LANES]>,
     /// For each limit, the most of g_j + g_k: over all pairs, and over those with the centre or a pole.
     highest: Vec<[f32; 2]>,
     /// For each limit, c in the first groups of edges. The skeleton's first edges are the spokes.
@@ -77,7 +77,7 @@ impl Judge {
         }
         // A little room to spare saves growing these over and over.
         let room = self.limits().next_multiple_of(64) * self.batches;
-        fit(&mut self.excesses, room);
+        fit(&mut self.excesses, room + MOST_VERTICES / LANES);
         fit(&mut self.spokes, room);
         let limits = self.limits();
         grow(&mut self.failing, limits);
@@ -142,7 +142,7 @@ impl Judge {
         for (cluster, worst) in clusters.list.iter().zip(&self.worst) {
             let spans = &found.voltages[cluster.leader as usize];
             for (([low, high], span), excess) in worst.iter().zip(spans).zip(&mut excesses) {
-                excess.store(peak([low.load(simd), high.load(simd)], span.load(simd)));
+                *excess = peak([low.load(simd), high.load(simd)], span.load(simd)).to_array();
             }
         }
         for ((place, watched), excess) in watchlist.ratings.iter().enumerate().zip(excesses) {
@@ -174,7 +174,7 @@ impl Judge {
                 // A maximum would drop what isn't a number.
                 most = own.simd_lt(most).select(most, own);
             }
-            excess.store(most);
+            *excess = most.to_array();
         }
     }
 
@@ -198,7 +198,7 @@ impl Judge {
             let mut most = [F32::splat(simd, f32::MIN); 2];
             for (excess, masks) in excesses.iter().zip(&masks) {
                 for kind in 0..2 {
-                    most[kind] = most[kind].max(excess.load(simd) + masks[kind].load(simd));
+                    most[kind] = most[kind].max(F32s(*excess).load(simd) + masks[kind].load(simd));
                 }
             }
             let (highest, of_hubs) = (most[0].reduce_max(), most[1].reduce_max());
@@ -251,7 +251,11 @@ impl Judge {
             self.spokes[limit * self.batches + index].store(added);
         }
         if !group.is_clear(added, self.highest[limit]) {
-            let (lanes, twice) = group.failing(simd, added, &self.excesses[limit * self.batches..]);
+            let excesses = self.excesses[limit * self.batches..]
+                .as_flattened()
+                .first_chunk();
+            let (lanes, twice) =
+                group.failing(simd, added, excesses.expect("there is room for a window"));
             for lane in lanes {
                 self.failing[limit].push(((index * LANES + lane) as u32, twice.0[lane]));
             }
@@ -265,8 +269,8 @@ impl Judge {
         (skeleton, witnesses): (&Skeleton, &Witnesses),
         watchlist: &Watchlist,
     ) -> Result<&Quadratics, Judged> {
-        let central = (0..self.limits())
-            .map(|limit| (at(&self.excesses[limit * self.batches..], CENTRE), limit));
+        let central =
+            (0..self.limits()).map(|limit| (self.excesses[limit * self.batches][CENTRE], limit));
         let broken = central.filter(|(excess, _)| !(*excess < 0.0 && excess.is_normal()));
         if let Some((_, limit)) = broken.max_by(|one, other| one.0.total_cmp(&other.0)) {
             return Err(self.judged(limit));
@@ -295,18 +299,13 @@ impl Judge {
                 }
             }
             if is_kept {
-                let [excesses, spokes] =
-                    [&self.excesses, &self.spokes].map(|it| &it[limit * self.batches..]);
+                let excesses = self.excesses[limit * self.batches..].as_flattened();
+                let spokes = &self.spokes[limit * self.batches..];
                 let added = |k: usize| {
                     k.checked_sub(1)
                         .map_or(0.0, |edge| at(spokes, edge) - variance(edge))
                 };
-                let entry = |k: usize| {
-                    [
-                        at(excesses, k),
-                        at(excesses, CENTRE) + at(excesses, k) + added(k),
-                    ]
-                };
+                let entry = |k: usize| [excesses[k], excesses[CENTRE] + excesses[k] + added(k)];
                 self.quadratics.keep((0..vertices).map(entry));
             }
         }

@@ -57,6 +57,7 @@ impl Mesh {
     }
 
     /// Lowers a `bound` on a terminal's current by its own response, if that is a large share of its rating.
+    #[inline(always)]
     pub fn sharpened(&self, terminal: usize, bound: f32, currents: &[f32]) -> f32 {
         match bound > LARGE_SHARE {
             true => bound.min(self.responses.bound(&self.whole.sweep, terminal, currents)),

@@ -35,17 +35,26 @@ impl Responses {
     }
 
     /// Bounds a terminal's current, given a bound on that of each of those buses.
+    #[inline(always)]
     pub fn bound(&self, sweep: &Sweep, terminal: usize, currents: &[f32]) -> f32 {
         let Some(sizes) = self.sizes(sweep, terminal, currents.len()) else {
             return f32::INFINITY;
         };
         let mut sums = [0.0; LANES];
-        for (sizes, currents) in sizes.chunks(LANES).zip(currents.chunks(LANES)) {
-            for ((sum, size), current) in sums.iter_mut().zip(sizes).zip(currents) {
-                *sum += size * current;
-            }
+        let ((sizes, last_sizes), (blocks, last)) =
+            (sizes.as_chunks::<LANES>(), currents.as_chunks::<LANES>());
+        for (sizes, currents) in sizes.iter().zip(blocks) {
+            add_products(&mut sums, sizes, currents);
         }
+        add_products(&mut sums, last_sizes, last);
         let roundings = currents.len() / LANES + 2 * LANES;
         sums.iter().sum::<f32>() * (1.0 + 2.0 * roundings as f32 * UNIT as f32)
+    }
+}
+
+#[inline(always)]
+fn add_products(sums: &mut [f32], sizes: &[f32], currents: &[f32]) {
+    for ((sum, size), current) in sums.iter_mut().zip(sizes).zip(currents) {
+        *sum += size * current;
     }
 }
