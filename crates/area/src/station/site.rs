@@ -201,6 +201,11 @@ impl Site for Arc<Station> {
 
     fn stand_by(&self, cause: String) {
         self.post.send(Event::StandBy(cause));
+        // Only an agent at work could clear these.
+        ["proof", "archive"]
+            .into_iter()
+            .for_each(|it| self.fault(it, None));
+        self.warn(CHARGE, None);
     }
 
     async fn take_over(&self, incarnation: u64, token: u64) {

@@ -13,6 +13,8 @@ pub struct Writing {
     pub day: Option<DayFiles>,
     /// The incarnation that the files are to name, and whether that is news.
     pub writer: Option<(u64, bool)>,
+    /// A waiting copy names none. Its disk may be a clone, or the registry may use that number again.
+    pub is_disowned: bool,
 }
 
 pub enum DayFiles {
@@ -37,12 +39,16 @@ impl Writing {
             changes: [true; 2],
             day: Some(DayFiles::First),
             writer: None,
+            is_disowned: false,
         }
     }
 
     /// A file that can't be replaced is removed, which means hold too. It blocks.
     pub fn carry_out(self, folder: &Path) -> Written {
         let (newest, earlier) = self.outputs.split_last().expect("there is one");
+        if self.is_disowned {
+            std::fs::remove_file(folder.join(WRITER)).ok();
+        }
         let has_gone = |name| !folder.join(name).exists();
         let running = (self.changes[0] || !earlier.is_empty() && has_gone(RUNNING))
             .then(|| write_running(folder, earlier));

@@ -5,7 +5,8 @@
 
 use stateright::{Checker, Model, Property};
 
-const TICKS: usize = 3;
+/// Three take ten million states, and over a minute.
+const TICKS: usize = 2;
 const INCARNATIONS: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -124,6 +125,7 @@ impl Model for Copies {
             Step::Write if copy.is_running => {
                 copy.files = (copy.record.writer, 2 * copy.record.writer + place as u8);
             }
+            Step::Write => copy.files = (0, 0),
             Step::AskRegistry if copy.is_running => {
                 match copy.record.writer == before.incarnation {
                     true => copy.record.confirmed = now,

@@ -186,6 +186,7 @@ impl State {
                 changes,
                 day,
                 writer: writer.map(|it| (it, is_renamed)),
+                is_disowned: self.is_waiting(),
             }));
         }
         draft.into_iter().for_each(|it| self.order(it));

@@ -156,3 +156,13 @@ async fn pages_that_have_rotted_on_the_standby_are_sent_again() {
     copies.restart_standby();
     copies.ship_until(|it| packs(it) == sound).await;
 }
+
+#[tokio::test]
+async fn a_standby_on_a_clone_of_the_active_disk_stops_naming_that_incarnation() {
+    let clone = Rig::with_readings();
+    clone.pass(-2.0).await;
+    assert_eq!(clone.read("state/outputs/incarnation"), "1\n");
+    let Copies { standby, .. } = Copies::new(Rig::new(), clone).await;
+    standby.wait(PATIENCE);
+    assert_eq!(outputs::read_writer(&standby.station.outputs), None);
+}
