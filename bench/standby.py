@@ -1,17 +1,16 @@
 #!/usr/bin/env python3
 """Strikes an operator's active machine in the middle of a storm, and prints each drill's report.
 
-`alone` and `paired` play no fault: the difference in the first machine's CPU time is what a standby costs it.
+`alone` and `paired` play no fault. The difference in `area`'s CPU time is a standby's cost.
 """
 
-import argparse
-import os
 import re
 import subprocess
 import tempfile
 from pathlib import Path
 
-FLEXGATE = os.environ.get("FLEXGATE", "target/release/flexgate")
+from drills import Flexgate, arguments
+
 READY = ["0,gate,,ready"]
 
 
@@ -29,14 +28,13 @@ CASES = {
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = arguments(__doc__, areas=70, buses="500-3000")
     parser.add_argument("cases", nargs="*", help=f"of {', '.join(CASES)}")
-    parser.add_argument("--areas", default="70")
     args = parser.parse_args()
+    flexgate = Flexgate(args.flexgate)
     with tempfile.TemporaryDirectory() as top:
         fleet = Path(top, "fleet")
-        options = ["--areas", args.areas, "--seed", "1", "--cycles", "2", "--out", str(fleet)]
-        subprocess.run([FLEXGATE, "generate", *options], check=True)
+        flexgate.generate(fleet, areas=args.areas, buses=args.buses, seed=args.seed, cycles=2)
         for file in fleet.glob("areas/*/area.toml"):
             file.write_text(re.sub(r"(?m)^operator = .*", 'operator = "op01"', file.read_text()))
         events = fleet / "events.csv"
@@ -46,7 +44,7 @@ def main() -> None:
         for case in args.cases or CASES:
             print(f"== {case}", flush=True)
             events.write_text("\n".join([*storm, *CASES[case], ""]))
-            subprocess.run([FLEXGATE, "drill", fleet, "--replicas", "3"], check=True)
+            subprocess.run([flexgate.program, "drill", fleet, "--replicas", "3"], check=True)
 
 
 if __name__ == "__main__":

@@ -30,6 +30,11 @@ impl<'a> Draft<'a> {
 
     /// It outlasts a power cut once the folder has been synced.
     pub fn place(self, name: &str) -> io::Result<()> {
+        // The network may be in a folder of its own, which a standby lacks at first.
+        self.folder
+            .join(name)
+            .parent()
+            .map_or(Ok(()), fs::create_dir_all)?;
         fs::rename(self.folder.join(NAME), self.folder.join(name))
     }
 

@@ -535,10 +535,11 @@ impl World {
         let host = self.sites.get(&to).and_then(|it| it.plant().host.clone());
         if let Some((running, station)) = running.zip(host.and_then(|it| it.station())) {
             let network = self.network.clone();
-            return drop(running.process.spawn(async move {
+            let handler = running.process.spawn(async move {
                 let reply = station.answer(body).await;
                 network.lock().reply(call, Ok(reply));
-            }));
+            });
+            return self.network.lock().handled_by(call, handler.abort_handle());
         }
         let Some(running) = running.filter(|running| running.server.get().is_some()) else {
             let refused = Error::Unavailable(format!("{to} refused the connection"));

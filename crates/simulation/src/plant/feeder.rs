@@ -39,7 +39,7 @@ pub struct Feeder {
 }
 
 /// One period's rows.
-#[derive(PartialEq)]
+#[derive(Debug, PartialEq)]
 pub struct Told {
     outputs: [Complex; 2],
     pub is_scheduled: bool,

@@ -39,7 +39,10 @@ impl Run {
     pub(super) fn hand_over(&mut self, copy: usize) {
         let client = self.world.client(Role::Area, COPIES[copy]);
         let own = self.hosts[copy].remote(COPIES[copy]);
-        (self.world).spawn(async move { hand_over(AREA, &client, &own, TAKEOVER).await });
+        (self.world).spawn(async move {
+            let outcome = hand_over(AREA, &client, &own, TAKEOVER).await;
+            tracing::info!(?outcome, "a handover has ended");
+        });
     }
 
     /// After a calm, one fault strikes the active copy. The other must take over in time, and what was told
@@ -78,7 +81,14 @@ impl Run {
                 && self.feeder.period() == period
                 && self.feeder.told(period) != before
             {
-                return (self.world.failures).push(format!("takeover {kind} moved right outputs"));
+                let (time, mwh, after) =
+                    (self.feeder.time, self.feeder.mwh, self.feeder.told(period));
+                let alarm = self.hosts[self.followed()]
+                    .station()
+                    .and_then(|it| it.status.borrow().alarm.clone());
+                return self.world.failures.push(format!(
+                    "at {time}, with {mwh:.3?} MWh, takeover {kind} moved {before:.3?} to {after:.3?}: {alarm:?}"
+                ));
             }
         }
         if self.followed() == active {

@@ -70,9 +70,12 @@ pub struct Update {
     /// Whether it replaces the record. Otherwise it follows the update before it.
     pub is_whole: bool,
     pub entries: Vec<Entry>,
-    /// Every file in force, if any has changed: when it came by the standby's clock, and its bytes if they are new.
-    pub files: Option<BTreeMap<String, (SystemTime, Option<ByteBuf>)>>,
+    /// Every file in force, if any has changed.
+    pub files: Option<BTreeMap<String, Option<Delivery>>>,
 }
+
+/// When a file came, by the standby's clock, and its bytes unless they are the same as before.
+pub type Delivery = (SystemTime, Option<ByteBuf>);
 
 /// Files that are offered together.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

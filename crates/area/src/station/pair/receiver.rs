@@ -7,9 +7,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use inbox::{File, Files};
 use serde::Serialize;
-use serde_bytes::ByteBuf;
 
-use super::messages::{Request, Role, Standing, Update};
+use super::messages::{Delivery, Request, Role, Standing, Update};
 use super::sender::ALARM_AFTER;
 use super::{Pair, RECENT};
 use crate::station::record::Entry;
@@ -131,9 +130,12 @@ impl Station {
         ensure!(is_next, "it has missed an update");
         ensure!(self.step(|it| it.is_waiting()), "it is about to take over");
         if let Some(described) = update.files {
-            let file = |(name, (delivered, bytes)): (String, (_, Option<ByteBuf>))| {
-                let known = mirror.files.get(&name).map(|it| it.bytes.clone());
-                let bytes = bytes.map(|it| it.into_vec().into()).or(known)?;
+            let file = |(name, delivery): (String, Option<Delivery>)| {
+                let known = mirror.files.get(&name);
+                let (delivered, bytes) = delivery.or(known.map(|it| (it.delivered, None)))?;
+                let bytes = bytes
+                    .map(|it| it.into_vec().into())
+                    .or(known.map(|it| it.bytes.clone()))?;
                 Some((name, File { bytes, delivered }))
             };
             let files: Option<Files> = described.into_iter().map(file).collect();

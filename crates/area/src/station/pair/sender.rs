@@ -25,13 +25,6 @@ const PIECE_BYTES: u64 = 1 << 20;
 /// Longer than a standby takes to restart.
 pub const ALARM_AFTER: Duration = Duration::from_secs(15);
 
-/// What the standby is known to have.
-struct Sent {
-    /// How far its files' clock is ahead, or else behind.
-    skew: Result<Duration, Duration>,
-    revision: Option<Revision>,
-}
-
 impl Pair {
     /// Why the standby has lacked something for at least that long.
     pub fn lag(&self, least: Duration) -> Option<String> {
@@ -131,20 +124,22 @@ impl Station {
         }
     }
 
-    async fn update(&self, pair: &Pair, number: (u64, u64), sent: Option<Sent>) -> Result<Sent> {
-        let is_whole = sent.is_none();
-        let mut sent = match sent {
-            Some(sent) => sent,
-            None => {
-                // The answer's delay can only make a file seem older.
-                let theirs = pair.other.ask().await?.clock;
-                let skew = theirs.duration_since(self.now().files);
-                let whole = |it: Duration| Duration::from_secs(it.as_secs());
-                Sent {
-                    skew: skew.map(whole).map_err(|it| whole(it.duration())),
-                    revision: None,
-                }
+    /// Takes the revision that the standby is known to have, and gives the one that it then has.
+    async fn update(
+        &self,
+        pair: &Pair,
+        number: (u64, u64),
+        before: Option<Revision>,
+    ) -> Result<Revision> {
+        let is_whole = before.is_none();
+        // Either clock may have jumped since the last file. The answer's delay can only make one seem older.
+        let mut clock = None;
+        let revision = loop {
+            let revision = self.revision.borrow().clone();
+            if clock.is_some() || before.iter().any(|it| Arc::ptr_eq(it, &revision)) {
+                break revision;
             }
+            clock = Some(pair.other.ask().await?.clock);
         };
         let (mut entries, mut refusals) = Default::default();
         pair.outbox.send_if_modified(|(record, unsent)| {
@@ -154,10 +149,7 @@ impl Station {
             false
         });
         let mut entries = entries.context("it has fallen far behind")?;
-        let revision = self.revision.borrow().clone();
-        let before = sent.revision.take();
-        let is_news = before.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &revision));
-        if is_news || entries.iter().any(|it| matches!(it, Entry::Refusals(_))) {
+        if clock.is_some() || entries.iter().any(|it| matches!(it, Entry::Refusals(_))) {
             for (name, cause) in &revision.refused {
                 if !AGEING.contains(&&**name) && name != inbox::WHOLE_FOLDER {
                     let stands = revision.files.get(name).map(|it| Digest::of(&it.bytes));
@@ -167,28 +159,35 @@ impl Station {
             entries.push(Entry::Refusals(refusals));
         }
         let before = before.filter(|it| it.value.is_ok());
-        let describe = |(name, file): (&String, &inbox::File)| {
+        let describe = |name: &String, file: &inbox::File, clock: SystemTime| {
             let old = before.as_ref().and_then(|it| it.files.get(name));
-            let is_same =
-                |it: &inbox::File| Arc::ptr_eq(&it.bytes, &file.bytes) || it.bytes == file.bytes;
-            let bytes = (!old.is_some_and(is_same)).then(|| file.bytes.to_vec().into());
-            let came = match sent.skew {
-                Ok(ahead) => file.delivered + ahead,
-                Err(behind) => (file.delivered - behind).max(SystemTime::UNIX_EPOCH),
+            let came = (clock - self.age(&revision, name)).max(SystemTime::UNIX_EPOCH);
+            let bytes = || {
+                old.is_none_or(|it| it.bytes != file.bytes)
+                    .then(|| file.bytes.to_vec().into())
             };
-            (name.clone(), (came, bytes))
+            (name.clone(), (old != Some(file)).then(|| (came, bytes())))
         };
-        let files = revision.in_force().filter(|_| is_news);
+        let files = revision.in_force().zip(clock).map(|((files, _), clock)| {
+            (files.iter().map(|(name, file)| describe(name, file, clock))).collect()
+        });
         let update = Update {
             number,
             is_whole,
             entries,
-            files: files.map(|it| it.0.iter().map(describe).collect()),
+            files,
         };
         let is_in_touch: bool = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!is_in_touch, Relaxed);
-        sent.revision = Some(revision);
-        Ok(sent)
+        Ok(revision)
+    }
+
+    fn age(&self, revision: &Revision, name: &str) -> Duration {
+        let (now, delivered) = (self.now(), revision.files[name].delivered);
+        match revision.value.iter().find_map(|it| it.sightings.get(name)) {
+            Some(sighting) => self.horizon.borrow().clock.age(sighting, now),
+            None => now.files.duration_since(delivered).unwrap_or_default(),
+        }
     }
 
     async fn ship_files(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Infallible {

@@ -1,0 +1,65 @@
+# A standby for an operator's machine
+
+## The problem
+
+A model tester killed the machine of an operator with 70 areas. A person had to supply keys, configs, inputs and readings. All 70 results were `unverifiable`,
+batteries idled, and the archive was gone. With the old machine only cut off, the two held different outputs, and nothing said which to follow.
+
+## A takeover is a restart
+
+[The station](station.md) was already safe on a disk of any age, since time that its journal doesn't cover widens each store's charge. So the standby needs no agreement
+with the active copy, and only the registry decides who is active. What the link loses makes a gap longer, and nothing else. Only the chosen designs were built.
+
+| option | why not, or why |
+| --- | --- |
+| Both copies compute everything | A second machine as busy as the first, and the schedule names one summary's digest. Readings that come a moment apart give other bits |
+| A summary waits until the standby has its proof | No result could be `unverifiable`, but a slow standby would cost gates |
+| Copy the state folder, with rsync or a replicated disk | It would copy the start's token too, and put no input in force. Nothing would say when it lags |
+| Ship through the registry | The network would leave the operator |
+| **Ship entries and files, and wait for none** | Chosen |
+
+**The standby holds the same certificate.** With one each, the link would need the registry's revocations, or a stolen key could still feed it inputs.
+The first version compared certificates byte for byte, which automatic renewal would have broken. It compares the serial number that the authority gave.
+
+**One port for a machine.** A port for each area, by its place in the list, would shift on one machine when an area was added. The process that runs them relays by the area's name, and sees only TLS.
+
+**The fresher copy goes first.** A wiped machine that restarts in a second waits for the same 8 s as its standby, and could win. It now asks the other first. That is a preference, and no safety rests on it.
+
+**A handover passes a token, and stops nothing.** If the old copy stopped first, a standby that then failed would leave none. The start still withdraws the summary, so the command keeps a minute clear of a gate.
+To keep the summary would need the successor to show that it answers its own input, whose charge intervals differ.
+
+## A copy that can't know whether it is active
+
+A copy that is cut off sees the same whether the registry is down or its successor runs.
+
+| it could | if the registry is down | beside a successor |
+| --- | --- | --- |
+| Withdraw its outputs when a lease ends | Every area holds. That took [a line from 98% to 130%](bugs/restart-out-of-touch-withdraws-outputs.md) | A paused or dead copy withdraws nothing, so the plant must tell them apart anyway |
+| Freeze them | They go wrong with the next forecast | The successor's change with it, so they differ anyway |
+| **Keep them true, under its own incarnation** | Nothing is lost | The plant passes it over |
+
+No rule for the old copy makes a mix of two dispatches safe, since the successor must be free to answer new input. So the plant has to choose, and these rules make its choice enough:
+
+1. The plant never goes back to a lower incarnation. The old copy knows nothing of what the stores did under the new.
+2. A copy names its incarnation only once its files are ready, and vouches for no time before that. So whatever the old one told the plant meanwhile is in a gap.
+3. A record's time after the registry last confirmed its writer is a gap, if any other incarnation has come between.
+4. Only the machine that made a record resumes from it without the registry.
+
+A new period needs an acknowledged result, which the registry refuses the old copy. So its outputs run out by themselves.
+
+`crates/area/src/station/pair/model.rs` explores every order of claims, writes, shipments, kills, wipes and a rollback, for three incarnations. No incarnation has two writers,
+and all that the active copy has booked is what the plant followed. With any one rule left out, it finds a breach. The test has two ticks of time. Three took 9.8 million states, and held.
+It takes the plant to read both folders at once, as one copy always took it to read its one. A plant that can't reach the active copy is outside the promise.
+
+## What went wrong on the way
+
+- A standby that was set up as a clone kept the active copy's `incarnation` file beside its own hold. A waiting copy now removes that file.
+- A standby with an empty folder could claim a new area first, and then had no inputs to run it with. It now waits until it has some.
+- The handover judged a gate by the machine's clock. The simulation refused every one.
+- The station was meant to shrink, and grew by the standby's own 1,000 lines. The only code that went was the waiting copy's special cases.
+
+## What is left
+
+- The standby's solver is cold, so a takeover computes every summary afresh. Seeding it from the shipped proof would spare that.
+- An area that is heard but can't work, as on a full disk, is not handed over by itself.
+- A proof that the active copy has archived and removed, moments before its machine is lost for good, may not have reached the other archive.
