@@ -55,6 +55,7 @@ It takes the plant to read both folders at once, as one copy always took it to r
 
 - A standby that was set up as a clone kept the active copy's `incarnation` file beside its own hold. A waiting copy now removes that file.
 - A standby with an empty folder could claim a new area first, and then had no inputs to run it with. It now waits until it has some.
+- Files were dated for the standby by the two clocks' difference when the link came up. After a jump of either, its readings were too old and its batteries idled, in about 1 seed of 80. Each update now asks for that clock.
 - The handover judged a gate by the machine's clock. The simulation refused every one.
 - The station was meant to shrink, and grew by the standby's own 1,000 lines. The only code that went was the waiting copy's special cases.
 

@@ -155,6 +155,8 @@ pub enum Action {
     },
     Gate(Awaited),
     Wait(Milestone),
+    /// Waits until every area has a full summary, and each of its copies has the proof.
+    AwaitShipped,
     /// Ends every fault now.
     Heal,
 }
@@ -214,7 +216,11 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
         ("wait", "published") => Ok(Action::Wait(Milestone::Published)),
         ("wait", "results") => Ok(Action::Wait(Milestone::Results)),
         ("wait", "healed") => Ok(Action::Wait(Milestone::Healed)),
-        ("wait", _) => Err(row.bad_cell("value", "but a wait's is published, results or healed")),
+        ("wait", "shipped") => Ok(Action::AwaitShipped),
+        ("wait", _) => Err(row.bad_cell(
+            "value",
+            "but a wait's is published, results or healed, or else shipped",
+        )),
         ("heal", _) => Ok(Action::Heal),
         _ => strike(row, fleet),
     }

@@ -137,6 +137,17 @@ impl Player {
                 self.wait(milestone).await?;
                 self.origin += due.elapsed();
             }
+            Action::AwaitShipped => {
+                let Stage {
+                    control, patience, ..
+                } = &*self.stage;
+                self.gate.1.clone().await;
+                control.ready(patience.limit, &Default::default()).await?;
+                patience
+                    .wait("the standbys' proofs", crate::takeovers::shipped(control))
+                    .await?;
+                self.origin += due.elapsed();
+            }
             Action::Heal => {
                 self.heal_now.send_replace(());
                 self.stage.patience.revoke_excuses();

@@ -105,8 +105,10 @@ impl Spread {
         let fleet = Fleet::read(fleet, options.replicas)?;
         for event in &fleet.events {
             ensure!(
-                !matches!(event.action, Action::Strike { .. } | Action::Wait(_))
-                    && event.cells[0] != "report",
+                !matches!(
+                    event.action,
+                    Action::Strike { .. } | Action::Wait(_) | Action::AwaitShipped
+                ) && event.cells[0] != "report",
                 "events.csv has a {} event, which only a drill on one machine can play",
                 event.cells[0]
             );

@@ -8,10 +8,33 @@ use anyhow::Result;
 use promises::{Folder, Op, Record};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::control::Control;
+use crate::layout::STATE;
+use crate::{POLL, files};
 
 /// In the history's folder, with a [`Turn`] on each line.
 const FILE: &str = "takeovers";
+
+/// Waits until both copies of each area have the proof of its last summary.
+pub async fn shipped(control: &Control) -> Result<()> {
+    let layout = &control.host.layout;
+    for &area in layout.fleet.operators.iter().flat_map(|it| &it.1) {
+        loop {
+            let view = control.client.view(&layout.fleet.areas[area].id).await?;
+            let digest = view.status.last_version.map(|it| it.digest.to_string());
+            let has_proof = |copy| {
+                let proofs = files::list(&layout.folder(copy).join(STATE).join("proofs"));
+                (digest.iter())
+                    .all(|end| proofs.iter().any(|it| it.to_string_lossy().ends_with(end)))
+            };
+            if layout.fleet.copies(area).all(has_proof) {
+                break;
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
+    Ok(())
+}
 
 /// One plant's turn to the other copy.
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@ const NEXT_GATE: [&str; 2] = ["0,gate,,ready", "0,wait,,results"];
 fn the_standby_verifies_a_schedule_whose_summary_the_lost_machine_saved() {
     // The schedulers wait, so the schedule names summaries that the first machine can't verify.
     let loss = [
+        "2,wait,,shipped",
         "2,pause,scheduler-1,1",
         "2,pause,scheduler-2,1",
         "2,gate,,",

@@ -87,7 +87,7 @@ impl Run {
                     .station()
                     .and_then(|it| it.status.borrow().alarm.clone());
                 return self.world.failures.push(format!(
-                    "at {time}, with {mwh:.3?} MWh, takeover {kind} moved {before:.3?} to {after:.3?}: {alarm:?}"
+                    "at {time}, with {mwh:.3?} MWh, takeover {kind} moved {before:?} to {after:?}: {alarm:?}"
                 ));
             }
         }
