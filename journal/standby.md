@@ -48,7 +48,7 @@ No rule for the old copy makes a mix of two dispatches safe, since the successor
 A new period needs an acknowledged result, which the registry refuses the old copy. So its outputs run out by themselves.
 
 `crates/area/src/station/pair/model.rs` explores every order of claims, writes, shipments, kills, wipes and a rollback, for three incarnations. No incarnation has two writers,
-and all that the active copy has booked is what the plant followed. With any one rule left out, it finds a breach. The test has two ticks of time. Three took 9.8 million states, and held.
+and all that the active copy has booked is what the plant followed. With any one rule left out, it finds a breach. The test has two ticks of time. Three took 9.8 million states and held, before a waiting copy removed its `incarnation`.
 It takes the plant to read both folders at once, as one copy always took it to read its one. A plant that can't reach the active copy is outside the promise.
 
 ## What went wrong on the way
@@ -57,10 +57,14 @@ It takes the plant to read both folders at once, as one copy always took it to r
 - A standby with an empty folder could claim a new area first, and then had no inputs to run it with. It now waits until it has some.
 - Files were dated for the standby by the two clocks' difference when the link came up. After a jump of either, its readings were too old and its batteries idled, in about 1 seed of 80. Each update now asks for that clock.
 - The handover judged a gate by the machine's clock. The simulation refused every one.
-- The station was meant to shrink, and grew by the standby's own 1,000 lines. The only code that went was the waiting copy's special cases.
+- The station was meant to shrink, and is now 9,500 lines, mostly for the standby. The only code that went was the waiting copy's special cases.
+
+Of 2,000 new seeds with two copies, from 1,000 on, none broke a promise. One failed the stricter check that [no digit moves](bugs/takeover-moves-last-digit.md).
+Five failures of an earlier run were the simulation's own: a killed copy left its caller waiting for ever.
 
 ## What is left
 
-- The standby's solver is cold, so a takeover computes every summary afresh. Seeding it from the shipped proof would spare that.
+- In the timed kill, pause and cut, one area of 70 had outputs on only one machine when its plant turned. The storm may have made its period uncarriable. That was not traced.
+- The standby's solver is cold, so a takeover computes every summary afresh. On four shared cores that once left 9 of 70 areas on fallback after 30 s. Seeding it from the shipped proof would spare that.
 - An area that is heard but can't work, as on a full disk, is not handed over by itself.
 - A proof that the active copy has archived and removed, moments before its machine is lost for good, may not have reached the other archive.
