@@ -17,4 +17,5 @@ State: fixed. Rank 2.
   bounded apart, and the losses of both errors, which have no sign. Keeping a shortfall's direction through those losses gains 0.003 to 0.008
   ([the patch](../alternatives/shortfall-keeps-its-direction.patch)), where those two lack 0.016 and 0.018.
 - **Cost:** A rating with a shortfall below it is judged twice.
-- **Test:** `fixed_generation_may_export_nearly_all_that_its_cable_carries`, in `crates/summariser/tests/summaries/forecast_error.rs`.
+- **Test:** `fixed_generation_may_export_nearly_all_that_its_cable_carries` and `a_small_branch_leaves_no_room_for_the_losses_beside_it`, in `crates/summariser/tests/summaries/forecast_error.rs`.
+  The build before the fix refused both of their areas.

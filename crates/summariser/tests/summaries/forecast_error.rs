@@ -222,3 +222,25 @@ fn fixed_generation_may_export_nearly_all_that_its_cable_carries() {
     let (summary, evidence) = full(&day).unwrap().into_parts();
     check_by(Method::VerifierOnly, &day, summary, evidence, &|_| ()).unwrap();
 }
+
+/// What the error does to the losses of the whole feeder is far more than the hut's line has to spare.
+#[test]
+fn a_small_branch_leaves_no_room_for_the_losses_beside_it() {
+    let devices = [
+        "roofs,4,load,-2,0,,,,,sun,",
+        "hut,5,load,-0.0018,0,,,,,sun,",
+        CHARGER,
+    ];
+    let mut files = stating("{ load = 0.02, solar = 0.4 }", &devices);
+    let network = String::from_utf8(files.network).unwrap();
+    let network = network.replace(
+        "];\nmpc.gen",
+        "5 1 0 0 0 0 1 1 0 20 1 1.05 0.95;\n];\nmpc.gen",
+    );
+    files.network = network
+        .replace("3 4 0.06", "3 5 1 1 0 0.002 0 0 0 0 1 -360 360;\n3 4 0.06")
+        .into();
+    let day = feeder::day_of(&files);
+    let (summary, evidence) = full(&day).unwrap().into_parts();
+    check_by(Method::VerifierOnly, &day, summary, evidence, &|_| ()).unwrap();
+}
