@@ -9,7 +9,7 @@ use crate::crew::Crew;
 use crate::joint::Joint;
 use crate::network::{CLEAR_SHARE, Dispatch, Model, Site, weighed};
 use crate::ramp::{Chain, Slopes, Warm};
-use crate::secure::secure_plans;
+use crate::secure::dispatch_securely;
 use crate::transmission::Conditions;
 use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Rules, Transmission, Violations};
 
@@ -265,12 +265,7 @@ impl<'a> Day<'a> {
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
     pub fn on_plan(&self, haste: Hurry) -> (Candidate, Warm<'_>) {
         let warmth = Joint::warmth(self);
-        let solve =
-            |(outlook, exchanges): (_, Vec<_>)| self.model.dispatch(outlook, &exchanges, warmth);
-        let mut solved = self
-            .crew
-            .map(self.outlooks.iter().zip(self.exchanges_with(&[])), solve);
-        secure_plans(self, &mut solved, warmth, haste);
+        let solved = dispatch_securely(self, self.exchanges_with(&[]), warmth, haste);
         let (periods, starts) = solved.into_iter().unzip();
         let costs = self
             .crew

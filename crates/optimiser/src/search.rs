@@ -5,7 +5,7 @@ use crate::joint::{Bound, Joint};
 use crate::network::PENALTY_LEFT;
 use crate::ramp::Warm;
 use crate::roster::Roster;
-use crate::secure::audit;
+use crate::secure::{Review, audit};
 use crate::standing::Standing;
 use crate::{Ending, Haste, Hurry};
 
@@ -26,6 +26,10 @@ const GAP_MULTIPLES: [f64; 2] = [1.5, 0.7];
 
 /// Guards are reviewed whenever the gap has fallen to this share of what it was, and before a proof.
 const REVIEW_FALL: f64 = 0.03;
+/// Within this share of the cost, a guard that is still broken will stay so.
+const SETTLED_GAP: f64 = 1e-3;
+/// Within this one, the flows have all but stopped moving.
+const CALM_GAP: f64 = 3e-5;
 /// The most times that they may put off a proof, and that a whole check may put off the end.
 const MOST_REVIEWS: usize = 8;
 const MOST_AUDITS: usize = 4;
@@ -61,6 +65,7 @@ pub fn search(
         areas: day.flexible.len(),
         haste: Haste::None,
         reviewed_gap: (!day.model.rules.contingencies.is_empty()).then_some(f64::NAN),
+        is_calm: false,
         reviews: 0,
         audits: 0,
     };
@@ -88,6 +93,7 @@ struct Search {
     haste: Haste,
     /// If there are contingencies, the gap when the guards were last reviewed.
     reviewed_gap: Option<f64>,
+    is_calm: bool,
     reviews: usize,
     audits: usize,
 }
@@ -117,8 +123,10 @@ impl Search {
             if is_last || (is_done || is_enough) && self.passes_audit(day, joint, haste) {
                 break;
             }
-            joint.tighten();
-            multiple = least_multiple.max(0.7 * multiple);
+            if !is_done {
+                joint.tighten();
+                multiple = least_multiple.max(0.7 * multiple);
+            }
         }
     }
 
@@ -131,13 +139,13 @@ impl Search {
         if self.reviewed_gap.is_none() {
             return true;
         }
-        let surprises = audit(day, self.standing.best_mut(), true, haste);
+        let surprises = audit(day, self.standing.best_mut(), haste);
         let surprise: f64 = surprises.iter().sum();
         if surprise == 0.0 || self.audits == MOST_AUDITS || haste() >= Haste::Utmost {
             return true;
         }
-        self.audits += 1;
-        joint.take_guards(surprise);
+        (self.audits, self.is_calm) = (self.audits + 1, false);
+        joint.take_guards(&surprises);
         false
     }
 
@@ -147,12 +155,23 @@ impl Search {
             return true;
         };
         *last = last.max(gap);
-        if !wants_proof && gap > REVIEW_FALL * *last || self.reviews == MOST_REVIEWS {
+        // So near the end, a calm review stays true. The audit would show if it hadn't.
+        let is_known = self.is_calm && *last <= CALM_GAP * joint.cost.abs();
+        if !wants_proof && gap > REVIEW_FALL * *last || is_known || self.reviews == MOST_REVIEWS {
             return true;
         }
         *last = gap;
-        let is_changed = joint.review(haste);
+        let is_settled = wants_proof || gap <= SETTLED_GAP * joint.cost.abs();
+        let is_changed = joint.review(
+            if is_settled {
+                Review::Settled
+            } else {
+                Review::Suspects(&[])
+            },
+            haste,
+        );
         self.reviews += usize::from(is_changed && wants_proof);
+        self.is_calm = !is_changed && is_settled;
         !is_changed
     }
 

@@ -106,10 +106,8 @@ impl<'a> Period<'a> {
 
     /// Aims at the barrier, given the reach along the predictor.
     pub fn corrector(&self, predictor: &Reach, barrier: f64) -> Aim {
-        corrector(
-            predictor,
-            if self.is_jammed { JAM_RELIEF } else { 1.0 } * barrier,
-        )
+        let relief = if self.is_jammed { JAM_RELIEF } else { 1.0 };
+        corrector(predictor, self.grid.least_barrier.max(relief * barrier))
     }
 
     /// Readies a search.

@@ -68,8 +68,8 @@ impl Block {
     #[inline(always)]
     fn times_row<S: Simd>(&self, simd: S, x: &Vector) -> f64x4<S> {
         let mut sum = f64x4::load_array_ref(simd, &self.0[0]) * x[0];
-        for (row, x) in self.0.iter().zip(x).skip(1) {
-            sum = f64x4::load_array_ref(simd, row).mul_add(*x, sum);
+        for row in [1, 2, 3] {
+            sum = f64x4::load_array_ref(simd, &self.0[row]).mul_add(x[row], sum);
         }
         sum
     }

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use grid::Complex;
 use summary::Kind;
 
-use super::{GridIterate, GridState, Model};
+use super::{Bold, GridIterate, GridState, Model};
 use crate::secure::Checked;
 use crate::transmission::Conditions;
 
-const MOST_STEPS: usize = 100;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const MOST_SETTLING_STEPS: usize = 4;
 const SHORT_SETTLING_STEP: f64 = 0.5;
@@ -19,15 +18,9 @@ const SETTLED_GAP: f64 = 0.3;
 const MOST_LOOSENED_STEPS: usize = 20;
 /// A period is solved to this share of its cost.
 const ACCURACY: f64 = 1e-7;
-/// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
-/// limits. One that can't has prices as high as the penalties, and jams unless the barrier is too.
-/// A strict solve is only asked for then, so it has the second alone, times its strictness.
-const FIRST_BARRIERS_MW: [f64; 2] = [10.0, 1e4];
-/// It has jammed after this many steps in a row that are shorter than this share.
-const JAM: (usize, f64) = (3, 0.1);
 /// The barrier from which checked steps set out: from a flat start, in MW at the dearest price times
 /// the strictness, and from where others ended, in MW at the prices there.
-const AFRESH_MW: f64 = 1e3;
+pub(super) const AFRESH_MW: f64 = 1e3;
 const RESUMING_MW: f64 = 0.01;
 /// A warm start has this many times the barrier if penalties set its prices. The areas will move
 /// those far, and it would jam on the way.
@@ -113,7 +106,7 @@ impl Dispatch {
     }
 
     /// Whether it balances, and its bound shows that any violation is unavoidable nearby.
-    fn is_solved(&self) -> bool {
+    pub(super) fn is_solved(&self) -> bool {
         let unproven = self.cost - self.lower_bound;
         self.is_lawful() || self.is_balanced && unproven <= PENALTY_LEFT * self.penalty
     }
@@ -131,17 +124,19 @@ pub type Solved<'a> = (Dispatch, GridIterate<'a>);
 
 /// Keeps the iterate at which the barrier first fell to so many MW at the period's prices.
 pub(super) struct Warm<'a> {
-    mw: f64,
-    kept: Option<GridIterate<'a>>,
+    pub mw: f64,
+    pub kept: Option<GridIterate<'a>>,
 }
 
 impl<'a> Warm<'a> {
-    fn at(mw: f64) -> Self {
+    pub fn at(mw: f64) -> Self {
         Self { mw, kept: None }
     }
 
     pub fn offer(&mut self, period: &GridIterate<'a>, barrier: f64) {
-        if self.kept.is_none() && period.is_warm(self.mw, barrier) {
+        if period.least_barrier > 0.0 && !period.is_warm(self.mw, period.least_barrier) {
+            self.kept = None;
+        } else if self.kept.is_none() && period.is_warm(self.mw, barrier) {
             self.kept = Some(period.clone());
         }
     }
@@ -163,39 +158,9 @@ pub fn keep_better<'a>(best: &mut Solved<'a>, found: Solved<'a>) {
 impl Model<'_> {
     /// Solves from a flat start. The iterate is from when the barrier fell to `warmth` MW.
     pub fn dispatch(&self, outlook: &Conditions, exchanges: &[Complex], warmth: f64) -> Solved<'_> {
-        self.dispatch_from(None, outlook, exchanges, warmth)
-    }
-
-    /// Solves a period again from its warm iterate, with its latest guards.
-    pub fn dispatch_again<'a>(
-        &'a self,
-        outlook: &Conditions,
-        solved: &mut Solved<'a>,
-        warmth: f64,
-    ) {
-        let mut start = solved.1.clone();
-        start.take_guards(outlook, None);
-        *solved = self.dispatch_from(Some(start), outlook, &solved.1.exchanges, warmth);
-    }
-
-    fn dispatch_from<'a>(
-        &'a self,
-        start: Option<GridIterate<'a>>,
-        outlook: &Conditions,
-        exchanges: &[Complex],
-        warmth: f64,
-    ) -> Solved<'a> {
-        let flat =
-            |mw: f64| GridIterate::new(self, outlook, exchanges.to_vec(), mw * self.dearest_mwh);
-        let (period, warm) = self.step_boldly(start, flat, warmth);
-        let mut best = (period.dispatch(), warm.unwrap_or_else(|| period.clone()));
-        if !best.0.is_solved() {
-            keep_better(&mut best, period.resume(warmth));
-        }
-        if !best.0.is_solved() {
-            self.start_afresh(outlook, AFRESH_MW * self.strictness, warmth, &mut best);
-        }
-        best
+        let mut bold = Bold::new(self, outlook, exchanges.to_vec(), warmth);
+        bold.approach(0.0);
+        bold.finish()
     }
 
     /// Tries checked steps from a flat start, with a barrier of so many MW at the dearest price.
@@ -230,56 +195,6 @@ impl Model<'_> {
             outputs.tilt(self.money, || 0.0);
         }
         afar.resume(warmth)
-    }
-
-    /// Returns the last iterate, and the warm one.
-    fn step_boldly<'a>(
-        &self,
-        start: Option<GridIterate<'a>>,
-        flat: impl Fn(f64) -> GridIterate<'a>,
-        warmth: f64,
-    ) -> (GridIterate<'a>, Option<GridIterate<'a>>) {
-        let [first, second] = FIRST_BARRIERS_MW;
-        let (first, higher) = match self.strictness > 1.0 {
-            true => (second * self.strictness, None),
-            false => (first, Some(second)),
-        };
-        let mut restarts = start.as_ref().map(|_| first).into_iter().chain(higher);
-        let (mut period, mut warm) = (start.unwrap_or_else(|| flat(first)), Warm::at(warmth));
-        let (mut steps, mut short_steps) = (0, 0);
-        while steps < MOST_STEPS {
-            steps += 1;
-            let wanted_gap = period.wanted_gap();
-            // Damped steps close the gap without nearing the optimum, so it must wait for them.
-            let still_to_go = if period.damping > 0.0 {
-                period.cost() - period.lower_bound()
-            } else {
-                0.0
-            };
-            let reach = period.improve(wanted_gap.max(still_to_go));
-            let (gap, step) = (reach.gap(), reach.step());
-            if gap.after <= wanted_gap && period.is_balanced() {
-                break;
-            }
-            warm.offer(&period, gap.mean());
-            short_steps = if step.shorter() < JAM.1 {
-                short_steps + 1
-            } else {
-                0
-            };
-            let is_broken = !gap.after.is_finite();
-            if (short_steps >= JAM.0 || is_broken)
-                && let Some(barrier) = restarts.next()
-            {
-                (period, warm) = (flat(barrier), Warm::at(warmth));
-                (steps, short_steps) = (0, 0);
-            } else if is_broken {
-                // A flat start at least has finite numbers, and shows all of its load as unserved.
-                period = flat(first);
-                break;
-            }
-        }
-        (period, warm.kept)
     }
 }
 

@@ -22,6 +22,7 @@ use crate::transmission::Owner;
 
 /// A new limit starts at least this far from being met, in MW.
 const FIRST_ROOM: f64 = 1.0;
+const ROUNDING_MW: f64 = 0.01;
 /// Holds a reserve that no guard reads.
 const LEAST_CURVATURE: f64 = 1e-9;
 
@@ -141,7 +142,17 @@ impl Guards {
             let weight = |lane: usize| rows.get(lane).map_or(1.0, |it| it.weight);
             let penalty = by_lane(|lane| model.penalties.insecure_per_mva * weight(lane));
             let room = |lane: usize| limit.value.0[lane].abs().max(FIRST_ROOM);
-            let dual = by_lane(|lane| (barrier / room(lane)).min(0.5 * penalty.0[lane]));
+            let dual = by_lane(|lane| {
+                let least = (barrier / room(lane)).min(0.5 * penalty.0[lane]);
+                // One that is conceded stays broken.
+                let is_conceded =
+                    rows.get(lane).is_some_and(|it| it.sunk > 0.0) && limit.value.0[lane] > 0.0;
+                if is_conceded {
+                    penalty.0[lane] - least
+                } else {
+                    least
+                }
+            });
             *limit = Soft::with_dual(limit.value, dual, penalty, barrier);
             for (lane, row) in rows.iter().enumerate() {
                 if let Some(last) = last
@@ -289,6 +300,12 @@ impl Guards {
         for limit in &mut self.limits {
             limit.advance(simd, step);
         }
+    }
+
+    /// Whether each is met, or passed by no more than its penalty is paid for.
+    pub fn are_paid_for(&self) -> bool {
+        let unpaid = |limit: &Soft| dispatch!(simd => limit.unpaid(simd).reduce_max());
+        self.limits.iter().all(|it| unpaid(it) <= ROUNDING_MW)
     }
 
     /// The MVA that are paid for, at the full penalty.

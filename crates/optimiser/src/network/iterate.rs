@@ -64,6 +64,8 @@ pub struct GridIterate<'a> {
     /// in proportion to its own price, over the mean.
     pub damping: f64,
     pub least_damping: f64,
+    /// No step aims under this.
+    pub least_barrier: f64,
 }
 
 impl<'a> GridIterate<'a> {
@@ -98,26 +100,11 @@ impl<'a> GridIterate<'a> {
             direction: vec![[0.0; 4]; size],
             damping: 0.0,
             least_damping: 0.0,
+            least_barrier: 0.0,
         };
         iterate.measure();
         iterate.start_guards(barrier, None);
         iterate
-    }
-
-    /// Takes the period's latest guards. New ones start at this barrier, or else at the outputs'.
-    pub fn take_guards(&mut self, outlook: &Conditions, barrier: Option<f64>) {
-        if let (Some(watch), Some(last)) = (&outlook.watch, self.guards.take()) {
-            self.guards = Some(Guards::new(self.model, watch.guards(), Some(&last)));
-            self.measure();
-            self.start_guards(barrier.unwrap_or_else(|| self.barrier()), Some(&last));
-        }
-    }
-
-    pub(super) fn start_guards(&mut self, barrier: f64, last: Option<&Guards>) {
-        if let Some(guards) = &mut self.guards {
-            guards.start(self.model, barrier, last);
-            self.measure();
-        }
     }
 
     /// The mean product of the outputs' slacks and multipliers.
@@ -331,7 +318,8 @@ impl<'a> GridIterate<'a> {
     pub(super) fn improve(&mut self, wanted_gap: f64) -> Reach {
         self.factor();
         let predictor = self.direction(Aim::default());
-        let reach = self.direction(predictor.corrector(predictor.gap().target(wanted_gap)));
+        let target = predictor.gap().target(wanted_gap).max(self.least_barrier);
+        let reach = self.direction(predictor.corrector(target));
         self.advance(reach.step());
         reach
     }
@@ -387,6 +375,7 @@ impl<'a> GridIterate<'a> {
             }
         });
         self.measure();
+        self.lower_least_barrier(step);
         let [least, most] = RAISED_DAMPINGS.map(|share| share * self.mean_price());
         if step.shorter() < SHORT_STEP && self.damping > least {
             let wanted = (DAMPING_FALL * self.damping).min(most);

@@ -1,6 +1,7 @@
 //! One period of the transmission grid, as an AC optimal power flow.
 
 mod block;
+mod bold;
 mod dead;
 mod descent;
 mod dispatch;
@@ -10,12 +11,14 @@ mod guard;
 mod iterate;
 mod node;
 mod output;
+mod review;
 mod saved;
 mod state;
 mod tolls;
 mod turn;
 mod wide;
 
+pub(crate) use bold::Bold;
 pub(crate) use dispatch::{CLEAR_SHARE, Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
 pub(crate) use saved::Saved;

@@ -12,6 +12,7 @@ mod correction;
 mod jacobian;
 mod newton;
 mod point;
+mod progress;
 mod sweep;
 mod topology;
 

@@ -5,16 +5,24 @@ use grid::Complex;
 use super::jacobian::{Equations, Factor, Powers};
 use super::{Point, Trial};
 
-const MOST_STEPS: usize = 20;
+const MOST_STEPS: usize = 25;
 /// It gives up once so many steps have not lowered the mismatch.
 const MOST_SETBACKS: usize = 2;
-const TOLERANCE_MVA: f64 = 1e-3;
+const TOLERANCE_MVA: f64 = 2e-3;
+const FAST_FALL: f64 = 0.1;
 
-/// Each bus's change in voltage, as a share of it, and the response.
-pub fn solve(point: &Point, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
+/// Each bus's change in voltage, as a share of it, and the response. It starts from those given.
+pub fn solve(
+    point: &Point,
+    trial: &Trial,
+    first: impl Fn(usize) -> Complex,
+    mut response: f64,
+) -> Option<(Vec<Complex>, f64)> {
     let (grid, equations) = (point.grid, equations(point, trial));
-    let (mut voltages, mut response) = (point.voltages.clone(), 0.0);
+    let voltages = point.voltages.iter().enumerate();
+    let mut voltages = Vec::from_iter(voltages.map(|(bus, it)| it * (1.0 + first(bus))));
     let (mut least, mut setbacks) = (f64::INFINITY, 0);
+    let (mut kept, mut last) = (None, 0.0);
     for step in 0..MOST_STEPS {
         let powers = Powers::at(grid, &equations, &voltages);
         let mismatch = |bus: usize| match equations.is_live[bus] {
@@ -43,7 +51,10 @@ pub fn solve(point: &Point, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
         if step > 0 {
             least = least.min(size);
         }
-        let factor = Factor::new(grid, &equations, &powers);
+        // Near the end the last factor is nearly as good, and costs nothing.
+        kept.take_if(|_| size > FAST_FALL * last);
+        let factor = kept.get_or_insert_with(|| Factor::new(grid, &equations, &powers));
+        last = size;
         factor.solve(grid, &mut x);
         response -= std::mem::take(&mut x[factor.root].re);
         for (voltage, change) in voltages.iter_mut().zip(x) {

@@ -8,6 +8,7 @@ use grid::lanes::{C32, C32s, F32, F32s};
 
 use super::correction::Correction;
 use super::jacobian::{Factor, Pair};
+use super::progress::Progress;
 use super::{Point, Trial, newton};
 use crate::lanes::*;
 use crate::sparse::Pattern;
@@ -18,14 +19,14 @@ const TOLERANCE: [f64; 2] = [2e-4, 0.1];
 /// Nor may it move any one generator by more MW than this.
 const UNIT_TOLERANCE: f64 = 0.01;
 /// Where little holds the voltages, a small mismatch moves them far. So they too must settle, to this share.
-const VOLTAGE_TOLERANCE: f32 = 1e-4;
+const VOLTAGE_TOLERANCE: f32 = 5e-4;
 /// Single precision leaves this share of a bus's stiffness.
 const ROUNDING: f64 = 2e-8;
 const MOST_STEPS: usize = 24;
-/// A step is taken to leave twice the largest share of the mismatch that any did, and at least this.
-const LEAST_SHARE_LEFT: f32 = 0.05;
-/// From this step on, a trial is given up if one leaves more than this share.
-const SLOW: (usize, f32) = (4, 0.85);
+/// In tolerances.
+const STRAYED: f32 = 4.0;
+/// A trial is near collapse if some voltage falls to this share of itself.
+const NEAR_COLLAPSE: f64 = 0.7;
 
 type Single = num_complex::Complex<f32>;
 
@@ -133,7 +134,10 @@ pub struct Sweep<'a> {
     /// Room for a solve of the whole grid, and for one along the path.
     x: Vec<C32s>,
     near: Vec<C32s>,
+    progress: [Progress; TRIALS],
     pub is_solved: [bool; TRIALS],
+    /// Whether it has no power flow, or is near that.
+    pub is_hard: [bool; TRIALS],
 }
 
 impl<'a> Sweep<'a> {
@@ -192,7 +196,9 @@ impl<'a> Sweep<'a> {
             response: F32s::ZERO,
             x: vec![C32s::ZERO; size],
             near: vec![C32s::ZERO; size],
+            progress: [Progress::NONE; TRIALS],
             is_solved: [false; TRIALS],
+            is_hard: [false; TRIALS],
         }
     }
 
@@ -200,9 +206,13 @@ impl<'a> Sweep<'a> {
     pub fn solve(&mut self, trials: &[Trial]) {
         self.solve_easy(trials);
         for (lane, trial) in trials.iter().enumerate() {
+            self.is_hard[lane] = !self.is_solved[lane];
             if !self.is_solved[lane]
-                && let Some((changes, response)) = newton::solve(self.point, trial)
+                && let Some((changes, response)) = self.by_newton(lane, trial)
             {
+                self.is_hard[lane] = changes
+                    .iter()
+                    .any(|it| (1.0 + it).norm_sqr() < NEAR_COLLAPSE.powi(2));
                 for (w, change) in self.w.iter_mut().zip(changes) {
                     w.set_lane(lane, single(change));
                 }
@@ -211,32 +221,42 @@ impl<'a> Sweep<'a> {
         }
     }
 
+    /// From where the chord steps ended if they were getting near, and otherwise, or failing that, from the start.
+    fn by_newton(&self, lane: usize, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
+        let from_there = self.progress[lane].has_neared().then(|| {
+            newton::solve(
+                self.point,
+                trial,
+                |bus| read(&self.w[bus], lane),
+                self.response(lane),
+            )
+        });
+        let afresh = || newton::solve(self.point, trial, |_| Complex::ZERO, 0.0);
+        from_there.flatten().or_else(afresh)
+    }
+
     /// Solves those that chord steps can, which are well short of collapse.
     pub fn solve_easy(&mut self, trials: &[Trial]) {
         self.begin(trials);
         let mut is_open: [_; TRIALS] =
             std::array::from_fn(|lane| trials.get(lane).is_some_and(|it| it.weighting == 0));
-        let (mut last, mut share_left) = ([0.0; TRIALS], [LEAST_SHARE_LEFT; TRIALS]);
+        self.progress = [Progress::NONE; TRIALS];
         self.is_solved = [false; TRIALS];
         for step in 0..MOST_STEPS {
             self.add_own_mismatches(trials, step == 0);
             let left = dispatch!(simd => self.step(simd, step == 0));
-            for lane in (0..TRIALS).filter(|_| step > 0) {
-                let share = left[lane] / f32::max(last[lane], f32::MIN_POSITIVE);
-                share_left[lane] = share_left[lane].max(2.0 * share).min(1.0);
-                let is_solved = left[lane] * share_left[lane] <= 1.0;
-                let is_hopeful = step < SLOW.0 && share.is_finite() || share < SLOW.1;
+            for (lane, progress) in self.progress.iter_mut().enumerate() {
+                let left = progress.follow(left[lane]);
+                let was_going = is_open[lane] || self.is_solved[lane];
                 // One that was solved goes on stepping with the others, and must not stray.
-                self.is_solved[lane] = match is_open[lane] {
-                    true => is_solved,
-                    false => self.is_solved[lane] && left[lane] <= last[lane].max(4.0),
-                };
-                is_open[lane] &= !is_solved && is_hopeful;
+                self.is_solved[lane] =
+                    is_open[lane] && left <= 1.0 || self.is_solved[lane] && left <= STRAYED;
+                is_open[lane] =
+                    was_going && !self.is_solved[lane] && progress.is_hopeful(MOST_STEPS - step);
             }
             if !is_open.contains(&true) {
                 break;
             }
-            last = left;
         }
         for &bus in trials.iter().flat_map(|it| &it.released) {
             self.nodes[bus].mask = 0;

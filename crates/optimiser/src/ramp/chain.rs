@@ -7,6 +7,7 @@ use crate::barrier::{Aim, Gap, Reach};
 use crate::day::{Candidate, Day};
 use crate::joint::{Joint, corrector};
 use crate::network::{Dispatch, GridIterate};
+use crate::secure::Review;
 use crate::{Haste, Hurry};
 
 const MOST_STEPS: usize = 100;
@@ -23,6 +24,10 @@ const SETTLING: (usize, f64) = (6, 0.2);
 const LOOSENING: f64 = 1000.0;
 const SETTLED_GAP: f64 = 1.0;
 const MOST_LOOSENED_STEPS: usize = 40;
+
+/// Guards are first reviewed at this multiple of the wanted gap, and then at the end, so many times in all.
+const FIRST_REVIEW: f64 = 1e5;
+const MOST_REVIEWS: usize = 5;
 
 /// Where a solve of the whole day starts.
 pub struct Warm<'a> {
@@ -77,6 +82,9 @@ impl<'a> Chain<'a> {
                 warm = other;
             }
         }
+        let periods = warm.periods.iter_mut().zip(day.outlooks);
+        day.crew
+            .map(periods, |(it, outlook)| it.take_guards(outlook, 0.0));
         let (periods, ramps) = (warm.periods, Some(warm.ramps));
         (best, Warm { periods, ramps })
     }
@@ -90,10 +98,18 @@ impl<'a> Chain<'a> {
     fn solve(&mut self, may_give_up: bool, haste: Hurry) -> (bool, Self) {
         let (day, first) = (self.ramps.day, self.clone());
         let (warmth, mut warm, mut short_steps) = (Joint::own_warmth(day), None, 0);
+        let mut reviews = 0;
         for _ in (0..MOST_STEPS).take_while(|_| haste() < Haste::Cancelled) {
             let wanted_gap = self.periods.iter().map(GridIterate::wanted_gap).sum();
             let (gap, step) = self.improve(self.still_to_go().max(wanted_gap));
-            if gap.after <= wanted_gap && self.is_balanced() {
+            let mut is_solved = gap.after <= wanted_gap && self.is_balanced();
+            if reviews < MOST_REVIEWS
+                && (is_solved || reviews == 0 && gap.after <= FIRST_REVIEW * wanted_gap)
+            {
+                reviews += 1;
+                is_solved &= !self.review(haste);
+            }
+            if is_solved {
                 return (true, warm.unwrap_or(first));
             }
             short_steps = if step < JAM.1 { short_steps + 1 } else { 0 };
@@ -109,6 +125,16 @@ impl<'a> Chain<'a> {
             }
         }
         (false, warm.unwrap_or(first))
+    }
+
+    /// Returns whether any period's guards changed enough to move the optimum.
+    fn review(&mut self, haste: Hurry) -> bool {
+        let day = self.ramps.day;
+        let periods = self.periods.iter_mut().zip(day.outlooks);
+        let changes = day.crew.map(periods, |(it, outlook)| {
+            it.review(outlook, Review::Suspects(&[]), haste)
+        });
+        changes.contains(&true)
     }
 
     /// Damped steps close the gap without nearing the optimum, so it must wait for them.
@@ -152,7 +178,8 @@ impl<'a> Chain<'a> {
         self.factor();
         let predictors = self.direction(&vec![Aim::default(); self.periods.len()]);
         let target = Gap::of_all(&predictors).target(wanted_gap);
-        let aims = predictors.iter().map(|it| corrector(it, target));
+        let aims = predictors.iter().zip(&self.periods);
+        let aims = aims.map(|(reach, period)| corrector(reach, target.max(period.least_barrier)));
         self.advance(&Vec::from_iter(aims))
     }
 

@@ -12,6 +12,9 @@ use super::watch::Learnt;
 use crate::outage::Point;
 use crate::{Rules, Transmission};
 
+/// A limit on a transfer is eased by this factor each cycle, since no check shows it to be too low.
+const LOOSENING: f64 = 1.005;
+
 #[derive(Serialize, Deserialize)]
 pub struct Carried {
     suspects: Vec<usize>,
@@ -23,6 +26,8 @@ struct Packed {
     key: Key,
     terms: Vec<(Source, [[f32; 2]; 2])>,
     offset: [f32; 2],
+    radius: Option<f32>,
+    least_share: f32,
 }
 
 /// Of this form, and of all that its places and rows refer to.
@@ -57,10 +62,11 @@ impl Carried {
     /// Guards that are far from binding are dropped, so that they don't gather from cycle to cycle.
     pub fn new(learnt: &Learnt, point: &Point) -> Self {
         let single = |it: Complex| [it.re as f32, it.im as f32];
-        let matters = |it: &&Guard| match (it.key.1, it.radius) {
+        let matters = |it: &&Guard| match it.key.1 {
+            Subject::Transfer(_) => it.share(point) > NOTED,
             _ if !learnt.suspects.contains(&it.key.0) => false,
-            (Subject::Flow(..), Some(radius)) => it.fit.at(point).norm() > NOTED * radius,
-            (subject, _) => matches!(subject, Subject::Need(_)),
+            Subject::Flow(..) => it.share(point) > NOTED,
+            subject => matches!(subject, Subject::Need(_)),
         };
         let fits = learnt.fitted.values().filter(matters).map(|it| Packed {
             key: it.key,
@@ -71,6 +77,8 @@ impl Carried {
                 .map(|it| (it.0, it.1.map(single)))
                 .collect(),
             offset: single(it.fit.offset),
+            radius: it.radius.map(|it| it as f32),
+            least_share: it.least_share as f32,
         });
         Self {
             suspects: learnt.suspects.iter().copied().collect(),
@@ -92,11 +100,19 @@ impl Carried {
         learnt
             .suspects
             .extend(self.suspects.iter().filter(|it| **it < count));
-        for Packed { key, terms, offset } in &self.fits {
+        for Packed {
+            key,
+            terms,
+            offset,
+            radius,
+            least_share,
+        } in &self.fits
+        {
             let radius = match key.1 {
                 Subject::Flow(place, end) if exists(Source::End(place, end)) => {
                     Some(AIMED * rating(grid, place))
                 }
+                Subject::Transfer(_) => radius.map(|it| LOOSENING * f64::from(it)),
                 Subject::Need(_) => None,
                 _ => continue,
             };
@@ -106,7 +122,14 @@ impl Carried {
             };
             let is_whole = key.0 < count && terms.iter().all(|it| exists(it.0));
             if is_whole && radius.is_none_or(f64::is_finite) && fit.at(point).is_finite() {
-                learnt.fitted.insert(*key, Guard::new(*key, fit, radius));
+                let least_share = f64::from(*least_share);
+                learnt.fitted.insert(
+                    *key,
+                    Guard {
+                        least_share,
+                        ..Guard::new(*key, fit, radius)
+                    },
+                );
             }
         }
         learnt.post_guards(point);

@@ -55,6 +55,8 @@ pub struct Checked {
     pub responses: Vec<Response>,
     /// Those with no power flow.
     pub unsolved: Vec<usize>,
+    /// The same, and those that are near it.
+    pub hard: Vec<usize>,
     /// The true values of the subjects that were asked for.
     pub values: BTreeMap<Key, Complex>,
 }
@@ -109,6 +111,9 @@ pub fn check(
             });
         });
         for (lane, (&contingency, trial)) in contingencies.iter().zip(trials).enumerate() {
+            found
+                .hard
+                .extend(sweep.is_hard[lane].then_some(contingency));
             if !sweep.is_solved[lane] {
                 found.unsolved.push(contingency);
                 continue;

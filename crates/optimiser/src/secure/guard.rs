@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::outage::{Pair, Point, apply};
 
+/// A limit on a transfer is rough, and often can't be kept, so it has this share of the penalty.
+const TRANSFER_WEIGHT: f64 = 0.3;
+
 /// A power in the intact grid. Branches are by their places in the grid's list, and the rest by row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
@@ -89,6 +92,8 @@ pub struct Guard {
     /// Its share of the penalty for insecurity, and the MVA that lowering that took off its cost.
     pub weight: f64,
     pub sunk: f64,
+    /// The least share of its radius that it has had at any dispatch.
+    pub least_share: f64,
 }
 
 impl Guard {
@@ -97,9 +102,20 @@ impl Guard {
             key,
             fit,
             radius,
-            weight: 1.0,
+            weight: if matches!(key.1, Subject::Transfer(_)) {
+                TRANSFER_WEIGHT
+            } else {
+                1.0
+            },
             sunk: 0.0,
+            least_share: f64::INFINITY,
         }
+    }
+
+    /// Of its radius, or 0 if it has none.
+    pub fn share(&self, point: &Point) -> f64 {
+        self.radius
+            .map_or(0.0, |radius| self.fit.at(point).norm() / radius)
     }
 
     /// How far this sum is past the limit. Within a radius it is a parabola, which is smooth at zero.

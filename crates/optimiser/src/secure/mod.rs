@@ -7,8 +7,10 @@
 
 mod carry;
 mod check;
+mod concede;
 mod fit;
 mod guard;
+mod lesson;
 mod report;
 mod reserve;
 mod rounds;
@@ -17,5 +19,5 @@ mod watch;
 pub use check::Checked;
 pub use guard::{Guard, Source};
 pub use report::report;
-pub use rounds::{audit, secure_plans, set_watches};
-pub use watch::Watch;
+pub use rounds::{audit, dispatch_securely, set_watches};
+pub use watch::{Review, Watch};

@@ -4,18 +4,21 @@ use std::sync::Arc;
 
 use grid::Complex;
 
-use super::{Watch, carry};
+use super::lesson::suspects;
+use super::{Review, Watch, carry};
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
-use crate::network::Solved;
+use crate::network::{Bold, Solved};
 use crate::outage::{Point, TRIALS, Topology};
 use crate::transmission::Conditions;
 use crate::{GridState, Haste, Hurry, Rules, Transmission};
 
-/// The most rounds of checking and solving the plans, and how many of them look for new suspects.
-const MOST_ROUNDS: usize = 6;
-const SCOUTING_ROUNDS: usize = 3;
-/// Those share the contingencies out among up to so many neighbouring periods, each of which
+/// The plans are searched for suspects when their gaps have fallen to these shares of their costs.
+/// With the last cycle's guards, only the last search is needed.
+const SCOUTING_GAPS: [f64; 3] = [0.3, 0.02, 5e-4];
+/// The most reviews of a period after that.
+const MOST_REVIEWS: usize = 5;
+/// A search shares the contingencies out among up to so many neighbouring periods, each of which
 /// gets at least so many branches times contingencies.
 const MOST_SCOUTS: usize = 8;
 const SCOUTS_WORK: usize = 200_000;
@@ -50,83 +53,96 @@ pub fn set_watches(crew: &Crew, grid: &Transmission, rules: &Rules, outlooks: &m
     });
 }
 
-/// Checks each period's dispatch and solves it again, until its guards foresee what the suspects do.
-pub fn secure_plans<'a>(day: &'a Day, solved: &mut [Solved<'a>], warmth: f64, haste: Hurry) {
-    let watches = Vec::from_iter(day.outlooks.iter().filter_map(|it| it.watch.as_deref()));
-    let (model, count) = (&day.model, day.model.rules.contingencies.len());
-    let scouts = (count * model.grid.branches.len() / SCOUTS_WORK)
-        .min(watches.len())
-        .clamp(1, MOST_SCOUTS);
-    let is_taught = watches.iter().all(|it| !it.guards().is_empty());
-    let mut has_moved = vec![true; watches.len()];
-    for round in 0..MOST_ROUNDS {
-        if !has_moved.contains(&true) || haste() >= Haste::Utmost {
-            break;
-        }
-        let is_scouting = scouts > 1 && round < SCOUTING_ROUNDS && !is_taught;
-        let periods = watches.iter().zip(day.outlooks).zip(&*solved).enumerate();
-        let found = day.crew.map(
-            periods.filter(|_| is_scouting),
-            |(period, ((watch, outlook), solved))| {
-                let own =
-                    (0..count).filter(|it| it / TRIALS % scouts == (period + 3 * round) % scouts);
-                super::watch::suspects(&watch.point(model, outlook, &solved.0.state), own, haste)
-            },
-        );
-        let periods = watches
-            .iter()
-            .zip(day.outlooks)
-            .zip(&mut *solved)
-            .enumerate();
-        has_moved = day
-            .crew
-            .map(periods, |(period, ((watch, outlook), solved))| {
-                let first = period
-                    .saturating_sub(scouts / 2)
-                    .min(watches.len() - scouts);
-                let others: Vec<usize> = match scouts {
-                    1 => (0..count).collect(),
-                    _ => found
-                        .iter()
-                        .skip(first)
-                        .take(scouts)
-                        .flatten()
-                        .copied()
-                        .collect(),
-                };
-                if !solved.0.is_balanced || !has_moved[period] && !is_scouting {
-                    return false;
-                }
-                let point = watch.point(model, outlook, &solved.0.state);
-                let news = watch.review_with(&point, others.into_iter(), haste).0;
-                if news.is_changed {
-                    model.dispatch_again(outlook, solved, warmth);
-                }
-                news.is_changed
-            });
+/// Solves each period on its own, until its guards foresee what its suspects do.
+pub fn dispatch_securely<'a>(
+    day: &'a Day,
+    exchanges: Vec<Vec<Complex>>,
+    warmth: f64,
+    haste: Hurry,
+) -> Vec<Solved<'a>> {
+    let (crew, model) = (day.crew, &day.model);
+    let problems = day.outlooks.iter().zip(exchanges);
+    if model.rules.contingencies.is_empty() {
+        return crew.map(problems, |(outlook, exchanges)| {
+            model.dispatch(outlook, &exchanges, warmth)
+        });
     }
-}
-
-/// Checks a schedule against the suspects, or against all, and charges it for what its guards had not
-/// foreseen. Returns each period's MVA of that.
-pub fn audit(day: &Day, schedule: &mut Candidate, is_whole: bool, haste: Hurry) -> Vec<f64> {
-    let (model, periods) = (&day.model, day.outlooks.iter().zip(&mut schedule.periods));
-    let count = if is_whole {
-        model.rules.contingencies.len()
+    let mut periods = crew.map(problems, |(outlook, exchanges)| {
+        Bold::new(model, outlook, exchanges, warmth)
+    });
+    let mut watches = day.outlooks.iter().flat_map(|it| &it.watch);
+    let is_taught = watches.any(|it| !it.guards().is_empty());
+    let rounds = if is_taught {
+        SCOUTING_GAPS.len() - 1
     } else {
         0
-    };
+    }..SCOUTING_GAPS.len();
+    let has_time = || haste() < Haste::Utmost;
+    for round in rounds.take_while(|_| has_time()) {
+        scout(day, &mut periods, round, haste);
+    }
+    // Ramps will move them again.
+    let reviews = if day.slopes.can_bind { 0 } else { MOST_REVIEWS };
+    crew.map(periods, |mut bold| {
+        let mut left = 0..reviews;
+        while bold.approach(0.0)
+            && left.next().is_some_and(|_| has_time())
+            && bold
+                .period
+                .review(bold.outlook, Review::Suspects(&[]), haste)
+        {}
+        bold.finish()
+    })
+}
+
+fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
+    let (model, count) = (&day.model, day.model.rules.contingencies.len());
+    let scouts = count * model.grid.branches.len() / SCOUTS_WORK;
+    let scouts = scouts.min(periods.len()).clamp(1, MOST_SCOUTS);
+    let found = day
+        .crew
+        .map(periods.iter_mut().enumerate(), |(index, bold)| {
+            let watch = bold
+                .outlook
+                .watch
+                .as_ref()
+                .filter(|_| bold.approach(SCOUTING_GAPS[round]))?;
+            let own = (0..count).filter(|it| it / TRIALS % scouts == (index + 3 * round) % scouts);
+            Some(suspects(
+                &watch.point(model, bold.outlook, &bold.period.state()),
+                own,
+                haste,
+            ))
+        });
+    let arrived = periods
+        .iter_mut()
+        .enumerate()
+        .filter(|it| found[it.0].is_some());
+    day.crew.map(arrived, |(index, bold)| {
+        let first = index.saturating_sub(scouts / 2).min(found.len() - scouts);
+        let others = Vec::from_iter(found[first..][..scouts].iter().flatten().flatten().copied());
+        // The first guards move it too far to go on.
+        if bold
+            .period
+            .review(bold.outlook, Review::Suspects(&others), haste)
+            && round == 0
+        {
+            bold.start_again();
+        }
+    });
+}
+
+/// Checks a schedule against every contingency, and charges it for what its guards had not foreseen.
+/// Returns each period's MVA of that.
+pub fn audit(day: &Day, schedule: &mut Candidate, haste: Hurry) -> Vec<f64> {
+    let (model, periods) = (&day.model, day.outlooks.iter().zip(&mut schedule.periods));
     let surprises = day.crew.map(periods, |(outlook, dispatch)| {
         let is_due = dispatch.is_balanced && dispatch.checked.is_none();
         let Some(watch) = outlook.watch.as_ref().filter(|_| is_due) else {
             return 0.0;
         };
-        let (news, checked) = watch.review_with(
-            &watch.point(model, outlook, &dispatch.state),
-            0..count,
-            haste,
-        );
-        dispatch.checked = is_whole.then(|| checked.into());
+        let (news, checked) = watch.review(model, outlook, &dispatch.state, Review::All, haste);
+        dispatch.checked = Some(checked.into());
         dispatch.charge_insecurity(news.surprise * model.penalties.insecure_per_mva);
         news.surprise
     });

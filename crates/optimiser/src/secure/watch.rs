@@ -3,27 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::check::{AIMED, Checked, Hit, SECURE, check, rating};
-use super::fit::{fits, transfers};
+use super::check::{Checked, SECURE, check};
+use super::concede::concede;
 use super::guard::{Guard, Key, Side, Subject};
+use super::lesson::learn;
 use super::reserve::Room;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
 use crate::{GridState, Hurry, Outlook};
-
-/// A loading gets a guard from this share of its rating.
-const GUARDED: f32 = 0.9;
-/// For each branch, and for the reserve each way: how many of the worst contingencies are suspects,
-/// how many get guards before they break a limit, and how many at most.
-const SUSPECTS: usize = 4;
-const FORESEEN: usize = 2;
-const MOST_GUARDED: usize = 24;
-/// A guard that binds may be out by this share of its rating, and this share of any excess.
-const DRIFT: [f64; 2] = [1e-3, 0.05];
-/// After so many times that, its slopes are fitted again too.
-const FAR_DRIFTS: f64 = 10.0;
-/// The most contingencies with no power flow that get guards at once.
-const MOST_TRANSFERS: usize = 16;
 
 pub struct Watch {
     pub(super) topology: Arc<Topology>,
@@ -36,11 +23,25 @@ pub(super) struct Learnt {
     pub suspects: BTreeSet<usize>,
     /// The guards of flows and transfers, and the needs that those of the reserve follow from.
     pub fitted: BTreeMap<Key, Guard>,
+    /// What they limited after the last check, if there has been one.
+    pub noted: Option<BTreeSet<Subject>>,
+    pub concessions: usize,
     /// In order of their keys.
     pub guards: Arc<[Guard]>,
 }
 
 impl Learnt {
+    /// The contingencies whose causes are well above what was found to leave a power flow.
+    pub fn hopeless(&self, point: &Point) -> BTreeSet<usize> {
+        let is_passed =
+            |it: &&Guard| matches!(it.key.1, Subject::Transfer(_)) && it.share(point) > SECURE;
+        self.fitted
+            .values()
+            .filter(is_passed)
+            .map(|it| it.key.0)
+            .collect()
+    }
+
     pub fn post_guards(&mut self, point: &Point) {
         let fitted = self.fitted.values();
         let is_need = |it: &&Guard| matches!(it.key.1, Subject::Need(_));
@@ -54,24 +55,14 @@ impl Learnt {
     }
 }
 
-/// Those of these contingencies that are among the worst for some limit.
-pub fn suspects(
-    point: &Point,
-    contingencies: impl Iterator<Item = usize>,
-    haste: Hurry,
-) -> BTreeSet<usize> {
-    let found = check(point, &mut Sweep::new(point), contingencies, &[], haste);
-    let branches = found.hits.chunk_by(|a, b| a.place == b.place);
-    let worst = branches.flat_map(|it| it.iter().take(FORESEEN));
-    let responses = found.responses.iter().map(|it| it.contingency);
-    let largest = responses
-        .clone()
-        .take(FORESEEN)
-        .chain(responses.rev().take(FORESEEN));
-    (worst.map(|it| it.contingency as usize))
-        .chain(largest)
-        .chain(found.unsolved)
-        .collect()
+/// What to check.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Review<'a> {
+    /// Besides the period's own.
+    Suspects(&'a [usize]),
+    /// Its own, at a dispatch so near the optimum that what is still broken will stay so.
+    Settled,
+    All,
 }
 
 /// What a check found that the guards had not foreseen.
@@ -111,203 +102,39 @@ impl Watch {
         )
     }
 
-    /// Checks the suspects, and learns from that.
+    /// Checks a dispatch, and learns from that.
     pub fn review(
         &self,
         model: &Model,
         outlook: &Outlook,
         state: &GridState,
-        haste: Hurry,
-    ) -> News {
-        self.review_with(&self.point(model, outlook, state), 0..0, haste)
-            .0
-    }
-
-    /// The same with these contingencies too.
-    pub(super) fn review_with(
-        &self,
-        point: &Point,
-        others: impl Iterator<Item = usize>,
+        review: Review,
         haste: Hurry,
     ) -> (News, Checked) {
+        let point = &self.point(model, outlook, state);
         let (mut learnt, mut sweep) = (self.learnt(), Sweep::new(point));
         let keys = Vec::from_iter(learnt.fitted.keys().copied());
         let mut all = std::mem::take(&mut learnt.suspects);
-        all.extend(others.chain(keys.iter().map(|it| it.0)));
-        let mut found = check(point, &mut sweep, all.into_iter(), &keys, haste);
-        let mut lesson = Lesson {
-            learnt: &mut learnt,
-            point,
-            room: Room::new(point),
-            news: News::default(),
-            wanted: BTreeSet::new(),
+        all.extend(keys.iter().map(|it| it.0));
+        if let Review::Suspects(others) = review {
+            all.extend(others);
+        }
+        let hopeless = learnt.hopeless(point);
+        let all = match review {
+            Review::All => Vec::from_iter(0..self.topology.outages.len()),
+            _ => all.difference(&hopeless).copied().collect(),
         };
-        lesson.follow_drifts(&found);
-        lesson.guard_flows(&found.hits);
-        lesson.guard_reserve(&found, Side::Up);
-        lesson.guard_reserve(&found, Side::Down);
-        lesson.guard_transfers(&mut sweep, &found.unsolved);
-        found.responses.retain(|it| it.excess.is_some());
-        (lesson.finish(&mut sweep), found)
-    }
-}
-
-struct Lesson<'a> {
-    learnt: &'a mut Learnt,
-    point: &'a Point<'a>,
-    room: Room<'a>,
-    news: News,
-    /// What is to be fitted.
-    wanted: BTreeSet<Key>,
-}
-
-impl Lesson<'_> {
-    /// A guard that binds is left alone while it is near enough, or the solve would never end.
-    fn follow_drifts(&mut self, found: &Checked) {
-        let mw = |at: Option<&super::check::Response>| at.map_or(0.0, |it| it.mw);
-        let largest = [mw(found.responses.first()), -mw(found.responses.last())];
-        let short = found.responses.iter().filter(|it| it.excess.is_some());
-        let short = BTreeSet::from_iter(short.map(|it| it.contingency));
-        for (key, &truth) in &found.values {
-            let guard = self.learnt.fitted.get_mut(key).expect("it was asked for");
-            let fitted = guard.fit.at(self.point);
-            let (error, drift, matters, is_broken) = match (key.1, guard.radius) {
-                (Subject::Need(side), _) => {
-                    let [truth, fitted] = [truth, fitted].map(|it| side.sign() * it.re);
-                    let is_short = short.contains(&key.0);
-                    let matters = is_short || fitted.max(truth) >= largest[side as usize];
-                    (truth - fitted, self.room.margin(fitted), matters, is_short)
-                }
-                (_, radius) => {
-                    let (radius, [truth, fitted]) =
-                        (radius.unwrap_or(0.0), [truth, fitted].map(|it| it.norm()));
-                    let drift =
-                        DRIFT[0] * radius + DRIFT[1] * (fitted.min(truth) - radius).max(0.0);
-                    let secure = SECURE / AIMED * radius;
-                    let is_broken = truth > secure && fitted <= radius + drift;
-                    (
-                        truth - fitted,
-                        drift,
-                        fitted.max(truth) > radius - drift,
-                        is_broken,
-                    )
-                }
-            };
-            let is_out = error.abs() > drift;
-            if is_out {
-                guard.fit.offset += truth - fitted;
-                self.news.is_changed |= matters;
-                self.news.surprise += if is_broken { error.max(0.0) } else { 0.0 };
-            }
-            if matters && error.abs() > FAR_DRIFTS * drift {
-                self.wanted.insert(*key);
-            }
+        let mut found = check(point, &mut sweep, all.into_iter(), &keys, haste);
+        let mut news = learn(&mut learnt, point, &mut sweep, &found);
+        found.responses = found
+            .responses
+            .extract_if(.., |it| it.excess.is_some())
+            .collect();
+        if review == Review::Settled && news.surprise == 0.0 {
+            news.surprise = concede(&mut learnt, point, !found.responses.is_empty());
         }
-    }
-
-    /// Takes the contingencies that bear on one limit, from the worst, each with its excess if it
-    /// breaks that. Guarding against the worst mostly mends the rest, so few get guards at first.
-    fn guard(
-        &mut self,
-        subjects: &[Subject],
-        has: usize,
-        worst: impl Iterator<Item = (usize, bool, Option<f64>)>,
-    ) {
-        let mut places = has.max(FORESEEN).min(MOST_GUARDED.saturating_sub(has));
-        for (rank, (contingency, is_near, excess)) in worst.enumerate() {
-            let is_new = !self.learnt.fitted.contains_key(&(contingency, subjects[0]));
-            if rank < has + SUSPECTS.saturating_sub(has.min(FORESEEN)) {
-                self.learnt.suspects.insert(contingency);
-            } else if places == 0 {
-                break;
-            }
-            if is_new && places > 0 && (excess.is_some() || is_near && rank < FORESEEN) {
-                places -= 1;
-                self.wanted
-                    .extend(subjects.iter().map(|it| (contingency, *it)));
-                self.news.surprise += excess.unwrap_or(0.0);
-            }
-        }
-    }
-
-    fn guard_flows(&mut self, hits: &[Hit]) {
-        let mut counts = BTreeMap::new();
-        for (_, subject) in self.learnt.fitted.keys() {
-            *counts.entry(*subject).or_insert(0) += 1;
-        }
-        for hits in hits.chunk_by(|a, b| a.place == b.place) {
-            let place = hits[0].place as usize;
-            let (subjects, mva) = (
-                [0, 1].map(|end| Subject::Flow(place, end)),
-                rating(self.point.grid, place),
-            );
-            let worst = hits.iter().map(|it| {
-                let share = f64::from(it.share);
-                let excess = (share > SECURE).then_some((share - AIMED) * mva);
-                (it.contingency as usize, it.share > GUARDED, excess)
-            });
-            self.guard(
-                &subjects,
-                counts.get(&subjects[0]).copied().unwrap_or(0),
-                worst,
-            );
-        }
-    }
-
-    fn guard_reserve(&mut self, found: &Checked, side: Side) {
-        let subject = Subject::Need(side);
-        let has = self
-            .learnt
-            .fitted
-            .keys()
-            .filter(|it| it.1 == subject)
-            .count();
-        let mut worst = Vec::from_iter(
-            found
-                .responses
-                .iter()
-                .filter(|it| side.sign() * it.mw > 0.0),
-        );
-        if side == Side::Down {
-            worst.reverse();
-        }
-        let worst = worst
-            .iter()
-            .map(|it| (it.contingency, true, it.excess.map(|it| it.1)));
-        self.guard(&[subject], has, worst);
-    }
-
-    fn guard_transfers(&mut self, sweep: &mut Sweep, unsolved: &[usize]) {
-        let (point, fitted) = (self.point, &mut self.learnt.fitted);
-        // Where the last limit could not be kept, a lower one is no use.
-        let transfers_passed = fitted.values().filter(|it| {
-            let rounding = DRIFT[0] * it.radius.unwrap_or(0.0);
-            matches!(it.key.1, Subject::Transfer(_)) && it.excess(it.fit.at(point)) > rounding
-        });
-        let hopeless = BTreeSet::from_iter(transfers_passed.map(|it| it.key.0));
-        for &contingency in unsolved
-            .iter()
-            .filter(|it| !hopeless.contains(it))
-            .take(MOST_TRANSFERS)
-        {
-            for guard in transfers(point, sweep, contingency) {
-                self.news.surprise += guard.excess(guard.fit.at(point)).max(0.0);
-                fitted.insert(guard.key, guard);
-            }
-        }
-    }
-
-    fn finish(mut self, sweep: &mut Sweep) -> News {
-        for (key, fit) in fits(self.point, sweep, &self.wanted) {
-            let radius = match key.1 {
-                Subject::Flow(place, _) => Some(AIMED * rating(self.point.grid, place)),
-                _ => None,
-            };
-            let new = || Guard::new(key, Default::default(), radius);
-            self.learnt.fitted.entry(key).or_insert_with(new).fit = fit;
-        }
-        self.learnt.post_guards(self.point);
-        self.news.is_changed |= self.news.surprise > 0.0;
-        self.news
+        learnt.post_guards(point);
+        news.is_changed |= news.surprise > 0.0;
+        (news, found)
     }
 }

@@ -243,6 +243,34 @@ fn an_overload_that_no_dispatch_prevents_is_lessened_but_sheds_no_load() {
 }
 
 #[test]
+fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
+    // A plant could lessen the overload after either main line trips, but only by risking its own two lines.
+    let mut fleet = double_line(20.0);
+    let case = &mut fleet.case;
+    case.buses.push(Bus {
+        id: 9,
+        ..case.buses[0].clone()
+    });
+    case.generators.push(plant(2, 40.0, 25.0));
+    let spur = Branch {
+        from: 2,
+        ..case.branches[0].clone()
+    };
+    case.branches.extend([spur.clone(), spur]);
+    fleet.rules.responses = vec![1.0];
+    fleet.rules.contingencies = (0..3).map(|row| tripping(&[row], &[], &[])).collect();
+    let outcome = fleet.solve();
+    check_report(&fleet, &outcome).unwrap();
+    assert_eq!(
+        outcome.security.studied().unsecured,
+        2,
+        "{:?}",
+        outcome.security.verdicts
+    );
+    assert_near(outcome.periods[0].generation[1].re, 20.0, 0.2);
+}
+
+#[test]
 fn a_transfer_is_held_to_what_still_leaves_a_power_flow() {
     let mut fleet = double_line(1e4);
     fleet.outlooks = vec![Outlook::intact(2.0)];

@@ -1,0 +1,122 @@
+//! Solves one period on its own by steps that aren't checked. It can pause on the way.
+
+use grid::Complex;
+
+use super::dispatch::{AFRESH_MW, Solved, Warm, keep_better};
+use super::{GridIterate, Model};
+use crate::transmission::Conditions;
+
+const MOST_STEPS: usize = 100;
+/// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
+/// limits. One that can't has prices as high as the penalties, and jams unless the barrier is too.
+/// A strict solve is only asked for then, so it has the second alone, times its strictness.
+const FIRST_BARRIERS_MW: [f64; 2] = [10.0, 1e4];
+/// It has jammed after this many steps in a row that are shorter than this share.
+const JAM: (usize, f64) = (3, 0.1);
+
+pub struct Bold<'a, 'o> {
+    pub period: GridIterate<'a>,
+    pub outlook: &'o Conditions<'o>,
+    warm: Warm<'a>,
+    /// The first barrier, and the one to start again with.
+    barriers_mw: (f64, Option<f64>),
+    steps: usize,
+    short_steps: usize,
+}
+
+impl<'a, 'o> Bold<'a, 'o> {
+    /// From a flat start. It keeps the iterate from when the barrier falls to `warmth` MW.
+    pub fn new(
+        model: &'a Model,
+        outlook: &'o Conditions,
+        exchanges: Vec<Complex>,
+        warmth: f64,
+    ) -> Self {
+        let [first, second] = FIRST_BARRIERS_MW;
+        let barriers_mw = match model.strictness > 1.0 {
+            true => (second * model.strictness, None),
+            false => (first, Some(second)),
+        };
+        Self {
+            period: GridIterate::new(model, outlook, exchanges, barriers_mw.0 * model.dearest_mwh),
+            outlook,
+            warm: Warm::at(warmth),
+            barriers_mw,
+            steps: 0,
+            short_steps: 0,
+        }
+    }
+
+    pub fn start_again(&mut self) {
+        self.start_at(self.barriers_mw.0);
+    }
+
+    fn start_at(&mut self, mw: f64) {
+        let (model, exchanges) = (
+            self.period.model,
+            std::mem::take(&mut self.period.exchanges),
+        );
+        self.period = GridIterate::new(model, self.outlook, exchanges, mw * model.dearest_mwh);
+        (self.warm.kept, self.steps, self.short_steps) = (None, 0, 0);
+    }
+
+    /// Steps until it is solved, or the gap is within this share of the cost. Returns whether it got there.
+    pub fn approach(&mut self, share: f64) -> bool {
+        while self.steps < MOST_STEPS {
+            self.steps += 1;
+            let period = &mut self.period;
+            let wanted_gap = period.wanted_gap();
+            // Damped steps close the gap without nearing the optimum, so it must wait for them.
+            let still_to_go = if period.damping > 0.0 {
+                period.cost() - period.lower_bound()
+            } else {
+                0.0
+            };
+            let reach = period.improve(wanted_gap.max(still_to_go));
+            let (gap, is_short) = (reach.gap(), reach.step().shorter() < JAM.1);
+            if gap.after <= wanted_gap && period.is_balanced() {
+                return true;
+            }
+            self.warm.offer(period, gap.mean());
+            if !is_short && gap.after < share * period.cost().abs() {
+                return true;
+            }
+            self.short_steps = if is_short && period.least_barrier < gap.mean() {
+                self.short_steps + 1
+            } else {
+                0
+            };
+            let is_broken = !gap.after.is_finite();
+            if let Some(mw) =
+                (self.barriers_mw.1).take_if(|_| self.short_steps >= JAM.0 || is_broken)
+            {
+                self.start_at(mw);
+            } else if is_broken {
+                // A flat start at least has finite numbers, and shows all of its load as unserved.
+                self.start_again();
+                self.steps = MOST_STEPS;
+            }
+        }
+        false
+    }
+
+    /// Goes on by checked steps, unless it has a lawful dispatch or a proof.
+    pub fn finish(self) -> Solved<'a> {
+        let (model, warmth) = (self.period.model, self.warm.mw);
+        let mut warm = self.warm.kept.unwrap_or_else(|| self.period.clone());
+        warm.take_guards(self.outlook, 0.0);
+        let mut best = (self.period.dispatch(), warm);
+        if !best.0.is_solved() {
+            keep_better(&mut best, self.period.resume(warmth));
+        }
+        if !best.0.is_solved() {
+            model.start_afresh(
+                self.outlook,
+                AFRESH_MW * model.strictness,
+                warmth,
+                &mut best,
+            );
+        }
+        best
+    }
+}

@@ -1,0 +1,65 @@
+//! Brings an iterate up to date with what [contingencies](crate::secure) would do to it.
+
+use std::sync::Arc;
+
+use super::GridIterate;
+use super::guard::Guards;
+use crate::Hurry;
+use crate::barrier::Step;
+use crate::secure::Review;
+use crate::transmission::Conditions;
+
+/// Broken guards raise the barrier, or the iterate would jam on its way to keep them. By the second
+/// MVA of them that is as high as it goes, which is the first MW at the dearest price.
+const REOPENING: [f64; 2] = [0.1, 100.0];
+/// It then falls to the first share after each short step, and to the second after a long one.
+const CLOSING: [f64; 2] = [0.8, 0.2];
+const LONG_STEP: f64 = 0.5;
+
+impl GridIterate<'_> {
+    /// Checks the period's suspects. Returns whether its guards changed enough to move the optimum.
+    pub fn review(&mut self, outlook: &Conditions, review: Review, haste: Hurry) -> bool {
+        let Some(watch) = &outlook.watch else {
+            return false;
+        };
+        let is_keeping_up = self.least_barrier <= self.barrier()
+            && self.guards.as_ref().is_some_and(Guards::are_paid_for);
+        let review = match review {
+            Review::Settled if !is_keeping_up => Review::Suspects(&[]),
+            other => other,
+        };
+        let news = watch
+            .review(self.model, outlook, &self.state(), review, haste)
+            .0;
+        self.take_guards(outlook, news.surprise);
+        news.is_changed
+    }
+
+    /// Takes the period's latest guards, which are newly broken by so many MVA.
+    pub fn take_guards(&mut self, outlook: &Conditions, surprise: f64) {
+        let Some(rows) = outlook.watch.as_ref().map(|it| it.guards()) else {
+            return;
+        };
+        let Some(last) = self.guards.take_if(|it| !Arc::ptr_eq(&it.rows, &rows)) else {
+            return;
+        };
+        // A small grid's gap must at least hold what mending them costs.
+        let mw = REOPENING[0] * (surprise / REOPENING[1]).min(1.0).powi(2);
+        let mw = mw.max(surprise / self.model.limits() as f64);
+        self.least_barrier = self.least_barrier.max(mw * self.model.dearest_mwh);
+        self.guards = Some(Guards::new(self.model, rows, Some(&last)));
+        self.measure();
+        self.start_guards(self.barrier().max(self.least_barrier), Some(&last));
+    }
+
+    pub(super) fn start_guards(&mut self, barrier: f64, last: Option<&Guards>) {
+        if let Some(guards) = &mut self.guards {
+            guards.start(self.model, barrier, last);
+            self.measure();
+        }
+    }
+
+    pub(super) fn lower_least_barrier(&mut self, step: Step) {
+        self.least_barrier *= CLOSING[usize::from(step.shorter() > LONG_STEP)];
+    }
+}

@@ -1,0 +1,231 @@
+//! What one check teaches: which contingencies to suspect, and which guards to add or to fit again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::check::{AIMED, Checked, Hit, Response, SECURE, check, rating};
+use super::fit::{fits, transfers};
+use super::guard::{Guard, Key, Side, Subject};
+use super::reserve::Room;
+use super::watch::{Learnt, News};
+use crate::Hurry;
+use crate::outage::{Point, Sweep};
+
+/// A loading gets a guard from this share of its rating.
+const GUARDED: f32 = 0.9;
+/// For each branch, and for the reserve each way: how many of the worst contingencies are suspects,
+/// how many get guards before they break a limit, and how many at most.
+const SUSPECTS: usize = 4;
+const FORESEEN: usize = 2;
+const MOST_GUARDED: usize = 24;
+/// A guard that binds may be out by this share of its rating, and this share of any excess.
+const DRIFT: [f64; 2] = [1e-3, 0.05];
+/// After so many times that, its slopes are fitted again too.
+const FAR_DRIFTS: f64 = 10.0;
+/// The most contingencies with no power flow that get guards at once.
+const MOST_TRANSFERS: usize = 16;
+/// The most that are suspects only for being hard to solve.
+const MOST_HARD: usize = 32;
+
+/// Those of these contingencies that are among the worst for some limit.
+pub fn suspects(
+    point: &Point,
+    contingencies: impl Iterator<Item = usize>,
+    haste: Hurry,
+) -> BTreeSet<usize> {
+    let found = check(point, &mut Sweep::new(point), contingencies, &[], haste);
+    let branches = found.hits.chunk_by(|a, b| a.place == b.place);
+    let worst = branches.flat_map(|it| it.iter().take(FORESEEN));
+    let responses = found.responses.iter().map(|it| it.contingency);
+    let largest = responses
+        .clone()
+        .take(FORESEEN)
+        .chain(responses.rev().take(FORESEEN));
+    (worst.map(|it| it.contingency as usize))
+        .chain(largest)
+        .chain(found.hard.into_iter().take(MOST_HARD))
+        .collect()
+}
+
+pub fn learn(learnt: &mut Learnt, point: &Point, sweep: &mut Sweep, found: &Checked) -> News {
+    learnt.suspects.extend(found.hard.iter().take(MOST_HARD));
+    let mut lesson = Lesson {
+        learnt,
+        point,
+        room: Room::new(point),
+        news: News::default(),
+        wanted: BTreeSet::new(),
+    };
+    lesson.follow_drifts(found);
+    lesson.guard_flows(&found.hits);
+    lesson.guard_reserve(found, Side::Up);
+    lesson.guard_reserve(found, Side::Down);
+    lesson.guard_transfers(sweep, &found.unsolved);
+    lesson.finish(sweep)
+}
+
+struct Lesson<'a> {
+    learnt: &'a mut Learnt,
+    point: &'a Point<'a>,
+    room: Room<'a>,
+    news: News,
+    /// What is to be fitted.
+    wanted: BTreeSet<Key>,
+}
+
+impl Lesson<'_> {
+    /// A guard that binds is left alone while it is near enough, or the solve would never end.
+    fn follow_drifts(&mut self, found: &Checked) {
+        let mw = |at: Option<&Response>| at.map_or(0.0, |it| it.mw);
+        let largest = [mw(found.responses.first()), -mw(found.responses.last())];
+        let short = found.responses.iter().filter(|it| it.excess.is_some());
+        let short = BTreeSet::from_iter(short.map(|it| it.contingency));
+        for (key, &truth) in &found.values {
+            let guard = self.learnt.fitted.get_mut(key).expect("it was asked for");
+            let fitted = guard.fit.at(self.point);
+            let (error, drift, matters, is_broken) = match (key.1, guard.radius) {
+                (Subject::Need(side), _) => {
+                    let [truth, fitted] = [truth, fitted].map(|it| side.sign() * it.re);
+                    let is_short = short.contains(&key.0);
+                    let matters = is_short || fitted.max(truth) >= largest[side as usize];
+                    (truth - fitted, self.room.margin(fitted), matters, is_short)
+                }
+                (_, radius) => {
+                    let (radius, [truth, fitted]) =
+                        (radius.unwrap_or(0.0), [truth, fitted].map(|it| it.norm()));
+                    let drift =
+                        DRIFT[0] * radius + DRIFT[1] * (fitted.min(truth) - radius).max(0.0);
+                    let secure = SECURE / AIMED * radius;
+                    let is_broken = truth > secure && fitted <= radius + drift;
+                    (
+                        truth - fitted,
+                        drift,
+                        fitted.max(truth) > radius - drift,
+                        is_broken,
+                    )
+                }
+            };
+            let is_out = error.abs() > drift;
+            if is_out {
+                guard.fit.offset += truth - fitted;
+                self.news.is_changed |= matters;
+                self.news.surprise += if is_broken { error.max(0.0) } else { 0.0 };
+            }
+            if matters && error.abs() > FAR_DRIFTS * drift {
+                self.wanted.insert(*key);
+            }
+        }
+    }
+
+    /// Takes the contingencies that bear on one limit, from the worst, each with its excess if it
+    /// breaks that. Guarding against the worst mostly mends the rest, so few get guards at first.
+    fn guard(
+        &mut self,
+        subjects: &[Subject],
+        has: usize,
+        worst: impl Iterator<Item = (usize, bool, Option<f64>)>,
+    ) {
+        let mut places = has.max(FORESEEN).min(MOST_GUARDED.saturating_sub(has));
+        for (rank, (contingency, is_near, excess)) in worst.enumerate() {
+            let is_new = !self.learnt.fitted.contains_key(&(contingency, subjects[0]));
+            if rank < has + SUSPECTS.saturating_sub(has.min(FORESEEN)) {
+                self.learnt.suspects.insert(contingency);
+            } else if places == 0 {
+                break;
+            }
+            if is_new && places > 0 && (excess.is_some() || is_near && rank < FORESEEN) {
+                places -= 1;
+                self.wanted
+                    .extend(subjects.iter().map(|it| (contingency, *it)));
+                self.news.surprise += excess.unwrap_or(0.0);
+            }
+        }
+    }
+
+    fn guard_flows(&mut self, hits: &[Hit]) {
+        let mut counts = BTreeMap::new();
+        for (_, subject) in self.learnt.fitted.keys() {
+            *counts.entry(*subject).or_insert(0) += 1;
+        }
+        for hits in hits.chunk_by(|a, b| a.place == b.place) {
+            let place = hits[0].place as usize;
+            let (subjects, mva) = (
+                [0, 1].map(|end| Subject::Flow(place, end)),
+                rating(self.point.grid, place),
+            );
+            let worst = hits.iter().map(|it| {
+                let share = f64::from(it.share);
+                let excess = (share > SECURE).then_some((share - AIMED) * mva);
+                (it.contingency as usize, it.share > GUARDED, excess)
+            });
+            self.guard(
+                &subjects,
+                counts.get(&subjects[0]).copied().unwrap_or(0),
+                worst,
+            );
+        }
+    }
+
+    fn guard_reserve(&mut self, found: &Checked, side: Side) {
+        let subject = Subject::Need(side);
+        let has = self
+            .learnt
+            .fitted
+            .keys()
+            .filter(|it| it.1 == subject)
+            .count();
+        let mut worst = Vec::from_iter(
+            found
+                .responses
+                .iter()
+                .filter(|it| side.sign() * it.mw > 0.0),
+        );
+        if side == Side::Down {
+            worst.reverse();
+        }
+        let worst = worst
+            .iter()
+            .map(|it| (it.contingency, true, it.excess.map(|it| it.1)));
+        self.guard(&[subject], has, worst);
+    }
+
+    fn guard_transfers(&mut self, sweep: &mut Sweep, unsolved: &[usize]) {
+        // Where the last limit could not be kept, a lower one is no use.
+        let hopeless = self.learnt.hopeless(self.point);
+        let (point, fitted) = (self.point, &mut self.learnt.fitted);
+        for &contingency in unsolved
+            .iter()
+            .filter(|it| !hopeless.contains(it))
+            .take(MOST_TRANSFERS)
+        {
+            for guard in transfers(point, sweep, contingency) {
+                self.news.surprise += guard.excess(guard.fit.at(point)).max(0.0);
+                fitted.insert(guard.key, guard);
+            }
+        }
+    }
+
+    fn finish(self, sweep: &mut Sweep) -> News {
+        for (key, fit) in fits(self.point, sweep, &self.wanted) {
+            let radius = match key.1 {
+                Subject::Flow(place, _) => Some(AIMED * rating(self.point.grid, place)),
+                _ => None,
+            };
+            // If the branch never came near its rating before, this was secure then.
+            let was_secure = self
+                .learnt
+                .noted
+                .as_ref()
+                .is_some_and(|it| !it.contains(&key.1));
+            let new = || Guard {
+                least_share: if was_secure { 0.0 } else { f64::INFINITY },
+                ..Guard::new(key, Default::default(), radius)
+            };
+            self.learnt.fitted.entry(key).or_insert_with(new).fit = fit;
+        }
+        for guard in self.learnt.fitted.values_mut() {
+            guard.least_share = guard.least_share.min(guard.share(self.point));
+        }
+        self.learnt.noted = Some(self.learnt.fitted.keys().map(|it| it.1).collect());
+        self.news
+    }
+}
