@@ -37,6 +37,10 @@ impl Answer {
         &self.found.best
     }
 
+    pub fn schedule_mut(&mut self) -> &mut Candidate {
+        &mut self.found.best
+    }
+
     /// Takes a strict solve's schedule if it has clearly less violation, and otherwise only its proof.
     pub fn consider(&mut self, strict: Found, model: &Model, ordinary: &Model) {
         let own = &mut self.found;

@@ -236,6 +236,10 @@ impl<'a> Day<'a> {
         }
     }
 
+    pub fn is_guarded(&self) -> bool {
+        !self.model.rules.contingencies.is_empty()
+    }
+
     /// Each site's exchange in one period, from the fixed areas and these.
     pub fn exchanges<'p>(
         &self,

@@ -10,13 +10,13 @@ use crate::area::grouped;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
-use crate::network::reference_prices;
+use crate::network::{CLEAR_SHARE, reference_prices, weighed};
 use crate::search::search;
-use crate::secure::set_watches;
+use crate::secure::{audit, concede, set_watches};
 use crate::standing::Standing;
 use crate::starts::Starts;
 use crate::transmission::Conditions;
-use crate::{Area, Haste, Hurry, Leads, Offer, Outcome, Outlook, Rules, Transmission};
+use crate::{Area, Ending, Haste, Hurry, Leads, Offer, Outcome, Outlook, Rules, Transmission};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
 const BUSES_A_THREAD: usize = 20;
@@ -26,6 +26,9 @@ const STRICTNESS: f64 = 1e3;
 const STRICTNESS_FOR_DEAREST: f64 = 30.0;
 /// The most searches for a distant dispatch. One that finds none is the last.
 const DISTANT_ROUNDS: usize = 3;
+
+/// The most times that the day is solved again for one contingency not to cost another its security.
+const MOST_CONCESSIONS: usize = 2;
 
 /// Minimises the violations, and then the cost of generation, each area's prices for leaving its
 /// plan, and the worth of the stored energy that is used up.
@@ -60,7 +63,7 @@ pub fn optimise_from(
     haste: Hurry,
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
-        let solve = |outlooks: &[Conditions]| {
+        let once = |outlooks: &[Conditions]| {
             let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
             let (on_plan, starts) = day.on_plan(haste);
             let first = search(
@@ -74,7 +77,23 @@ pub fn optimise_from(
             if !answer.schedule().is_lawful() {
                 lessen_violation(&day, areas, &on_plan, &mut answer, leads, haste);
             }
-            answer.into_outcome(&day, areas, haste)
+            audit(&day, answer.schedule_mut(), haste);
+            let has_conceded = concede(&day, answer.schedule());
+            (answer.into_outcome(&day, areas, haste), has_conceded)
+        };
+        let solve = |outlooks: &[Conditions]| {
+            let (mut best, mut has_conceded) = once(outlooks);
+            for _ in 0..MOST_CONCESSIONS {
+                if !has_conceded || haste() > Haste::None {
+                    break;
+                }
+                let (next, more) = once(outlooks);
+                has_conceded = more && is_more_secure(&next, &best);
+                if is_more_secure(&next, &best) {
+                    best = next;
+                }
+            }
+            best
         };
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
         set_watches(crew, grid, rules, &mut outlooks);
@@ -88,6 +107,17 @@ pub fn optimise_from(
         *bound = bound.min(either_way.costs.cost_lower_bound);
         outcome
     })
+}
+
+fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
+    let periods = |it: &Outcome| {
+        it.security
+            .unsecured()
+            .map(|it| it.unsecured_periods)
+            .sum::<u32>()
+    };
+    let is_as_lawful = weighed(&own.violations) <= (1.0 + CLEAR_SHARE) * weighed(&other.violations);
+    own.ending != Ending::Failed && is_as_lawful && periods(own) < periods(other)
 }
 
 fn lessen_violation(

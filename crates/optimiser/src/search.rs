@@ -5,7 +5,7 @@ use crate::joint::{Bound, Joint};
 use crate::network::PENALTY_LEFT;
 use crate::ramp::Warm;
 use crate::roster::Roster;
-use crate::secure::{Review, audit};
+use crate::secure::audit;
 use crate::standing::Standing;
 use crate::{Ending, Haste, Hurry};
 
@@ -25,15 +25,15 @@ const LATE_AREA_STEPS: usize = 10_000;
 const GAP_MULTIPLES: [f64; 2] = [1.5, 0.7];
 
 /// Guards are reviewed whenever the gap has fallen to this share of what it was, and before a proof.
-const REVIEW_FALL: f64 = 0.03;
-/// Within this share of the cost, a guard that is still broken will stay so.
-const SETTLED_GAP: f64 = 1e-3;
+const REVIEW_FALL: f64 = 0.1;
+/// Within this share of the cost, two reviews should be enough.
+const LATE_GAP: f64 = 1e-3;
 /// Within this one, the flows have all but stopped moving.
 const CALM_GAP: f64 = 3e-5;
 /// The most times that they may put off a proof, and that a whole check may put off the end.
 const MOST_REVIEWS: usize = 8;
 const MOST_AUDITS: usize = 4;
-/// Each of those allows so many more steps.
+/// Each review that does allows so many more steps, and each check twice as many.
 const STEPS_A_REVIEW: usize = 5;
 
 /// How one solve of the day ended, in its own money and penalties.
@@ -59,13 +59,18 @@ pub fn search(
     let roster = Roster::new(day, on_plan);
     let mut joint = Joint::new(&roster, starts);
     standing.bound_by(|best| joint.first_bound(best));
+    // Guards are fitted far less exactly than a closer proof would need.
+    if day.is_guarded() {
+        standing.ask_for_less();
+    }
     let mut search = Search {
         standing,
         wanted_gap: 0.0,
         areas: day.flexible.len(),
         haste: Haste::None,
-        reviewed_gap: (!day.model.rules.contingencies.is_empty()).then_some(f64::NAN),
+        reviewed_gap: day.is_guarded().then_some(0.0),
         is_calm: false,
+        late_reviews: 0,
         reviews: 0,
         audits: 0,
     };
@@ -94,6 +99,7 @@ struct Search {
     /// If there are contingencies, the gap when the guards were last reviewed.
     reviewed_gap: Option<f64>,
     is_calm: bool,
+    late_reviews: usize,
     reviews: usize,
     audits: usize,
 }
@@ -110,7 +116,8 @@ impl Search {
     fn run(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
-        for fewest_steps in STEPS_BEFORE_PROOFS {
+        let mut failures = 0;
+        while let Some(&fewest_steps) = STEPS_BEFORE_PROOFS.get(failures) {
             let halt = self.step_to_proof(joint, fewest_steps, multiple, haste);
             if halt == Halt::Abandoned {
                 break;
@@ -119,11 +126,12 @@ impl Search {
             let bound = joint.lower_bound(allowance);
             let is_done = self.standing.update(found, bound);
             let is_enough = self.haste > Haste::None && self.standing.is_solved();
-            let is_last = joint.steps >= self.most_steps() || halt == Halt::LastProof;
-            if is_last || (is_done || is_enough) && self.passes_audit(day, joint, haste) {
+            let may_end = is_done || is_enough || joint.steps >= self.most_steps();
+            if halt == Halt::LastProof || may_end && self.passes_audit(day, joint, haste) {
                 break;
             }
-            if !is_done {
+            if !may_end {
+                failures += 1;
                 joint.tighten();
                 multiple = least_multiple.max(0.7 * multiple);
             }
@@ -131,7 +139,7 @@ impl Search {
     }
 
     fn most_steps(&self) -> usize {
-        MOST_STEPS + STEPS_A_REVIEW * (self.reviews + self.audits)
+        MOST_STEPS + STEPS_A_REVIEW * (self.reviews + 2 * self.audits)
     }
 
     /// Whether the best schedule's guards foresaw what every contingency does. If not, the solve learns of it.
@@ -161,17 +169,10 @@ impl Search {
             return true;
         }
         *last = gap;
-        let is_settled = wants_proof || gap <= SETTLED_GAP * joint.cost.abs();
-        let is_changed = joint.review(
-            if is_settled {
-                Review::Settled
-            } else {
-                Review::Suspects(&[])
-            },
-            haste,
-        );
+        self.late_reviews += usize::from(wants_proof || gap <= LATE_GAP * joint.cost.abs());
+        let is_changed = joint.review(self.late_reviews > 2, haste);
         self.reviews += usize::from(is_changed && wants_proof);
-        self.is_calm = !is_changed && is_settled;
+        self.is_calm = !is_changed;
         !is_changed
     }
 

@@ -1,5 +1,6 @@
 //! Times the scheduler's work at the gate on a fleet's real summaries, with no cluster.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,9 @@ use jiff::Timestamp;
 use optimiser::{Area, AreaSet, Haste, Leads, Offer, Outcome, Prices, optimise_from};
 use rayon::prelude::*;
 use summary::{Basis, Digest, Header, Part, Quality, Schedule, Summary};
+
+/// With contingencies, each repeat starts from the last one's guards, with loads that differ by up to this share.
+const FORECAST_CHANGE: f64 = 0.01;
 
 #[derive(Parser)]
 struct Args {
@@ -39,8 +43,8 @@ fn main() -> anyhow::Result<()> {
     let fleet = read_fleet(&args.fleet, &args.summaries)?;
     let first = fleet.first().context("the fleet has no areas")?;
     let periods = Summary::decode(&first.payload)?.periods;
-    let outlooks = inputs.outlooks(periods[0].start, periods.len())?;
-    let rules = inputs.rules(periods[0].start, &Earlier::default());
+    let mut outlooks = inputs.outlooks(periods[0].start, periods.len())?;
+    let mut rules = inputs.rules(periods[0].start, &Earlier::default());
 
     let started = Instant::now();
     let prepare = |members: &[Member]| {
@@ -84,6 +88,14 @@ fn main() -> anyhow::Result<()> {
             &haste,
         );
         seconds.push(started.elapsed().as_secs_f64());
+        if !rules.contingencies.is_empty() {
+            println!("{outcome}\n{}", outcome.security.studied());
+            rules.carried = Some((outcome.security.carried.clone(), 0));
+            for (period, outlook) in outlooks.iter_mut().enumerate() {
+                outlook.load *= 1.0
+                    + FORECAST_CHANGE * (0.37 * period as f64 + 2.0 * seconds.len() as f64).sin();
+            }
+        }
         outcome
     };
     let outcome = (1..args.repeats).fold(solve(), |_, _| solve());
@@ -125,14 +137,33 @@ fn read_fleet(fleet: &Path, summaries: &Path) -> anyhow::Result<Vec<Member>> {
     let folders = std::fs::read_dir(fleet.join("areas"))?.map(|entry| Ok(entry?.path()));
     let mut folders = folders.collect::<std::io::Result<Vec<_>>>()?;
     folders.sort();
-    let read = |folder: &PathBuf| {
+    let settings = |folder: &PathBuf| {
         let settings = grid::Area::read(folder)?.settings;
         let path = summaries.join(&settings.id).join("summary.json");
-        let bytes = std::fs::read(&path).with_context(|| path.display().to_string())?;
-        let summary: Summary = serde_json::from_slice(&bytes)?;
-        summary.validate()?;
-        let payload = summary.encode();
-        Ok(Member { settings, payload })
+        Ok((
+            path.canonicalize()
+                .with_context(|| path.display().to_string())?,
+            settings,
+        ))
     };
-    folders.par_iter().map(read).collect()
+    let areas: Vec<_> = folders
+        .par_iter()
+        .map(settings)
+        .collect::<anyhow::Result<_>>()?;
+    let read = |path: PathBuf| {
+        let summary: Summary = serde_json::from_slice(&std::fs::read(&path)?)?;
+        summary.validate()?;
+        Ok((path, summary.encode()))
+    };
+    // Areas may be links to one file.
+    let paths = BTreeSet::from_iter(areas.iter().map(|it| it.0.clone()));
+    let payloads: BTreeMap<_, _> = paths
+        .into_par_iter()
+        .map(read)
+        .collect::<anyhow::Result<_>>()?;
+    let member = |(path, settings)| Member {
+        payload: payloads[&path].clone(),
+        settings,
+    };
+    Ok(areas.into_iter().map(member).collect())
 }

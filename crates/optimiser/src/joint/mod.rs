@@ -34,6 +34,9 @@ const FIRST_BARRIER_MW: f64 = 0.005;
 const WARMTH_MW: f64 = 0.015;
 /// Where ramps must first join them, they are left apart at this one.
 const APART_WARMTH_MW: f64 = 0.3;
+/// With guards, the periods and the areas start at these. Prices may then have to go all the way
+/// from a guard's penalty, in a pocket too small to show in the mean.
+const GUARDED_MW: [f64; 2] = [1.0, 0.1];
 /// About the share to which a step brings the barrier, by which teams aim before it is known.
 const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;
@@ -69,12 +72,16 @@ impl<'a> Joint<'a> {
 
     /// The one that the periods should start with here.
     pub fn own_warmth(day: &Day) -> f64 {
-        WARMTH_MW * grid_weight(day)
+        (WARMTH_MW * grid_weight(day)).max(if day.is_guarded() { GUARDED_MW[0] } else { 0.0 })
     }
 
     pub fn new(roster: &'a Roster<'a>, starts: Warm<'a>) -> Self {
         let day = roster.day;
-        let barrier = FIRST_BARRIER_MW * day.model.dearest_mwh;
+        let barrier = if day.is_guarded() {
+            GUARDED_MW[1]
+        } else {
+            FIRST_BARRIER_MW
+        } * day.model.dearest_mwh;
         let pace = Pace::new(day.flexible.len());
         let prices: Vec<_> = starts
             .periods

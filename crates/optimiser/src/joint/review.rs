@@ -2,16 +2,17 @@
 
 use super::Joint;
 use crate::Hurry;
-use crate::secure::Review;
 
 impl Joint<'_> {
     /// Returns whether the guards changed enough to move the optimum.
-    pub fn review(&mut self, review: Review, haste: Hurry) -> bool {
+    pub fn review(&mut self, is_restless: bool, haste: Hurry) -> bool {
         let day = self.roster.day;
+        let watches = day.outlooks.iter().flat_map(|it| &it.watch);
+        watches.for_each(|it| it.set_restless(is_restless));
         let periods = self.periods.all.iter_mut().zip(day.outlooks);
-        let changes = day.crew.map(periods, |(it, outlook)| {
-            it.grid.review(outlook, review, haste)
-        });
+        let changes = day
+            .crew
+            .map(periods, |(it, outlook)| it.grid.review(outlook, &[], haste));
         changes.contains(&true)
     }
 

@@ -48,7 +48,8 @@ impl<'a, 'o> Bold<'a, 'o> {
     }
 
     pub fn start_again(&mut self) {
-        self.start_at(self.barriers_mw.0);
+        let exchanges = std::mem::take(&mut self.period.exchanges);
+        *self = Self::new(self.period.model, self.outlook, exchanges, self.warm.mw);
     }
 
     fn start_at(&mut self, mw: f64) {
@@ -77,15 +78,17 @@ impl<'a, 'o> Bold<'a, 'o> {
             if gap.after <= wanted_gap && period.is_balanced() {
                 return true;
             }
-            self.warm.offer(period, gap.mean());
+            if gap.after <= wanted_gap {
+                period.hold_still();
+            }
+            // Prices follow a barrier that is still far too high, and would make that look low.
+            if period.guards.is_none() || gap.after < period.cost().abs() {
+                self.warm.offer(period, gap.mean());
+            }
             if !is_short && gap.after < share * period.cost().abs() {
                 return true;
             }
-            self.short_steps = if is_short && period.least_barrier < gap.mean() {
-                self.short_steps + 1
-            } else {
-                0
-            };
+            self.short_steps = if is_short { self.short_steps + 1 } else { 0 };
             let is_broken = !gap.after.is_finite();
             if let Some(mw) =
                 (self.barriers_mw.1).take_if(|_| self.short_steps >= JAM.0 || is_broken)
@@ -93,7 +96,7 @@ impl<'a, 'o> Bold<'a, 'o> {
                 self.start_at(mw);
             } else if is_broken {
                 // A flat start at least has finite numbers, and shows all of its load as unserved.
-                self.start_again();
+                self.start_at(self.barriers_mw.0);
                 self.steps = MOST_STEPS;
             }
         }

@@ -225,6 +225,7 @@ impl<'a> GridIterate<'a> {
         };
         let mut period = held();
         for _ in 0..MOST_SETTLING_STEPS {
+            period.hold_still();
             let step = period.centre(barrier);
             if period.is_balanced() {
                 return Some(period.dispatch());

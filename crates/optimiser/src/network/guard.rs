@@ -22,7 +22,10 @@ use crate::transmission::Owner;
 
 /// A new limit starts at least this far from being met, in MW.
 const FIRST_ROOM: f64 = 1.0;
-const ROUNDING_MW: f64 = 0.01;
+/// And with at most this share of its penalty as its price.
+const FIRST_SHARE: f64 = 0.03;
+/// A guard has more margin than this.
+const ROUNDING_MW: f64 = 0.015;
 /// Holds a reserve that no guard reads.
 const LEAST_CURVATURE: f64 = 1e-9;
 
@@ -141,16 +144,13 @@ impl Guards {
         for (limit, rows) in self.limits.iter_mut().zip(self.rows.chunks(LANES)) {
             let weight = |lane: usize| rows.get(lane).map_or(1.0, |it| it.weight);
             let penalty = by_lane(|lane| model.penalties.insecure_per_mva * weight(lane));
-            let room = |lane: usize| limit.value.0[lane].abs().max(FIRST_ROOM);
             let dual = by_lane(|lane| {
-                let least = (barrier / room(lane)).min(0.5 * penalty.0[lane]);
-                // One that is conceded stays broken.
-                let is_conceded =
-                    rows.get(lane).is_some_and(|it| it.sunk > 0.0) && limit.value.0[lane] > 0.0;
-                if is_conceded {
-                    penalty.0[lane] - least
-                } else {
-                    least
+                let (value, penalty) = (limit.value.0[lane], penalty.0[lane]);
+                let least = (barrier / value.abs().max(FIRST_ROOM)).min(FIRST_SHARE * penalty);
+                match value > 0.0 && weight(lane) < 1.0 {
+                    // Those with a lower penalty mostly stay broken.
+                    true => penalty - least,
+                    false => least,
                 }
             });
             *limit = Soft::with_dual(limit.value, dual, penalty, barrier);
@@ -314,7 +314,7 @@ impl Guards {
         let mut sum = 0.0;
         for (limit, rows) in self.limits.iter().zip(self.rows.chunks(LANES)) {
             for (row, excess) in rows.iter().zip(limit.excess(simd).to_array()) {
-                sum += row.weight * excess.max(0.0) + row.sunk;
+                sum += row.weight * excess.max(0.0);
             }
         }
         sum

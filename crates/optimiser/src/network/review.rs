@@ -12,24 +12,26 @@ use crate::transmission::Conditions;
 /// Broken guards raise the barrier, or the iterate would jam on its way to keep them. By the second
 /// MVA of them that is as high as it goes, which is the first MW at the dearest price.
 const REOPENING: [f64; 2] = [0.1, 100.0];
+/// Where power is cheap, this multiple of the mean price takes the dearest one's place.
+const MEAN_PRICES: f64 = 4.0;
 /// It then falls to the first share after each short step, and to the second after a long one.
 const CLOSING: [f64; 2] = [0.8, 0.2];
 const LONG_STEP: f64 = 0.5;
 
 impl GridIterate<'_> {
-    /// Checks the period's suspects. Returns whether its guards changed enough to move the optimum.
-    pub fn review(&mut self, outlook: &Conditions, review: Review, haste: Hurry) -> bool {
+    /// Checks the period's suspects, and these others. Returns whether its guards changed enough to move the optimum.
+    pub fn review(&mut self, outlook: &Conditions, others: &[usize], haste: Hurry) -> bool {
         let Some(watch) = &outlook.watch else {
             return false;
         };
-        let is_keeping_up = self.least_barrier <= self.barrier()
-            && self.guards.as_ref().is_some_and(Guards::are_paid_for);
-        let review = match review {
-            Review::Settled if !is_keeping_up => Review::Suspects(&[]),
-            other => other,
-        };
         let news = watch
-            .review(self.model, outlook, &self.state(), review, haste)
+            .review(
+                self.model,
+                outlook,
+                &self.state(),
+                Review::Suspects(others),
+                haste,
+            )
             .0;
         self.take_guards(outlook, news.surprise);
         news.is_changed
@@ -46,7 +48,10 @@ impl GridIterate<'_> {
         // A small grid's gap must at least hold what mending them costs.
         let mw = REOPENING[0] * (surprise / REOPENING[1]).min(1.0).powi(2);
         let mw = mw.max(surprise / self.model.limits() as f64);
-        self.least_barrier = self.least_barrier.max(mw * self.model.dearest_mwh);
+        let price = (MEAN_PRICES * self.mean_price()).min(self.model.dearest_mwh);
+        self.least_barrier = self
+            .least_barrier
+            .max(mw * price.max(0.01 * self.model.dearest_mwh));
         self.guards = Some(Guards::new(self.model, rows, Some(&last)));
         self.measure();
         self.start_guards(self.barrier().max(self.least_barrier), Some(&last));
@@ -56,6 +61,16 @@ impl GridIterate<'_> {
         if let Some(guards) = &mut self.guards {
             guards.start(self.model, barrier, last);
             self.measure();
+        }
+    }
+
+    /// Call it when only balance is still wanted. Where power is free, the optimum is a curved valley
+    /// between the guards, and steps along that never end. Each call damps them more.
+    pub fn hold_still(&mut self) {
+        let is_free = self.mean_price() < 0.01 * self.model.dearest_mwh;
+        if self.guards.is_some() && is_free && !self.is_balanced() {
+            self.least_damping =
+                (10.0 * self.least_damping).clamp(0.1, self.model.dearest_mwh.max(1.0));
         }
     }
 

@@ -145,11 +145,11 @@ impl GridIterate<'_> {
             for balance in self.balances() {
                 mismatch = worst(mismatch, balance.residual(simd).abs());
             }
-            for limit in self.limits() {
+            for limit in self.own_limits() {
                 mismatch = worst(mismatch, limit.unpaid(simd));
             }
             mismatch.reduce_max() <= TOLERANCE
-        })
+        }) && self.guards.as_ref().is_none_or(Guards::are_paid_for)
     }
 
     /// What removing a small mismatch would cost, so that no tolerance passes for a saving.
@@ -170,12 +170,14 @@ impl GridIterate<'_> {
         self.nodes.iter().flat_map(|nodes| &nodes.balance)
     }
 
-    pub(super) fn limits(&self) -> impl Iterator<Item = &Soft> {
+    fn own_limits(&self) -> impl Iterator<Item = &Soft> {
         let voltages = self.nodes.iter().flat_map(|nodes| &nodes.limits);
+        voltages.chain(self.flows.iter().flat_map(Flows::all_limits))
+    }
+
+    pub(super) fn limits(&self) -> impl Iterator<Item = &Soft> {
         let guards = self.guards.iter().flat_map(|it| &it.limits);
-        voltages
-            .chain(self.flows.iter().flat_map(Flows::all_limits))
-            .chain(guards)
+        self.own_limits().chain(guards)
     }
 
     pub fn mean_price(&self) -> f64 {

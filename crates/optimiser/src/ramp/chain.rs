@@ -7,7 +7,6 @@ use crate::barrier::{Aim, Gap, Reach};
 use crate::day::{Candidate, Day};
 use crate::joint::{Joint, corrector};
 use crate::network::{Dispatch, GridIterate};
-use crate::secure::Review;
 use crate::{Haste, Hurry};
 
 const MOST_STEPS: usize = 100;
@@ -18,16 +17,14 @@ const TOLERANCE: f64 = 2e-3;
 const JAM: (usize, f64) = (5, 0.05);
 /// It then starts flat, with a barrier of so many MW at the dearest price, times the strictness.
 const AFRESH_MW: f64 = 1e4;
+/// With guards it starts flat at once, at this one first.
+const GUARDED_MW: f64 = 3e4;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const SETTLING: (usize, f64) = (6, 0.2);
 /// It then starts again at this multiple of the barrier, and goes on to this share of it.
 const LOOSENING: f64 = 1000.0;
 const SETTLED_GAP: f64 = 1.0;
 const MOST_LOOSENED_STEPS: usize = 40;
-
-/// Guards are first reviewed at this multiple of the wanted gap, and then at the end, so many times in all.
-const FIRST_REVIEW: f64 = 1e5;
-const MOST_REVIEWS: usize = 5;
 
 /// Where a solve of the whole day starts.
 pub struct Warm<'a> {
@@ -67,24 +64,26 @@ impl<'a> Chain<'a> {
                 && (!found.is_balanced, found.cost) < (!best.is_balanced, best.cost);
             is_better.then(|| best = found).is_some()
         };
-        let mut chain = Self::new(day, periods);
-        let (is_solved, mut warm) = chain.solve(true, haste);
+        let flat = |mw: f64| {
+            let barrier = mw * day.model.strictness * day.model.dearest_mwh;
+            let problems = day.outlooks.iter().zip(day.exchanges_with(&apart.moved));
+            day.crew.map(problems, |(outlook, exchanges)| {
+                GridIterate::new(&day.model, outlook, exchanges, barrier)
+            })
+        };
+        // Guards leave the generators too little room to get from there to within their ramps.
+        let is_guarded = day.is_guarded();
+        let periods = Some(periods).filter(|_| !is_guarded);
+        let mut chain = Self::new(day, periods.unwrap_or_else(|| flat(GUARDED_MW)));
+        let (is_solved, mut warm) = chain.solve(!is_guarded, haste);
         keep(&chain);
         if !is_solved {
-            let barrier = AFRESH_MW * day.model.strictness * day.model.dearest_mwh;
-            let problems = day.outlooks.iter().zip(day.exchanges_with(&apart.moved));
-            let flat = day.crew.map(problems, |(outlook, exchanges)| {
-                GridIterate::new(&day.model, outlook, exchanges, barrier)
-            });
-            chain = Self::new(day, flat);
+            chain = Self::new(day, flat(AFRESH_MW));
             let (is_solved, other) = chain.solve(false, haste);
             if keep(&chain) || is_solved {
                 warm = other;
             }
         }
-        let periods = warm.periods.iter_mut().zip(day.outlooks);
-        day.crew
-            .map(periods, |(it, outlook)| it.take_guards(outlook, 0.0));
         let (periods, ramps) = (warm.periods, Some(warm.ramps));
         (best, Warm { periods, ramps })
     }
@@ -98,19 +97,14 @@ impl<'a> Chain<'a> {
     fn solve(&mut self, may_give_up: bool, haste: Hurry) -> (bool, Self) {
         let (day, first) = (self.ramps.day, self.clone());
         let (warmth, mut warm, mut short_steps) = (Joint::own_warmth(day), None, 0);
-        let mut reviews = 0;
         for _ in (0..MOST_STEPS).take_while(|_| haste() < Haste::Cancelled) {
             let wanted_gap = self.periods.iter().map(GridIterate::wanted_gap).sum();
             let (gap, step) = self.improve(self.still_to_go().max(wanted_gap));
-            let mut is_solved = gap.after <= wanted_gap && self.is_balanced();
-            if reviews < MOST_REVIEWS
-                && (is_solved || reviews == 0 && gap.after <= FIRST_REVIEW * wanted_gap)
-            {
-                reviews += 1;
-                is_solved &= !self.review(haste);
-            }
-            if is_solved {
+            if gap.after <= wanted_gap && self.is_balanced() {
                 return (true, warm.unwrap_or(first));
+            }
+            if gap.after <= wanted_gap {
+                day.crew.map(&mut self.periods, GridIterate::hold_still);
             }
             short_steps = if step < JAM.1 { short_steps + 1 } else { 0 };
             if !gap.after.is_finite() || may_give_up && short_steps >= JAM.0 {
@@ -120,26 +114,23 @@ impl<'a> Chain<'a> {
                 .periods
                 .iter()
                 .filter(|it| it.is_warm(warmth, gap.mean()));
-            if warm.is_none() && 2 * warmed.count() > self.periods.len() {
+            // Prices follow a barrier that is still far too high, and would make that look low.
+            let is_low = || {
+                !day.is_guarded() || gap.after < self.periods.iter().map(|it| it.cost().abs()).sum()
+            };
+            if warm.is_none() && 2 * warmed.count() > self.periods.len() && is_low() {
                 warm = Some(self.clone());
             }
         }
         (false, warm.unwrap_or(first))
     }
 
-    /// Returns whether any period's guards changed enough to move the optimum.
-    fn review(&mut self, haste: Hurry) -> bool {
-        let day = self.ramps.day;
-        let periods = self.periods.iter_mut().zip(day.outlooks);
-        let changes = day.crew.map(periods, |(it, outlook)| {
-            it.review(outlook, Review::Suspects(&[]), haste)
-        });
-        changes.contains(&true)
-    }
-
     /// Damped steps close the gap without nearing the optimum, so it must wait for them.
     fn still_to_go(&self) -> f64 {
-        let damped = self.periods.iter().filter(|it| it.damping > 0.0);
+        let damped = self
+            .periods
+            .iter()
+            .filter(|it| it.damping > it.least_damping);
         self.ramps
             .day
             .crew
@@ -154,12 +145,14 @@ impl<'a> Chain<'a> {
         for (period, exchanges) in self.periods.iter_mut().zip(exchanges) {
             period.elasticities.fill([0.0; 3]);
             period.set_exchanges(exchanges.clone());
+            period.hold_still();
         }
         for _ in 0..SETTLING.0 {
             let step = self.centre(barrier);
             if self.is_balanced() {
                 return Some(self.dispatches());
             }
+            day.crew.map(&mut self.periods, GridIterate::hold_still);
             if step < SETTLING.1 {
                 break;
             }

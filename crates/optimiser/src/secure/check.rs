@@ -10,7 +10,7 @@ use crate::outage::{Point, Sweep, TRIALS, Trial};
 use crate::{Haste, Hurry, Transmission};
 
 /// Shares of a rating: from which a loading is noted, and listed; which a guard aims at; and past which it is an overload.
-pub const NOTED: f64 = 0.85;
+pub const NOTED: f64 = 0.8;
 pub const LISTED: f64 = 0.98;
 pub const AIMED: f64 = 0.9995;
 pub const SECURE: f64 = 1.002;
@@ -136,7 +136,7 @@ pub fn check(
 
 /// Sixteen take as many steps as their hardest, and share more of their work if they are near each
 /// other. So they are in order of about how much they move, and then of where.
-fn likeness(point: &Point, trial: &Trial) -> (u32, usize) {
+pub fn likeness(point: &Point, trial: &Trial) -> (u32, usize) {
     let opened = point.opened(trial.outage);
     let opened = opened.map(|(place, end, bus)| (bus, point.flow(place)[end]));
     let moved = opened.chain(trial.drawn.iter().copied());

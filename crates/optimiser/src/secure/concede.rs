@@ -7,24 +7,35 @@
 use super::check::{AIMED, SECURE};
 use super::guard::{Guard, Subject};
 use super::watch::Learnt;
+use crate::day::{Candidate, Day};
 use crate::outage::Point;
 
 /// A conceded guard's share of the penalty.
 const CONCEDED_WEIGHT: f64 = 0.05;
-/// Each costs the solve about a dozen steps.
-const MOST_CONCESSIONS: usize = 2;
 /// A loading is clearly more than it was by this share of its limit.
 const CLEARLY_MORE: f64 = 0.02;
 
-/// Takes whether any reserve is missing. Returns the MVA of excess that it conceded.
-pub fn concede(learnt: &mut Learnt, point: &Point, lacks_reserve: bool) -> f64 {
-    if learnt.concessions == MOST_CONCESSIONS {
-        return 0.0;
-    }
+/// Takes a finished schedule. Returns whether anything was conceded, so that the day must be solved again.
+pub fn concede(day: &Day, schedule: &Candidate) -> bool {
+    let periods = day.outlooks.iter().zip(&schedule.periods);
+    let conceded = day.crew.map(periods, |(outlook, dispatch)| {
+        let (watch, checked) = outlook.watch.as_ref().zip(dispatch.checked.as_ref())?;
+        let (point, mut learnt) = (
+            watch.point(&day.model, outlook, &dispatch.state),
+            watch.learnt(),
+        );
+        let lacks_reserve = !checked.responses.is_empty();
+        concede_in(&mut learnt, &point, lacks_reserve).then(|| learnt.post_guards(&point))
+    });
+    conceded.iter().any(Option::is_some)
+}
+
+fn concede_in(learnt: &mut Learnt, point: &Point, lacks_reserve: bool) -> bool {
     let share = |it: &Guard| it.share(point);
     let secure = SECURE / AIMED;
     let guards = learnt.fitted.values_mut();
-    let mut broken = Vec::from_iter(guards.filter(|it| it.sunk == 0.0 && share(it) > secure));
+    let mut broken =
+        Vec::from_iter(guards.filter(|it| it.weight > CONCEDED_WEIGHT && share(it) > secure));
     let is_victim = |it: &Guard| {
         matches!(it.key.1, Subject::Flow(..))
             && it.least_share <= secure.max(share(it) - CLEARLY_MORE)
@@ -51,11 +62,6 @@ pub fn concede(learnt: &mut Learnt, point: &Point, lacks_reserve: bool) -> f64 {
         );
     }
     broken.retain(|it| culprits.contains(&it.key.0));
-    learnt.concessions += usize::from(!broken.is_empty());
-    let concede = |guard: &mut Guard| {
-        let excess = guard.excess(guard.fit.at(point));
-        (guard.weight, guard.sunk) = (CONCEDED_WEIGHT, (guard.weight - CONCEDED_WEIGHT) * excess);
-        excess
-    };
-    broken.into_iter().map(concede).sum()
+    broken.iter_mut().for_each(|it| it.weight = CONCEDED_WEIGHT);
+    !broken.is_empty()
 }

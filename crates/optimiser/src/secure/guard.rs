@@ -89,9 +89,8 @@ pub struct Guard {
     pub fit: Fit,
     /// The most that the sum's size may be. With none, its real part may not be positive.
     pub radius: Option<f64>,
-    /// Its share of the penalty for insecurity, and the MVA that lowering that took off its cost.
+    /// Its share of the penalty for insecurity.
     pub weight: f64,
-    pub sunk: f64,
     /// The least share of its radius that it has had at any dispatch.
     pub least_share: f64,
 }
@@ -107,7 +106,6 @@ impl Guard {
             } else {
                 1.0
             },
-            sunk: 0.0,
             least_share: f64::INFINITY,
         }
     }

@@ -11,16 +11,18 @@ use crate::Hurry;
 use crate::outage::{Point, Sweep};
 
 /// A loading gets a guard from this share of its rating.
-const GUARDED: f32 = 0.9;
+const GUARDED: f32 = 0.85;
 /// For each branch, and for the reserve each way: how many of the worst contingencies are suspects,
 /// how many get guards before they break a limit, and how many at most.
-const SUSPECTS: usize = 4;
-const FORESEEN: usize = 2;
+const SUSPECTS: usize = 5;
+const FORESEEN: usize = 3;
 const MOST_GUARDED: usize = 24;
 /// A guard that binds may be out by this share of its rating, and this share of any excess.
 const DRIFT: [f64; 2] = [1e-3, 0.05];
 /// After so many times that, its slopes are fitted again too.
 const FAR_DRIFTS: f64 = 10.0;
+/// Once a solve is restless, an error is corrected by this multiple, and only if it was unsafe.
+const OVERSHOOT: f64 = 1.5;
 /// The most contingencies with no power flow that get guards at once.
 const MOST_TRANSFERS: usize = 16;
 /// The most that are suspects only for being hard to solve.
@@ -104,13 +106,15 @@ impl Lesson<'_> {
                     )
                 }
             };
-            let is_out = error.abs() > drift;
+            // Among many equal optima each new fit moves the dispatch again. So in the end it errs on the safe side.
+            let is_restless = self.learnt.is_restless;
+            let is_out = error > drift || !is_restless && error < -drift;
             if is_out {
-                guard.fit.offset += truth - fitted;
+                guard.fit.offset += (truth - fitted) * if is_restless { OVERSHOOT } else { 1.0 };
                 self.news.is_changed |= matters;
                 self.news.surprise += if is_broken { error.max(0.0) } else { 0.0 };
             }
-            if matters && error.abs() > FAR_DRIFTS * drift {
+            if matters && !is_restless && error.abs() > FAR_DRIFTS * drift {
                 self.wanted.insert(*key);
             }
         }

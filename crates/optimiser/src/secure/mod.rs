@@ -11,13 +11,16 @@ mod concede;
 mod fit;
 mod guard;
 mod lesson;
+mod reactive;
 mod report;
 mod reserve;
 mod rounds;
 mod watch;
 
 pub use check::Checked;
+pub use concede::concede;
 pub use guard::{Guard, Source};
+pub use reactive::{Harm, ReactiveBreach, reactive_study};
 pub use report::report;
 pub use rounds::{audit, dispatch_securely, set_watches};
 pub use watch::{Review, Watch};

@@ -95,11 +95,6 @@ impl<'a> Room<'a> {
                     terms: terms.chain([term]).collect(),
                     offset: share * (sign * need.fit.offset + margin) - most,
                 },
-                sunk: if subject == need.key.1 {
-                    need.sunk
-                } else {
-                    0.0
-                },
                 ..*need
             }
         };
@@ -107,7 +102,11 @@ impl<'a> Room<'a> {
         let ranges = ranges.map(|(_, it)| (it.range[1] - it.range[0]) / it.weights[0]);
         let ample = 2.0 * ranges.fold(1.0, f64::max);
         let mut guards = vec![
-            plain(Subject::Reserve(side, Side::Down), vec![reserve(-1.0)], 0.0),
+            plain(
+                Subject::Reserve(side, Side::Down),
+                vec![reserve(-1.0)],
+                ample,
+            ),
             plain(Subject::Reserve(side, Side::Up), vec![reserve(1.0)], ample),
         ];
         let mut is_reserve_used = false;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use grid::Complex;
 
 use super::lesson::suspects;
+use super::watch::SLIGHT_WORK;
 use super::{Review, Watch, carry};
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
@@ -18,10 +19,8 @@ use crate::{GridState, Haste, Hurry, Rules, Transmission};
 const SCOUTING_GAPS: [f64; 3] = [0.3, 0.02, 5e-4];
 /// The most reviews of a period after that.
 const MOST_REVIEWS: usize = 5;
-/// A search shares the contingencies out among up to so many neighbouring periods, each of which
-/// gets at least so many branches times contingencies.
+/// A search shares the contingencies out among up to so many neighbouring periods.
 const MOST_SCOUTS: usize = 8;
-const SCOUTS_WORK: usize = 200_000;
 
 /// Gives each period a watch, if there are contingencies, with what the last cycle's had learnt.
 pub fn set_watches(crew: &Crew, grid: &Transmission, rules: &Rules, outlooks: &mut [Conditions]) {
@@ -62,7 +61,7 @@ pub fn dispatch_securely<'a>(
 ) -> Vec<Solved<'a>> {
     let (crew, model) = (day.crew, &day.model);
     let problems = day.outlooks.iter().zip(exchanges);
-    if model.rules.contingencies.is_empty() {
+    if !day.is_guarded() {
         return crew.map(problems, |(outlook, exchanges)| {
             model.dispatch(outlook, &exchanges, warmth)
         });
@@ -71,6 +70,7 @@ pub fn dispatch_securely<'a>(
         Bold::new(model, outlook, exchanges, warmth)
     });
     let mut watches = day.outlooks.iter().flat_map(|it| &it.watch);
+    watches.clone().for_each(|it| it.set_restless(false));
     let is_taught = watches.any(|it| !it.guards().is_empty());
     let rounds = if is_taught {
         SCOUTING_GAPS.len() - 1
@@ -87,9 +87,7 @@ pub fn dispatch_securely<'a>(
         let mut left = 0..reviews;
         while bold.approach(0.0)
             && left.next().is_some_and(|_| has_time())
-            && bold
-                .period
-                .review(bold.outlook, Review::Suspects(&[]), haste)
+            && bold.period.review(bold.outlook, &[], haste)
         {}
         bold.finish()
     })
@@ -97,7 +95,7 @@ pub fn dispatch_securely<'a>(
 
 fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
     let (model, count) = (&day.model, day.model.rules.contingencies.len());
-    let scouts = count * model.grid.branches.len() / SCOUTS_WORK;
+    let scouts = count * model.grid.branches.len() / SLIGHT_WORK;
     let scouts = scouts.min(periods.len()).clamp(1, MOST_SCOUTS);
     let found = day
         .crew
@@ -121,12 +119,9 @@ fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
     day.crew.map(arrived, |(index, bold)| {
         let first = index.saturating_sub(scouts / 2).min(found.len() - scouts);
         let others = Vec::from_iter(found[first..][..scouts].iter().flatten().flatten().copied());
-        // The first guards move it too far to go on.
-        if bold
-            .period
-            .review(bold.outlook, Review::Suspects(&others), haste)
-            && round == 0
-        {
+        bold.period.review(bold.outlook, &others, haste);
+        // Where guards are broken by much, a flat start takes fewer steps than going on.
+        if bold.period.least_barrier > bold.period.barrier() || round == 0 {
             bold.start_again();
         }
     });

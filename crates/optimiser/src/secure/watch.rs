@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::check::{Checked, SECURE, check};
-use super::concede::concede;
 use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::Room;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
 use crate::{GridState, Hurry, Outlook};
+
+/// With no more branches times contingencies than this, every review checks them all.
+pub const SLIGHT_WORK: usize = 200_000;
 
 pub struct Watch {
     pub(super) topology: Arc<Topology>,
@@ -25,7 +27,8 @@ pub(super) struct Learnt {
     pub fitted: BTreeMap<Key, Guard>,
     /// What they limited after the last check, if there has been one.
     pub noted: Option<BTreeSet<Subject>>,
-    pub concessions: usize,
+    /// Whether they are still changing when the solve should be near its end.
+    pub is_restless: bool,
     /// In order of their keys.
     pub guards: Arc<[Guard]>,
 }
@@ -60,8 +63,6 @@ impl Learnt {
 pub enum Review<'a> {
     /// Besides the period's own.
     Suspects(&'a [usize]),
-    /// Its own, at a dispatch so near the optimum that what is still broken will stay so.
-    Settled,
     All,
 }
 
@@ -82,6 +83,10 @@ impl Watch {
 
     pub(super) fn learnt(&self) -> MutexGuard<'_, Learnt> {
         self.learnt.lock().expect("no holder panics")
+    }
+
+    pub fn set_restless(&self, is_restless: bool) {
+        self.learnt().is_restless = is_restless;
     }
 
     pub fn guards(&self) -> Arc<[Guard]> {
@@ -114,25 +119,24 @@ impl Watch {
         let point = &self.point(model, outlook, state);
         let (mut learnt, mut sweep) = (self.learnt(), Sweep::new(point));
         let keys = Vec::from_iter(learnt.fitted.keys().copied());
-        let mut all = std::mem::take(&mut learnt.suspects);
+        let (count, mut all) = (self.topology.outages.len(), learnt.suspects.clone());
+        if review == Review::All || count * model.grid.branches.len() <= SLIGHT_WORK {
+            learnt.suspects.clear();
+            all = (0..count).collect();
+        }
         all.extend(keys.iter().map(|it| it.0));
         if let Review::Suspects(others) = review {
             all.extend(others);
         }
-        let hopeless = learnt.hopeless(point);
-        let all = match review {
-            Review::All => Vec::from_iter(0..self.topology.outages.len()),
-            _ => all.difference(&hopeless).copied().collect(),
-        };
+        if review != Review::All {
+            all = &all - &learnt.hopeless(point);
+        }
         let mut found = check(point, &mut sweep, all.into_iter(), &keys, haste);
         let mut news = learn(&mut learnt, point, &mut sweep, &found);
         found.responses = found
             .responses
             .extract_if(.., |it| it.excess.is_some())
             .collect();
-        if review == Review::Settled && news.surprise == 0.0 {
-            news.surprise = concede(&mut learnt, point, !found.responses.is_empty());
-        }
         learnt.post_guards(point);
         news.is_changed |= news.surprise > 0.0;
         (news, found)

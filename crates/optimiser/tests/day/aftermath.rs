@@ -14,6 +14,8 @@ pub struct Aftermath {
     /// The furthest that any generator's share takes it past a limit.
     pub excess_mw: f64,
     pub buses_lost: usize,
+    /// A bus that is lost keeps its own.
+    pub voltages_pu: Vec<f64>,
 }
 
 fn largest_part(case: &Case) -> Vec<bool> {
@@ -73,6 +75,18 @@ pub fn aftermath(
     period: usize,
     trips: &Contingency,
 ) -> Option<Aftermath> {
+    with_q_limits(fleet, outcome, period, trips, None)
+}
+
+/// With a list, generators keep their limits on Q. It has the buses that give their least or most so far,
+/// and the round, since those can go round in a circle.
+pub fn with_q_limits(
+    fleet: &Fleet,
+    outcome: &Outcome,
+    period: usize,
+    trips: &Contingency,
+    limited: Option<(&[(usize, usize)], usize)>,
+) -> Option<Aftermath> {
     let (whole, outlook, state) = (
         &fleet.case,
         &fleet.outlooks[period],
@@ -95,13 +109,19 @@ pub fn aftermath(
         false => outlook.output_range(&case, row)[1] - outlook.output_range(&case, row)[0],
     };
     let (mut given, mut is_held) = (vec![Complex::ZERO; size], vec![false; size]);
-    let mut weights = vec![0.0; size];
+    let (mut weights, mut q_ranges) = (vec![0.0; size], vec![[0.0; 2]; size]);
     for &row in &running {
         let unit = &case.generators[row];
         given[unit.bus] += state.generation[row];
         weights[unit.bus] += weight(row);
         is_held[unit.bus] |= unit.q_max > unit.q_min;
+        q_ranges[unit.bus][0] += unit.q_min;
+        q_ranges[unit.bus][1] += unit.q_max;
     }
+    for &(bus, side) in limited.unwrap_or_default().0 {
+        (given[bus].im, is_held[bus]) = (q_ranges[bus][side], false);
+    }
+    let generated = given.clone();
     for (row, (line, flows)) in case.dc_lines.iter().zip(&state.dc_flows).enumerate() {
         if !trips.dc_lines.contains(&row) && line.buses.iter().all(|bus| is_live[*bus]) {
             line.buses
@@ -142,6 +162,22 @@ pub fn aftermath(
         left.push(x[2 * reference] - first[2 * reference]);
         left
     })?;
+    if let Some((limited, round)) = limited {
+        let needed = drawn(&case, outlook.load, &x[..2 * size]);
+        let is_limited = |&(bus, side): &(usize, usize)| {
+            let (sign, q) = (
+                [-1.0, 1.0][side],
+                needed[2 * bus + 1] - given[bus].im + generated[bus].im,
+            );
+            let sags = round > 6 || sign * (x[2 * bus + 1] - first[2 * bus + 1]) < 1e-4;
+            is_held[bus] && sign * (q - q_ranges[bus][side]) > 0.5
+                || limited.contains(&(bus, side)) && sags
+        };
+        let next = Vec::from_iter((0..2 * size).map(|it| (it / 2, it % 2)).filter(is_limited));
+        if next != limited {
+            return with_q_limits(fleet, outcome, period, trips, Some((&next, round + 1)));
+        }
+    }
     let loading = |(row, branch)| {
         let [from, to] = branch_powers(&case, branch, &x);
         from.norm().max(to.norm()) * f64::from(is_closed(&row) && is_live[branch.from])
@@ -154,6 +190,7 @@ pub fn aftermath(
     Some(Aftermath {
         loadings_mva: whole.branches.iter().enumerate().map(loading).collect(),
         excess_mw: running.iter().map(excess).fold(0.0, f64::max),
+        voltages_pu: x.iter().skip(1).step_by(2).copied().collect(),
         buses_lost: is_live.iter().filter(|it| !**it).count(),
     })
 }

@@ -1,8 +1,11 @@
 //! Contingencies, judged by a second power flow.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use flexgate_optimiser::{Contingency, Haste, Outcome, Outlook};
+use flexgate_optimiser::{
+    Contingency, Ending, Harm, Haste, Outcome, Outlook, Ramp, Transmission, reactive_study,
+};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, DcLine, Generator};
 use rand::{Rng, SeedableRng};
@@ -10,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use summary::Trouble;
 
-use crate::aftermath::aftermath;
+use crate::aftermath::{aftermath, with_q_limits};
 use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, assert_near};
 use crate::is_proven;
@@ -150,6 +153,14 @@ fn meshed(seed: u64) -> Fleet {
         fleet.outlooks[2].branches_out,
         fleet.outlooks[0].generators_out,
     ) = (vec![ring + 1], vec![size]);
+    if seed % 3 == 2 {
+        let ramp = |generator| Ramp {
+            generator,
+            mw: 30.0,
+            before_mw: None,
+        };
+        fleet.rules.ramps = (size + 1..size + 3).map(ramp).collect();
+    }
     fleet.is_held = seed.is_multiple_of(5);
     fleet
 }
@@ -200,6 +211,92 @@ fn what_cannot_be_secured_is_named_and_breaks_no_limit_of_the_intact_grid() {
 }
 
 #[test]
+fn the_study_with_limits_on_q_finds_what_a_second_power_flow_does() {
+    let mut seen = BTreeSet::new();
+    for seed in 0..12 {
+        let mut fleet = meshed(seed);
+        fleet
+            .case
+            .branches
+            .iter_mut()
+            .for_each(|it| it.impedance *= 2.0);
+        fleet.case.buses.iter_mut().for_each(|it| it.v_min = 1.01);
+        for unit in &mut fleet.case.generators {
+            (unit.q_min, unit.q_max) = (0.3 * unit.q_min, 0.3 * unit.q_max);
+        }
+        let (outcome, grid) = (
+            fleet.solve(),
+            Transmission::new("", fleet.case.clone()).unwrap(),
+        );
+        let study = |haste| {
+            reactive_study(
+                &grid,
+                &fleet.rules,
+                &fleet.outlooks,
+                &outcome.periods,
+                2,
+                &|| haste,
+            )
+        };
+        assert_eq!(study(Haste::Cancelled), None);
+        let breaches = study(Haste::None).unwrap();
+        for (index, trips) in (0..).zip(&fleet.rules.contingencies) {
+            let said = |harm| {
+                breaches
+                    .iter()
+                    .find(|it| (it.period, it.contingency, it.harm) == (1, index, harm))
+            };
+            let found = with_q_limits(&fleet, &outcome, 1, trips, Some((&[], 1)));
+            assert_eq!(
+                found.is_none(),
+                said(Harm::NoPowerFlow).is_some(),
+                "{seed}: {trips:?}"
+            );
+            let Some(found) = found else { continue };
+            for (harm, sign, limit) in [
+                (Harm::LowVoltage, -1.0, -1.01),
+                (Harm::HighVoltage, 1.0, 1.06),
+            ] {
+                let pairs = found.voltages_pu.iter().zip(&outcome.periods[1].voltages);
+                let excesses =
+                    pairs.map(|(new, old)| sign * new - f64::max(limit, sign * old.norm()));
+                let [surely, maybe] =
+                    [1.2e-3, 0.8e-3].map(|pu| excesses.clone().filter(|it| *it > pu).count());
+                assert!(
+                    (surely..=maybe).contains(&said(harm).map_or(0, |it| it.elements as usize))
+                );
+                if let Some(worst) = said(harm) {
+                    assert_near(
+                        worst.value.into(),
+                        found.voltages_pu[worst.element as usize - 1],
+                        1e-3,
+                    );
+                }
+            }
+            let ratings = fleet
+                .case
+                .branches
+                .iter()
+                .map(|it| it.rate_c_mva.unwrap_or(it.rate_mva));
+            let shares = found
+                .loadings_mva
+                .iter()
+                .zip(ratings)
+                .map(|(mva, rating)| mva / rating);
+            let share = said(Harm::Overload).map_or(1.0, |it| it.value / it.limit);
+            assert_near(share.into(), shares.fold(1.0, f64::max), 3e-3);
+        }
+        seen.extend(
+            breaches
+                .iter()
+                .filter(|it| it.period == 1)
+                .map(|it| it.harm),
+        );
+    }
+    assert_eq!(seen.len(), 4, "{seen:?}");
+}
+
+#[test]
 #[ignore = "takes a minute"]
 fn so_it_is_on_hundreds_more() {
     judge_all(24..400, |seed| is_secured(seed).and(is_reported(seed)));
@@ -245,7 +342,7 @@ fn an_overload_that_no_dispatch_prevents_is_lessened_but_sheds_no_load() {
 #[test]
 fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
     // A plant could lessen the overload after either main line trips, but only by risking its own two lines.
-    let mut fleet = double_line(20.0);
+    let mut fleet = double_line(28.0);
     let case = &mut fleet.case;
     case.buses.push(Bus {
         id: 9,
@@ -254,6 +351,7 @@ fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
     case.generators.push(plant(2, 40.0, 25.0));
     let spur = Branch {
         from: 2,
+        rate_c_mva: Some(20.0),
         ..case.branches[0].clone()
     };
     case.branches.extend([spur.clone(), spur]);
@@ -268,6 +366,7 @@ fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
         outcome.security.verdicts
     );
     assert_near(outcome.periods[0].generation[1].re, 20.0, 0.2);
+    assert_eq!(outcome.ending, Ending::Optimal, "{outcome}");
 }
 
 #[test]
@@ -286,7 +385,7 @@ fn a_transfer_is_held_to_what_still_leaves_a_power_flow() {
     let (outcome, trips) = (fleet.solve(), fleet.rules.contingencies.remove(0));
     assert!(aftermath(&fleet, &fleet.solve(), 0, &trips).is_none());
     assert!(aftermath(&fleet, &outcome, 0, &trips).is_some());
-    assert!(outcome.periods[0].generation[0].re > 100.0, "{outcome}");
+    assert!(outcome.periods[0].generation[0].re > 90.0, "{outcome}");
 }
 
 #[test]

@@ -3,15 +3,17 @@
 //! That is enough because the unknown `w` is each voltage's change, as a share of itself. The power
 //! into an end then changes by `power · (|1 + w|² − 1) + across · (1 + w) · conj(w_far − w)`.
 
+mod reading;
+mod rough;
+
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32, F32s};
+use rough::Rough;
 
 use super::correction::Correction;
-use super::jacobian::{Factor, Pair};
 use super::progress::Progress;
 use super::{Point, Trial, newton};
 use crate::lanes::*;
-use crate::sparse::Pattern;
 
 pub const TRIALS: usize = F32s::LANES;
 /// The mismatch that may be left at a bus: as a share of its least rating, and at most, in MVA.
@@ -40,15 +42,6 @@ fn read(lanes: &C32s, lane: usize) -> Complex {
 
 fn add(lanes: &mut C32s, lane: usize, value: Complex) {
     lanes.set_lane(lane, lanes.lane(lane) + single(value));
-}
-
-/// `matrix · x + sum`.
-#[inline(always)]
-fn apply<S: Simd>([a, b]: &[Single; 2], x: C32<S>, sum: C32<S>) -> C32<S> {
-    C32::new(
-        x.re.mul_add(a.re, x.im.mul_add(b.re, sum.re)),
-        x.re.mul_add(a.im, x.im.mul_add(b.im, sum.im)),
-    )
 }
 
 /// `|1 + w|² − 1`.
@@ -82,43 +75,6 @@ struct Node {
     links_end: u32,
 }
 
-/// The [`Factor`], with the signs of L and U turned.
-struct Rough<'a> {
-    pattern: &'a Pattern,
-    root: usize,
-    pivots: Vec<([Single; 2], Single)>,
-    lower: Vec<(u32, [Single; 2])>,
-    upper: Vec<(u32, [Single; 2])>,
-}
-
-impl Rough<'_> {
-    #[inline(always)]
-    fn forwards<S: Simd>(&self, bus: usize, known: C32<S>, x: &mut [C32s]) {
-        for (row, entry) in &self.lower[self.pattern.column(bus)] {
-            let sum = &mut x[*row as usize];
-            sum.store(apply(entry, known, sum.load(known.re.simd)));
-        }
-    }
-
-    #[inline(always)]
-    fn backwards<S: Simd>(&self, bus: usize, own: C32<S>, x: &[C32s]) -> C32<S> {
-        let (simd, (pivot, share)) = (own.re.simd, &self.pivots[bus]);
-        if bus == self.root {
-            return apply(pivot, own, C32::zero(simd));
-        }
-        let response = x[self.root].re.load(simd);
-        let mut sum = apply(
-            pivot,
-            own,
-            C32::new(response * share.re, response * share.im),
-        );
-        for (row, entry) in self.upper[self.pattern.column(bus)].iter().rev() {
-            sum = apply(entry, x[*row as usize].load(simd), sum);
-        }
-        sum
-    }
-}
-
 pub struct Sweep<'a> {
     point: &'a Point<'a>,
     factor: Rough<'a>,
@@ -143,15 +99,7 @@ pub struct Sweep<'a> {
 impl<'a> Sweep<'a> {
     pub fn new(point: &'a Point<'a>) -> Self {
         let (grid, powers) = (point.grid, &point.powers);
-        let (exact, size) = (
-            Factor::new(grid, &point.equations, powers),
-            grid.pattern.size(),
-        );
-        let turned = |entries: &[Pair]| {
-            let entries = entries.iter().map(|it| it.map(|column| single(-column)));
-            grid.pattern.rows().iter().copied().zip(entries).collect()
-        };
-        let pivots = exact.pivots.iter().zip(&exact.response);
+        let (factor, size) = (Rough::new(point), grid.pattern.size());
         let weights = point.units.iter().flatten().map(|it| it.weights[0]);
         let most = TOLERANCE[1].min(UNIT_TOLERANCE / weights.fold(0.0, f64::max));
         let mut links_end = 0;
@@ -177,16 +125,8 @@ impl<'a> Sweep<'a> {
         });
         Self {
             point,
-            factor: Rough {
-                pattern: &grid.pattern,
-                root: exact.root,
-                pivots: pivots
-                    .map(|(it, share)| (it.map(single), single(-share)))
-                    .collect(),
-                lower: turned(&exact.lower),
-                upper: turned(&exact.upper),
-            },
-            nodes: (0..=exact.root).map(node).collect(),
+            nodes: (0..=factor.root).map(node).collect(),
+            factor,
             links: links.collect(),
             masks: vec![F32s::ZERO, F32s::splat(1.0)],
             corrections: Default::default(),
@@ -444,48 +384,5 @@ impl<'a> Sweep<'a> {
             }
         }
         largest
-    }
-
-    /// The power that enters each end of a branch, if it is closed.
-    pub fn flow(&self, lane: usize, place: usize) -> [Complex; 2] {
-        let [first, second] = self.links[place]
-            .buses
-            .map(|bus| read(&self.w[bus as usize], lane));
-        let ends = &self.point.powers.ends[place];
-        [ends[0].after(first, second), ends[1].after(second, first)]
-    }
-
-    /// The MW that a weight of 1 would give.
-    pub fn response(&self, lane: usize) -> f64 {
-        self.response.0[lane].into()
-    }
-
-    /// Calls `found` with the lane, the branch and the MVA of each loading above its branch's mark.
-    pub fn scan(&self, trials: &[Trial], marks: &[f32], mut found: impl FnMut(usize, usize, f32)) {
-        let mut high = Vec::new();
-        dispatch!(simd => {
-            for (place, (link, mark)) in self.links.iter().zip(marks).enumerate() {
-                let first = self.w[link.buses[0] as usize].load(simd);
-                let second = self.w[link.buses[1] as usize].load(simd);
-                let (swings, mut most) = (swings(first, second), F32::splat(simd, 0.0));
-                for (end, w) in [first, second].into_iter().enumerate() {
-                    let (square, power) = (growth(w) + 1.0, link.power[end]);
-                    let own = C32::new(square * power.re, square * power.im);
-                    most = most.max(swings[end].mul_add(link.across[end], own).norm_sqr());
-                }
-                if most.simd_gt(mark * mark).any_true() {
-                    high.push((place, most.sqrt().to_array()));
-                }
-            }
-        });
-        for (place, loadings) in high {
-            let bus = self.links[place].buses[0] as usize;
-            for (lane, Trial { outage, .. }) in trials.iter().enumerate() {
-                let is_high = self.is_solved[lane] && loadings[lane] > marks[place];
-                if is_high && !outage.branches.contains(&place) && !outage.loses(bus) {
-                    found(lane, place, loadings[lane]);
-                }
-            }
-        }
     }
 }
