@@ -73,6 +73,7 @@ pub fn search(
         late_reviews: 0,
         reviews: 0,
         audits: 0,
+        audited: None,
     };
     search.run(day, &mut joint, haste);
     let (ending, best, bound) = search.standing.finish();
@@ -102,6 +103,8 @@ struct Search {
     late_reviews: usize,
     reviews: usize,
     audits: usize,
+    /// The best that has been checked whole.
+    audited: Option<Candidate>,
 }
 
 #[derive(PartialEq)]
@@ -149,10 +152,20 @@ impl Search {
         }
         let surprises = audit(day, self.standing.best_mut(), haste);
         let surprise: f64 = surprises.iter().sum();
+        // Settling can stray where power is free, so an earlier schedule may be the more secure.
+        let best = self.standing.best_mut();
+        if let Some(earlier) = self
+            .audited
+            .take()
+            .filter(|it| surprise > 0.0 && it.cost < best.cost)
+        {
+            *best = earlier;
+        }
         if surprise == 0.0 || self.audits == MOST_AUDITS || haste() >= Haste::Utmost {
             return true;
         }
         (self.audits, self.is_calm) = (self.audits + 1, false);
+        self.audited = Some(best.clone());
         joint.take_guards(&surprises);
         false
     }

@@ -67,8 +67,7 @@ impl GridIterate<'_> {
     /// Call it when only balance is still wanted. Where power is free, the optimum is a curved valley
     /// between the guards, and steps along that never end. Each call damps them more.
     pub fn hold_still(&mut self) {
-        let is_free = self.mean_price() < 0.01 * self.model.dearest_mwh;
-        if self.guards.is_some() && is_free && !self.is_balanced() {
+        if self.guards.is_some() && !self.is_balanced() {
             self.least_damping =
                 (10.0 * self.least_damping).clamp(0.1, self.model.dearest_mwh.max(1.0));
         }

@@ -160,7 +160,12 @@ impl<'a> Chain<'a> {
         // Where an area set the price, holding it makes the price jump, which needs more room.
         self.centre(LOOSENING * barrier);
         let wanted_gap = SETTLED_GAP * barrier * (day.model.limits() * self.periods.len()) as f64;
-        let is_settled = |_| self.improve(wanted_gap).0.after <= wanted_gap && self.is_balanced();
+        let is_settled = |_| {
+            let is_near = self.improve(wanted_gap).0.after <= wanted_gap;
+            let near = self.periods.iter_mut().filter(|_| is_near);
+            day.crew.map(near, GridIterate::hold_still);
+            is_near && self.is_balanced()
+        };
         (0..MOST_LOOSENED_STEPS)
             .any(is_settled)
             .then(|| self.dispatches())

@@ -21,6 +21,8 @@ const SCOUTING_GAPS: [f64; 3] = [0.3, 0.02, 5e-4];
 const MOST_REVIEWS: usize = 5;
 /// A search shares the contingencies out among up to so many neighbouring periods.
 const MOST_SCOUTS: usize = 8;
+/// A broken guard is fitted loosely, so its excess may be this multiple of what was paid for.
+const AS_PAID: f64 = 1.2;
 
 /// Gives each period a watch, if there are contingencies, with what the last cycle's had learnt.
 pub fn set_watches(crew: &Crew, grid: &Transmission, rules: &Rules, outlooks: &mut [Conditions]) {
@@ -138,8 +140,11 @@ pub fn audit(day: &Day, schedule: &mut Candidate, haste: Hurry) -> Vec<f64> {
         };
         let (news, checked) = watch.review(model, outlook, &dispatch.state, Review::All, haste);
         dispatch.checked = Some(checked.into());
-        dispatch.charge_insecurity(news.surprise * model.penalties.insecure_per_mva);
-        news.surprise
+        // It may be older than the guards, which then foresee what it never paid for.
+        let paid = dispatch.insecurity / model.penalties.insecure_per_mva;
+        let surprise = news.surprise.max(news.excess - AS_PAID * paid);
+        dispatch.charge_insecurity(surprise * model.penalties.insecure_per_mva);
+        surprise
     });
     schedule.cost += surprises.iter().sum::<f64>() * model.penalties.insecure_per_mva;
     surprises

@@ -73,6 +73,8 @@ pub struct News {
     pub is_changed: bool,
     /// The MVA by which limits would be broken that they had taken as kept, and that they now cover.
     pub surprise: f64,
+    /// The MVA by which the dispatch breaks them as they now are, at the full penalty.
+    pub excess: f64,
 }
 
 impl Watch {
@@ -137,6 +139,12 @@ impl Watch {
             .responses
             .extract_if(.., |it| it.excess.is_some())
             .collect();
+        let broken = learnt.fitted.values().filter(|it| it.share(point) > SECURE);
+        let missing = found.responses.iter().filter_map(|it| Some(it.excess?.1));
+        news.excess = broken
+            .map(|it| it.weight * it.excess(it.fit.at(point)))
+            .sum::<f64>()
+            + missing.fold(0.0, f64::max);
         learnt.post_guards(point);
         news.is_changed |= news.surprise > 0.0;
         (news, found)
