@@ -8,6 +8,7 @@ The [docs](../README.md) describe the present.
 | --- | --- | --- |
 | The whole | [baseline](baseline.md) | What stood in the way of the first fast cycle |
 | | [releases](releases.md) | The times of earlier releases |
+| | [whole-cycle](whole-cycle.md) | Where a cycle's time goes, around the summaries |
 | | [many-machines](many-machines.md) | What changed on real networks |
 | Inputs | [readers](readers.md) | How files are read, and what is refused |
 | | [substations](substations.md) | Real substations, and limits on the exchange |
@@ -20,6 +21,7 @@ The [docs](../README.md) describe the present.
 | | [network-proof](network-proof.md) | The proof on weak and meshed networks, in levels |
 | | [laterals](laterals.md) | The prover's time on trees |
 | | [meshes](meshes.md) | The prover's time on rings and street meshes |
+| | [proof-speed](proof-speed.md) | The proof's time with forecast errors, and why low-voltage grids weren't reduced |
 | | [forecast-error](forecast-error.md) | How forecast error is bounded |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
@@ -41,6 +43,7 @@ The [docs](../README.md) describe the present.
 | | [threads](threads.md) | One summary on any number of threads |
 | Areas | [area](area.md) | The area process |
 | | [station](station.md) | The station as a state machine |
+| | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
@@ -51,10 +54,14 @@ The [docs](../README.md) describe the present.
 | | [roll](roll.md) | Which copy runs an area, and whether it is there |
 | | [log-6](log-6.md) | Changing the log without breaking older areas, and the index of history |
 | | [registry](registry.md) | Payloads beside the log, and bursts |
+| | [horizon](horizon.md) | Moving old history to object stores |
+| | [patches](patches.md) | Sharing a calm cycle's periods |
 | | [recovery](recovery.md) | Old and empty disks |
 | | [elections](elections.md) | Failover |
 | | [client](client.md) | Calls, retries and limits |
 | | [members](members.md) | How clients follow the members |
+| | [idle-clients](idle-clients.md) | What idle clients cost |
+| | [renewal](renewal.md) | Renewing certificates with the authority's key offline |
 | | [console](console.md) | The console |
 | Scheduler | [scheduler](scheduler.md) | The optimiser |
 | | [transmission](transmission.md) | The transmission grid's model |
@@ -62,6 +69,8 @@ The [docs](../README.md) describe the present.
 | | [least-violation](least-violation.md) | One strict solve, and local damping for national grids |
 | | [schedule-findings](schedule-findings.md) | What a schedule says of itself |
 | | [shared-inputs](shared-inputs.md) | One set of inputs for both schedulers |
+| | [ramps](ramps.md) | A banded coupling, and where the first period ramps from |
+| | [both-solve](both-solve.md) | Whether the standby solves too |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
 | | [fault-tests](fault-tests.md) | What the drills found |
 | | [simulation](simulation.md) | The seeded simulation |

@@ -11,17 +11,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [folder-swap-loses-put](folder-swap-loses-put.md) | 1 | open |
+| [cable-area-lanes-stall](cable-area-lanes-stall.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [fixed-export-refused](fixed-export-refused.md) | 2 | open |
-| [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
+| [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | open |
+| [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
-| [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | open |
+| [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -76,6 +76,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fixed-solar-has-no-error](fixed-solar-has-no-error.md) | 1 | fixed |
 | [fixed-taps-band-not-kept](fixed-taps-band-not-kept.md) | 1 | fixed |
 | [folder-gone-drops-outages](folder-gone-drops-outages.md) | 1 | fixed |
+| [folder-swap-loses-put](folder-swap-loses-put.md) | 1 | fixed |
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
 | [forced-removed-replica-forks](forced-removed-replica-forks.md) | 1 | fixed |
 | [forged-day-proved](forged-day-proved.md) | 1 | fixed |
@@ -283,6 +284,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fast-clock-overdraws](fast-clock-overdraws.md) | 2 | fixed |
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
 | [feasible-day-refused](feasible-day-refused.md) | 2 | fixed |
+| [fixed-export-refused](fixed-export-refused.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
 | [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
@@ -387,6 +389,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
 | [restart-in-a-tie-lifts-deadline](restart-in-a-tie-lifts-deadline.md) | 2 | fixed |
+| [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
@@ -544,6 +547,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [slow-links-close-gate-early](slow-links-close-gate-early.md) | 3 | fixed |
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
+| [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | fixed |
 | [small-change-withdraws-outputs](small-change-withdraws-outputs.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
