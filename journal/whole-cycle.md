@@ -73,6 +73,21 @@ A summary took a thread only once it would outlast the rest. That aims to end wi
 One town mesh ended 8 s after the other 299 areas. A summary that is three times the mean now aims at a third of the storm.
 Doing that for every summary would give each of a few like areas all the threads, and their memory.
 
+## On 32 cores
+
+Seconds on the Zen 3, for 0.3.0's `generate --areas 380 --seed 1`. Each row is one run, and has that commit's other changes too. The second commit adds the cheaper searches and the early threads.
+
+| build | storm | last summary after the 99th percentile | calm cycle | gate to the last result, in each cycle | slowest verification |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 23.5 | 2.0 | 7.7 | 3.0, 2.6 | 1.9 |
+| 0.3.0 | 21.5 | 1.5 | 7.1 | 2.7, 2.4 | 1.7 |
+| `02aec0c` | 19.6 | 0.1 | 5.1 | 2.5, 2.0 | 1.5 |
+| `669ddfc` | 18.2 | 0.1 | 4.9 | 2.0, 2.2 | 1.2 |
+| `02aec0c`, with forecast errors | 31.0 | 8.0 | 8.7 | 4.8, 4.6 | 3.7 |
+| `669ddfc`, with forecast errors | 23.7 | 0.0 | 6.3 | 2.2, 2.7 | 1.6 |
+
+**The aim of 2.5 times is missed by far.** The last result still waits for the slowest verification.
+
 ## What is left
 
 | step | roof | measured | largest parts |
