@@ -45,3 +45,7 @@ each facet moves in by 8% of that. An exact exchange needs a second, adjoint swe
 
 [The count for a radial proof](laterals.md#the-roofline) stands, at 1.35 ms for 2,600 buses, and it still takes about twice that. In annotated profiles of the largest kernels, a quarter to a half of the time is at
 loads that miss the cache, and with AVX2 a fifth to a third of the instructions move values to and from the stack.
+
+## Mutants
+
+Of eleven new ones, three of them the verifier's, one survived: a cluster that takes its leader's unit. It has a test of its own now. Two older ones had stopped compiling, so the list hadn't run as it stood.

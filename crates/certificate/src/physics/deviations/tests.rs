@@ -1,7 +1,7 @@
 //! The smaller parts of the bounds on rings and strands. Under true gains, the slack of the larger
 //! parts hides them. So each of these sweeps one term with a gain raised, and looks for what that must add.
 
-use grid::lanes::F32s;
+use grid::lanes::{F32s, dispatch};
 
 use super::sources::{Group, Sources};
 use super::sweep::{Deviations, Sweeper};
@@ -103,4 +103,42 @@ fn a_strands_own_e_move_its_steps() {
         }
     });
     assert!(tried > 2, "only {tried} strands were tried");
+}
+
+#[test]
+fn a_clusters_unit_holds_that_of_each_of_its_nodes() {
+    let mut above_their_leaders = 0;
+    with_all_pairs(60, 2, |pair| {
+        let (model, tube, mut own) = (pair.claim.model, &pair.space.tube, Deviations::default());
+        let rising = [F32s::ZERO, F32s::splat(1.0)];
+        let sources = Sources {
+            model,
+            tube,
+            kind: 0,
+            group: None,
+            given: Some(&vec![rising; model.nodes()]),
+            reads_currents: false,
+            reads_doubts: false,
+            top: [F32s::ZERO; 2],
+        };
+        Sweeper::default().run(&sources, &mut own);
+        let mut closed = Deviations {
+            voltages: vec![Default::default(); model.nodes()],
+            reach: rising,
+            ..Deviations::default()
+        };
+        let unit = &pair.space.follower.unit;
+        dispatch!(simd => unit.close(simd, &mut closed, 0..model.nodes(), &Default::default()));
+        let rise = |found: &Deviations, node: usize| found.voltages[node][1].0[0];
+        for node in 0..model.nodes() {
+            let leader = tube.clusters.leader(node);
+            assert!(
+                rise(&closed, leader) >= rise(&own, node),
+                "{}, node {node}",
+                pair.case.name
+            );
+            above_their_leaders += usize::from(rise(&own, node) > 1.2 * rise(&own, leader));
+        }
+    });
+    assert!(above_their_leaders > 0);
 }
