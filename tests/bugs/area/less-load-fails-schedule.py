@@ -4,6 +4,8 @@ Its one battery need only give 0.03 MW less then. The script works those outputs
 With `--control` the forecast is delivered again unchanged.
 """
 
+import cmath
+import math
 import signal
 import time
 
@@ -12,6 +14,14 @@ from harness.one_area import SETTINGS, Site
 from harness.plant import IMPEDANCE, RATING_MVA, battery
 
 ERROR, CAPACITY, HOLDS = 0.02, 4, 3
+
+
+def loading_of(drawn):
+    """The line's, by power flow at the lowest voltage of the band."""
+    voltage = 0.99
+    for _ in range(20):
+        voltage = 0.99 - IMPEDANCE * (drawn / voltage).conjugate()
+    return abs(drawn / voltage) / RATING_MVA
 
 
 def carries(x, setpoints):
@@ -24,8 +34,8 @@ def carries(x, setpoints):
         if abs(given.real) > 2 or abs(given.imag) > 0.3:
             raise Stuck(f"period {period} is beyond the battery")
         charges.append(held := held - given.real / 4)
-        most = abs(drawn) + ERROR * load
-        loadings.append(most / (0.99 - abs(IMPEDANCE) * most / 0.98) / RATING_MVA)
+        errors = (cmath.rect(ERROR * load, math.radians(angle)) for angle in range(360))
+        loadings.append(max(loading_of(drawn + error) for error in errors))
     return min(charges), max(charges), max(loadings)
 
 
