@@ -49,7 +49,12 @@ pub fn limits(area: &Area) -> anyhow::Result<Limits> {
         } else {
             1.0
         };
-        mva += growth * ratings.fold(device.power.norm() * peak.max(1.0), f64::max);
+        let mut planned = device.power * peak.max(1.0);
+        if let Some(curve) = &device.curve {
+            let [low, high] = curve.span([-planned.re.abs(), planned.re.abs()], 0.0);
+            planned.im = high.max(-low);
+        }
+        mva += growth * ratings.fold(planned.norm(), f64::max);
     }
     Ok(Limits::either_way((LOSSES * mva).ceil().max(1.0)))
 }

@@ -34,7 +34,7 @@ impl Bounder<'_> {
         tolerance_mva: f64,
     ) -> Problem<'a> {
         let lines = &self.lines;
-        let during = |it: &Range| it.during(period);
+        let during = |it: &Range| it.during(self.day, period);
         let mut ranges = Vec::from_iter(lines.ranges.iter().map(during));
         let flows = dispatch!(self.level, simd => lines.flows(simd, period, &ranges));
         // The flows set the first pass's prices, so with those unchanged a curb can only shrink its polygon.

@@ -102,8 +102,8 @@ impl<'a> Devices<'a> {
         for ((output, device), (&p_min, &p_max)) in
             outputs.iter_mut().zip(&self.day.devices).zip(in_p)
         {
-            let [q_min, q_max] = device.q_range(p_max);
             output.re = output.re.max(p_min).min(p_max);
+            let [q_min, q_max] = device.q_range_at(output.re, p_max);
             output.im = output.im.max(q_min).min(q_max);
         }
     }

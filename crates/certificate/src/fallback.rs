@@ -1,6 +1,6 @@
 //! Checks one dispatch for the first period, with no summary: a fallback's, or one for new input.
 
-use grid::{Complex, Day, Period, narrow};
+use grid::{Complex, Day, Flexible, Period, narrow};
 use num_complex::Complex32;
 
 use crate::failure::ROUNDING;
@@ -11,6 +11,8 @@ use crate::{ALLOWED_MISS, Failure, LANES};
 
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
+/// How far single precision may move an output, as a share of its device's size.
+const SINGLE: f64 = 1e-6;
 
 /// The exchange and each bus's voltage, per unit.
 type Flow = (Complex, Vec<Complex>);
@@ -50,6 +52,14 @@ fn fail<T>(limit: String, shortfall_mw: f64) -> Result<T, Failure> {
         limit,
         shortfall_mw,
     })
+}
+
+/// Whether a Q that is so far `off` a device's curve is on it, but for the rounding of a witness.
+fn check_curve(device: &Flexible, off: f64) -> Result<(), Failure> {
+    match off <= SINGLE * device.size() {
+        true => Ok(()),
+        false => fail(format!("the curve of {}", device.id), 0.0),
+    }
 }
 
 impl<'a> Judge<'a> {
@@ -95,6 +105,13 @@ impl<'a> Judge<'a> {
         let day = self.day;
         for outputs in dispatch.ends.iter().flatten().chain([&dispatch.middle]) {
             self.check_devices(outputs)?;
+        }
+        if let Some([low, high]) = &dispatch.ends {
+            for (device, (low, high)) in day.devices.iter().zip(low.iter().zip(high)) {
+                if let Some(curve) = &device.curve {
+                    check_curve(device, curve.bend(low.re, high.re))?;
+                }
+            }
         }
         let mut cases = vec![(&dispatch.middle[..], day.middle_voltage())];
         let ends = (0..2).filter(|_| day.band[0] < day.band[1]);
@@ -189,6 +206,9 @@ impl<'a> Judge<'a> {
                 && within(output.norm_sqr().sqrt(), 0.0, device.s_max))
             {
                 return fail(format!("the rating of {}", device.id), 0.0);
+            }
+            if let Some(curve) = device.curve_during(figures.p_max[index]) {
+                check_curve(device, (output.im - curve.at(output.re)).abs())?;
             }
             if let Some(store) = device.store.map(|store| &day.stores[store]) {
                 let after = store.energy - store.drain(output.re);

@@ -92,6 +92,16 @@ pub struct Ranges {
     q_min: Arc<[f32]>,
     q_max: Arc<[f32]>,
     s_squared: Arc<[f32]>,
+    slants: Arc<[Slant]>,
+}
+
+/// The straight part of a curve, on which a device's Q follows from its P.
+#[derive(Clone, Copy, Debug)]
+struct Slant {
+    device: usize,
+    /// Its upper end.
+    top: Complex,
+    slope: f64,
 }
 
 /// A device's range of active power, less the part at which its circle leaves it no lawful Q.
@@ -114,6 +124,14 @@ impl Ranges {
         for (index, (low, high)) in p_min.iter_mut().zip(&mut p_max).enumerate() {
             [*low, *high] = power_range(day, period, index).map(|power| power as f32);
         }
+        let mut slants = Vec::new();
+        for (device, (own, &most)) in devices().zip(&period.p_max).enumerate() {
+            if let Some(curve) = own.curve_during(most) {
+                p_min[device] = own.least_offered(period.p_min[device], most) as f32;
+                let (top, slope) = (Complex::new(most, curve.at(most)), curve.slope_below(most));
+                slants.push(Slant { device, top, slope });
+            }
+        }
         let in_q = |end: usize| {
             devices()
                 .zip(&period.p_max)
@@ -126,6 +144,7 @@ impl Ranges {
             q_min: in_q(0).collect(),
             q_max: in_q(1).collect(),
             s_squared: s_squared.collect(),
+            slants: slants.into(),
         }
     }
 
@@ -155,6 +174,10 @@ impl Ranges {
                 *output = Complex32::new(p, place(view.q_range(index, p), in_q[index].into()));
             }
         });
+        for &Slant { device, top, slope } in &*self.slants {
+            let output = &mut outputs[device];
+            output.im = (top.im + slope * (f64::from(output.re) - top.re)) as f32;
+        }
     }
 
     /// The positions nearest to `outputs`. Each device's are multiples of its step, a power of two.

@@ -236,8 +236,12 @@ impl Course<'_> {
         let asked = (self.overlooked > 0.0).then(|| {
             let asked = Vec::from_iter(lanes.iter().map(|it| it.outputs.clone()));
             for (period, lane) in (first..).zip(&mut *lanes) {
-                for (output, most) in lane.outputs.iter_mut().zip(self.day.period(period).p_max) {
+                let devices = self.day.devices.iter().zip(self.day.period(period).p_max);
+                for (output, (device, most)) in lane.outputs.iter_mut().zip(devices) {
                     output.re = output.re.min(most);
+                    output.im = device
+                        .curve_during(most)
+                        .map_or(output.im, |it| it.at(output.re));
                 }
             }
             asked

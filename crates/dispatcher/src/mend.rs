@@ -102,7 +102,7 @@ impl Mender<'_> {
         let (device, [least, most]) = (&self.day.devices[index], self.powers[index]);
         let p = output.re.clamp(least, most);
         let room = (device.s_max.powi(2) - p * p).max(0.0).sqrt();
-        let [q_min, q_max] = device.q_range(self.figures.p_max[index]);
+        let [q_min, q_max] = device.q_range_at(p, self.figures.p_max[index]);
         Complex::new(p, output.im.clamp(-room, room).clamp(q_min, q_max))
     }
 

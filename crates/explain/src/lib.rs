@@ -146,9 +146,12 @@ fn saturated(
     let end = usize::from(direction[axis] < 0.0);
     let (mut stores, mut devices) = (Vec::new(), Vec::new());
     for (index, device) in day.devices.iter().enumerate() {
+        let most = period.p_max[index];
+        let in_p = [device.least_offered(period.p_min[index], most), most];
+        let curve = device.curve_during(most);
         let ratings = [
-            [period.p_min[index], period.p_max[index]],
-            device.q_range(period.p_max[index]),
+            in_p,
+            curve.map_or(device.q_range(most), |it| it.span(in_p, 0.0)),
         ];
         let (rating, span) = (ratings[axis][end], ratings[axis][1] - ratings[axis][0]);
         let store = device.store.filter(|_| axis == 0);
@@ -160,6 +163,10 @@ fn saturated(
         }
         let short = (bound - rating).abs() > NEAR * span;
         let state = match (short, device.kind, end) {
+            _ if in_p[0] > period.p_min[index] + NEAR * most && p < in_p[0].midpoint(most) => {
+                " (at the knee of its curve)"
+            }
+            _ if curve.is_some() && axis == 1 => " (by its curve)",
             (false, ..) => "",
             (true, Kind::Charger, 0) => " can get no further ahead of its plan",
             (true, Kind::Charger, _) => " can fall no further behind its plan",

@@ -27,10 +27,13 @@ impl Day {
         let mut buses = vec![BusLoads::default(); self.network.buses.len()];
         dispatch!(simd => {
             for load in &self.loads {
-                let power = C32::new(
+                let mut power = C32::new(
                     columns[load.profiles[0]].load(simd) * load.power.re as f32,
                     columns[load.profiles[1]].load(simd) * load.power.im as f32,
                 );
+                if load.curve.is_some() {
+                    power.im = F32s(periods.map(|it| load.injection(&self.profiles[it]).im as f32)).load(simd);
+                }
                 let bus = &mut buses[load.bus];
                 bus.fixed.accumulate(power);
                 bus.uncertainty.accumulate(power.norm_sqr().sqrt() * load_error);
@@ -39,6 +42,11 @@ impl Day {
                 }
             }
         });
+        for (lane, period) in periods.into_iter().enumerate() {
+            for (bus, swing) in self.swings(period) {
+                buses[bus].uncertainty.0[lane] += swing as f32;
+            }
+        }
         buses
     }
 
@@ -80,10 +88,14 @@ impl Day {
         injections.fill(C64s::ZERO);
         dispatch!(simd => {
             for load in &self.loads {
-                injections[load.bus].accumulate(C64::new(
+                let mut power = C64::new(
                     columns[load.profiles[0]].load(simd) * load.power.re,
                     columns[load.profiles[1]].load(simd) * load.power.im,
-                ));
+                );
+                if load.curve.is_some() {
+                    power.im = F64s(rows.map(|it| load.injection(it).im)).load(simd);
+                }
+                injections[load.bus].accumulate(power);
             }
         });
         for device in &self.devices {

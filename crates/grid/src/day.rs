@@ -8,8 +8,8 @@ use serde::Serialize;
 
 use crate::circuit::Travel;
 use crate::{
-    Complex, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD, PERIOD_HOURS,
-    PowerFlow, Shared, Store,
+    Complex, Curve, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD,
+    PERIOD_HOURS, PowerFlow, Shared, Store,
 };
 
 /// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
@@ -41,6 +41,8 @@ pub struct Day {
     pub forecast_error: ForecastError,
     /// Whether plants are held below their forecast by its error, so that only fixed devices can fall short.
     pub(crate) is_held_firm: bool,
+    /// Whether any load or device has one. It only saves looking.
+    pub(crate) has_curves: bool,
     pub(crate) loads: Shared<Vec<Load>>,
     /// One row a period.
     pub(crate) profiles: Vec<Vec<f64>>,
@@ -74,6 +76,10 @@ pub struct Flexible {
     /// Earlier editions let a CHP plant's least output override its limit, and took that as a share
     /// of what its apparent power allows.
     pub(crate) keeps_its_limit: bool,
+    /// What sets its Q. Its limits on that then only enclose the curve, and its range of P keeps its rating.
+    // Digests of days without one stay as they were.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub curve: Option<Box<Curve>>,
 }
 
 /// A fixed injection.
@@ -85,13 +91,30 @@ pub(crate) struct Load {
     pub profiles: [usize; 2],
     /// Whether the solar error applies to what it gives.
     pub may_fall_short: bool,
+    /// What sets its Q, in place of its plan.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub curve: Option<Box<Curve>>,
 }
 
 impl Load {
     #[inline]
     pub fn injection(&self, profiles: &[f64]) -> Complex {
         let [active, reactive] = self.profiles.map(|column| profiles[column]);
-        Complex::new(self.power.re * active, self.power.im * reactive)
+        let p = self.power.re * active;
+        Complex::new(
+            p,
+            self.curve
+                .as_ref()
+                .map_or(self.power.im * reactive, |it| it.at(p)),
+        )
+    }
+
+    /// How far its curve may move its Q, as forecast error moves its P.
+    fn swing(&self, profiles: &[f64], error: ForecastError) -> Option<f64> {
+        let (curve, given) = (self.curve.as_ref()?, self.injection(profiles));
+        let off = error.load * given.norm_sqr().sqrt();
+        let lack = f64::from(self.may_fall_short) * error.solar * given.re.max(0.0);
+        Some(curve.swing(given.re, [given.re - lack - off, given.re + off]))
     }
 }
 
@@ -100,7 +123,7 @@ impl Load {
 pub struct Period {
     /// For each bus, what its loads inject: negative when they draw.
     pub fixed: Vec<Complex>,
-    /// For each bus, the radius of the disc within which its loads' error may move its injection.
+    /// For each bus, the radius of the disc within which its loads' error, and what curves make of any error, may move its injection.
     /// Empty when the area states none.
     pub uncertainty: Vec<f64>,
     /// For each bus, the most by which its plants may give less than they are asked. Empty if none may.
@@ -136,6 +159,28 @@ impl Flexible {
             true => [0.0; 2],
             false => [self.q_min, self.q_max],
         }
+    }
+
+    /// Its curve, unless it stands still in a period in which it can give at most `p_max`.
+    #[inline]
+    pub fn curve_during(&self, p_max: f64) -> Option<&Curve> {
+        (self.curve.as_deref()).filter(|_| !(self.stops && p_max <= 0.0))
+    }
+
+    /// [`Self::q_range`] while it gives `p`.
+    #[inline]
+    pub fn q_range_at(&self, p: f64, p_max: f64) -> [f64; 2] {
+        match self.curve_during(p_max) {
+            Some(curve) => [curve.at(p); 2],
+            None => self.q_range(p_max),
+        }
+    }
+
+    /// The least P that a set may ask of it, in a period in which it has this range. A blend of
+    /// outputs stays on a curve only if no knee lies between them.
+    #[inline]
+    pub fn least_offered(&self, least: f64, most: f64) -> f64 {
+        (self.curve.as_ref()).map_or(least, |it| it.straight_from(most).max(least))
     }
 
     /// The most active power that it draws in any period.
@@ -174,7 +219,7 @@ impl Flexible {
     /// Its planned reactive power, less whatever its rating leaves no room for beside `p`.
     #[inline(always)]
     fn planned_reactive(&self, [p, p_max]: [f64; 2], profiles: &[f64]) -> f64 {
-        let [q_min, q_max] = self.q_range(p_max);
+        let [q_min, q_max] = self.q_range_at(p, p_max);
         if self.power.im == 0.0 {
             return 0.0_f64.clamp(q_min, q_max);
         }
@@ -253,6 +298,10 @@ impl Day {
             }
             own.uncertainty = radii;
         }
+        for (bus, swing) in self.swings(period) {
+            own.uncertainty.resize(buses, 0.0);
+            own.uncertainty[bus] += swing;
+        }
         let mut infirm = self.loads.iter().filter(|it| it.may_fall_short).peekable();
         if error.solar == 0.0 || self.is_held_firm && infirm.peek().is_none() {
             return own;
@@ -263,7 +312,7 @@ impl Day {
             if device.kind.is_weather() && !self.is_held_firm {
                 let firm = self.firm_part(*cap);
                 whole[device.bus] += error.solar * cap.max(0.0);
-                *cap = firm.max(own.p_min[index]);
+                *cap = firm.max(device.least_offered(own.p_min[index], *cap));
                 left[device.bus] += *cap - firm;
             }
         }
@@ -276,7 +325,24 @@ impl Day {
         own
     }
 
-    /// The same in half the time, as if the area stated no forecast error.
+    /// For each device with a curve, its bus and how far forecast error may move its Q.
+    pub(crate) fn swings(&self, period: usize) -> Vec<(usize, f64)> {
+        let (profiles, error) = (&self.profiles[period][..], self.forecast_error);
+        if !self.has_curves || error == ForecastError::default() {
+            return Vec::new();
+        }
+        let fixed = (self.loads.iter()).filter_map(|it| Some((it.bus, it.swing(profiles, error)?)));
+        let plants = self.devices.iter().filter(|it| it.kind.is_weather());
+        // One that falls short was asked for more than its firm power, and still has that.
+        let flexible = plants.filter_map(|plant| {
+            let (curve, most) = (plant.curve.as_ref()?, plant.range(profiles).1);
+            let [low, high] = curve.span([self.firm_part(most), most], 0.0);
+            Some((plant.bus, high - low))
+        });
+        fixed.chain(flexible).collect()
+    }
+
+    /// [`Self::period`] in half the time, as if the area stated no forecast error.
     pub fn period_on_forecast(&self, period: usize) -> Period {
         let profiles = &self.profiles[period][..];
         let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
@@ -446,6 +512,7 @@ impl Day {
             forecast_error,
             is_held_firm,
             loads,
+            has_curves: _,
             area: _,
             start: _,
             periods: _,
@@ -483,6 +550,10 @@ impl Day {
         let times = (self.start, self.periods);
         digest_of(&(self.wiring, settings, times, &self.stores, &self.profiles))
     }
+}
+
+pub(crate) fn has_curves(loads: &[Load], devices: &[Flexible]) -> bool {
+    loads.iter().any(|it| it.curve.is_some()) || devices.iter().any(|it| it.curve.is_some())
 }
 
 pub(crate) fn digest_of(value: &impl Serialize) -> [u8; 32] {

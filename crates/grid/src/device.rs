@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Complex;
+use crate::{Complex, Curve};
 
 /// A stored day has their places in this list, so a new one goes last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,9 +96,34 @@ pub struct Device {
     /// Whether it is known not to follow the weather. Any other fixed device may fall short as a
     /// solar plant does, whenever it gives power.
     pub is_firm: bool,
+    /// What sets its reactive power, in place of its plan and its limits for that.
+    pub curve: Option<Box<Curve>>,
 }
 
 impl Device {
+    /// Has its reactive power follow a curve, or says why that isn't modelled.
+    pub(crate) fn follow(&mut self, curve: Curve) -> Result<(), String> {
+        if self.kind.is_store() {
+            return Err(format!(
+                "a flexible {} that follows a curve isn't modelled",
+                self.kind
+            ));
+        }
+        if self.kind != Kind::Load && curve.steepness() > Curve::STEEPEST {
+            let most = Curve::STEEPEST;
+            return Err(format!(
+                "a flexible plant's curve may move by at most {most} Mvar for each MW"
+            ));
+        }
+        if curve.at(0.0).abs() > self.s_max {
+            return Err("its curve passes its apparent power even at 0 MW".into());
+        }
+        match self.curve.replace(curve.into()) {
+            Some(other) if self.curve.as_ref() != Some(&other) => Err("it has two curves".into()),
+            _ => Ok(()),
+        }
+    }
+
     /// A device that gives `power` in every period and can do nothing else.
     pub(crate) fn fixed(id: String, node: usize, power: Complex) -> Self {
         Self {
@@ -119,6 +144,7 @@ impl Device {
             energy_max: 0.0,
             efficiency: 1.0,
             is_firm: false,
+            curve: None,
         }
     }
 }

@@ -193,7 +193,11 @@ impl Day {
 
     /// A hash of all that a proof of its set reads, but for which loads may fall short.
     fn substance(&self) -> [u8; 32] {
-        let loads = Vec::from_iter(self.loads.iter().map(|it| (it.bus, it.power, it.profiles)));
+        let loads = Vec::from_iter(
+            self.loads
+                .iter()
+                .map(|it| (it.bus, it.power, it.profiles, &it.curve)),
+        );
         // The rule for a CHP plant's limit counts only by the ranges that it gives.
         let (mut devices, mut ranges) = (self.devices.clone(), Vec::new());
         for plant in devices.iter_mut().filter(|it| it.kind == Kind::Chp) {

@@ -12,6 +12,7 @@ mod area;
 mod band;
 mod batch;
 mod circuit;
+mod curve;
 mod day;
 mod device;
 mod edition;
@@ -39,6 +40,7 @@ pub use area::{
     Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Survey,
 };
 pub use batch::BusLoads;
+pub use curve::Curve;
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;

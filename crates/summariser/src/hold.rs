@@ -364,7 +364,7 @@ pub(crate) fn lawful(
                 .map_or_else(|| power_range(day, figures, index), |store| powers[store]);
             let p = p.max(low).min(high);
             let most_q = (device.s_max.powi(2) - p * p).max(0.0).sqrt();
-            let [q_min, q_max] = device.q_range(figures.p_max[index]);
+            let [q_min, q_max] = device.q_range_at(p, figures.p_max[index]);
             Complex::new(p, q.clamp(-most_q, most_q).clamp(q_min, q_max))
         };
         Vec::from_iter(day.devices.iter().enumerate().map(output))

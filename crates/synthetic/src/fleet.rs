@@ -29,6 +29,8 @@ pub struct Options {
     pub mix: Mix,
     /// What every area states, if anything.
     pub forecast_error: Option<ForecastError>,
+    /// Whether some plants set their own reactive power.
+    pub responds: bool,
     /// The forecasts are long enough for this many cycles in a row.
     pub cycles: usize,
     /// A MATPOWER case to attach the areas to, in place of a generated transmission grid.
@@ -46,6 +48,7 @@ impl Options {
             buses: 500..=3000,
             mix: Mix::PLAIN,
             forecast_error: None,
+            responds: false,
             cycles: 2,
             transmission: None,
             secure: false,
@@ -109,6 +112,7 @@ impl Fleet {
                 id: format!("a{number:03}"),
                 operator: format!("op{operator:02}"),
                 forecast_error: options.forecast_error,
+                responds: options.responds,
                 ..AreaSpec::of_kind(
                     kind,
                     random.random(),

@@ -172,7 +172,11 @@ impl Mender {
             let half = devices.halves[limb.section].load(simd);
             subtree.half += half;
             subtree.output = by_parts_add(half, positions[limb.section].load(simd), subtree.output);
-            for (single, range) in devices.singles_of(limb.section) {
+            // A retreat moves P and Q apart, which one on a curve can't do.
+            for (single, range) in devices
+                .singles_of(limb.section)
+                .filter(|it| !it.0.is_slanted)
+            {
                 let (half, position) = (range.half.load(simd), &positions[single.slot as usize]);
                 subtree.half += half;
                 subtree.output = by_parts_add(half, position.load(simd), subtree.output);
@@ -239,7 +243,10 @@ impl Mender {
             kept.store(choose(chosen, mended, kept.load(simd)));
             for (single, range) in devices.singles_of(limb.section) {
                 let slot = single.slot as usize;
-                let mended = single.within_disc(range, retreat.apply(from[slot].load(simd)), 1.0);
+                let mut mended = from[slot].load(simd);
+                if !single.is_slanted {
+                    mended = single.within_disc(range, retreat.apply(mended), 1.0);
+                }
                 let kept = to[slot].load(simd);
                 to[slot].store(choose(chosen, mended, kept));
             }

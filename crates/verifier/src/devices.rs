@@ -3,7 +3,7 @@
 //! Evidence is in single precision, so an output may be a rounding past a limit. It is moved onto the limit before
 //! anything else is confirmed of it.
 
-use grid::{Complex, Day, Flexible, Period};
+use grid::{Complex, Curve, Day, Flexible, Period};
 
 use crate::Cause;
 use crate::energy::{Energy, Role};
@@ -32,7 +32,7 @@ pub fn fit(
             .store
             .map_or(own, |store| energy.powers(index, store, role));
         let both = [max(own[0], booked[0]), min(own[1], booked[1])];
-        let slack = SINGLE * own.iter().chain(&in_q).map(|it| it.abs()).sum::<f64>();
+        let slack = slack(device, own);
         for outputs in &mut *outputs {
             let given = outputs[place];
             let fitted =
@@ -44,6 +44,45 @@ pub fn fit(
         }
     }
     Ok(())
+}
+
+/// Puts all the witnesses' outputs of each device that has a curve on one straight part of it, so that blends are on it too.
+pub fn fit_curves(
+    day: &Day,
+    period: &Period,
+    outputs: &mut [&mut Vec<Complex>],
+) -> Result<(), Cause> {
+    for (place, device) in day.devices.iter().enumerate() {
+        let own = [period.p_min[place], period.p_max[place]];
+        let Some(curve) = device.curve_during(own[1]) else {
+            continue;
+        };
+        let powers = || outputs.iter().map(|it| it[place].re);
+        let middle = powers()
+            .fold(own[1], min)
+            .midpoint(powers().fold(own[0], max));
+        let low = curve.knees().filter(|&it| it <= middle).fold(own[0], max);
+        let high = curve.knees().filter(|&it| it > middle).fold(own[1], min);
+        // Rounding may take a P past a knee, where the slope changes.
+        let slack = slack(device, own) * (1.0 + Curve::STEEPEST / 4.0);
+        for outputs in &mut *outputs {
+            let p = min(max(outputs[place].re, low), high);
+            let fitted =
+                Some(Complex::new(p, curve.at(p))).filter(|it| abs(it - outputs[place]) <= slack);
+            outputs[place] = fitted.ok_or_else(|| Cause::Device(device.id.clone()))?;
+        }
+    }
+    Ok(())
+}
+
+/// How far an output may be moved, in a period in which its device has this range of P.
+fn slack(device: &Flexible, in_p: [f64; 2]) -> f64 {
+    SINGLE
+        * in_p
+            .iter()
+            .chain(&device.q_range(in_p[1]))
+            .map(|it| it.abs())
+            .sum::<f64>()
 }
 
 /// An output within some ranges of P and Q and the device's circle, which is the `given` one if that is.
@@ -58,4 +97,33 @@ fn nearest(device: &Flexible, [in_p, in_q]: [[f64; 2]; 2], given: Complex) -> Op
         in_q,
     )?;
     Some(Complex::new(p, q)).filter(|&it| abs(it) <= device.s_max * (1.0 + DOUBLE))
+}
+
+#[cfg(test)]
+mod tests {
+    use grid::testing::random_day;
+
+    use super::*;
+
+    #[test]
+    fn witnesses_must_share_one_straight_part_of_a_curve() {
+        let mut day = random_day(1, 1);
+        day.devices.truncate(1);
+        day.devices[0].curve = Some(Curve::new(vec![[0.5, 0.0], [1.0, -0.5]]).unwrap().into());
+        let period = Period {
+            p_min: vec![0.0],
+            p_max: vec![1.0],
+            ..Period::default()
+        };
+        let fit = |given: [(f64, f64); 2]| {
+            let mut outputs = given.map(|(p, q)| vec![Complex::new(p, q)]);
+            let fitted = fit_curves(&day, &period, &mut outputs.each_mut());
+            fitted.ok().map(|()| outputs[0][0])
+        };
+        assert!(fit([(0.1, 0.0), (0.5, 0.0)]).is_some());
+        assert_eq!(fit([(0.5 - 1e-8, 1e-8), (0.9, -0.4)]), Some(0.5.into()));
+        assert_eq!(fit([(0.4, 0.0), (0.9, -0.4)]), None);
+        assert_eq!(fit([(0.1, 0.0), (0.6, -0.1)]), None);
+        assert_eq!(fit([(0.6, -0.1), (0.9, -0.399)]), None);
+    }
 }

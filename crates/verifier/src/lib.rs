@@ -104,6 +104,13 @@ impl<'a> Verifier<'a> {
             };
             devices::fit((day, &self.energy), period, role, &mut witnesses[k].outputs)?;
         }
+        let used =
+            (witnesses.iter_mut().enumerate()).filter(|it| skeleton.vertices.contains_key(&it.0));
+        devices::fit_curves(
+            day,
+            period.1,
+            &mut Vec::from_iter(used.flat_map(|it| &mut it.1.outputs)),
+        )?;
         let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
         Blends::new((day, &self.network), period, &skeleton, &witnesses)?
             .confirm(needs_drift, effort)

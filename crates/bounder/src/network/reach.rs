@@ -2,7 +2,7 @@
 
 use certificate::exact::{dot, size};
 use grid::lanes::{C32, F32, Simd, prelude::*};
-use grid::{Day, Period};
+use grid::{Curve, Day, Period};
 use num_complex::Complex32;
 
 use super::{ROUNDING, least, up};
@@ -17,7 +17,10 @@ pub struct Range {
     /// At least `|p| + |q|`.
     pub size: f32,
     p: [f32; 2],
+    /// The range of Q, less `slope` times P.
     q: [f32; 2],
+    slope: f32,
+    has_curve: bool,
     stops: bool,
     /// The most apparent power, and whether that cuts a corner off the box.
     rating: f32,
@@ -36,6 +39,8 @@ impl Range {
                 size: 0.0,
                 p: [0.0; 2],
                 q: [-up(-device.q_min), up(device.q_max)],
+                slope: 0.0,
+                has_curve: device.curve.is_some(),
                 stops: device.stops,
                 rating: device.s_max as f32,
                 is_cut: false,
@@ -59,8 +64,13 @@ impl Range {
 
     /// The same in a period.
     #[inline(always)]
-    pub fn during(&self, period: &Period) -> Self {
+    pub fn during(&self, day: &Day, period: &Period) -> Self {
         let (p_min, p_max) = (period.p_min[self.device], period.p_max[self.device]);
+        if self.has_curve
+            && let Some(curve) = day.devices[self.device].curve_during(p_max)
+        {
+            return self.round(curve, [p_min, p_max]);
+        }
         let q = if self.stops && p_max <= 0.0 {
             [0.0; 2]
         } else {
@@ -69,11 +79,26 @@ impl Range {
         Self { q, ..*self }.with_power(p_min, p_max)
     }
 
+    /// The parallelogram along a curve's chord that holds all of it, and not only the part on offer.
+    fn round(&self, curve: &Curve, range @ [p_min, p_max]: [f64; 2]) -> Self {
+        let rise = curve.at(p_max) - curve.at(p_min);
+        let slope = (rise / (p_max - p_min).max(f64::MIN_POSITIVE)) as f32;
+        let [low, high] = curve.span(range, slope.into());
+        let q = [-up(-low), up(high)];
+        let mut own = Self { q, slope, ..*self }.with_power(p_min, p_max);
+        // Callers pad by the size, and a product with the slope rounds once more.
+        own.size *= 2.0 * (1.0 + slope.abs());
+        own
+    }
+
     /// The centre and radius of a disc that holds it, but for rounding.
     #[inline(always)]
     pub fn disc(&self) -> (Complex32, f32) {
         let [low, high] = [0, 1].map(|end| Complex32::new(self.p[end], self.q[end]));
-        let (centre, radius) = ((low + high) * 0.5, 0.5 * (high - low).norm_sqr().sqrt());
+        let (mut centre, mut across) = ((low + high) * 0.5, high - low);
+        centre.im += self.slope * centre.re;
+        across.im += self.slope.abs() * across.re;
+        let radius = 0.5 * across.norm_sqr().sqrt();
         (centre, least(radius, self.rating + centre.l1_norm()))
     }
 
@@ -85,6 +110,14 @@ impl Range {
     /// The nearest output to a point.
     #[inline(always)]
     pub fn nearest<S: Simd>(&self, point: C32<S>) -> C32<S> {
+        if self.has_curve {
+            let (slope, middle) = (self.slope, self.q[0].midpoint(self.q[1]));
+            let p = within(
+                (point.re + (point.im - middle) * slope) / (1.0 + slope * slope),
+                self.p,
+            );
+            return C32::new(p, within(point.im - p * slope, self.q) + p * slope);
+        }
         let [p, q] = self.room(point);
         C32::new(
             within(point.re.max(-p).min(p), self.p),
@@ -94,7 +127,10 @@ impl Range {
 
     /// The most of `direction · output`, but for the rounding of that last product.
     #[inline(always)]
-    pub fn reach<S: Simd>(&self, direction: C32<S>) -> F32<S> {
+    pub fn reach<S: Simd>(&self, mut direction: C32<S>) -> F32<S> {
+        if self.has_curve {
+            direction.re += direction.im * self.slope;
+        }
         let [p, q] = self.room(direction);
         dot(
             direction,

@@ -35,7 +35,8 @@ pub fn figures(day: &Day, period: usize, is_firm: bool) -> Period {
         for (index, device) in day.devices.iter().enumerate() {
             if device.kind.is_weather() {
                 // One that can't be turned down so far may still fall short of its least.
-                figures.p_max[index] = day.firm_power(period, index).max(figures.p_min[index]);
+                let least = device.least_offered(figures.p_min[index], figures.p_max[index]);
+                figures.p_max[index] = day.firm_power(period, index).max(least);
             }
         }
         figures.shortfall = day.shortfall_within(period, |it| figures.p_max[it]);

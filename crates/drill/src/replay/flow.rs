@@ -91,7 +91,7 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<
             .remove(id)
             .with_context(|| format!("{id} has no output"))?
             / base;
-        let [q_min, q_max] = device.q_range(period.p_max[place]);
+        let [q_min, q_max] = device.q_range_at(output.re, period.p_max[place]);
         let excesses = [
             period.p_min[place] - output.re,
             output.re - day.available(index, place),

@@ -28,8 +28,11 @@ pub struct Args {
     /// The forecast errors that every area states, as shares, or `none`
     #[arg(long, value_name = "LOAD,SOLAR", default_value = "0.05,0.1", value_parser = stated_error)]
     forecast_error: StatedError,
+    /// Put half of the plants on a Q(P) curve or a fixed power factor
+    #[arg(long)]
+    responding: bool,
     /// Build the fleet around these area folders, in place of generated areas
-    #[arg(long, value_name = "AREA", num_args = 1.., conflicts_with_all = ["areas", "buses", "mix", "forecast_error", "drill"])]
+    #[arg(long, value_name = "AREA", num_args = 1.., conflicts_with_all = ["areas", "buses", "mix", "forecast_error", "responding", "drill"])]
     around: Vec<PathBuf>,
     /// How many cycles the drill plays
     #[arg(long, default_value_t = 2)]
@@ -96,6 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         buses,
         mix,
         forecast_error,
+        responding,
         around,
         cycles,
         transmission,
@@ -109,6 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         buses,
         mix,
         forecast_error,
+        responds: responding,
         cycles,
         transmission,
         secure,

@@ -77,6 +77,7 @@ impl Area {
             stores: wiring.stores.iter().map(store).collect(),
             devices,
             is_held_firm: false,
+            has_curves: wiring.has_curves,
             forecast_error: self
                 .settings
                 .forecast_error

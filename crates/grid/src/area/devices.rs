@@ -7,7 +7,7 @@ use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::table::{Row, Table, any_number, whole};
 use crate::text::key;
-use crate::{Complex, Device, Error, Kind, Meaning, Problem, Profile, Result, limits};
+use crate::{Complex, Curve, Device, Error, Kind, Meaning, Problem, Profile, Result, limits};
 
 /// The header of `devices.csv`.
 pub const COLUMNS: [&str; 11] = [
@@ -25,7 +25,7 @@ pub const COLUMNS: [&str; 11] = [
 ];
 
 /// Columns that few devices need, so that a file without them is still whole.
-pub const RARE_COLUMNS: [&str; 9] = [
+pub const RARE_COLUMNS: [&str; 10] = [
     "q_profile",
     "p_min_mw",
     "p_charge_mw",
@@ -35,6 +35,7 @@ pub const RARE_COLUMNS: [&str; 9] = [
     "q_plan_mvar",
     "e_min_mwh",
     "firm",
+    "q_of_p",
 ];
 
 /// Adds the file's good rows to `devices`, and the rest to `problems`. Without a circuit, it can
@@ -54,7 +55,7 @@ pub(super) fn read(
     }
     let nodes = circuit.map(Circuit::nodes_by_number);
     if meaning.strict_text {
-        problems.keep(check_spelling(&table));
+        problems.keep(check_spelling(&table, meaning));
         problems.keep(check_titles(&table, nodes.as_ref()));
         warnings.extend(table.doubtful_titles());
     }
@@ -76,6 +77,9 @@ pub(super) fn read(
             }
             if meaning.stated_limits {
                 cells.rare(&mut device);
+            }
+            if meaning.controls {
+                cells.curve(&mut device);
             }
             devices.push(device);
         }
@@ -122,11 +126,12 @@ fn check_header(table: &Table) -> Result<()> {
 }
 
 /// A rare column is seldom there, so only a spare one's name can show that a limit would be lost.
-fn check_spelling(table: &Table) -> Result<()> {
+fn check_spelling(table: &Table, meaning: Meaning) -> Result<()> {
     let is_known = |name: &str| COLUMNS.contains(&name) || RARE_COLUMNS.contains(&name);
     for name in table.names().iter().filter(|it| !is_known(&key(it))) {
         let mut meant = RARE_COLUMNS.to_vec();
         meant.retain(|it| table.column(it).is_none() && resembles(&key(name), it));
+        meant.retain(|&it| meaning.controls || it != "q_of_p");
         if !meant.is_empty() {
             let cause = format!(
                 "{} is unknown, and would be ignored: if it doesn't mean {}, give it a name less like that",
@@ -287,6 +292,20 @@ impl Cells<'_> {
             let cause = "but must be at most p_mw and s_mva";
             self.problems.add(self.row.bad_cell("p_min_mw", cause));
         }
+    }
+
+    fn curve(&mut self, device: &mut Device) {
+        let text = self.row.text("q_of_p");
+        // A spreadsheet may fill empty cells with zeros.
+        if text.is_empty() || any_number(text) == Some(0.0) {
+            return;
+        }
+        let sign = if device.kind == Kind::Load { -1.0 } else { 1.0 };
+        let followed = match Curve::parse(text, sign) {
+            Ok(curve) => device.follow(curve).map_err(|it| self.row.error(it)),
+            Err(cause) => Err(self.row.bad_cell("q_of_p", format!("but {cause}"))),
+        };
+        self.problems.keep(followed);
     }
 
     /// Reads the limits that differ with direction, and the rest of what a network file can state.

@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex};
 use super::shares::Role;
 use super::{Area, Conditions, DEVICES};
 use crate::circuit::{Drive, Travel};
-use crate::day::{Load, digest_of};
+use crate::day::{Load, digest_of, has_curves};
 use crate::error::quoted;
 use crate::{
-    Complex, Device, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits, PowerFlow,
+    Complex, Curve, Device, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits, PowerFlow,
     Profile, Result, Shared,
 };
 
@@ -30,6 +30,7 @@ pub(super) struct Wiring {
     pub flow: Shared<PowerFlow>,
     pub exchange: ExchangeLimits,
     pub outer_limits: Shared<OuterLimits>,
+    pub has_curves: bool,
     pub loads: Shared<Vec<Load>>,
     pub devices: Shared<Vec<Flexible>>,
     /// For each store, its place among `devices` and among the area's own.
@@ -88,6 +89,7 @@ impl Area {
                     power: device.power / base,
                     profiles: [&device.profile, reactive].map(|it| columns.of(it, Role::Load)),
                     may_fall_short: has_ranges && !device.is_firm,
+                    curve: curve(device, base),
                 });
                 continue;
             }
@@ -117,6 +119,7 @@ impl Area {
                 exchange: ExchangeLimits::new(self.outer_exchange(&energised.substation), ""),
             }
             .into(),
+            has_curves: has_curves(&loads, &devices),
             network: network.into(),
             split_busbars: energised.split_busbars,
             travels: energised.substation.travels.into(),
@@ -141,6 +144,10 @@ impl Area {
             None => Ok(()),
         }
     }
+}
+
+fn curve(device: &Device, base: f64) -> Option<Box<Curve>> {
+    Some(device.curve.as_ref()?.scaled([base.recip(); 2]).into())
 }
 
 /// A flexible device with its ranges narrowed to what its apparent power allows.
@@ -176,7 +183,21 @@ fn per_unit<'a>(
             .as_ref()
             .map(|it| columns.of(it, Role::Load)),
         keeps_its_limit: has_ranges && device.kind == Kind::Chp,
+        curve: curve(device, base),
     };
+    if let Some(curve) = &flexible.curve {
+        // A share of what is available is at most 1.
+        let most = match device.kind.is_weather() {
+            true => device.p_max.min(device.power.re.max(0.0)),
+            false => device.p_max,
+        };
+        let [least, most] =
+            [device.p_min, most].map(|it| curve.within_rating(it / base, flexible.s_max));
+        // One that has less than its least gives just that.
+        let lowest = least.min(flexible.power.re).min(0.0);
+        [flexible.q_min, flexible.q_max] = curve.span([lowest, most.max(0.0)], 0.0);
+        (flexible.p_min, flexible.p_max, flexible.s_max) = (least, most, f64::INFINITY);
+    }
     if has_ranges {
         let most = flexible.most_active();
         (flexible.p_min, flexible.p_max) = (

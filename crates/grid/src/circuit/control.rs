@@ -1,13 +1,13 @@
 //! Equipment that acts by itself.
 //!
-//! A set holds for the network as it was saved, behind a substation that keeps the band. Whatever
-//! else moves would undo that, so it is refused unless `area.toml` says that it is locked.
+//! A set holds for the network as it was saved, behind a substation that keeps the band, and with each
+//! device on its curve. Whatever else moves would undo that, so it is refused unless `area.toml` says that it is locked.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Circuit, Link};
 use crate::error::{Problems, quoted};
-use crate::{AreaFiles, Error, Result};
+use crate::{AreaFiles, Curve, Error, Result};
 
 /// A saved controller.
 #[derive(Debug)]
@@ -16,10 +16,12 @@ pub(crate) struct Controller {
     pub id: String,
     pub place: String,
     pub in_service: bool,
-    /// Whether all that it does is to hold voltages by taps.
+    /// Whether all that it does is to hold voltages by taps, or to keep devices on curves.
     pub is_modelled: bool,
     /// The links whose taps it moves.
     pub holds: Vec<(usize, Hold)>,
+    /// The ids of the devices whose reactive power it sets.
+    pub curves: Vec<(String, Curve)>,
 }
 
 /// A voltage that taps are set to hold.
@@ -62,9 +64,10 @@ impl Link {
 }
 
 impl Circuit {
-    /// Gives each tap changer its drive. Refuses the controllers that have no model at all.
+    /// Gives each tap changer its drive, and each device its curve. Refuses the controllers that have no model at all.
     pub fn apply_controllers(&mut self, locked: &BTreeSet<String>) -> Result<()> {
         let (mut problems, mut loose) = (Problems::default(), Vec::new());
+        let mut curves: HashMap<&str, Vec<_>> = HashMap::new();
         for controller in &self.controllers {
             let (id, is_locked) = (&controller.id, locked.contains(&controller.id));
             let acts = controller.in_service && !is_locked;
@@ -72,6 +75,9 @@ impl Circuit {
                 let cause = format!("its id is {}, and it isn't modelled", quoted(id));
                 problems.add(Error::new(&self.file, &controller.place, cause));
                 loose.push(id.as_str());
+            }
+            for (device, curve) in controller.curves.iter().filter(|_| acts) {
+                curves.entry(device).or_default().push((controller, curve));
             }
             for (at, hold) in &controller.holds {
                 let link = &mut self.links[*at];
@@ -92,6 +98,19 @@ impl Circuit {
                         };
                         link.drive = Drive::Still(format!("its controller {id} is {state}"));
                     }
+                }
+            }
+        }
+        for device in &mut self.devices {
+            for (controller, curve) in curves.remove(device.id.as_str()).unwrap_or_default() {
+                if let Err(cause) = device.follow(curve.clone()) {
+                    let cause = format!(
+                        "its id is {}, and it sets {}, but {cause}",
+                        quoted(&controller.id),
+                        device.id
+                    );
+                    problems.add(Error::new(&self.file, &controller.place, cause));
+                    loose.push(controller.id.as_str());
                 }
             }
         }

@@ -86,11 +86,13 @@ impl Reader {
                 .iter()
                 .flatten()
                 .all(|it| !self.voltage_blind.contains(&it.0));
+        let curves = self.curves.remove(&row.index()?);
         self.circuit.controllers.push(Controller {
             id: format!("{}:{}", class(row).escape_debug(), row.index()?),
             place: row.name(),
             in_service,
-            is_modelled: is_known && holds.is_some(),
+            is_modelled: (is_known && holds.is_some()) || curves.is_some(),
+            curves: curves.unwrap_or_default(),
             holds: holds.unwrap_or_default(),
         });
         Ok(())

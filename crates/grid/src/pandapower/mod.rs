@@ -4,6 +4,7 @@
 
 mod branches;
 mod controllers;
+mod curves;
 mod devices;
 mod elements;
 mod import;
@@ -73,6 +74,8 @@ struct Reader {
     ignored_tap: Option<IgnoredTap>,
     /// The most kA of each protected switch, by its index.
     protected: HashMap<u64, f64>,
+    /// What each controller of reactive power does, by its index.
+    curves: HashMap<u64, curves::Curves>,
     /// The standard types of lines, by name.
     line_types: serde_json::Value,
 }
@@ -112,6 +115,9 @@ fn circuit(net: &Net, meaning: Meaning) -> Result<Circuit> {
     if meaning.indirect_limits {
         reader.protected = problems.keep(protection::limits(net)).unwrap_or_default();
         reader.line_types = net.setting("std_types").unwrap_or_default()["line"].clone();
+    }
+    if meaning.controls {
+        reader.curves = problems.keep(curves::read(net)).unwrap_or_default();
     }
     for (name, step) in TABLES {
         let mut indices = HashSet::new();

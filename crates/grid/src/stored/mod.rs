@@ -12,7 +12,7 @@
 mod columns;
 
 use crate::circuit::Travel;
-use crate::day::{Load, digest_of};
+use crate::day::{Load, digest_of, has_curves};
 use crate::store::EnergyLimits;
 use crate::{
     Branch, Bus, Day, Error, ExchangeLimits, Flexible, ForecastError, Network, OuterLimits,
@@ -71,7 +71,8 @@ table!(Load {
     bus: "bus",
     power: "power",
     profiles: "profiles",
-    may_fall_short: "may_fall_short"
+    may_fall_short: "may_fall_short",
+    curve: "q_of_p"
 });
 table!(Flexible {
     id: "id",
@@ -88,7 +89,8 @@ table!(Flexible {
     p_min: "p_min",
     p_max: "p_max",
     q_profile: "q_profile",
-    keeps_its_limit: "keeps_its_limit"
+    keeps_its_limit: "keeps_its_limit",
+    curve: "q_of_p"
 });
 table!(ExchangeLimits {
     ranges: "ranges",
@@ -129,6 +131,7 @@ impl Day {
             stores,
             forecast_error,
             is_held_firm,
+            has_curves: _,
             loads,
             profiles,
             wiring: _,
@@ -255,6 +258,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
         stores: stores(columns, &devices, &profiles)?,
         forecast_error: ForecastError::take(columns, "forecast_error")?.pop()?,
         is_held_firm: columns.take_one("is_held_firm")?,
+        has_curves: has_curves(&loads, &devices),
         wiring: digest_of(&(&network, &exchange, &loads, Vec::from_iter(wired))),
         exchange,
         network: network.into(),
@@ -268,7 +272,16 @@ fn read(columns: &mut Columns) -> Option<Day> {
 /// Whether it has what every proof assumes, and the readers ensure.
 fn is_physical(day: &Day) -> bool {
     let ForecastError { load, solar } = day.forecast_error;
+    let of_loads = day.loads.iter().map(|it| &it.curve);
+    let mut curves = of_loads
+        .chain(day.devices.iter().map(|it| &it.curve))
+        .flatten();
     (day.network.base_mva > 0.0 && load >= 0.0 && solar >= 0.0)
+        && curves.all(|it| it.check().is_ok())
+        && day
+            .stores
+            .iter()
+            .all(|it| day.devices[it.device].curve.is_none())
         && day
             .stores
             .iter()

@@ -11,7 +11,7 @@ fn banded(net: &Net) -> Sample {
     net.area().setting("interface_voltage_pu = [1.02, 1.04]\n")
 }
 
-fn object(class: &str, saved: Value) -> Value {
+pub fn object(class: &str, saved: Value) -> Value {
     json!({"object": {"_class": class, "_object": saved.to_string()}})
 }
 

@@ -1,6 +1,7 @@
 //! The readers, each against the ways in which real files are misread.
 
 mod controls;
+mod curves;
 mod cycle;
 mod elements;
 mod fuzz;

@@ -72,6 +72,33 @@ pub fn on_the_edge(summary: &Summary, random: &mut ChaCha8Rng) -> Vec<Vec<f64>> 
     setpoints
 }
 
+/// Each period with its setpoint and its outputs, for the furthest series in each of eight directions.
+pub fn extremes(
+    day: &Day,
+    certified: &Certified,
+    voltage: f64,
+) -> Vec<(usize, Complex, Vec<Complex>)> {
+    let (summary, evidence) = (certified.summary(), certified.evidence());
+    let towards = |step: u8| {
+        let way = Complex::cis(std::f64::consts::FRAC_PI_4 * f64::from(step));
+        let furthest = |period: &Period| {
+            let corners = slice(period, &[1.0]).0.into_iter();
+            let corner = corners.max_by(|a, b| (a / way).re.total_cmp(&(b / way).re));
+            corner.map(|it| [it.re, it.im]).unwrap()
+        };
+        let rows = complete(
+            summary,
+            &Vec::from_iter(summary.periods.iter().map(furthest)),
+        )
+        .unwrap();
+        let exchanges = Vec::from_iter(rows.iter().map(|it| [it[0], it[1]]));
+        let outputs = dispatch(day, summary, evidence, &exchanges, voltage).unwrap();
+        let periods = exchanges.into_iter().zip(outputs).enumerate();
+        periods.map(|(period, ([p, q], outputs))| (period, Complex::new(p, q), outputs))
+    };
+    (0..8).flat_map(towards).collect()
+}
+
 /// Sets each balance as high as its link allows, and says whether all links can then hold.
 fn settle(summary: &Summary, setpoints: &mut [Vec<f64>]) -> bool {
     let mut holds = true;

@@ -3,6 +3,7 @@
 mod checking;
 mod classes;
 mod coarse;
+mod curves;
 mod cycles;
 mod end_charge;
 mod facets;

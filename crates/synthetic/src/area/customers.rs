@@ -209,9 +209,22 @@ fn vary(device: &mut Device, stores: Stores, random: &mut impl Rng) {
     }
 }
 
+/// A quarter of the plants absorb from half power on, down to a power factor of 0.95, and another
+/// quarter keep a fixed one.
+fn curve(device: &Device) -> String {
+    let [half, full, q] = [0.5, 1.0, -0.3287].map(|it| rounded(it * device.mw));
+    match (device.kind.is_weather(), device.node % 4) {
+        (true, 1) => format!("{half}:0 {full}:{q}"),
+        (true, 3) => "0.97 absorbing".to_owned(),
+        _ => String::new(),
+    }
+}
+
 /// The `devices.csv`, with each device's ratings multiplied by its `scale`.
-pub fn table(devices: &[Device], scale: impl Fn(&Device) -> f64) -> Vec<u8> {
-    csv(&grid::DEVICE_COLUMNS, |writer| {
+pub fn table(devices: &[Device], responds: bool, scale: impl Fn(&Device) -> f64) -> Vec<u8> {
+    let mut columns = grid::DEVICE_COLUMNS.to_vec();
+    columns.extend(responds.then_some("q_of_p"));
+    csv(&columns, |writer| {
         devices.iter().try_for_each(|device| {
             let scaled = Device {
                 mw: device.mw * scale(device),
@@ -226,7 +239,9 @@ pub fn table(devices: &[Device], scale: impl Fn(&Device) -> f64) -> Vec<u8> {
                 Cell::Text(device.kind.name()),
             ];
             let profiles = [device.profile, device.limit_profile].map(Cell::Text);
-            writer.row(start.into_iter().chain(figures).chain(profiles))
+            let curve = responds.then(|| curve(&scaled));
+            let last = curve.as_deref().map(Cell::Text);
+            writer.row(start.into_iter().chain(figures).chain(profiles).chain(last))
         })
     })
 }

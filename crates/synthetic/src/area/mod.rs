@@ -40,6 +40,8 @@ pub struct AreaSpec {
     pub congestion: f64,
     /// What its settings state, if anything.
     pub forecast_error: Option<ForecastError>,
+    /// Whether some plants set their own reactive power, as grid codes ask.
+    pub responds: bool,
     pub(crate) ties: Vec<TieEnd>,
 }
 
@@ -81,6 +83,7 @@ impl AreaSpec {
             congestion: random.random_range(congestion),
             meshed: random.random_bool(0.25),
             forecast_error: None,
+            responds: false,
             ties: Vec::new(),
         }
     }
@@ -137,7 +140,7 @@ impl AreaSpec {
         let fits = (0..40).map(|step| 0.96_f64.powi(step)).any(|scale| {
             let scale =
                 |device: &customers::Device| if device.node < own_nodes { scale } else { 1.0 };
-            files.devices = Some(customers::table(&layout.devices, scale));
+            files.devices = Some(customers::table(&layout.devices, self.responds, scale));
             carries_extremes(&files, &layout.sections)
         });
         assert!(

@@ -27,6 +27,13 @@ impl Range {
         by_parts_add(position, self.half.load(simd), self.middle.load(simd))
     }
 
+    /// Half of each range, whichever way it slants.
+    #[inline(always)]
+    pub fn size<S: Simd>(&self, simd: S) -> C32<S> {
+        let half = self.half.load(simd);
+        C32::new(half.re, half.im.abs())
+    }
+
     /// The position half way to giving and taking nothing.
     #[inline(always)]
     pub fn halfway_to_rest<S: Simd>(&self, position: C32<S>) -> C32<S> {
@@ -110,6 +117,31 @@ pub fn boxed<S: Simd>(
     let p = bounded(position.re, price.re, price.re, damping.re, barrier);
     let q = bounded(position.im, price.im, price.im, damping.im, barrier);
     (C32::new(p.0, q.0), C32::new(p.1, q.1))
+}
+
+/// The gradient and inverse Hessian, in positions, of a device that stays on its range's diagonal.
+/// `spring` is the part of the price that doesn't come from the network.
+#[inline(always)]
+pub fn slanted<S: Simd>(
+    range: &Range,
+    position: F32<S>,
+    (price, spring): (C32<S>, F32<S>),
+    damping: F32<S>,
+    barrier: F32<S>,
+) -> (C32<S>, Symmetric<S>) {
+    let half = range.half.load(barrier.simd);
+    let length = half.norm().max(1e-18);
+    let price = price.dot(half) / length + spring;
+    let (residual, compliance) = bounded(position, price, price, damping, barrier);
+    let (residual, each) = (residual * length * 0.5, compliance / length);
+    (
+        C32::new(residual, residual),
+        Symmetric {
+            pp: each,
+            pq: each,
+            qq: each,
+        },
+    )
 }
 
 /// The gradient and inverse Hessian, in positions, of a device with an apparent-power limit.

@@ -1,6 +1,7 @@
 //! Sets each lane's loads and ranges for a trace, and sorts the devices into units.
 
-use grid::lanes::{C32, F32, Simd, prelude::*};
+use grid::Curve;
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::{Devices, Powers, Range, Single};
 use crate::algebra::{Mask, choose, mask, splat};
@@ -91,6 +92,10 @@ impl Devices {
                 }
                 let (mut found, s_max) = if device.is_boxed {
                     (rectangle(p_range, C32::splat(simd, device.q_range)), None)
+                } else if device.has_curve
+                    && let Some(curve) = &model.curves[device.index as usize]
+                {
+                    (slanted(curve, p_range), None)
                 } else if hasty & device.is_small {
                     (squared_off(device, p_range, cosine), None)
                 } else {
@@ -103,7 +108,8 @@ impl Devices {
                     }
                 }
                 *range = found;
-                let is_single = s_max.is_some() | (costed & device.store.is_some());
+                let is_single =
+                    s_max.is_some() | device.has_curve | (costed & device.store.is_some());
                 other.slot = if is_single {
                     device.slot
                 } else {
@@ -117,9 +123,10 @@ impl Devices {
                         section: device.section,
                         store: device.store,
                         s_max,
+                        is_slanted: device.has_curve,
                     };
                     (count, slots) = (count + 1, slots.max(device.slot + 1));
-                    reach += found.half.load(simd);
+                    reach += found.size(simd);
                 } else {
                     half += found.half.load(simd);
                 }
@@ -183,6 +190,21 @@ fn rectangle<S: Simd>(p_range: C32<S>, q_range: C32<S>) -> Range {
         middle: (C32::new(p_range.re, q_range.re) + half).into(),
         half: half.into(),
     }
+}
+
+/// A straight part of a curve, as the diagonal of a rectangle whose half range of Q has its slope's sign.
+#[inline(always)]
+fn slanted<S: Simd>(curve: &Curve, p_range: C32<S>) -> Range {
+    let at = |p: F32<S>| {
+        let lanes = p.to_array();
+        let first = curve.at(lanes[0].into()) as f32;
+        // The lanes mostly share a period.
+        match p.simd_eq(lanes[0]).all_true() {
+            true => splat(p.simd, first),
+            false => F32s(lanes.map(|it| curve.at(it.into()) as f32)).load(p.simd),
+        }
+    };
+    rectangle(p_range, C32::new(at(p_range.re), at(p_range.im)))
 }
 
 /// A device's least and most Q at a P of size `p`.

@@ -2,7 +2,7 @@
 //!
 //! A section's devices see one price. Those whose limits are a plain rectangle therefore give the
 //! same answer, each scaled to its range, and move as one **pool**. A device that could reach its
-//! apparent-power limit, or that has a cost of its own, moves as a **single**. In haste, a small one
+//! apparent-power limit, or that has a curve or a cost of its own, moves as a **single**. In haste, a small one
 //! joins the pool anyway, with the rectangle that suits the price which it last saw.
 
 mod answer;
@@ -37,6 +37,8 @@ pub struct Single {
     store: Option<u32>,
     /// Its apparent-power limit, if that cuts a corner in any lane.
     s_max: Option<f32>,
+    /// Whether it follows a curve, so that its position in Q is that in P.
+    pub is_slanted: bool,
 }
 
 /// A step in position, as a function of the step in price.
@@ -84,11 +86,12 @@ pub struct Devices {
 }
 
 impl Single {
-    /// Draws a position in to a share of the squared apparent-power limit, if it has one.
+    /// Draws a position in to a share of the squared apparent-power limit, if it has one, or onto its curve.
     #[inline(always)]
     pub fn within_disc<S: Simd>(&self, range: &Range, position: C32<S>, share: f32) -> C32<S> {
         match self.s_max {
             Some(s_max) => range.retract(position, splat(position.re.simd, s_max * s_max * share)),
+            None if self.is_slanted => C32::new(position.re, position.re),
             None => position,
         }
     }
@@ -211,6 +214,10 @@ impl Devices {
         for (slot, range) in self.used_slots().zip(&ranges) {
             let position = positions[slot].load(simd);
             positions[slot].store(choose(lanes, range.halfway_to_rest(position), position));
+        }
+        for (single, _) in self.singles().filter(|it| it.0.is_slanted) {
+            let position = &mut positions[single.slot as usize];
+            position.im = position.re;
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
-use super::answer::{self, ROOM_KEPT, advance, boxed, rounded};
+use super::answer::{self, ROOM_KEPT, advance, boxed, rounded, slanted};
 use super::{Devices, Move, Single};
 use crate::algebra::{Symmetric, Symmetrics, by_parts, by_parts_add, scale_add, splat};
 use crate::response::Responses;
@@ -69,6 +69,11 @@ impl Devices {
             }
             let (residual, compliance) = match single.s_max {
                 Some(s_max) => rounded(range, s_max, position, price, damping, barrier),
+                None if single.is_slanted => {
+                    let spring = stretch(position, leader, slot).re * -weight;
+                    let price = cells[single.section as usize].price.load(simd);
+                    slanted(range, position.re, (price, spring), damping.re, barrier)
+                }
                 None => {
                     let half = range.half.load(simd);
                     let (residual, compliance) = boxed(position, price, damping, barrier);

@@ -19,6 +19,8 @@ pub struct Device {
     pub q_range: Complex32,
     /// Whether it has no Q while it can give no P.
     pub stops: bool,
+    /// Whether its Q follows from its P.
+    pub has_curve: bool,
     pub s_max: f32,
     /// The most P at which it still has all its range of Q.
     pub p_at_full_q: f32,
@@ -46,7 +48,10 @@ pub fn place(
     }
     let place = |(index, device): (usize, &Flexible)| {
         let room = device.s_max.powi(2) - device.q_max.max(-device.q_min).powi(2);
-        let p_at_full_q = room.clamp(0.0, 1e18).sqrt() as f32;
+        let p_at_full_q = match device.curve {
+            Some(_) => f32::NEG_INFINITY,
+            None => room.clamp(0.0, 1e18).sqrt() as f32,
+        };
         Device {
             index: index as u32,
             member: places[device.bus].0,
@@ -54,6 +59,7 @@ pub fn place(
             store: device.store.map(|store| store as u32),
             q_range: Complex32::new(device.q_min as f32, device.q_max as f32),
             stops: device.stops,
+            has_curve: device.curve.is_some(),
             s_max: device.s_max as f32,
             p_at_full_q,
             is_boxed: widest[index].im.max(-widest[index].re) <= p_at_full_q,

@@ -59,6 +59,8 @@ pub struct Model {
     pub(crate) ties: Vec<usize>,
     /// In order of member.
     pub(crate) devices: Vec<Device>,
+    /// Of the day's devices, in its order.
+    pub(crate) curves: Vec<Option<Box<grid::Curve>>>,
     pub(crate) periods: Vec<Period>,
     /// The lowest and highest squared interface voltage.
     pub(crate) band: [f32; 2],
@@ -89,7 +91,7 @@ impl Model {
         let mut extremes = Extremes::new(day);
         let read = |period| {
             let period = day.period(period);
-            let figures = Figures::new(&period, &nodes, usual_voltage);
+            let figures = Figures::new(day, &period, &nodes, usual_voltage);
             extremes.include(&figures.demand, &figures.p_range, &period.uncertainty);
             figures
         };
@@ -147,6 +149,7 @@ impl Model {
         Self {
             stretches,
             devices,
+            curves: day.devices.iter().map(|it| it.curve.clone()).collect(),
             carried_share: bounds.carried_share(&nodes),
             core: nodes.core,
             has_small_trunk: trunk.is_small_part_of(&whole, &sections),
@@ -179,7 +182,16 @@ impl Model {
 
     /// Gives each of the day's devices another `range` of power in a period. None may be wider than the day's.
     pub fn restrict(&mut self, period: usize, range: impl Fn(usize) -> [f32; 2]) {
-        let ranges = self.devices.iter().map(|it| range(it.index as usize));
+        let before = self.periods[period].p_range.all();
+        let ranges = self.devices.iter().zip(before).map(|(device, before)| {
+            let range = range(device.index as usize);
+            // It stays above the knee of its curve.
+            if device.has_curve {
+                range.map(|it| it.max(before[0]))
+            } else {
+                range
+            }
+        });
         self.periods[period].p_range =
             Pairs::new(ranges.map(|[low, high]| Complex32::new(low, high)));
     }
@@ -275,12 +287,19 @@ struct Figures {
 }
 
 impl Figures {
-    fn new(period: &grid::Period, nodes: &Nodes, usual_voltage: f32) -> Self {
+    fn new(day: &Day, period: &grid::Period, nodes: &Nodes, usual_voltage: f32) -> Self {
         let demand = |node: &Node| node.shunt * usual_voltage - narrow(period.fixed[node.bus]);
-        let range = |(&least, &most): (&f64, &f64)| Complex32::new(least as f32, most as f32);
+        let ranges = period
+            .p_min
+            .iter()
+            .zip(&period.p_max)
+            .zip(day.devices.iter());
+        let ranges = ranges.map(|((&least, &most), device)| {
+            Complex32::new(device.least_offered(least, most) as f32, most as f32)
+        });
         Self {
             demand: nodes.nodes.iter().map(demand).collect(),
-            p_range: period.p_min.iter().zip(&period.p_max).map(range).collect(),
+            p_range: ranges.collect(),
         }
     }
 }

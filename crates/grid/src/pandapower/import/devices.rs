@@ -11,7 +11,7 @@ use crate::pandapower::json::Row;
 use crate::pandapower::options;
 use crate::pandapower::series::{Drive, Series};
 use crate::table::{Cell, Writer};
-use crate::{Device, Kind, Problem, Result};
+use crate::{Curve, Device, Kind, Problem, Result};
 
 /// A plant that draws up to this share of its rating draws nothing to speak of.
 const STANDBY: f64 = 1e-3;
@@ -63,7 +63,7 @@ impl<'a> Devices<'a> {
         }
     }
 
-    pub fn add(&mut self, row: Row) -> Result<()> {
+    pub fn add(&mut self, row: Row, curve: Option<&Curve>) -> Result<()> {
         let drives = self.series.drives(row)?.map(|it| it.times(sign(row)));
         let plan = [
             self.profiles.range(drives[0])?,
@@ -74,10 +74,17 @@ impl<'a> Devices<'a> {
             true => plan[0][1].max(drives[0].factor),
             false => plan[0][1],
         };
-        let (device, warning) = self.terms.device(row, 0, plan, nameplate)?;
+        let (mut device, warning) = self.terms.device(row, 0, plan, nameplate)?;
         self.notes.extend(warning);
         let mut entry = Entry::default();
         entry.texts.insert("id", row.id());
+        if let Some(curve) = curve {
+            device.follow(curve.clone()).or_else(|it| row.refuse(it))?;
+            let sign = if device.kind == Kind::Load { -1.0 } else { 1.0 };
+            entry
+                .texts
+                .insert("q_of_p", curve.scaled([sign; 2]).to_string());
+        }
         entry.texts.insert("bus", row.reference("bus")?.to_string());
         entry.texts.insert("kind", device.kind.name().to_owned());
         let peak = plan[0][1].max(-plan[0][0]);
@@ -212,7 +219,7 @@ impl<'a> Devices<'a> {
             let mut columns = [&DEVICE_COLUMNS[..], &RARE_DEVICE_COLUMNS].concat();
             // Version 0.2.0 ignores the limits in later columns, but refuses a file that also lacks one of its own.
             let is_used = |name| self.entries.iter().any(|it| it.texts.contains_key(name));
-            columns.retain(|&it| it != "limit_profile" || is_used(it));
+            columns.retain(|&it| !["limit_profile", "q_of_p"].contains(&it) || is_used(it));
             let mut writer = Writer::new(Vec::new(), &columns)?;
             for entry in &self.entries {
                 writer.row(columns.iter().map(|it| match entry.figures.get(it) {

@@ -4,7 +4,7 @@ mod devices;
 mod forecast;
 mod labels;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jiff::Timestamp;
 use serde_json::value::{RawValue, to_raw_value};
@@ -64,16 +64,28 @@ impl Import {
             Profiles::new(self, file, &series)?,
         );
         let (mut moved, mut problems) = (HashSet::new(), Problems::default());
-        let on: HashSet<&String> = circuit.devices.iter().map(|it| &it.id).collect();
+        let on: HashMap<_, _> = (circuit.devices.iter())
+            .map(|it| (&it.id, it.curve.as_deref()))
+            .collect();
         for name in DRIVEN {
-            for row in net.table(name)?.rows().filter(|it| on.contains(&it.id())) {
-                if series.is_driven(row) || !row.is_set("controllable")? {
-                    problems.keep(devices.add(row));
+            for row in net
+                .table(name)?
+                .rows()
+                .filter(|it| on.contains_key(&it.id()))
+            {
+                let curve = on[&row.id()];
+                if series.is_driven(row) || !row.is_set("controllable")? || curve.is_some() {
+                    problems.keep(devices.add(row, curve));
                     moved.insert(row.id());
                 }
             }
         }
         problems.or(())?;
+        // A controller goes once `devices.csv` says all that it did.
+        let is_stated = |(id, curve): &(String, _)| on.get(id).is_none_or(|&it| it == Some(curve));
+        let spent = (circuit.controllers.iter())
+            .filter(|it| it.in_service && !it.curves.is_empty() && it.curves.iter().all(is_stated));
+        moved.extend(spent.map(|it| it.place.replace(' ', ":")));
         let (table, profiles, notes) = devices.finish();
         let mut files = AreaFiles {
             settings: self.settings(&circuit).into_bytes(),
@@ -131,7 +143,7 @@ fn usual_band(changers: &[&Link], setpoint: f64) -> [f64; 2] {
         .map(|it| (it * 1e6).round() / 1e6)
 }
 
-/// The same network without its results, its time series, or the devices that have `moved`.
+/// The same network without its results, its time series, or the devices and controllers that have `moved`.
 fn network(net: &Net, moved: &HashSet<String>) -> Result<Vec<u8>> {
     let mut entries: BTreeMap<&str, Box<RawValue>> = BTreeMap::new();
     for (name, &entry) in &net.entries {
