@@ -42,7 +42,7 @@ impl Dispatch {
 pub struct Judge<'a> {
     day: &'a Day,
     figures: Period,
-    /// `None` if there is no forecast error to allow for.
+    /// `None` if there is no forecast error or dead band to allow for.
     model: Option<Result<Model<'a>, Unproven>>,
 }
 
@@ -65,15 +65,27 @@ fn check_curve(device: &Flexible, off: f64) -> Result<(), Failure> {
 impl<'a> Judge<'a> {
     /// Limits must hold within the stated forecast errors, by the proof that a summary has.
     pub fn new(day: &'a Day) -> Self {
-        let mut judge = Self::on_forecast(day);
-        let errors = judge.figures.uncertainty.iter();
-        let may_err = errors.chain(&judge.figures.shortfall).any(|it| *it > 0.0);
-        judge.model = may_err.then(|| Model::new(day));
-        judge
+        Self::within(day, day.period(0))
     }
 
-    /// Limits need hold only if the forecast comes true.
+    fn within(day: &'a Day, figures: Period) -> Self {
+        let errors = figures.uncertainty.iter();
+        let may_err = errors.chain(&figures.shortfall).any(|it| *it > 0.0);
+        let model = may_err.then(|| Model::new(day));
+        Self {
+            day,
+            figures,
+            model,
+        }
+    }
+
+    /// Limits need hold only if the forecast comes true, though wherever the regulators stand.
     pub fn on_forecast(day: &'a Day) -> Self {
+        if !day.network.regulators.is_empty() {
+            let mut exact = day.first_period();
+            exact.forecast_error = Default::default();
+            return Self::within(day, exact.period(0));
+        }
         let (figures, model) = (day.period(0), None);
         Self {
             day,
@@ -135,12 +147,18 @@ impl<'a> Judge<'a> {
         if let Some(ends) = &dispatch.ends {
             drawn.extend(self.on_the_way(ends)?);
         }
+        let doubt = match (
+            day.network.regulators.is_empty(),
+            day.forecast_error == Default::default(),
+        ) {
+            (true, _) => "the stated forecast error",
+            (false, true) => "the regulators' dead bands",
+            (false, false) => "the stated forecast error and the regulators' dead bands",
+        };
         match self.prove(dispatch) {
             Ok(drifts) => self.check_exchange(&drawn, drifts).map(|()| made),
-            Err(Unproven::Centre { name, .. }) => {
-                fail(format!("{name}, within the stated forecast error"), 0.0)
-            }
-            Err(cause) => fail(format!("the stated forecast error: {cause}"), 0.0),
+            Err(Unproven::Centre { name, .. }) => fail(format!("{name}, within {doubt}"), 0.0),
+            Err(cause) => fail(format!("{doubt}: {cause}"), 0.0),
         }
     }
 

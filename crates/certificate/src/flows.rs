@@ -3,7 +3,7 @@
 use std::array::from_fn;
 
 use grid::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*, transposed};
-use grid::{Complex, Day, Excess, Period};
+use grid::{Complex, Day, Excess, Period, PowerFlow};
 
 use crate::failure::{ALLOWED_MISS, ROUNDING};
 
@@ -108,23 +108,45 @@ impl<'a> Flows<'a> {
     ) -> Vec<Result<(), Breach>> {
         let (day, aimed) = (self.day, asked.map(|it| self.solve(it)));
         let (made, worst) = (self.solve(given), self.worst_limits());
+        let at_edges = Vec::from_iter(day.flow.edges().iter().map(|it| self.solve_by(it)));
         let judge = |lane: usize| {
-            let Some((made, aimed)) = made[lane].zip(aimed.unwrap_or(made)[lane]) else {
-                return Err(Breach::Network("voltage collapse".into()));
-            };
+            let collapse = || Breach::Network("voltage collapse".into());
+            let (made, aimed) = made[lane]
+                .zip(aimed.unwrap_or(made)[lane])
+                .ok_or_else(collapse)?;
             let (setpoint, tolerance) = setpoints[lane];
-            let ((beyond, side), miss) = (day.exchange.worst(made), (aimed - setpoint).norm());
-            if worst[lane].amount > ROUNDING {
-                Err(Breach::Network(day.network.describe(worst[lane].limit)))
-            } else if beyond > ALLOWED_MISS {
-                Err(Breach::Exchange(day.exchange.describe(side), beyond))
-            } else if miss > ALLOWED_MISS + tolerance {
-                Err(Breach::Miss(miss))
-            } else {
-                Ok(())
+            let others = at_edges.iter().map(|it| (it.0[lane], it.1[lane]));
+            for (made, worst) in [(Some(made), worst[lane])].into_iter().chain(others) {
+                let (beyond, side) = day.exchange.worst(made.ok_or_else(collapse)?);
+                if worst.amount > ROUNDING {
+                    return Err(Breach::Network(day.network.describe(worst.limit)));
+                } else if beyond > ALLOWED_MISS {
+                    return Err(Breach::Exchange(day.exchange.describe(side), beyond));
+                }
+            }
+            match (aimed - setpoint).norm() {
+                miss if miss > ALLOWED_MISS + tolerance => Err(Breach::Miss(miss)),
+                _ => Ok(()),
             }
         };
         (0..given.len()).map(judge).collect()
+    }
+
+    /// The last cases again, by a flow that has the regulators elsewhere.
+    fn solve_by(&mut self, flow: &PowerFlow) -> (Exchanges, [Excess; LANES]) {
+        let mut voltages = self.voltages.clone();
+        let made = flow.solve_lanes(
+            &self.injections,
+            self.interface,
+            &mut voltages,
+            TOLERANCE,
+            &mut self.scratch,
+        );
+        let base = self.day.network.base_mva;
+        (
+            made.map(|it| Some(it? * base)),
+            flow.worst_limits(&voltages),
+        )
     }
 
     /// The limit that each solved lane keeps worst.

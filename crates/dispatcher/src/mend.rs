@@ -166,8 +166,10 @@ impl Mender<'_> {
         let (day, injections) = (self.day, self.day.injections(self.figures, outputs));
         let (mut made, mut excesses) = (Complex::ZERO, Vec::new());
         for &voltage in self.voltages.iter().rev() {
-            made = day.flow.solve(&injections, voltage, &mut voltages)?;
-            excesses.extend(day.network.excesses(&voltages).map(|it| it.amount));
+            for flow in day.flow.edges().iter().chain([&*day.flow]) {
+                made = flow.solve(&injections, voltage, &mut voltages)?;
+                excesses.extend(day.network.excesses(&voltages).map(|it| it.amount));
+            }
         }
         Some(State {
             made: made * day.network.base_mva,

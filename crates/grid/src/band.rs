@@ -119,7 +119,7 @@ impl Day {
         busbar: usize,
         outputs: [&[Complex]; 2],
     ) -> Vec<Complex> {
-        if self.forecast_error == Default::default() {
+        if self.forecast_error == Default::default() && figures.uncertainty.is_empty() {
             return Vec::new();
         }
         let places = self.busbars_of_buses();

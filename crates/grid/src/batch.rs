@@ -42,6 +42,9 @@ impl Day {
                 }
             }
         });
+        for (bus, power, _) in self.network.regulated_powers() {
+            buses[bus].fixed = C32s::splat(crate::narrow(power));
+        }
         for (lane, period) in periods.into_iter().enumerate() {
             for (bus, swing) in self.swings(period) {
                 buses[bus].uncertainty.0[lane] += swing as f32;
@@ -86,6 +89,9 @@ impl Day {
         let column = |column: usize| F64s(rows.map(|row| row[column]));
         let columns = Vec::from_iter((0..rows[0].len()).map(column));
         injections.fill(C64s::ZERO);
+        for (bus, power, _) in self.network.regulated_powers() {
+            injections[bus] = C64s::splat(injections[bus].lane(0) + power);
+        }
         dispatch!(simd => {
             for load in &self.loads {
                 let mut power = C64::new(

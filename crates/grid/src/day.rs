@@ -124,7 +124,7 @@ pub struct Period {
     /// For each bus, what its loads inject: negative when they draw.
     pub fixed: Vec<Complex>,
     /// For each bus, the radius of the disc within which its loads' error, and what curves make of any error, may move its injection.
-    /// Empty when the area states none.
+    /// It has what regulators add too, and is empty if there is none of these.
     pub uncertainty: Vec<f64>,
     /// For each bus, the most by which its plants may give less than they are asked. Empty if none may.
     pub shortfall: Vec<f64>,
@@ -325,11 +325,12 @@ impl Day {
         own
     }
 
-    /// For each device with a curve, its bus and how far forecast error may move its Q.
+    /// Buses, each with how far a dead band may move its injection, or forecast error the Q of a device with a curve.
     pub(crate) fn swings(&self, period: usize) -> Vec<(usize, f64)> {
         let (profiles, error) = (&self.profiles[period][..], self.forecast_error);
+        let regulated = self.network.regulated_powers().map(|it| (it.0, it.2));
         if !self.has_curves || error == ForecastError::default() {
-            return Vec::new();
+            return regulated.collect();
         }
         let fixed = (self.loads.iter()).filter_map(|it| Some((it.bus, it.swing(profiles, error)?)));
         let plants = self.devices.iter().filter(|it| it.kind.is_weather());
@@ -339,7 +340,7 @@ impl Day {
             let [low, high] = curve.span([self.firm_part(most), most], 0.0);
             Some((plant.bus, high - low))
         });
-        fixed.chain(flexible).collect()
+        regulated.chain(fixed).chain(flexible).collect()
     }
 
     /// [`Self::period`] in half the time, as if the area stated no forecast error.
@@ -348,6 +349,9 @@ impl Day {
         let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
         for load in &self.loads {
             fixed[load.bus] += load.injection(profiles);
+        }
+        for (bus, power, _) in self.network.regulated_powers() {
+            fixed[bus] += power;
         }
         let count = self.devices.len();
         let (mut p_min, mut p_max) = (vec![0.0; count], vec![0.0; count]);

@@ -28,6 +28,7 @@ pub mod matpower;
 mod network;
 mod outer_limits;
 mod pandapower;
+mod regulator;
 mod shared;
 mod store;
 mod stored;
@@ -40,6 +41,7 @@ pub use area::{
     Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Survey,
 };
 pub use batch::BusLoads;
+pub use circuit::StatedRegulator;
 pub use curve::Curve;
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
@@ -54,6 +56,7 @@ pub use forecast::Forecast;
 pub use network::{Branch, Bus, Excess, Limit, Network, TwoPort};
 pub use outer_limits::OuterLimits;
 pub use pandapower::Import;
+pub use regulator::Regulator;
 pub use shared::Shared;
 pub use store::Store;
 pub use stored::StoredDay;

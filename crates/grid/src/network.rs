@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Complex;
+use crate::{Complex, Regulator};
 
 /// The buses with a path to the interface, and the closed branches between them.
 ///
@@ -18,6 +18,10 @@ pub struct Network {
     pub branches: Vec<Branch>,
     /// 1 for a radial network.
     pub core: usize,
+    /// In order of their branches.
+    // Digests of networks without one stay as they were.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub regulators: Vec<Regulator>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -119,6 +123,11 @@ impl Network {
     /// A limit in words: "the upper voltage limit of bus 17 (1.05 pu)".
     pub fn describe(&self, limit: Limit) -> String {
         match limit {
+            Limit::LowVoltage(bus) | Limit::HighVoltage(bus)
+                if self.buses[bus].is_in_regulator() =>
+            {
+                format!("the range of {}", self.buses[bus].name)
+            }
             Limit::LowVoltage(bus) => {
                 let bus = &self.buses[bus];
                 format!("the lower voltage limit of {} ({} pu)", bus.name, bus.v_min)

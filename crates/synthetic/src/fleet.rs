@@ -29,7 +29,7 @@ pub struct Options {
     pub mix: Mix,
     /// What every area states, if anything.
     pub forecast_error: Option<ForecastError>,
-    /// Whether some plants set their own reactive power.
+    /// Whether some plants set their own reactive power, and line regulators move.
     pub responds: bool,
     /// The forecasts are long enough for this many cycles in a row.
     pub cycles: usize,

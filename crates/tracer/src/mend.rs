@@ -197,6 +197,12 @@ impl Mender {
                 left = left.max(excess - gradient.dot(subtree.change));
             }
             let (high, low) = (subtree.high, subtree.low);
+            if limb.is_held {
+                left = left.max(high.max(low) * VOLTAGE_SCALE);
+                (subtree.high, subtree.low) = (slack, slack);
+                waiting[limb.depth].join(subtree);
+                continue;
+            }
             let gradient = C32::splat(simd, limb.path) * splat(simd, 2.0).copysign(low - high);
             if limb.depth > 0
                 && let Some(retreat) = subtree.give(gradient, high.max(low))

@@ -17,7 +17,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use crate::algebra::{scale_add, splat};
 use crate::limits::Limits;
 use crate::model::{Level, Model, Section};
-use crate::response::Responses;
+use crate::response::{Response, Responses};
 use crate::roster::Roster;
 use crate::walk::Walker;
 
@@ -89,6 +89,12 @@ pub fn gather<S: Simd>(
             .dot(C32::splat(simd, section.impedance));
         let cost = pressure.mul_add(-section.squared_impedance, cost);
         let pressure = pressure - cost * walked.arriving.norm_sqr() * (inverse * inverse);
+        // A regulator takes up all the price of the voltage that it holds.
+        let pressure = if section.held.is_some() {
+            splat(simd, 0.0)
+        } else {
+            pressure
+        };
         cell.pressure.store(pressure);
         parent.pressure.accumulate(pressure);
         parent.flow.accumulate(walked.sent);
@@ -131,7 +137,10 @@ pub fn spread<S: Simd>(
         let (sent, price) = (parent.voltage.load(simd), parent.price.load(simd));
         let cell = &mut cells[index];
         let (voltage, pressure) = (
-            (sent - cell.fall.load(simd)).max(COLLAPSE),
+            match section.held {
+                Some(held) => splat(simd, held),
+                None => (sent - cell.fall.load(simd)).max(COLLAPSE),
+            },
             cell.pressure.load(simd),
         );
         moved = moved.max((voltage - cell.voltage.load(simd)).abs());
@@ -173,7 +182,14 @@ pub fn eliminate<S: Simd>(
             None => response.through_losses(losses),
         };
         let (z, growth) = (C32::splat(simd, section.impedance), cell.growth(simd));
-        let response = response.across(drop(section, growth));
+        let response = match section.held {
+            Some(_) => Response {
+                drift: response.drift,
+                compliance: response.compliance,
+                ..Response::rigid(C32::zero(simd))
+            },
+            None => response.across(drop(section, growth)),
+        };
         responses[place].store(response);
         responses[roster.places[section.parent] as usize]
             .accumulate(response.with_losses(z, growth));
@@ -213,7 +229,11 @@ pub fn substitute<S: Simd>(
             }
             None => scale_add(flow, losses, price),
         };
-        response.set_change(price, voltage + drop.dot(flow));
+        let voltage = match section.held {
+            Some(_) => splat(simd, 0.0),
+            None => voltage + drop.dot(flow),
+        };
+        response.set_change(price, voltage);
     }
 }
 

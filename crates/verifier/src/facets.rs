@@ -201,6 +201,7 @@ mod tests {
             };
             let none = BTreeMap::from_iter((0..points.len()).map(|k| (k, vec![Region::default()])));
             let loose = Exchange {
+                play_mva: 0.0,
                 base_mva: 1.0,
                 states: points
                     .iter()

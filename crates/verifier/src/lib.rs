@@ -127,7 +127,10 @@ impl<'a> Verifier<'a> {
                 .keys()
                 .map(|&k| abs(cells.witnesses[k].nudge_mva)),
         ));
-        if !is_kept(Interval::of(nudge) - tolerance, FREE_NUDGE_MVA) {
+        if !is_kept(
+            Interval::of(nudge) + exchange.play_mva - tolerance,
+            FREE_NUDGE_MVA,
+        ) {
             return Err(Cause::Facets(
                 "its witnesses miss by more than its tolerance",
             ));

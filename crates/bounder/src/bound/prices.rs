@@ -173,6 +173,9 @@ impl Prices {
             constant: F32::splat(simd, 0.0),
             flow: self.flows[line.slot].load(simd),
         };
+        if line.is_held {
+            priced.drop.re = F32::splat(simd, 0.0);
+        }
         if let Some([of_angle, of_area]) = self.loops.get(index) {
             priced.drop.im = of_angle.load(simd);
             priced.current += of_area.load(simd);

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! where `side` is all else that the parent gets. The last two terms have a known range, so a corridor
-//! carries over in either direction. Each lane's starts at another distance along the feeder.
+//! carries over in either direction, but not across a regulator. Each lane's starts at another distance along the feeder.
 
 use std::array::from_fn;
 
@@ -75,7 +75,7 @@ impl Lines {
         let drop = |place: usize| {
             2.0 * lines[place].length * flows.ceilings[self.core_lines + place].current
         };
-        for (place, line) in lines.iter().enumerate().rev() {
+        for (place, line) in lines.iter().enumerate().rev().filter(|it| !it.1.is_held) {
             let own = found[place][0];
             let distance = own.distance + drop(place);
             if let Some(above) = above(line).filter(|&above| found[above][0].distance < distance) {
@@ -85,7 +85,7 @@ impl Lines {
                 found[above][0] = Corridors::at(&self.buses[line.parent], distance, slope, range);
             }
         }
-        for (place, line) in lines.iter().enumerate() {
+        for (place, line) in lines.iter().enumerate().filter(|it| !it.1.is_held) {
             let own = match above(line) {
                 Some(above) => found[above][1],
                 None => Corridors::of(&self.buses[line.parent]),

@@ -14,11 +14,25 @@ pub fn buses(day: &Day, circuit: &Circuit) -> Vec<Bus> {
     for bus in linked.chain(day.devices.iter().map(|device| device.bus)) {
         terms[bus] += 1.0;
     }
+    // Taps that have run out may leave their band, so only the real limits count.
+    let lawful = day.network.lawful_in_regulators(day.band);
+    let (mut is_held, mut swings) = (vec![false; terms.len()], vec![0.0; terms.len()]);
+    for regulator in &day.network.regulators {
+        let (branch, square) = (&day.network.branches[regulator.branch], regulator.square());
+        let [low, high] = lawful[branch.to].unwrap_or(grid::limits::VOLTAGE);
+        let play = (high * high - square).max(square - low * low);
+        is_held[branch.to] = true;
+        swings[branch.to] += abs(regulator.idle) * play;
+        swings[branch.from] += regulator.doubt + 2.0 * abs(regulator.core) * play / square;
+    }
     let bus = |(index, terms): (usize, f64)| {
         let ([least, most], leak) = match index {
             0 => (day.band, circuit.leaks[0].radius),
             _ => (
-                circuit.voltage_limits(day, index),
+                match lawful[index] {
+                    Some(range) => range.map(|it| it / abs(circuit.no_load[index])),
+                    None => circuit.voltage_limits(day, index),
+                },
                 circuit.leaks[index].most(),
             ),
         };
@@ -26,9 +40,10 @@ pub fn buses(day: &Day, circuit: &Circuit) -> Vec<Bus> {
             voltages: [-up(-least), up(most)],
             squares: [-up(-least * least), up(most * most)],
             per_least: [up(least.recip()), (-up(-least * least)).recip()],
-            leak: up(leak * most * most),
+            leak: up(leak * most * most + swings[index]),
             rounding: up(ROUNDING + 2.0 * terms * UNIT),
             scale: circuit.no_load[index].norm_sqr() as f32,
+            is_held: is_held[index],
         }
     };
     terms.into_iter().enumerate().map(bus).collect()

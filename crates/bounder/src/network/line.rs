@@ -28,6 +28,8 @@ pub struct Line {
     pub rating: f32,
     /// The relative error of its terms, once they are added to those of its buses.
     pub rounding: f32,
+    /// Whether a regulator holds its child, whose w then has nothing to do with its parent's.
+    pub is_held: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,12 +39,13 @@ pub struct Bus {
     pub squares: [f32; 2],
     /// One over the least of each.
     pub per_least: [f32; 2],
-    /// The most power that the error of the scaling may take here.
+    /// The most power that the error of the scaling, or a regulator, may take here.
     pub leak: f32,
     /// The relative error of a term, once it is added to the others of this bus.
     pub rounding: f32,
     /// The squared voltage before scaling, over w.
     pub scale: f32,
+    pub is_held: bool,
 }
 
 /// A branch end's limit: `power · S + current l + voltage w_child <= bound`. The left side is the

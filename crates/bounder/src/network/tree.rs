@@ -37,6 +37,7 @@ impl Directed {
             voltages: [child.voltages[1], up(widest_drop)],
             rating: up(widest_drop * self.couplings[0].most()),
             rounding: parent.rounding + child.rounding + up(4.0 * uncertainty),
+            is_held: child.is_held,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Tells the trunk, where most of the losses are, from the laterals. Safety doesn't depend on anything here.
+//! Tells the trunk, where most of the losses are, from the laterals. Safety needs only that regulators stay in the trunk.
 
 use grid::Day;
 
@@ -43,7 +43,10 @@ fn laterals(day: &Day, ranges: &[Range], tree: &[Line], share: f64) -> Vec<bool>
         let size = sizes[line.child].min(line.rating.into());
         sizes[line.parent] += size;
         losses[line.child] = f64::from(line.length) * size * size;
-        most[line.child] = most[line.child].max(losses[line.child]);
+        most[line.child] = match line.is_held {
+            true => f64::INFINITY,
+            false => most[line.child].max(losses[line.child]),
+        };
         most[line.parent] = most[line.parent].max(most[line.child]);
     }
     let mut order = Vec::from_iter(day.network.core..buses);

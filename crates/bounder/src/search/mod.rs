@@ -190,7 +190,7 @@ impl Search {
             sources[line.child].accumulate(-drop);
             sources[line.parent].accumulate(drop);
         }
-        for line in part.tree.iter().rev() {
+        for line in part.tree.iter().rev().filter(|it| !it.is_held) {
             let drop = sources[line.child].load(simd) + own[line.child].load(simd);
             drops[line.child].store(drop);
             sources[line.parent].accumulate(drop);

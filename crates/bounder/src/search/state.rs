@@ -77,6 +77,9 @@ impl State {
         let scale = self.voltages[0].re.load(simd).recip();
         for line in part.tree {
             flows[line.slot].store(self.powers[line.child].load(simd).conj() * scale);
+            if line.is_held {
+                [self.voltages[line.parent], self.voltages[line.child]] = [self.voltages[0]; 2];
+            }
         }
         let rounds = if lines.is_thorough || part.chords.is_empty() {
             ROUNDS
@@ -104,10 +107,14 @@ impl State {
         let Part { chords, tree, .. } = part;
         let (voltages, powers) = (&mut self.voltages[..], &self.powers[..]);
         for line in tree.iter().rev() {
-            let (current, own) = (
+            let (mut current, own) = (
                 currents[line.slot].load(simd),
                 currents[line.parent].load(simd),
             );
+            if line.is_held {
+                let [held, fed] = [line.child, line.parent].map(|bus| voltages[bus]);
+                current = conj_over(held.load(simd).mul_conj(current), fed.load(simd));
+            }
             currents[line.parent].store(add_product(current, line.ratio, own));
         }
         if !chords.is_empty() {
@@ -183,6 +190,11 @@ impl Core {
 /// Carries the voltage along a line.
 #[inline(always)]
 fn step<S: Simd>(voltages: &mut [C32s], line: &Line, current: C32<S>) -> C32<S> {
+    if line.is_held {
+        // At its highest, it loses least.
+        voltages[line.child] = C32s::splat(line.voltages[0].into());
+        return voltages[line.child].load(current.re.simd);
+    }
     let voltage = add_product(
         current,
         line.impedance,

@@ -3,7 +3,7 @@
 use grid::{Complex, StoredDay};
 use summary::{Encoded, Facets, JsonFormat, Quality, Summary};
 
-use super::{Checker, FREE_NUDGE_MVA, ProvenPeriod};
+use super::{Checker, ProvenPeriod};
 use crate::energy::{self, Accounts, Gains, Layout, Offer};
 use crate::polygon::{Polygon, dot};
 use crate::spool::Blob;
@@ -98,7 +98,7 @@ impl Checker<'_> {
             facets: rows(&proven.facets, layout),
             outer: Facets::from_values(2, proven.outer.facets.concat()),
             error_mva: (error_mva as f32).next_up().into(),
-            tolerance_mva: tolerance_mva(proven.nudge_mva),
+            tolerance_mva: proven.tolerance_mva,
         }
     }
 }
@@ -112,11 +112,6 @@ pub fn rows(own: &[Facet], layout: Layout) -> Facets {
     }
     energy::push_limits(&mut facets, layout);
     facets
-}
-
-/// What a period with this largest nudge must declare.
-pub fn tolerance_mva(nudge_mva: f64) -> Option<f64> {
-    Some(nudge_mva - FREE_NUDGE_MVA).filter(|mva| *mva > 0.0)
 }
 
 impl ProvenPeriod {

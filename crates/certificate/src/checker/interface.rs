@@ -3,7 +3,7 @@
 
 use grid::ExchangeLimits;
 
-use super::{Checker, ProvenTriangulation, tolerance_mva};
+use super::{Checker, ProvenTriangulation};
 use crate::Facet;
 use crate::polygon::{Polygon, dot};
 
@@ -39,10 +39,7 @@ impl Checker<'_> {
     fn exchange_limits(&self, proven: &ProvenTriangulation) -> (ExchangeLimits, f64) {
         let drifts = Some(proven.drifts).filter(|_| self.day.covers_drift);
         let limits = self.day.exchange.narrowed(drifts.unwrap_or_default());
-        (
-            limits,
-            tolerance_mva(proven.draft.nudge_mva()).unwrap_or(0.0),
-        )
+        (limits, proven.tolerance_mva().unwrap_or(0.0))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::physics::Model;
 use crate::spool::Blob;
 use crate::{Facet, Frame, Rejected, Spool};
 pub use certify::least_use;
-pub(crate) use certify::{rows, tolerance_mva};
+pub(crate) use certify::rows;
 pub use draft::Draft;
 use outer::Outer;
 pub(crate) use outer::hinted_outputs;
@@ -50,6 +50,7 @@ pub struct ProvenPeriod {
     gains: Vec<Gains>,
     least_use: f64,
     nudge_mva: f64,
+    tolerance_mva: Option<f64>,
 }
 
 /// Checks claims about one day. Threads share it, each with a prover of its own.
@@ -130,6 +131,7 @@ impl<'a> Checker<'a> {
         facets: Vec<Facet>,
     ) -> Result<ProvenPeriod, Rejected> {
         let (cut, nudge_mva) = (self.cut(&proven, &facets), proven.draft.nudge_mva());
+        let tolerance_mva = proven.tolerance_mva();
         let ProvenTriangulation {
             period,
             figures,
@@ -180,6 +182,7 @@ impl<'a> Checker<'a> {
             gains,
             least_use,
             nudge_mva,
+            tolerance_mva,
         })
     }
 }

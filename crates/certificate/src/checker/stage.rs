@@ -7,10 +7,13 @@ use num_complex::Complex32;
 use summary::Digest;
 
 use super::outer::hinted_outputs;
-use super::{Checker, Draft};
+use super::{Checker, Draft, FREE_NUDGE_MVA};
 use crate::energy::Gains;
 use crate::physics::{Outputs, Proof, Prover, Unproven, prefetch};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Triangulation};
+
+/// Leaves the verifier room to bound the dead bands' part of a tolerance in its own way.
+const SPARE_PLAY: f64 = 1.05;
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
 pub struct Stage<'a> {
@@ -33,6 +36,8 @@ pub struct ProvenTriangulation {
     pub(super) is_firm: bool,
     /// How far forecast error may take the exchange towards each of its limits.
     pub(super) drifts: [[f64; 2]; 2],
+    /// How far the regulators' dead bands may move it.
+    pub(super) play_mva: f64,
     /// For each pole.
     pub(super) gains: Vec<Gains>,
     /// The outputs at which each hint was found.
@@ -40,6 +45,12 @@ pub struct ProvenTriangulation {
 }
 
 impl ProvenTriangulation {
+    /// What its period must declare.
+    pub(crate) fn tolerance_mva(&self) -> Option<f64> {
+        let nudged = (self.draft.nudge_mva() - FREE_NUDGE_MVA).max(0.0);
+        Some(nudged + SPARE_PLAY * self.play_mva).filter(|mva| *mva > 0.0)
+    }
+
     pub fn triangulation(&self) -> &Triangulation {
         &self.triangulation
     }
@@ -132,6 +143,7 @@ impl<'a> Stage<'a> {
             frame: self.frame.clone(),
             is_firm: self.checker.is_firm(period),
             drifts: proof.drifts,
+            play_mva: proof.play_mva,
             gains: draft.gains(self.leeway(), &triangulation),
             hinted,
             draft,

@@ -37,6 +37,8 @@ pub struct Enclosure {
     judge: Judge,
     /// For each group, the flow that its terms add at the interface.
     tops: Vec<Discs>,
+    /// How far the regulators' dead bands move that flow.
+    play: f32,
 }
 
 impl Enclosure {
@@ -132,6 +134,7 @@ impl Enclosure {
         let is_ring = |mesh: usize| self.tube.meshes[mesh].ring.is_some();
         self.terms.of_meshes(model, witnesses, (turn, is_ring));
         let (follower, judge, tube) = (&mut self.follower, &mut self.judge, &self.tube);
+        self.play = Some(follower.play(model, &self.tube)).filter(|it| it.is_finite())?;
         follower.begin(scene, &self.tube)?;
         if scene.has_doubt() {
             follower.refine_doubt(model, &self.tube)?;
@@ -213,6 +216,7 @@ impl Enclosure {
             noise: disc(self.follower.noise.top),
             doubt: disc(self.follower.doubt.top),
             drift: self.follower.drift,
+            play: self.play,
         }
     }
 }

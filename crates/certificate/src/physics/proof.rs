@@ -20,6 +20,8 @@ pub struct Exchanges {
     pub doubt: (Complex, f64),
     /// How far forecast error moves a solution's own: each part, down and up.
     pub drift: [[f32; 2]; 2],
+    /// How far the regulators' dead bands alone move it.
+    pub play: f32,
 }
 
 /// The cells of the *pulled* witnesses are safe.
@@ -46,6 +48,9 @@ pub struct Proof {
     pub drift_mva: f64,
     /// The most that it lowers and raises P, and then Q, against the same blend with no error. In MVA.
     pub drifts: [[f64; 2]; 2],
+    /// All of this has each regulator in the middle of its band. Anywhere else in it, the limits hold too
+    /// and the exchange is within this much. The drifts include that.
+    pub play_mva: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,6 +122,7 @@ impl Proof {
             edges: skeleton.edges.iter().map(edge).collect(),
             places: skeleton.places,
             drift_mva: 0.0,
+            play_mva: 0.0,
             drifts: Default::default(),
         }
     }
@@ -194,6 +200,7 @@ impl Proof {
             vertices: vertices.collect(),
             swings: swings.collect(),
             edges: edges.collect(),
+            play_mva: base * f64::from(found.play),
             drift_mva: base * (abs(found.doubt.0) + found.doubt.1),
             // The exchange is the conjugate of the flow's negative.
             drifts: [[found.drift[0][1], found.drift[0][0]], found.drift[1]]

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use super::first;
 use super::record::{Record, Sheet};
-use crate::checker::{rows, tolerance_mva};
+use crate::checker::rows;
 use crate::energy::Accounts;
 use crate::outer::Unbounded;
 use crate::physics::Prover;
@@ -66,9 +66,8 @@ impl Quick<'_> {
         let (day, stored) = (self.record.day(), &sheet.triangulation);
         let (claimed, layout) = (&self.record.summary.periods[period], self.accounts.layout());
         let facets = self.record.facets(period, sheet);
-        let is_as_published = (&claimed.columns, &claimed.facets)
-            == (&layout.names(), &rows(&facets, layout))
-            && claimed.tolerance_mva == tolerance_mva(sheet.draft.nudge_mva());
+        let is_as_published =
+            (&claimed.columns, &claimed.facets) == (&layout.names(), &rows(&facets, layout));
         is_as_published.then_some(())?;
         let mut stage = self.checker.stage(period, &self.record.frames[period]);
         let draft = || sheet.draft.clone();
@@ -90,6 +89,7 @@ impl Quick<'_> {
                 });
                 afresh.ok().filter(|it| agrees(it, sheet))
             })?;
+        (claimed.tolerance_mva == proven.tolerance_mva()).then_some(())?;
         proven.triangulation().supports_stored(&facets).ok()?;
         self.checker.keeps_exchange(&proven, &facets).then_some(())
     }

@@ -90,7 +90,9 @@ impl<'a> Record<'a> {
                     "its plan is not the area's, so the area's files or the summary have changed";
                 return Err(Rejected::period(index, cause));
             }
-            if claimed.tolerance_mva.is_some_and(|it| it > most_tolerance) {
+            // What dead bands add isn't the summariser's choice.
+            let is_chosen = self.day.network.regulators.is_empty();
+            if is_chosen && claimed.tolerance_mva.is_some_and(|it| it > most_tolerance) {
                 return Err(Rejected::period(index, "its tolerance is too large"));
             }
         }

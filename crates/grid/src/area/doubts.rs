@@ -102,6 +102,7 @@ impl Area {
         let unrated = branches.filter(|(at, it)| {
             is_unrated(it)
                 && !wiring.split_busbars.contains(at)
+                && !wiring.network.is_in_regulator(it)
                 && !wiring.tap_ranges.contains(&it.name)
         });
         let nodes = circuit.nodes.iter().enumerate();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Area, SETTINGS};
-use crate::circuit::{Energised, Regulation, Scene, Substation};
+use crate::circuit::{Energised, Regulation, Scene, Substation, Tapped};
 use crate::{Complex, Error, ExchangeLimits, Result};
 
 /// The narrowest range of exchange that is accepted, in MW or Mvar: a few times the 1 kVA by which
@@ -30,15 +30,44 @@ impl Area {
         {
             scene().check_unregulated()?;
         }
-        let energised = (self.circuit).energise(&states, self.band(), substation.transpose()?)?;
+        let stated = match settings.regulated_substation {
+            Some(false) => scene().first_transformers(),
+            _ => Vec::new(),
+        };
+        let (substation, tapped) = (substation.transpose()?, self.tapped(&stated)?);
+        let energised = (self.circuit).energise(&states, self.band(), substation, &tapped)?;
         if self.circuit.meaning.controls {
-            let stated = match settings.regulated_substation {
-                Some(false) => scene().first_transformers(),
-                _ => Vec::new(),
-            };
             (self.circuit).check_fixed_taps(&energised.fixed, settings.band.is_some(), &stated)?;
         }
         Ok(energised)
+    }
+
+    /// The links whose taps move, and can be modelled. Those of a `fixed` substation don't count unless they are listed.
+    fn tapped(&self, fixed: &[usize]) -> Result<Vec<(usize, Tapped)>> {
+        let (links, mut tapped) = (&self.circuit.links, BTreeMap::new());
+        if !self.circuit.meaning.controls {
+            return Ok(Vec::new());
+        }
+        for stated in &self.settings.regulators {
+            let refusal = |cause| Error::new(crate::AreaFiles::SETTINGS, "regulators", cause);
+            let at = self.branches().row(&stated.branch).map_err(refusal)? - 1;
+            let named = |cause| refusal(format!("{}: {cause}", links[at].branch.name));
+            if tapped
+                .insert(at, links[at].tapped(Some(stated)).map_err(named)?)
+                .is_some()
+            {
+                return Err(named("it is listed twice"));
+            }
+        }
+        for (at, link) in links.iter().enumerate() {
+            if link.is_automatic()
+                && !fixed.contains(&at)
+                && let Ok(own) = link.tapped(None)
+            {
+                tapped.entry(at).or_insert(own);
+            }
+        }
+        Ok(tapped.into_iter().collect())
     }
 
     pub(super) fn scene<'a>(&'a self, states: &'a [[bool; 2]]) -> Scene<'a> {

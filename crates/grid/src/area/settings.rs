@@ -8,7 +8,7 @@ use toml::{Table, Value};
 
 use super::SETTINGS;
 use crate::error::{Problems, quoted};
-use crate::{Error, ExchangeLimits, Result, limits, text};
+use crate::{Error, ExchangeLimits, Result, StatedRegulator, limits, text};
 
 const DEFAULT_PRICE: f64 = 50.0;
 
@@ -25,6 +25,8 @@ pub struct Settings {
     pub regulated_substation: Option<bool>,
     /// The controllers and transformers that stay as they were saved, whatever the network file says.
     pub locked: BTreeSet<String>,
+    /// Tap changers inside the network, where its file says too little of them.
+    pub regulators: Vec<StatedRegulator>,
     /// The least and most P, and the least and most Q, in place of the network file's.
     pub exchange: [Option<[f64; 2]>; 2],
     pub price_per_mwh: f64,
@@ -130,6 +132,7 @@ impl Settings {
             supply_voltage: keys.optional("supply_voltage_pu", voltages),
             regulated_substation: keys.optional("regulated_substation", flag),
             locked: keys.optional("locked", names).unwrap_or_default(),
+            regulators: keys.optional("regulators", regulators).unwrap_or_default(),
             exchange: ExchangeLimits::KEYS.map(|key| keys.optional(key, powers)),
             price_per_mwh: keys
                 .optional("price_per_mwh", price)
@@ -160,6 +163,16 @@ fn names(value: &Value) -> Reading<BTreeSet<String>> {
         .as_array()
         .and_then(|list| list.iter().map(|it| name(it).ok()).collect());
     names.ok_or("a list such as [\"DiscreteShuntController:0\", \"trafo:3\"]")
+}
+
+fn regulators(value: &Value) -> Reading<Vec<StatedRegulator>> {
+    let stated: Option<Vec<StatedRegulator>> = value.clone().try_into().ok();
+    stated
+        .filter(|all| all.iter().all(StatedRegulator::is_sane))
+        .ok_or(
+            "a list such as [{ branch = \"trafo:3\", voltage_pu = [1.01, 1.03] }], \
+         each perhaps with both ratio = [0.9, 1.1] and step = 0.00625",
+        )
 }
 
 /// An id also names folders and files.

@@ -1,7 +1,7 @@
 //! Equipment that acts by itself.
 //!
 //! A set holds for the network as it was saved, behind a substation that keeps the band, and with each
-//! device on its curve. Whatever else moves would undo that, so it is refused unless `area.toml` says that it is locked.
+//! device on its curve and each regulator in its band. Whatever else moves would undo that, so it is refused unless `area.toml` says that it is locked.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -143,6 +143,23 @@ impl Circuit {
         }
     }
 
+    /// Refuses tap changers that share the feeding of the side that they hold.
+    pub(super) fn refuse_in_loop(&self, links: &[usize]) -> Result<()> {
+        let (mut problems, links) = (Problems::default(), links.iter().map(|&at| &self.links[at]));
+        let cause = "its taps move, which is modelled only where it alone feeds the side that it holds, \
+                     with any parallel ones that move in step, and no loop lies behind it";
+        for link in links.clone() {
+            problems.add(Error::new(&self.file, &link.branch.name, cause));
+        }
+        problems.keep(demand_locks(
+            links
+                .filter(|it| it.is_automatic())
+                .map(Link::lock)
+                .collect(),
+        ));
+        problems.or(())
+    }
+
     /// Refuses those of the `fixed` links whose taps may not be where the network has them. With
     /// no band an area is only the file's own power flow, so what is merely presumed passes.
     pub fn check_fixed_taps(
@@ -165,9 +182,14 @@ impl Circuit {
                 Drive::Presumed if has_band => "its taps can move under load",
                 Drive::Presumed | Drive::Still(_) => continue,
             };
-            let cause = format!(
-                "{mover}, which is modelled only in a regulated substation, whose tap changers alone feed an area that states its band"
-            );
+            let obstacle = match link.tapped(None) {
+                _ if stated.binary_search(at).is_ok() => {
+                    "regulated_substation is false: list it in regulators if they do move"
+                }
+                Err(obstacle) => obstacle,
+                Ok(_) => "nothing says that they do: list it in regulators if so",
+            };
+            let cause = format!("{mover}, but {obstacle}");
             problems.add(Error::new(&self.file, &link.branch.name, cause));
             loose.push(link.lock());
         }

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use super::regulators::Tapped;
 use super::substation::{StandIn, Substation};
 use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Equipment, Node, is_coupler, order};
-use crate::{Branch, Bus, Complex, Error, Network, Result, limits};
+use crate::{Branch, Bus, Complex, Error, Network, Regulator, Result, limits};
 
 pub(crate) struct Energised {
     pub network: Network,
@@ -21,12 +22,13 @@ pub(crate) struct Energised {
 }
 
 impl Circuit {
-    /// A regulated substation's stand-ins take the place of its transformers.
+    /// A regulated substation's stand-ins take the place of its transformers, and chains that of the other `tapped` links.
     pub fn energise(
         &self,
         states: &[[bool; 2]],
         band: [f64; 2],
         substation: Option<Substation>,
+        tapped: &[(usize, Tapped)],
     ) -> Result<Energised> {
         let (is_regulated, substation) = (substation.is_some(), substation.unwrap_or_default());
         let mut leaders = self.busbars(states, &substation.absorbed);
@@ -41,6 +43,17 @@ impl Circuit {
                 .couplers
                 .iter()
                 .map(|(at, branch)| (*at, Some(branch))),
+        );
+        let is_inner =
+            |at: usize| !replaced.contains_key(&at) && self.joins(&self.links[at], states[at]);
+        let chains = Self::chains(&leaders, tapped.iter().filter(|it| is_inner(it.0)));
+        leaders.extend(chains.first..chains.first + chains.buses.len());
+        replaced.extend(
+            chains
+                .regulators
+                .iter()
+                .flat_map(|it| &it.1)
+                .map(|&at| (at, None)),
         );
         // Each branch with its state, whether it joins its ends, whether it is a stand-in, and its outer limits.
         let links = || {
@@ -66,7 +79,8 @@ impl Circuit {
         let closed = links()
             .filter(|it| it.2)
             .map(|it| it.0)
-            .chain(substation.guards.iter().map(|it| &it.branch));
+            .chain(substation.guards.iter().map(|it| &it.branch))
+            .chain(&chains.branches);
         let edges = closed.map(|branch| (leaders[branch.from], leaders[branch.to]));
         let Some(order) = order::number(leaders.len(), leaders[self.interface], edges) else {
             let what = "elimination steps: it has too many loops";
@@ -116,6 +130,17 @@ impl Circuit {
                 branches.push((stand_in(guard, [from, to], &mut buses), *outer_limits));
             }
         }
+        for (bus, position) in chains.buses.into_iter().zip(&positions[chains.first..]) {
+            if let Some(position) = *position {
+                buses[position] = bus;
+            }
+        }
+        for branch in chains.branches {
+            if let [Some(from), Some(to)] = [positions[branch.from], positions[branch.to]] {
+                let limits = branch.limits;
+                branches.push((Branch { from, to, ..branch }, limits));
+            }
+        }
         branches.sort_by_key(|(branch, _)| branch.from.max(branch.to));
         let looser = branches.iter().enumerate().filter_map(|(at, (it, outer))| {
             let outer = [0, 1].map(|end| outer[end].max(it.limits[end]));
@@ -127,12 +152,37 @@ impl Circuit {
             branches.iter().position(is_head)
         };
         let split_busbars = substation.heads.iter().filter_map(head).collect();
-        let network = Network {
+        let mut regulators = BTreeMap::new();
+        for (held, links, regulator) in &chains.regulators {
+            if let Some(branch) = branches
+                .iter()
+                .position(|it| Some(it.0.to) == positions[*held])
+            {
+                regulators.insert(
+                    branch,
+                    (
+                        links,
+                        Regulator {
+                            branch,
+                            ..regulator.clone()
+                        },
+                    ),
+                );
+            }
+        }
+        let mut network = Network {
             base_mva: self.base_mva,
             buses,
             branches: branches.into_iter().map(|it| it.0).collect(),
             core: order.core,
+            regulators: regulators.values().map(|it| it.1.clone()).collect(),
         };
+        if !regulators.is_empty() {
+            if let Some(regulator) = network.misplaced_regulator() {
+                self.refuse_in_loop(regulators[&regulator.branch].0)?;
+            }
+            network.cancel_idle_powers();
+        }
         let is_fixed = |at: &usize| {
             let link = &self.links[*at];
             link.equipment != Equipment::Other

@@ -3,6 +3,7 @@
 mod control;
 mod energise;
 mod order;
+mod regulators;
 mod substation;
 
 use std::collections::{BTreeMap, HashMap};
@@ -15,6 +16,8 @@ use crate::{
 };
 pub(crate) use control::{Controller, Drive, Hold};
 pub(crate) use energise::Energised;
+pub use regulators::StatedRegulator;
+pub(crate) use regulators::Tapped;
 pub(crate) use substation::{Infeed, Regulation, Scene, Substation, Travel};
 
 /// A branch with less impedance than this is a coupler.

@@ -7,12 +7,14 @@
 
 mod factor;
 mod limits;
+mod regulated;
 
 pub use factor::{Entry, Factor};
 
 use crate::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*};
 use crate::{Complex, Excess, Network};
 use limits::Limits;
+use regulated::Held;
 
 /// A case that hasn't settled by now is at or beyond voltage collapse.
 const MOST_ROUNDS: usize = 200;
@@ -22,6 +24,8 @@ const MOST_ROUNDS: usize = 200;
 pub struct PowerFlow {
     pub factor: Factor,
     limits: Limits,
+    regulators: Vec<Held>,
+    edges: Vec<Self>,
 }
 
 impl PowerFlow {
@@ -30,10 +34,36 @@ impl PowerFlow {
 
     /// Fails with the index of a bus at which the admittance matrix is singular.
     pub fn new(network: &Network) -> Result<Self, usize> {
-        Ok(Self {
+        let mut flow = Self {
             factor: Factor::new(network)?,
             limits: Limits::new(network),
-        })
+            regulators: Vec::new(),
+            edges: Vec::new(),
+        };
+        if !network.regulators.is_empty() {
+            let at = |place| flow.with_regulators(network, |_| place);
+            flow = Self {
+                edges: vec![at(-1.0), at(1.0)],
+                ..at(0.0)
+            };
+        }
+        Ok(flow)
+    }
+
+    /// The same with each regulator at its own place, from −1 at the bottom of its band to 1 at its top.
+    pub fn with_regulators(&self, network: &Network, mut place: impl FnMut(usize) -> f64) -> Self {
+        let held = |(index, it)| Held::new(network, &self.factor, it, place(index));
+        Self {
+            factor: self.factor.clone(),
+            limits: self.limits.clone(),
+            regulators: network.regulators.iter().enumerate().map(held).collect(),
+            edges: Vec::new(),
+        }
+    }
+
+    /// This has any regulators in the middles of their bands. These have all at their bottoms, and at their tops.
+    pub fn edges(&self) -> &[Self] {
+        &self.edges
     }
 
     /// Voltages to start from when there is no earlier solution.
@@ -58,6 +88,21 @@ impl PowerFlow {
         interface_voltage: f64,
         voltages: &mut [Complex],
     ) -> Option<Complex> {
+        if !self.regulators.is_empty() {
+            let in_lanes = |all: &[Complex]| Vec::from_iter(all.iter().map(|&it| C64s::splat(it)));
+            let (mut lanes, interface) = (in_lanes(voltages), F64s::splat(interface_voltage));
+            let made = self.solve_lanes(
+                &in_lanes(injections),
+                interface,
+                &mut lanes,
+                Self::TOLERANCE,
+                &mut Vec::new(),
+            );
+            for (voltage, lanes) in voltages.iter_mut().zip(lanes) {
+                *voltage = lanes.lane(0);
+            }
+            return made[0];
+        }
         let mut next = vec![Complex::ZERO; voltages.len()];
         voltages[0] = interface_voltage.into();
         for _ in 0..MOST_ROUNDS {
@@ -141,6 +186,15 @@ impl PowerFlow {
         voltages: &mut [C64s],
         currents: &mut [C64s],
     ) -> (C64s, F64s) {
+        if !self.regulators.is_empty() {
+            return regulated::round(
+                simd,
+                (&self.factor, &self.regulators),
+                injections,
+                voltages,
+                currents,
+            );
+        }
         let supplied = self.factor.eliminate(simd, currents, voltages[0]);
         currents[0].store(injected(injections[0].load(simd), voltages[0].load(simd)));
         let mut step = F64::splat(simd, 0.0);

@@ -16,7 +16,7 @@ use crate::day::{Load, digest_of, has_curves};
 use crate::store::EnergyLimits;
 use crate::{
     Branch, Bus, Day, Error, ExchangeLimits, Flexible, ForecastError, Network, OuterLimits,
-    PowerFlow, Result, Store, limits,
+    PowerFlow, Regulator, Result, Store, limits,
 };
 use columns::Columns;
 
@@ -66,6 +66,13 @@ table!(Branch {
     tap: "tap",
     shunts: "shunts",
     limits: "limits"
+});
+table!(Regulator {
+    branch: "branch",
+    band: "band",
+    idle: "idle",
+    core: "core",
+    doubt: "doubt"
 });
 table!(Load {
     bus: "bus",
@@ -141,6 +148,7 @@ impl Day {
             buses,
             branches,
             core,
+            regulators,
         } = &**network;
         let OuterLimits {
             currents,
@@ -153,6 +161,7 @@ impl Day {
         wiring.put("outer_currents", &[currents]);
         Table::put(&mut wiring, "bus", buses);
         Table::put(&mut wiring, "branch", branches);
+        Table::put(&mut wiring, "regulator", regulators);
         Table::put(&mut wiring, "travel", travels);
         Table::put(&mut wiring, "exchange", std::slice::from_ref(exchange));
         Table::put(
@@ -210,6 +219,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
         buses: Table::take(columns, "bus")?,
         branches: Table::take(columns, "branch")?,
         core: columns.take_one("core")?,
+        regulators: Table::take(columns, "regulator")?,
     };
     let (loads, devices) = (
         Load::take(columns, "load")?,
@@ -221,6 +231,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
     let is_wired =
         |bus: usize, profiles: &[usize]| bus < buses && profiles.iter().all(|&it| it < width);
     let is_whole = is_ordered(&network)
+        && network.has_sound_regulators()
         && profiles.len() <= limits::PERIODS
         && profiles.iter().all(|it| it.len() == width)
         && split_busbars.iter().all(|&it| it < network.branches.len())

@@ -4,7 +4,9 @@
 mod mutate;
 mod newton;
 mod random;
+mod regulated;
 
 pub use mutate::mutations;
 pub use newton::{Solution, newton};
 pub use random::{random_area, random_day};
+pub use regulated::RegulatedArea;

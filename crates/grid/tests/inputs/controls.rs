@@ -7,7 +7,7 @@ use crate::import::plain;
 use crate::net::{Net, town};
 use crate::sample::{Sample, all_periods, assert_near, assert_same_exchange, sample};
 
-fn banded(net: &Net) -> Sample {
+pub fn banded(net: &Net) -> Sample {
     net.area().setting("interface_voltage_pu = [1.02, 1.04]\n")
 }
 
@@ -136,7 +136,6 @@ fn a_controllers_tolerance_and_level_count() {
 fn taps_that_move_inside_the_area_are_refused_once_they_are_on_unless_locked() {
     let plain = with_inner(json!({}));
     for (net, id) in [
-        (holding(plain.clone(), &[2], 1.0), "ContinuousTapControl:0"),
         (with_inner(json!({"autoTap": 1})), "trafo:2"),
         (with_inner(json!({"oltc": true})), "trafo:2"),
     ] {

@@ -11,6 +11,7 @@ mod matpower;
 mod net;
 mod pandapower;
 mod references;
+mod regulators;
 mod sample;
 mod settings;
 mod substation;

@@ -101,9 +101,9 @@ fn fixed_power_factors_cost_the_set_next_to_nothing() {
 /// The plant holds the voltage down only at full power, so a cloud raises it.
 #[test]
 fn limits_hold_while_a_cloud_moves_a_plant_along_its_curve() {
-    let mvar = |mw: f64| -3.0 * (mw - 1.6).max(0.0);
-    let fixed = "roofs,4,load,-2,,,,,,,,-2:1.2 -1.6:0";
-    for row in [fixed, "roofs,4,solar,2,,,,,,,,1.6:0 2:-1.2"] {
+    let mvar = |mw: f64| -1.5 * (mw - 1.6).max(0.0);
+    let fixed = "roofs,4,load,-2,,,,,,,,-2:0.6 -1.6:0";
+    for row in [fixed, "roofs,4,solar,2,,,,,,,,1.6:0 2:-0.6"] {
         let survives = |solar: f64| {
             let error = format!("forecast_error = {{ load = 0, solar = {solar} }}");
             let files = feeder::files(&["shed,3,battery,0.1,4,,5000,0.5,0.95,,"]);

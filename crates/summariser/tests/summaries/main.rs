@@ -19,6 +19,7 @@ mod outer;
 mod pace;
 mod play;
 mod properties;
+mod regulators;
 mod shared_exchange;
 mod small_region;
 mod split_busbars;

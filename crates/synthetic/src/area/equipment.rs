@@ -124,6 +124,12 @@ fn peak_flows(layout: &Layout) -> Vec<Complex> {
     flows
 }
 
+/// The row of each line regulator's branch.
+pub fn regulators(layout: &Layout) -> impl Iterator<Item = usize> {
+    let feeders = layout.feeders[..layout.traits.line_regulators].iter();
+    feeders.map(|it| it[it.len() / 2])
+}
+
 pub fn case(spec: &AreaSpec, layout: &Layout) -> Case {
     let (flows, traits) = (peak_flows(layout), &layout.traits);
     let headroom = 1.35 - 0.25 * spec.congestion;
@@ -169,8 +175,8 @@ pub fn case(spec: &AreaSpec, layout: &Layout) -> Case {
     for (&section, tie) in layout.sections.iter().zip(&spec.ties) {
         branches[section - 1].in_service = tie.closed;
     }
-    for feeder in &layout.feeders[..traits.line_regulators] {
-        branches[feeder[feeder.len() / 2] - 1].ratio = BOOST;
+    for row in regulators(layout) {
+        branches[row - 1].ratio = BOOST;
     }
     let random = &mut stream(spec.seed, 4);
     for branch in &mut branches {

@@ -40,7 +40,7 @@ pub struct AreaSpec {
     pub congestion: f64,
     /// What its settings state, if anything.
     pub forecast_error: Option<ForecastError>,
-    /// Whether some plants set their own reactive power, as grid codes ask.
+    /// Whether some plants set their own reactive power, as grid codes ask, and its line regulators move.
     pub responds: bool,
     pub(crate) ties: Vec<TieEnd>,
 }
@@ -126,7 +126,7 @@ impl AreaSpec {
         let layout = Layout::new(self);
         let case = equipment::case(self, &layout);
         let mut files = AreaFiles {
-            settings: self.settings().into_bytes(),
+            settings: (self.settings() + &self.regulators(&layout)).into_bytes(),
             network: case.to_text("network").into_bytes(),
             devices: None,
             profiles: weather::extremes(),
@@ -163,6 +163,13 @@ impl AreaSpec {
 
     fn traits(&self) -> kinds::Traits {
         self.kind.traits(self.congestion)
+    }
+
+    /// The line of the settings that has its line regulators move. Those in loops stand still.
+    fn regulators(&self, layout: &Layout) -> String {
+        let rows = equipment::regulators(layout).filter(|_| self.responds && !self.meshed);
+        let each = rows.map(|row| format!("\n[[regulators]]\nbranch = {row}\nvoltage_pu = [1.015, 1.03]\nratio = [0.9, 1.1]\nstep = 0.00625\n"));
+        each.collect()
     }
 
     fn settings(&self) -> String {

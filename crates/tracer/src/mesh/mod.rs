@@ -100,6 +100,7 @@ impl Mesh {
             ..network.buses[0].clone()
         };
         let part = Network {
+            regulators: Vec::new(),
             base_mva: network.base_mva,
             buses: vec![bus; own.nodes.len() + 1],
             branches: lines.iter().map(series).collect(),

@@ -66,7 +66,9 @@ impl Fold {
         let (node, above) = (&nodes.nodes[index], nodes.nodes[index].parent);
         let is_ordinary = |index: usize| {
             let other = &nodes.nodes[index];
-            other.limits == nodes.nodes[above].limits && !bounds.is_loaded(index, &other.line)
+            other.held.is_none()
+                && other.limits == nodes.nodes[above].limits
+                && !bounds.is_loaded(index, &other.line)
         };
         let fold = |below, share| Self {
             node: index,

@@ -23,6 +23,8 @@ pub struct Limb {
     /// Its current limit, and how far that one's loading moves with the subtree's current.
     pub place: usize,
     pub loading: f32,
+    /// Whether a regulator holds its voltage. Paths then start again from it.
+    pub is_held: bool,
 }
 
 /// The limbs, each after all that hang from it, and the places of the ties' current limits.
@@ -52,6 +54,7 @@ pub fn limbs(nodes: &Nodes, sections: &[Section]) -> (Vec<Limb>, Vec<usize>) {
             impedance: section.impedance,
             place: index,
             loading: section.rating.recip(),
+            is_held: section.held.is_some(),
             ..Limb::default()
         });
     }
@@ -59,7 +62,7 @@ pub fn limbs(nodes: &Nodes, sections: &[Section]) -> (Vec<Limb>, Vec<usize>) {
     while let Some(limb) = pending.pop() {
         pending.extend(children[limb.section].iter().map(|child| Limb {
             depth: limb.depth + 1,
-            path: limb.path + child.impedance,
+            path: (limb.path + child.impedance) * f32::from(!child.is_held),
             ..*child
         }));
         limbs.push(limb);

@@ -61,6 +61,8 @@ pub struct Model {
     pub(crate) devices: Vec<Device>,
     /// Of the day's devices, in its order.
     pub(crate) curves: Vec<Option<Box<grid::Curve>>>,
+    /// The sections that regulators hold.
+    pub(crate) held: Vec<usize>,
     pub(crate) periods: Vec<Period>,
     /// The lowest and highest squared interface voltage.
     pub(crate) band: [f32; 2],
@@ -148,6 +150,9 @@ impl Model {
 
         Self {
             stretches,
+            held: (0..sections.len())
+                .filter(|&it| sections[it].held.is_some())
+                .collect(),
             devices,
             curves: day.devices.iter().map(|it| it.curve.clone()).collect(),
             carried_share: bounds.carried_share(&nodes),

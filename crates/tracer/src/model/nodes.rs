@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use grid::{Complex, Day, Network, least_fill, narrow};
+use grid::{Branch, Complex, Day, Network, least_fill, narrow};
 use num_complex::Complex32;
 
 use super::chains::{Chains, Size, Span, sizes};
@@ -53,9 +53,13 @@ pub struct Node {
     /// Its floor and its ceiling, as bounds on `w`.
     pub limits: [f32; 2],
     pub has_device: bool,
+    /// The `w` at which a regulator holds it, if one does.
+    pub held: Option<f32>,
+    /// Whether it is held, or behind one that is.
+    pub is_regulated: bool,
     /// From its floor to its ceiling, in per unit, but no more than is usual.
     pub voltage_range: f32,
-    /// The impedance of the shortest path from the interface.
+    /// The impedance of the shortest path from the interface, or from its regulator.
     pub distance: f32,
     /// In the core, the last of that path's lines.
     pub way_in: Option<usize>,
@@ -131,7 +135,9 @@ impl Nodes {
         nodes
     }
 
+    /// Behind a regulator, each limit leaves room for its dead band.
     fn refer(&mut self, network: &Network) {
+        let above = network.regulators_above();
         let mut ratios = vec![1.0; self.nodes.len()];
         let mut shunts: Vec<Complex> = self
             .nodes
@@ -153,12 +159,29 @@ impl Nodes {
                 ratios[to] * turns
             };
             self.nodes[child].parent = from.min(to);
+            let derated = above[self.nodes[child].bus].map(|regulator| Branch {
+                limits: branch
+                    .limits
+                    .map(|it| it * regulator.band[0] / regulator.square().sqrt()),
+                ..branch.clone()
+            });
+            let branch = derated.as_ref().unwrap_or(branch);
             self.nodes[child].line = Line::new(index, branch, ratios[to], child == to);
         }
-        for ((node, shunt), ratio) in self.nodes.iter_mut().zip(shunts).zip(ratios) {
+        for ((node, shunt), &ratio) in self.nodes.iter_mut().zip(shunts).zip(&ratios) {
             (node.shunt, node.ratio) = (narrow(shunt.conj() * ratio), ratio as f32);
             let bus = &network.buses[node.bus];
             node.limits = [bus.v_min, bus.v_max].map(|limit| (limit * limit / ratio) as f32);
+            if let Some(regulator) = above[node.bus] {
+                let held = network.held_bus(regulator);
+                let (play, is_held) = (
+                    (regulator.play() / ratios[self.node_of[held]]) as f32,
+                    held == node.bus,
+                );
+                node.limits = [node.limits[0] + play, node.limits[1] - play];
+                node.held = is_held.then(|| regulator.square() as f32 / node.ratio);
+                node.is_regulated = true;
+            }
         }
         self.nodes[0].limits = [-1e3, 1e3];
     }
@@ -181,7 +204,10 @@ impl Nodes {
         }
         for index in self.core..self.nodes.len() {
             let Node { parent, line, .. } = self.nodes[index];
-            self.nodes[index].distance = self.nodes[parent].distance + line.impedance.norm();
+            let above = self.nodes[parent]
+                .held
+                .map_or(self.nodes[parent].distance, |_| 0.0);
+            self.nodes[index].distance = above + line.impedance.norm();
         }
     }
 }

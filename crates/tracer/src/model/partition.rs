@@ -81,7 +81,12 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
                         && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating
                 }
             };
-            swing(child) * bounds.percent(child) <= MOST_SWING
+            // A bus that a regulator holds is a section by itself.
+            nodes.nodes[child]
+                .held
+                .or(nodes.nodes[index].held)
+                .is_none()
+                && swing(child) * bounds.percent(child) <= MOST_SWING
                 && swing(child) <= MOST_OF_RANGE * nodes.nodes[child].voltage_range
                 && alike
                 && (as_strong || below.flexibility >= whole * WEAK_SHARE)

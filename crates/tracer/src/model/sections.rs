@@ -33,6 +33,8 @@ pub struct Section {
     pub strength: f32,
     /// The least rating of its lines that could reach theirs. It is infinite if there is none.
     pub rating: f32,
+    /// The `w` at which a regulator holds it, if one does.
+    pub held: Option<f32>,
     /// Whether it belongs to the trunk.
     pub is_major: bool,
 }
@@ -160,6 +162,9 @@ impl Sections {
             section.lift = LIFT_ALLOWANCE
                 * day.flow.factor.no_load[nodes.nodes[bottom].bus].norm_sqr() as f32
                 / section.ratio;
+            if nodes.nodes[bottom].is_regulated {
+                (section.held, section.lift) = (nodes.nodes[bottom].held, 0.0);
+            }
             let hanging = source.children[bottom]
                 .iter()
                 .filter(|&&child| source.places[child].top);

@@ -36,6 +36,15 @@ pub struct Network {
     /// The least and the most squared voltage of each of the day's buses.
     pub squares: Vec<[Interval; 2]>,
     pub ratings: Vec<Rating>,
+    pub held: Vec<Option<Held>>,
+}
+
+/// The squared voltage of a bus that a regulator holds, which follows from nothing else.
+#[derive(Clone, Copy)]
+pub struct Held {
+    /// In the middle of its band, and how far it may be from there.
+    pub square: Interval,
+    pub play: Interval,
 }
 
 #[derive(Clone, Copy)]
@@ -110,7 +119,17 @@ impl Network {
         let squares = buses.iter().zip(&no_load).map(|(bus, no_load)| {
             [bus.v_min, bus.v_max].map(|limit| Interval::of(limit).squared() / no_load.norm_sqr())
         });
+        let mut held = vec![None; count];
+        for regulator in &day.network.regulators {
+            let (bus, square) = (day.network.held_bus(regulator), regulator.square());
+            let band = Interval::new(regulator.band[0], regulator.band[1]).squared();
+            held[bus] = Some(Held {
+                square: Interval::of(square) / no_load[bus].norm_sqr(),
+                play: (band - square) / no_load[bus].norm_sqr(),
+            });
+        }
         Ok(Self {
+            held,
             meshes: meshes.ok_or(Refused::IllConditioned)?,
             frames: (0..count).map(|bus| layout.frame(bus)).collect(),
             slopes: (0..count)

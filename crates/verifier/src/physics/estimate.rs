@@ -42,6 +42,7 @@ pub fn estimate(network: &Network, injected: &[Disc], voltage: f64) -> (Vec<Comp
                 Part::Branch { bus, parent, z, .. } => {
                     let drop = z.disc.centre * f[bus];
                     let square = squares[parent] + 2.0 * drop.re - drop.norm_sqr() / squares[bus];
+                    let square = network.held[bus].map_or(square, |it| it.square.low);
                     change = max(change, (square - squares[bus]).abs());
                     squares[bus] = square;
                 }

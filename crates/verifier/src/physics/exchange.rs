@@ -17,6 +17,8 @@ pub struct Exchange {
     pub terms: ByTerm<Vec<Region>>,
     /// What each witness's forecast error moves a solution by. It is empty if nothing asks for it.
     pub drifts: Vec<Vec<Region>>,
+    /// The most that the regulators' dead bands move S by.
+    pub play_mva: f64,
 }
 
 impl Exchange {

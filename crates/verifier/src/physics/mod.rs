@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use grid::{Day, Period};
 
 use crate::network::Network;
-use crate::numbers::{Disc, Region};
+use crate::numbers::{Disc, Interval, Region};
 use crate::skeleton::{Skeleton, Star};
 use crate::{Cause, Witness};
 use estimate::estimate;
@@ -134,6 +134,7 @@ impl<'a> Blends<'a> {
             states: states.collect(),
             terms: effects.map(|it| it.busbars.clone()),
             drifts: drifts.collect(),
+            play_mva: self.play_mva(&tube, &sweeper),
         })
     }
 
@@ -211,6 +212,21 @@ impl<'a> Blends<'a> {
         let [loads, plants] = (self.error_terms(k)).map(|it| sweeper.deviation(&gains, &it, None));
         let busbars = self.network.busbars.iter();
         busbars.map(|&it| loads.f[it] + plants.f[it]).collect()
+    }
+
+    /// So are those with the regulators in the middles of their bands, and anywhere else.
+    fn play_mva(&self, tube: &Tube, sweeper: &Sweeper) -> f64 {
+        if self.day.network.regulators.is_empty() {
+            return 0.0;
+        }
+        let gains = self.gains(self.states.keys(), [tube; 2]);
+        let y = sweeper.deviation(&gains, &self.play_term(), None);
+        let sizes = self
+            .network
+            .busbars
+            .iter()
+            .map(|&it| Interval::of(y.f[it].size()));
+        (sizes.sum::<Interval>() * self.day.network.base_mva).high
     }
 
     fn gains<'b>(&self, star: impl IntoIterator<Item = &'b usize>, tubes: [&Tube; 2]) -> Gains {

@@ -51,7 +51,7 @@ impl Blends<'_> {
         Some(outcomes)
     }
 
-    /// The buses whose flows reach a bus's branch through branches alone, and the sum of z from there up to the first mesh.
+    /// The buses whose flows reach a bus's branch through branches alone, and the sum of z from there up to the first mesh or regulator.
     fn tree_round(&self, frame: usize) -> (Vec<usize>, Disc) {
         let branches = self.network.parts.iter().filter_map(|part| match *part {
             Part::Branch { bus, parent, z, .. } => Some((bus, parent, z.disc)),
@@ -63,7 +63,7 @@ impl Blends<'_> {
         }
         let (mut next, mut impedance) = (frame, Disc::ZERO);
         for (bus, parent, z) in branches.rev() {
-            if bus == next {
+            if bus == next && self.network.held[bus].is_none() {
                 (next, impedance) = (parent, impedance + z);
             }
         }

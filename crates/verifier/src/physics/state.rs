@@ -88,6 +88,7 @@ impl State {
                     balances[bus] += -f[bus];
                     balances[parent] += Disc::of(f[bus]) - z.disc.conj() * l(bus);
                     due[bus] = (z.disc * f[bus]).re() * 2.0 - z_squared * l(bus) + squares[parent];
+                    due[bus] = network.held[bus].map_or(due[bus], |it| it.square);
                 }
                 Part::Mesh(index) => {
                     let (mesh, currents) = (&network.meshes[index], &self.currents[index]);

@@ -200,6 +200,7 @@ fn sweep(
     }
     for &part in &network.parts {
         match part {
+            Part::Branch { bus, .. } if network.held[bus].is_some() => y.w[bus] = term.steps[bus],
             Part::Branch { bus, parent, .. } => y.w[bus] = y.w[bus] + y.w[parent],
             Part::Mesh(index) => {
                 let mesh = &network.meshes[index];

@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | an edge's, at each end of the band | λ_j λ_k (1 - t), and λ_j λ_k t |
 //! | a vertex's | τ λ_k |
-//! | a witness's forecast error, of the loads and of the plants | λ_k |
+//! | a witness's forecast error, of the loads with the dead bands, and of the plants | λ_k |
 //! | the misfits | 1 |
 
 use grid::Complex;
@@ -112,6 +112,20 @@ impl Blends<'_> {
     ///
     /// What a plant may lack is convex in what it is asked, so a blend lacks at most the blend of these.
     pub fn error_terms(&self, k: usize) -> [Term; 2] {
+        self.doubts(&self.period.uncertainty, &self.shortfall(k))
+    }
+
+    /// The part of the loads' term that comes of the regulators' dead bands.
+    pub fn play_term(&self) -> Term {
+        let mut radii = vec![0.0; self.network.len()];
+        for (bus, _, radius) in self.day.network.regulated_powers() {
+            radii[bus] = up(radii[bus] + radius);
+        }
+        let [term, _] = self.doubts(&radii, &[]);
+        term
+    }
+
+    fn doubts(&self, radii: &[f64], shortfall: &[f64]) -> [Term; 2] {
         let term = |sizes: &[f64], shape: fn(f64) -> Region| {
             let mut term = Term::none(self.network.len());
             for (bus, &size) in sizes.iter().enumerate() {
@@ -122,10 +136,11 @@ impl Blends<'_> {
         };
         let disc = |radius| Disc::new(Complex::ZERO, radius).into();
         let segment = |lack| Region::segment(-Disc::ONE, Interval::new(0.0, lack));
-        [
-            term(&self.period.uncertainty, disc),
-            term(&self.shortfall(k), segment),
-        ]
+        let mut loads = term(radii, disc);
+        for (step, held) in loads.steps.iter_mut().zip(&self.network.held) {
+            *step = held.map_or(*step, |it| it.play);
+        }
+        [loads, term(shortfall, segment)]
     }
 
     /// By bus, the most that a witness's plants may lack.

@@ -7,6 +7,7 @@
 mod below;
 mod feedback;
 mod mesh;
+mod play;
 mod ring;
 mod sources;
 mod strand;

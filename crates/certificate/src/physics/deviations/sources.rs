@@ -13,6 +13,8 @@ pub const NOISE: usize = 1;
 pub const DOUBT: usize = 2;
 /// This one follows what is left of forecast error while the plants keep within their firm power.
 pub const FIRM: usize = 3;
+/// Both of those include what the regulators' dead bands do. This one follows that alone.
+pub const PLAY: usize = 4;
 
 /// A sweep asks for the terms this many laterals before it needs them.
 const AHEAD: usize = 16;
@@ -143,12 +145,27 @@ impl Sources<'_> {
     pub fn injected<S: Simd>(&self, simd: S, index: usize) -> Option<Sum> {
         match self.group {
             Some(_) => None,
-            None => Some(steady_flow(
-                simd,
-                self.tube.steady[index].noise[0],
-                self.tube.steady[index].doubts,
-            )),
+            None => {
+                let (steady, swing) = (&self.tube.steady[index], self.model.rows[index].swing);
+                let mut sum = steady_flow(simd, steady.noise[0], steady.doubts);
+                if swing > 0.0 {
+                    let radius = only(PLAY).load(simd) * (swing * self.model.round_up());
+                    sum.add(simd, &Sum::new(C32::zero(simd), radius, [radius; 2]));
+                }
+                Some(sum)
+            }
         }
+    }
+
+    /// How far the w of a row deviates, if a regulator holds it to within some `play`.
+    #[inline(always)]
+    pub fn held(&self, play: f32) -> Span {
+        let mut lanes = F32s::ZERO;
+        if self.group.is_none() {
+            lanes.0[DOUBT..=PLAY].fill(play * self.model.round_up());
+            lanes.0[NOISE] = self.tube.rounded;
+        }
+        [lanes; 2]
     }
 
     /// What a lateral passes on, and how far its squared voltages move against its parent's.

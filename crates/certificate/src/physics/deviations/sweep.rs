@@ -158,22 +158,34 @@ impl Deviations {
         }
         if sources.is_by_cluster() {
             for it in &sources.tube.clusters.list[1..] {
-                self.step(simd, [it.leader as usize, it.above as usize], &mut reach);
+                let nodes = [it.leader as usize, it.above as usize];
+                self.step(simd, sources, nodes, &mut reach);
             }
         } else {
             for (node, row) in model.rows.iter().enumerate().skip(1) {
-                self.step(simd, [node, row.parent as usize], &mut reach);
+                self.step(simd, sources, [node, row.parent as usize], &mut reach);
             }
             for (lateral, node) in model.laterals.iter().zip(model.rows.len()..) {
-                self.step(simd, [node, lateral.parent], &mut reach);
+                self.step(simd, sources, [node, lateral.parent], &mut reach);
             }
         }
         self.reach = [reach[0].into(), reach[1].into()];
     }
 
     #[inline(always)]
-    fn step<S: Simd>(&mut self, simd: S, [node, parent]: [usize; 2], reach: &mut [F32<S>; 2]) {
-        let (above, own) = (self.voltages[parent], &mut self.voltages[node]);
+    fn step<S: Simd>(
+        &mut self,
+        simd: S,
+        sources: &Sources,
+        [node, parent]: [usize; 2],
+        reach: &mut [F32<S>; 2],
+    ) {
+        let (mut above, own) = (self.voltages[parent], &mut self.voltages[node]);
+        if !sources.model.held.is_empty()
+            && let Some(play) = sources.model.rows.get(node).and_then(|it| it.play)
+        {
+            (above, *own) = (sources.held(play), Span::default());
+        }
         for way in 0..2 {
             own[way].accumulate(above[way].load(simd));
             reach[way] = reach[way].max(own[way].load(simd));

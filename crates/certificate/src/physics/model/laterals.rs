@@ -53,7 +53,8 @@ pub fn estimates(day: &Day, layout: &Layout, ratings: &[f64], wanted: bool) -> V
         is_lateral: wanted && bus >= day.network.core,
     };
     let mut estimates: Vec<Estimate> = (0..buses.len()).map(empty).collect();
-    for &head in &day.split_busbars {
+    let regulators = day.network.regulators.iter().map(|it| &it.branch);
+    for &head in day.split_busbars.iter().chain(regulators) {
         estimates[day.network.branches[head].to].is_lateral = false;
     }
     for device in &day.devices {

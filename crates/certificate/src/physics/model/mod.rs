@@ -104,6 +104,8 @@ pub struct Tables {
     pub(super) idle_current: Disc,
     /// For each split busbar but the first: the row of its head, and its part of that current.
     pub(super) heads: Vec<(usize, Disc)>,
+    /// The rows that regulators hold, in order, each with its w.
+    pub(super) held: Vec<(usize, f32)>,
     /// The most that rounding changes a sweep up and down, as a share of that sweep on magnitudes.
     pub(super) rounding: f32,
 }
@@ -151,6 +153,14 @@ impl<'a> Model<'a> {
             ..of_buses[bus].clone()
         };
         let mut rows: Vec<Row> = order.iter().map(under).collect();
+        let mut held = Vec::new();
+        for regulator in &day.network.regulators {
+            let bus = day.network.held_bus(regulator);
+            let scale = circuit.no_load[bus].norm_sqr();
+            held.push((row_of[bus], (regulator.square() / scale) as f32));
+            rows[row_of[bus]].play = Some(((regulator.play() / scale) as f32).next_up());
+        }
+        held.sort_by_key(|it| it.0);
         let mut meshes = mesh::meshes(
             (day, &circuit, &layout),
             (has_laterals.then_some(&cuts), &burdens),
@@ -170,6 +180,7 @@ impl<'a> Model<'a> {
             slots: trunk::allocate(&parts, &mut rows, &mut meshes),
             rounding: trunk::rounding(&rows, &meshes) + FORMULA_ROUNDING,
             axes: branches.chunks(LANES).map(axes).collect(),
+            held,
             rows,
             meshes,
             parts,
@@ -188,6 +199,9 @@ impl<'a> Model<'a> {
         };
         model.attach((&layout, &estimates), (&of_buses, &row_of));
         model.find_sources(day, &circuit, &layout)?;
+        for (bus, _, swing) in day.network.regulated_powers() {
+            model.rows[row_of[bus]].swing += swing as f32 * model.sources[bus].twist.size;
+        }
         (model.rounding <= MOST_ROUNDING)
             .then(|| model.into())
             .ok_or(Unproven::IllConditioned)
@@ -246,9 +260,13 @@ fn rows_of_buses(
 ) -> Result<Vec<Row>, Unproven> {
     let mut below = vec![Complex::ZERO; estimates.len()];
     let mut resistances = vec![0.0; estimates.len()];
+    let mut is_held = vec![false; estimates.len()];
+    for regulator in &day.network.regulators {
+        is_held[day.network.held_bus(regulator)] = true;
+    }
     for &bus in &layout.order[1..] {
         below[layout.parents[bus]] += estimates[bus].loss;
-        if layout.mesh_of[bus].is_none() {
+        if layout.mesh_of[bus].is_none() && !is_held[bus] {
             let z = layout.impedances[bus];
             resistances[bus] = resistances[layout.parents[bus]] + (z.centre.re - z.radius);
         }

@@ -33,7 +33,7 @@ pub struct Row {
     pub outlet: Outlet,
     pub z: Factor,
     pub bow: f32,
-    /// The sum of r over it and the branches above it, as far as the first mesh.
+    /// The sum of r over it and the branches above it, as far as the first mesh or regulator.
     pub resistance: f32,
     /// How much it and its parent's sum may round what it passes on, as a share of that.
     pub slack: f32,
@@ -46,6 +46,10 @@ pub struct Row {
     pub screen: [f32; 2],
     /// Its place among the feeds, if it has laterals.
     pub feed: Option<u32>,
+    /// If a regulator holds its w, how far that may be from the middle of its band.
+    pub play: Option<f32>,
+    /// How far a regulator may move its bus's injection.
+    pub swing: f32,
 }
 
 /// A branch's two linear equations, as a sweep multiplies them.

@@ -52,8 +52,8 @@ impl Trunk {
     pub fn settle(&mut self, given: (&Model, Injected), scratch: &mut Scratch, tolerance: f32) {
         for _ in 0..MOST_ROUNDS {
             self.up::<false>(given, scratch);
-            let (rows, steps) = ((&given.0.rows[..], 1), &scratch.steps);
-            if !dispatch!(simd => down(simd, rows, steps, &mut self.squares).simd_gt(tolerance).any_true())
+            let (model, steps) = (given.0, &scratch.steps);
+            if !dispatch!(simd => all_down(simd, model, steps, &mut self.squares).simd_gt(tolerance).any_true())
             {
                 break;
             }
@@ -67,7 +67,7 @@ impl Trunk {
         self.arriving = scratch.sums[rows[0].outlet.onto as usize];
         let mut extremes = Extremes::NONE;
         dispatch!(simd => {
-            down(simd, (rows, 1), &scratch.steps, &mut self.linear);
+            all_down(simd, given.0, &scratch.steps, &mut self.linear);
             for (squares, linear) in self.squares.iter().zip(&self.linear) {
                 extremes.include(simd, squares, linear);
             }
@@ -123,6 +123,17 @@ impl Trunk {
             }
         }
     }
+}
+
+/// [`down`] the whole trunk. A row that a regulator holds has its own w, whatever its parent's.
+#[inline(always)]
+fn all_down<S: Simd>(simd: S, model: &Model, steps: &[Squares], squares: &mut [Squares]) -> F32<S> {
+    let (mut first, mut change) = (1, F32::splat(simd, 0.0));
+    for &(row, square) in &model.held {
+        change = change.max(down(simd, (&model.rows[..row], first), steps, squares));
+        (squares[row], first) = ([F32s::splat(square); 2], row + 1);
+    }
+    change.max(down(simd, (&model.rows, first), steps, squares))
 }
 
 #[inline(always)]

@@ -28,7 +28,8 @@ impl Widths {
         let may_lack = (period.shortfall.iter()).any(|&lack| lack > 0.0);
         let doubt = (error.load + if may_lack { error.solar } else { 0.0 }) as f32;
         // In a tree, less loss hardly lowers any voltage. In a mesh it moves e by about (e/w)².
-        let in_trees = 0.01 + 0.2 * doubt;
+        let plays = model.held.iter().filter_map(|it| model.rows[it.0].play);
+        let in_trees = 0.01 + 0.2 * doubt + WIDENING * plays.fold(0.0, f32::max);
         let mut widths = Self {
             fall: in_trees,
             meshes: Vec::new(),

@@ -46,6 +46,7 @@ impl Area {
         survey.describe_network(self, &day, &on);
         let substation = self.energise(&conditions.branches)?.substation;
         survey.describe_substation(self, &substation);
+        survey.describe_regulators(&day.network);
         survey.describe_exchange(&day);
         survey.describe_devices(&day);
         survey.describe_plan(&day, &substation.tap_ranges);
@@ -141,7 +142,35 @@ impl Survey {
         );
     }
 
+    fn describe_regulators(&mut self, network: &crate::Network) {
+        let each = network.regulators.iter().map(|it| {
+            let [low, high] = it.band;
+            format!(
+                "{} ({low:.4} to {high:.4} pu)",
+                network.branches[it.branch].name
+            )
+        });
+        if !network.regulators.is_empty() {
+            self.note("regulators", crate::some_of(&Vec::from_iter(each)));
+        }
+    }
+
     fn describe_devices(&mut self, day: &Day) {
+        let curves = day.devices.iter().filter(|it| it.curve.is_some()).count();
+        if day.has_curves {
+            let fixed = day.loads.iter().filter(|it| it.curve.is_some()).count();
+            self.note(
+                "curves",
+                format!("{fixed} fixed and {curves} flexible devices set their own Q"),
+            );
+        }
+        let bent = day
+            .devices
+            .iter()
+            .filter(|it| it.least_offered(it.p_min, it.p_max) > it.p_min + 0.01 * it.size());
+        let cause = "plants that are never turned down past a bend in their q_of_p, even where the limits need that";
+        self.warn_of(DEVICES, cause, bent.map(|it| &it.id));
+        let of_regulators: Complex = day.network.regulated_powers().map(|it| it.1).sum();
         let base = day.network.base_mva;
         let total = |kind: Kind, values: &[f64]| {
             let of_kind = day
@@ -153,7 +182,7 @@ impl Survey {
         };
         let (mut loads, mut extremes) = (Vec::new(), Vec::new());
         for period in (0..day.periods).map(|period| day.period(period)) {
-            loads.push(-period.fixed.iter().sum::<Complex>() * base);
+            loads.push((of_regulators - period.fixed.iter().sum::<Complex>()) * base);
             extremes.extend(
                 [period.p_min, period.p_max]
                     .map(|values| Kind::ALL.map(|kind| total(kind, &values))),
@@ -206,6 +235,7 @@ impl Survey {
                     .iter()
                     .zip(&network.buses)
                     .skip(1)
+                    .filter(|(_, bus)| !bus.is_in_regulator())
                     .map(|(v, bus)| (v.norm(), &bus.name))
             };
             lowest.offer(sizes().map(|(size, name)| (-size, name)), time);

@@ -32,7 +32,10 @@ impl Case {
     /// Five triangles round a centre, and up to two poles. No limit binds.
     pub fn new(seed: u64) -> (Self, ChaCha8Rng) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let day = day(seed, &mut random);
+        Self::of(day(seed, &mut random), seed, random)
+    }
+
+    pub fn of(day: Day, seed: u64, mut random: ChaCha8Rng) -> (Self, ChaCha8Rng) {
         let (period, spread) = (
             day.period(0),
             *[1.0, 1.0, 0.3, 0.01].choose(&mut random).unwrap(),

@@ -2,5 +2,6 @@
 
 mod cases;
 mod exclusion;
+mod regulators;
 mod solutions;
 mod steps;

@@ -1,0 +1,49 @@
+//! How far the regulators' dead bands move the exchange.
+//!
+//! A blend's solutions with the regulators at the middles of their bands, and anywhere else, are two
+//! states of the tube. One sweep bounds how far their squared voltages are apart. A second takes each
+//! node's own bound, since those in front of the regulators hardly move.
+
+use grid::lanes::F32s;
+
+use super::sources::{NOISE, PLAY, Sources, only};
+use super::sum::Span;
+use super::{Deviations, Follower};
+use crate::physics::model::Model;
+use crate::physics::tube::Tube;
+
+impl Follower {
+    /// Per unit. It means nothing unless [`Self::begin`] then finds that the equations contract.
+    pub fn play(&mut self, model: &Model, tube: &Tube) -> f32 {
+        if model.held.is_empty() {
+            return 0.0;
+        }
+        let mut sweep = |given: &[Span], found: &mut Deviations| {
+            let sources = Sources {
+                model,
+                tube,
+                kind: 1,
+                group: None,
+                given: Some(given),
+                reads_currents: false,
+                reads_doubts: false,
+                top: Span::default(),
+            };
+            self.sweeper.run(&sources, found);
+        };
+        let (found, round_up) = (&mut self.found, model.round_up());
+        self.given.clear();
+        self.given.resize(model.nodes(), [only(NOISE); 2]);
+        sweep(&self.given, found);
+        let most = |span: &Span, lane: usize| span[0].0[lane].max(span[1].0[lane]) * round_up;
+        let apart = most(&found.reach, PLAY) / (1.0 - most(&found.reach, NOISE));
+        for (given, found) in self.given.iter_mut().zip(&found.voltages) {
+            let mut lanes = F32s::ZERO;
+            lanes.0[PLAY] = (most(found, PLAY) + apart * most(found, NOISE)) * round_up;
+            *given = [lanes; 2];
+        }
+        sweep(&self.given, found);
+        let (centre, radius) = found.top.lane(PLAY);
+        (centre.l1_norm() + radius) * round_up
+    }
+}
