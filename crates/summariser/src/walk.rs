@@ -330,9 +330,13 @@ impl<'a> Walker<'a> {
         if self.finds_weakness(&best) {
             return Ok(best);
         }
+        // New lanes must first agree on their local optima, or every stretch would inherit the poor ones.
+        let is_settled = self.leg.stance.usual.is_some();
         let mut tries = Tries::new(kept, self.leg.stance.usual, tolerance, is_first);
         (self.leg.stance.last, self.leg.stance.usual) = (Some(period), Some(tries.usual()));
-        fork(self.leg.leap());
+        if is_settled {
+            fork(self.leg.leap());
+        }
         while tries.is_another_due() && !best.is_nudged && self.leg.stance.retries > 0 {
             self.leg.stance.retries -= 1;
             self.is_first &= tries.count() < SETTLING_TRIES;
@@ -347,6 +351,9 @@ impl<'a> Walker<'a> {
             }
         }
         self.leg.stance.usual = Some(tries.usual());
+        if !self.finds_weakness(&best) {
+            fork(self.leg.leap());
+        }
         Ok(best)
     }
 
