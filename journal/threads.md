@@ -27,6 +27,25 @@ Those are single runs on a very busy machine, before the cure below. The speed o
 - The first period is now reached last, and its outer bound came out looser in one test. Its layout gets one more fitting.
 - A period three away from the last run's warm lanes then kept 2% less than a cold run, in another test. Any such gap gets that fitting too.
 
+## A star of eight stretches
+
+That route's leaps were in a row, so few threads had work early. Now seven posts leap at once from the eighth, each traces its own poles, and idle threads take over the outer bounds.
+
+Seconds of a cold `summarize`, as medians of three on a quiet 32-core AMD EPYC with AVX2:
+
+| threads | `59979ae`: 1, 4, 8 | `336f1f3`: 1, 4, 8 |
+| --- | --- | --- |
+| town mesh | 12.6, 6.9, 5.8 | 8.8, 3.0, 1.9 |
+| street grid with errors | | 6.2, 2.3, 1.7 |
+| long mains | 2.5, 1.2, 1.2 | 2.0, 0.72, 0.54 |
+| wide band | 2.9, 1.2, 1.1 | 1.2, 0.49, 0.36 |
+| weak feeders | 1.6, 0.66, 0.69 | 1.0, 0.37, 0.28 |
+| `urban` | 0.90, 0.41, 0.38 | 0.69, 0.31, 0.26 |
+
+**That commit let the posts leap too early,** after the first period's first try. New lanes had not yet agreed on their local optima, and every stretch inherited the poor ones.
+The long mains lost 1.4% of their size, and the wide band 2.0%. With no earlier run, the posts now wait for that period's retries, and the losses are 0.3% and **1.2%**.
+That lengthens the serial part on strained areas, and takes the wide band from 131 proofs to 154. The times were not measured again.
+
 ## Large devices in loops
 
 A bus whose devices' range exceeds its lines' rating is now a node of the tracer. Inside a span it got the price from beyond the line that it overloaded. The study that
