@@ -28,7 +28,7 @@ const STRICTNESS_FOR_DEAREST: f64 = 30.0;
 const DISTANT_ROUNDS: usize = 3;
 
 /// The most times that the day is solved again for one contingency not to cost another its security.
-const MOST_CONCESSIONS: usize = 2;
+const MOST_CONCESSIONS: usize = 4;
 
 /// Minimises the violations, and then the cost of generation, each area's prices for leaving its
 /// plan, and the worth of the stored energy that is used up.
@@ -88,7 +88,7 @@ pub fn optimise_from(
                     break;
                 }
                 let (next, more) = once(outlooks);
-                has_conceded = more && is_more_secure(&next, &best);
+                has_conceded = more;
                 if is_more_secure(&next, &best) {
                     best = next;
                 }

@@ -4,7 +4,7 @@
 //! That shows when a guard is broken by more than it was at some earlier dispatch. The other broken
 //! ones are then *conceded*: their penalty falls to an ordinary price.
 
-use super::check::{AIMED, SECURE};
+use super::check::{AIMED, Response, SECURE};
 use super::guard::{Guard, Subject};
 use super::watch::Learnt;
 use crate::day::{Candidate, Day};
@@ -12,6 +12,8 @@ use crate::outage::Point;
 
 /// A conceded guard's share of the penalty.
 const CONCEDED_WEIGHT: f64 = 0.05;
+/// A response is large from this share of the largest that lacks reserve.
+const LARGE_SHARE: f64 = 0.7;
 /// A loading is clearly more than it was by this share of its limit.
 const CLEARLY_MORE: f64 = 0.02;
 
@@ -24,13 +26,19 @@ pub fn concede(day: &Day, schedule: &Candidate) -> bool {
             watch.point(&day.model, outlook, &dispatch.state),
             watch.learnt(),
         );
-        let lacks_reserve = !checked.responses.is_empty();
-        concede_in(&mut learnt, &point, lacks_reserve).then(|| learnt.post_guards(&point))
+        concede_in(&mut learnt, &point, &checked.responses).then(|| learnt.post_guards(&point))
     });
     conceded.iter().any(Option::is_some)
 }
 
-fn concede_in(learnt: &mut Learnt, point: &Point, lacks_reserve: bool) -> bool {
+/// Takes the responses for which reserve is missing.
+fn concede_in(learnt: &mut Learnt, point: &Point, short: &[Response]) -> bool {
+    let given_up = learnt
+        .fitted
+        .values()
+        .filter(|it| matches!(it.key.1, Subject::Need(_)) && it.weight <= CONCEDED_WEIGHT);
+    let given_up = Vec::from_iter(given_up.map(|it| it.key.0));
+    let lacks_reserve = short.iter().any(|it| !given_up.contains(&it.contingency));
     let share = |it: &Guard| it.share(point);
     let secure = SECURE / AIMED;
     let guards = learnt.fitted.values_mut();
@@ -47,6 +55,20 @@ fn concede_in(learnt: &mut Learnt, point: &Point, lacks_reserve: bool) -> bool {
             .filter(|it| has_victim && !is_victim(it))
             .map(|it| it.key.0),
     );
+    // With no flow to blame, the largest responses are what there is no room for.
+    let short = Vec::from_iter(
+        short
+            .iter()
+            .filter(|it| !given_up.contains(&it.contingency)),
+    );
+    let largest = short.iter().map(|it| it.mw.abs()).fold(0.0, f64::max);
+    let large = short
+        .iter()
+        .filter(|it| it.mw.abs() >= LARGE_SHARE * largest);
+    let large = Vec::from_iter(large.map(|it| it.contingency));
+    if culprits.is_empty() && lacks_reserve && (large.len() < short.len() || !broken.is_empty()) {
+        return concede_needs(learnt, &large) || concede_in(learnt, point, &[]);
+    }
     // Where each could be secured but not all, the worst gives way.
     if culprits.is_empty()
         && has_victim
@@ -64,4 +86,17 @@ fn concede_in(learnt: &mut Learnt, point: &Point, lacks_reserve: bool) -> bool {
     broken.retain(|it| culprits.contains(&it.key.0));
     broken.iter_mut().for_each(|it| it.weight = CONCEDED_WEIGHT);
     !broken.is_empty()
+}
+
+/// They all press on one reserve, so they share one conceded guard's penalty.
+fn concede_needs(learnt: &mut Learnt, contingencies: &[usize]) -> bool {
+    let needs = learnt.fitted.values_mut().filter(|it| {
+        matches!(it.key.1, Subject::Need(_))
+            && it.weight > CONCEDED_WEIGHT
+            && contingencies.contains(&it.key.0)
+    });
+    let mut needs = Vec::from_iter(needs);
+    let weight = CONCEDED_WEIGHT / needs.len() as f64;
+    needs.iter_mut().for_each(|it| it.weight = weight);
+    !needs.is_empty()
 }

@@ -370,6 +370,22 @@ fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
 }
 
 #[test]
+fn nor_does_a_loss_of_more_plant_than_the_rest_can_make_up() {
+    let mut fleet = pair(0.0, &[2.0]);
+    fleet.case.generators = vec![
+        plant(0, 200.0, 20.0),
+        plant(0, 200.0, 21.0),
+        plant(1, 50.0, 22.0),
+    ];
+    let groups = [&[0][..], &[1], &[2], &[0, 1]];
+    fleet.rules.contingencies = groups.map(|rows| tripping(&[], rows, &[])).into();
+    let outcome = fleet.solve();
+    check_report(&fleet, &outcome).unwrap();
+    let unsecured = Vec::from_iter(outcome.security.unsecured().map(|it| &it.contingency));
+    assert_eq!(unsecured, ["[][0, 1][]"]);
+}
+
+#[test]
 fn a_transfer_is_held_to_what_still_leaves_a_power_flow() {
     let mut fleet = double_line(1e4);
     fleet.outlooks = vec![Outlook::intact(2.0)];
