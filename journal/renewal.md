@@ -24,6 +24,7 @@ The ledger used to forget a revocation once its certificate had ended, so the re
 
 A thief with a replica's key can sign anything, with any date. So a renewal is handed over only once the log has its digest, and the log refuses one from a revoked replica.
 After that revocation, only the recorded ones stand. To require the record always would have been simpler, but then a replica that lags, or a restored one, would refuse honest areas.
+A model reviewer found that a thief could date a certificate ahead, out of reach of any revocation by date, and have that renewed. Replicas now refuse to.
 A restore followed by that replica's revocation still locks out those that it renewed since the backup.
 
 ## What is not renewed

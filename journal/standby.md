@@ -19,7 +19,7 @@ with the active copy, and only the registry decides who is active. What the link
 | **Ship entries and files, and wait for none** | Chosen |
 
 **The standby holds the same certificate.** With one each, the link would need the registry's revocations, or a stolen key could still feed it inputs.
-The first version compared certificates byte for byte, which automatic renewal would have broken. It compares the serial number that the authority gave.
+Each copy renews by itself, so the link goes on using the first key. It once took any renewal of that one, until a model reviewer saw that any replica's key, even a revoked one, could then sign its way in.
 
 **One port for a machine.** A port for each area, by its place in the list, would shift on one machine when an area was added. The process that runs them relays by the area's name, and sees only TLS.
 

@@ -169,6 +169,11 @@ impl Credentials {
         self.0.join("identity.pem")
     }
 
+    /// The key that the authority certified, once a renewal has replaced it.
+    pub(crate) fn first_identity(&self) -> PathBuf {
+        self.0.join("first.pem")
+    }
+
     /// Whose they are.
     pub fn holder(&self) -> anyhow::Result<Caller> {
         crate::pki::read_certificate(&self.identity())

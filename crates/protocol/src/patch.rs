@@ -51,7 +51,9 @@ fn a_patch_is_small_and_gives_the_very_bytes_or_an_error() {
     let mut day = vec![0; 3_000_000];
     rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut day);
     for length in [170_000, day.len()] {
-        let (old, new) = (&day[..length - 2000], &day[2000..length]);
+        // zstd ignores a base that shares its memory with the input.
+        let copy = day.clone();
+        let (old, new) = (&copy[..length - 2000], &day[2000..length]);
         let patch = make(old, new).unwrap();
         assert!(patch.len() < length / 20, "{} of {length}", patch.len());
         assert!(apply(old, &patch, new.len()).unwrap() == new);

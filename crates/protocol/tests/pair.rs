@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use flexgate_protocol::pair::{LOCAL, Link, Listener};
-use flexgate_protocol::pki::Authority;
-use flexgate_protocol::{Credentials, Transport};
+use flexgate_protocol::pki::{self, Authority, Successor};
+use flexgate_protocol::{Caller, Credentials, Transport};
 
 #[tokio::test]
 async fn only_a_holder_of_the_same_certificate_is_answered() {
@@ -38,5 +38,45 @@ async fn only_a_holder_of_the_same_certificate_is_answered() {
         never = own.serve(&listener, std::future::ready) => match never {},
         never = relay.relay(|_| Some(inner.clone())) => match never {},
         () = calls => {}
+    }
+}
+
+#[tokio::test]
+async fn a_renewed_copy_is_answered_but_not_whoever_a_replica_calls_one() {
+    let top = tempfile::tempdir().unwrap();
+    let authority = Authority::create(&top.path().join("ca")).unwrap();
+    let issue = |identity: &str, folder| {
+        let keys = authority.issue(&identity.parse().unwrap(), &top.path().join(folder));
+        keys.unwrap()
+    };
+    let (keys, replica) = (issue("area:a", "own"), issue("replica:1", "replica"));
+    let (first, copy) = (keys.holder().unwrap(), issue("area:a", "copy"));
+    std::fs::copy(keys.identity(), copy.identity()).unwrap();
+    let renew =
+        |caller: &Caller, request: &str| pki::renew(&replica, caller, request, first.expires);
+    let successor = Successor::new(&copy).unwrap();
+    let answer = renew(&first, &successor.request).unwrap().0;
+    successor.install(&answer).unwrap();
+
+    let thief = issue("area:a", "thief");
+    let request = pki::request(&thief, &first.identity).unwrap();
+    let key = std::fs::read_to_string(thief.0.join("requested.key")).unwrap();
+    let forged = key + &renew(&first, &request).unwrap().0;
+    for name in ["identity.pem", "first.pem"] {
+        pki::write_private(&thief.0.join(name), forged.as_bytes()).unwrap();
+    }
+
+    let address = format!("{LOCAL}{}/socket", top.path().display());
+    let (own, listener) = (
+        Link::new(&keys).unwrap(),
+        Listener::bind(&address).await.unwrap(),
+    );
+    let is_answered = async |keys| {
+        let link = Link::new(keys).unwrap();
+        link.call(&address, "lane", Bytes::new()).await.is_ok()
+    };
+    tokio::select! {
+        never = own.serve(&listener, std::future::ready) => match never {},
+        both = async { [is_answered(&copy).await, is_answered(&thief).await] } => assert_eq!(both, [true, false]),
     }
 }

@@ -1,7 +1,7 @@
 //! The link between an area's two copies: requests and replies, each after its length, over mutual TLS.
 //!
-//! Both ends must hold the one certificate that the authority signed, or a renewal of it. So no other
-//! identity gets in, and a certificate that has been replaced is shut out with no list of revoked ones.
+//! Both ends must hold the one key that the authority certified, however often it has been renewed since. So
+//! a replica's signature lets no one in, and a key that has been replaced is shut out with no list of revoked ones.
 //!
 //! A connection begins with a line that names the area, so that all of a machine's areas can share a port.
 
@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::tls::{Keys, Reloading, provider};
-use crate::{Caller, Credentials, Error, Transport};
+use crate::{Credentials, Error, Transport};
 
 const PROTOCOL: &[u8] = b"flexgate-pair-1";
 /// Begins an address that is the path of a socket.
@@ -238,9 +238,12 @@ async fn receive(stream: &mut Stream) -> Result<Bytes> {
     Ok(message.into())
 }
 
-fn settings(Keys { roots, chain, key }: Keys) -> Result<Settings> {
+fn settings(keys: Keys) -> Result<Settings> {
+    let Keys {
+        roots, chain, key, ..
+    } = keys.first()?;
     let usual = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
-    let same = Arc::new(Same(Caller::from_certificate(&chain[0])?, usual));
+    let same = Arc::new(Same(chain[0].clone(), usual));
     let mut client = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
@@ -255,24 +258,14 @@ fn settings(Keys { roots, chain, key }: Keys) -> Result<Settings> {
     Ok((Arc::new(client).into(), Arc::new(server).into()))
 }
 
-/// Accepts only this holder. An area's certificate is a client's, whichever end shows it.
+/// Accepts only this certificate, even after its end. The verifier checks signatures.
 #[derive(Debug)]
-struct Same(Caller, Arc<dyn ClientCertVerifier>);
+struct Same(CertificateDer<'static>, Arc<dyn ClientCertVerifier>);
 
 impl Same {
-    fn check(
-        &self,
-        shown: &CertificateDer,
-        chain: &[CertificateDer],
-        now: UnixTime,
-    ) -> Result<(), rustls::Error> {
-        self.1.verify_client_cert(shown, chain, now)?;
-        let is_own = |it: Caller| it.identity == self.0.identity && it.serial == self.0.serial;
+    fn check(&self, shown: &CertificateDer) -> Result<(), rustls::Error> {
         let other = || rustls::Error::General("the two copies have different certificates".into());
-        (Caller::from_certificate(shown)
-            .is_ok_and(is_own)
-            .then_some(()))
-        .ok_or_else(other)
+        (*shown == self.0).then_some(()).ok_or_else(other)
     }
 }
 
@@ -300,13 +293,12 @@ impl ServerCertVerifier for Same {
     fn verify_server_cert(
         &self,
         shown: &CertificateDer,
-        chain: &[CertificateDer],
+        _: &[CertificateDer],
         _: &ServerName,
         _: &[u8],
-        now: UnixTime,
+        _: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        self.check(shown, chain, now)
-            .map(|()| ServerCertVerified::assertion())
+        self.check(shown).map(|()| ServerCertVerified::assertion())
     }
 }
 
@@ -320,10 +312,9 @@ impl ClientCertVerifier for Same {
     fn verify_client_cert(
         &self,
         shown: &CertificateDer,
-        chain: &[CertificateDer],
-        now: UnixTime,
+        _: &[CertificateDer],
+        _: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        self.check(shown, chain, now)
-            .map(|()| ClientCertVerified::assertion())
+        self.check(shown).map(|()| ClientCertVerified::assertion())
     }
 }

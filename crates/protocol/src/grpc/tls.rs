@@ -1,6 +1,7 @@
 //! TLS settings that follow an identity's files as they are replaced.
 
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
@@ -67,7 +68,9 @@ fn fingerprint(credentials: &Credentials) -> Fingerprint {
 }
 
 fn load<T>(credentials: &Credentials, build: fn(Keys) -> Result<T>) -> Result<Arc<T>> {
-    let settings = Keys::read(credentials).and_then(build).map(Arc::new);
+    let settings = Keys::read(credentials, &credentials.identity())
+        .and_then(build)
+        .map(Arc::new);
     settings.with_context(|| format!("the identity in {}", credentials.0.display()))
 }
 
@@ -78,14 +81,23 @@ pub fn holder(connection: &CommonState) -> Result<Caller> {
 }
 
 pub struct Keys {
+    credentials: Credentials,
     pub roots: Arc<RootCertStore>,
     pub chain: Vec<CertificateDer<'static>>,
     pub key: PrivateKeyDer<'static>,
 }
 
 impl Keys {
-    fn read(credentials: &Credentials) -> Result<Self> {
-        let identity = pki::read_private(&credentials.identity())?;
+    /// Those that the authority certified, which these may be a renewal of.
+    pub fn first(self) -> Result<Self> {
+        match Caller::from_certificate(&self.chain[0])?.renewal {
+            Some(_) => Self::read(&self.credentials, &self.credentials.first_identity()),
+            None => Ok(self),
+        }
+    }
+
+    fn read(credentials: &Credentials, identity: &Path) -> Result<Self> {
+        let identity = pki::read_private(identity)?;
         let authority = pki::read(&credentials.authority())?;
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).context("ca.pem")?)?;
@@ -94,6 +106,7 @@ impl Keys {
         let chain = chain.context("its certificate")?;
         anyhow::ensure!(!chain.is_empty(), "its certificate is missing");
         Ok(Self {
+            credentials: credentials.clone(),
             roots: Arc::new(roots),
             chain,
             key: PrivateKeyDer::from_pem_slice(identity).context("its key")?,

@@ -148,6 +148,8 @@ pub fn renew(
     now: Timestamp,
 ) -> Result<(String, Caller)> {
     ensure!(caller.is_due_for_renewal(now), "it is not due for renewal");
+    // No revocation by date could reach it.
+    ensure!(caller.issued <= now, "its date of issue is still to come");
     let key = read_request(request, &caller.identity)?;
     let own_key = read_key(&replica.identity())?;
     let renewer = read(&renewer_path(replica)).ok();
@@ -212,6 +214,11 @@ impl Successor {
             self.credentials.holder()? == *old,
             "another certificate has been installed meanwhile"
         );
+        // An area's two copies know each other by it.
+        if old.renewal.is_none() && old.identity.role == Role::Area {
+            let first = read(&self.credentials.identity())?;
+            write(&self.credentials.first_identity(), first, PRIVATE)?;
+        }
         let identity = format!("{}{certificate}\n{renewer}\n", self.key.serialize_pem());
         write(&self.credentials.identity(), identity, PRIVATE)?;
         Ok(new)
