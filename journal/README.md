@@ -23,6 +23,7 @@ The [docs](../README.md) describe the present.
 | | [meshes](meshes.md) | The prover's time on rings and street meshes |
 | | [proof-speed](proof-speed.md) | The proof's time with forecast errors, and why low-voltage grids weren't reduced |
 | | [forecast-error](forecast-error.md) | How forecast error is bounded |
+| | [responding](responding.md) | Q(P) curves, and regulators inside an area |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |
@@ -41,6 +42,7 @@ The [docs](../README.md) describe the present.
 | | [coarse](coarse.md) | The quick first summary |
 | | [thin-sets](thin-sets.md) | Sets with no inside |
 | | [threads](threads.md) | One summary on any number of threads |
+| | [cliffs](cliffs.md) | Areas that took many times the usual work |
 | Areas | [area](area.md) | The area process |
 | | [station](station.md) | The station as a state machine |
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
@@ -70,6 +72,7 @@ The [docs](../README.md) describe the present.
 | | [schedule-findings](schedule-findings.md) | What a schedule says of itself |
 | | [shared-inputs](shared-inputs.md) | One set of inputs for both schedulers |
 | | [ramps](ramps.md) | A banded coupling, and where the first period ramps from |
+| | [contingencies](contingencies.md) | Preventive N-1 in AC |
 | | [both-solve](both-solve.md) | Whether the standby solves too |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
 | | [fault-tests](fault-tests.md) | What the drills found |

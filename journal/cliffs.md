@@ -31,6 +31,9 @@ On nine such areas, taking out each mend alone:
 Over 32 areas, all retries together were worth 0.2% of size, for 17% more proofs. We moved 40 settings at random in 455 pairs of summaries, and fitted each one's effect.
 A period is now retried when it loses a whole tolerance more than is usual, with half the patience, and a leg has six retries in all. The layout adapts at each post, and hardly between.
 
+Poles were also traced in every sixth period, and not every fourth. That was undone, since it cost the stores value. `referee value` then rose from 0.355 to 0.400 on `wide-band`,
+and from 0.395 to 0.403 on `long-lv`. Release 0.3.0 has 0.389 and 0.429.
+
 | tried | result |
 | --- | --- |
 | calling a lane hopeless at a multiplier of 25, not 200 | 11% more steps |

@@ -17,7 +17,7 @@ use purpose::purposes;
 use search::{Search, Setting, slowed};
 
 /// A key serves a run of at most this many periods. The first, which are followed, are their own keys.
-const STRIDE: usize = 6;
+const STRIDE: usize = 4;
 const FIRST_KEYS: usize = 2;
 /// A network is weak once a proof pulls the poles in by this much, on average. Ordinary ones stay below 0.25.
 const WEAK_PULL: f64 = 0.5;
