@@ -294,6 +294,13 @@ impl<R: Reader> Inbox<R> {
         Ok(())
     }
 
+    /// Whether the folder has such a file, and it can be read. It blocks.
+    pub fn can_read(&self, name: &str) -> bool {
+        let path = self.path.join(name);
+        let read = |mut file| std::io::Read::read(&mut file, &mut [0]);
+        path.is_file() && std::fs::File::open(path).and_then(read).is_ok()
+    }
+
     /// Takes in whatever has changed since the last scan. It blocks, unless the folder is stuck.
     pub fn scan(self: &Arc<Self>) {
         let (inbox, (scanning, ended)) = (self.clone(), mpsc::channel::<()>());

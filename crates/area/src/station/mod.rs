@@ -77,9 +77,16 @@ pub trait Folder: Send + Sync + 'static {
     fn reconsider(self: Arc<Self>);
     /// As [`Inbox::impose`].
     fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String>;
+
+    /// As [`Inbox::can_read`].
+    fn can_read(&self, name: &str) -> bool;
 }
 
 impl Folder for Inbox<Reader> {
+    fn can_read(&self, name: &str) -> bool {
+        Inbox::can_read(self, name)
+    }
+
     fn take_in(self: Arc<Self>) {
         self.scan();
     }
@@ -187,12 +194,13 @@ impl Station {
         let start = Start {
             record,
             is_behind,
+            may_be_clone: is_behind && around.other.is_some(),
             told: Told::read(&outputs),
             named: outputs::read_writer(&outputs),
             withdrawal: outputs::withdrawal(&outputs),
             revisions: revisions.collect(),
         };
-        let pair = |other| Pair::new(other, &start.record, (around.clocks)()).into();
+        let pair = |other| Pair::new(other, &start.record, is_behind, (around.clocks)()).into();
         let station = Self {
             pair: around.other.clone().map(pair),
             revision: watch::Sender::new(start.revisions.last().expect("an inbox has one").clone()),

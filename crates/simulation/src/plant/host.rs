@@ -63,6 +63,10 @@ impl Folder for Inbox {
         self.take_in();
     }
 
+    fn can_read(&self, name: &str) -> bool {
+        self.host.machine().folder.contains_key(name)
+    }
+
     fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {
         let mut revision = self.revision.lock().expect("a simulated task panicked");
         *revision = Arc::new(Snapshot {

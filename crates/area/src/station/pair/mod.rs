@@ -36,6 +36,8 @@ const MOST_UNSENT: usize = 1000;
 
 pub struct Pair {
     other: Remote,
+    /// Whether it began on a journal that was copied or damaged, so that there may have been a newer one.
+    is_behind: bool,
     pub role: watch::Sender<Role>,
     /// When the registry last answered this copy's wish to run the area.
     answered_at: Mutex<Option<Instant>>,
@@ -57,9 +59,10 @@ pub struct Pair {
 }
 
 impl Pair {
-    pub fn new(other: Remote, record: &Record, now: Now) -> Self {
+    pub fn new(other: Remote, record: &Record, is_behind: bool, now: Now) -> Self {
         Self {
             other,
+            is_behind,
             role: watch::Sender::new(Role::Unknown),
             answered_at: Mutex::default(),
             given: Mutex::default(),
@@ -70,7 +73,7 @@ impl Pair {
             lags: Mutex::default(),
             is_other_cut_off: false.into(),
             updated_at: now.steady.into(),
-            mirror: receiver::Mirror::new(now.files).into(),
+            mirror: receiver::Mirror::new(now.files, !is_behind && record.writer > 0).into(),
             stock: Mutex::default(),
         }
     }
@@ -107,19 +110,25 @@ impl Pair {
         if let Some((_, given)) = lock(&self.given).take_if(|it| it.0.elapsed() < RECENT) {
             return Ok(given);
         }
+        // Freshness counts no inputs, so a tie doesn't clear a restored disk.
+        let is_suspect = self.is_behind && !tokens.is_empty();
+        let goes_first =
+            |other: Freshness| other > self.freshness() || is_suspect && other == self.freshness();
         match timeout(ANSWER, self.other.ask()).await {
-            Ok(Ok(other)) if other.is_candidate && other.freshness > self.freshness() => {
+            Ok(Ok(other)) if other.is_candidate && goes_first(other.freshness) => {
                 if !tokens.is_empty() {
                     _ = timeout(ANSWER, self.other.call::<()>(Request::GiveWay(tokens))).await;
                 }
                 return Err("the other copy has the newer state");
             }
+            Ok(Ok(other)) if is_suspect && goes_first(other.freshness) => tokens.clear(),
             // This disk is a clone of the active copy's.
             Ok(Ok(other)) => {
                 tokens.retain(
                     |own| !matches!(other.role, Role::Active { token, .. } if token == *own),
                 );
             }
+            _ if is_suspect => tokens.clear(),
             _ => {}
         }
         Ok(tokens)

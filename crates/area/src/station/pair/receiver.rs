@@ -23,15 +23,18 @@ const MOMENT: Duration = Duration::from_millis(500);
 pub struct Mirror {
     /// When this process began.
     began: SystemTime,
+    /// Whether it began on its own journal. Otherwise its files may be dated by their copying.
+    are_dates_true: bool,
     /// Of the last update.
     number: (u64, u64),
     files: Files,
 }
 
 impl Mirror {
-    pub fn new(began: SystemTime) -> Self {
+    pub fn new(began: SystemTime, are_dates_true: bool) -> Self {
         Self {
             began,
+            are_dates_true,
             number: (0, 0),
             files: Files::new(),
         }
@@ -155,13 +158,19 @@ impl Station {
 
     /// Whether a file in this copy's folder is a delivery that the active copy has yet to get, or to ship.
     fn stays(&self, mirror: &Mirror, name: &str, own: &File, shipped: Option<&File>) -> bool {
-        let mut known = shipped.into_iter().chain(mirror.files.get(name));
-        if known.any(|it| it.bytes == own.bytes) {
+        let repeated = mirror.files.get(name).filter(|it| it.bytes == own.bytes);
+        // A removal has no date to compare with.
+        let is_superseded = |it: &File| shipped.is_none() || own.delivered <= it.delivered;
+        if shipped.is_some_and(|it| it.bytes == own.bytes) || repeated.is_some_and(is_superseded) {
             return false;
         }
-        let stays =
-            own.delivered >= shipped.map_or(mirror.began, |it| it.delivered.max(mirror.began));
-        if !stays {
+        let since = match shipped {
+            Some(it) if mirror.are_dates_true => it.delivered,
+            Some(it) => it.delivered.max(mirror.began),
+            None => mirror.began,
+        };
+        let stays = own.delivered >= since;
+        if !stays && repeated.is_none() {
             tracing::info!(file = name, "the active copy's input replaces this one's");
             disk::replace(
                 &*self.around.disk,

@@ -98,7 +98,7 @@ impl Station {
         }
     }
 
-    async fn ship_record(&self, pair: &Pair, incarnation: u64) -> Infallible {
+    async fn ship_record(self: &Arc<Self>, pair: &Pair, incarnation: u64) -> Infallible {
         let (mut notes, mut revisions) = (pair.outbox.subscribe(), self.revision.subscribe());
         let (mut sent, mut count) = (None, 0);
         loop {
@@ -126,7 +126,7 @@ impl Station {
 
     /// Takes the revision that the standby is known to have, and gives the one that it then has.
     async fn update(
-        &self,
+        self: &Arc<Self>,
         pair: &Pair,
         number: (u64, u64),
         before: Option<Revision>,
@@ -151,7 +151,10 @@ impl Station {
         let mut entries = entries.context("it has fallen far behind")?;
         if clock.is_some() || entries.iter().any(|it| matches!(it, Entry::Refusals(_))) {
             for (name, cause) in &revision.refused {
-                if !AGEING.contains(&&**name) && name != inbox::WHOLE_FOLDER {
+                if !AGEING.contains(&&**name)
+                    && name != inbox::WHOLE_FOLDER
+                    && self.can_read(name.clone()).await
+                {
                     let stands = revision.files.get(name).map(|it| Digest::of(&it.bytes));
                     refusals.insert(name.clone(), (cause.clone(), stands));
                 }
@@ -180,6 +183,11 @@ impl Station {
         let is_in_touch: bool = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!is_in_touch, Relaxed);
         Ok(revision)
+    }
+
+    /// A file that is missing or unreadable is this machine's fault, and says nothing of the standby's.
+    async fn can_read(self: &Arc<Self>, name: String) -> bool {
+        self.blocking(move |it| it.folder.can_read(&name)).await
     }
 
     fn age(&self, revision: &Revision, name: &str) -> Duration {

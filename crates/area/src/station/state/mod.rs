@@ -45,6 +45,8 @@ pub struct Start {
     pub record: Record,
     /// Whether anything shows that there has been a newer record.
     pub is_behind: bool,
+    /// Whether the other copy may be running the incarnation that the record and the files name.
+    pub may_be_clone: bool,
     /// The rows in the output files, and the hold that would withdraw those files.
     pub told: BTreeMap<Timestamp, Told>,
     pub withdrawal: Option<Output>,
@@ -106,7 +108,8 @@ impl State {
     pub fn new(config: &Config, start: Start, now: Now) -> Self {
         let told =
             BTreeMap::from_iter(start.told.into_iter().map(|(start, it)| (start, it.into())));
-        let is_followed = config.standby.is_none() || start.named == Some(start.record.writer);
+        let is_followed = config.standby.is_none()
+            || !start.may_be_clone && start.named == Some(start.record.writer);
         let mut state = Self {
             config: config.clone(),
             now,
@@ -120,7 +123,7 @@ impl State {
             are_fresh: [true; 3],
             horizon: Horizon::default(),
             heard: None,
-            role: role::Role::new(!start.is_behind, now.steady),
+            role: role::Role::new(!start.is_behind, start.may_be_clone, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
             booking: booking::Booking::new(now.steady, told == start.record.told, is_followed),
@@ -141,6 +144,10 @@ impl State {
         }
         if start.is_behind {
             state.forget_rows();
+        }
+        if start.may_be_clone {
+            // The next start will take the journal for an original.
+            state.note(Entry::Heard(None));
         }
         state
     }

@@ -10,6 +10,8 @@ pub struct Machine {
     /// How much of that its boot clock has missed.
     pub paused: Arc<Mutex<Duration>>,
     pub other: Option<Remote>,
+    /// From then on its other clocks run too, as the one that stamps files always does.
+    pub runs_since: Option<std::time::Instant>,
 }
 
 pub struct Process {
@@ -23,8 +25,10 @@ pub struct Process {
 impl Machine {
     pub fn start(&self, config: &Config) -> Process {
         let (time, paused) = (self.time.clone(), self.paused.clone());
+        let runs_since = self.runs_since;
         let clocks = move || {
             let (time, error) = *lock(&time);
+            let time = time + runs_since.map_or(Duration::ZERO, |it| it.elapsed());
             Now {
                 steady: time.as_duration().unsigned_abs() - *lock(&paused),
                 wall: time + error,

@@ -112,6 +112,7 @@ impl Rig {
             time,
             paused: Arc::default(),
             other: None,
+            runs_since: None,
         };
         let process = machine.start(&config);
         let rig = Self {

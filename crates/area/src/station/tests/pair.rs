@@ -6,6 +6,9 @@ use futures::future::BoxFuture;
 use super::*;
 use crate::station::pair::Role;
 
+/// How long a request is under way.
+const DELAY: Duration = Duration::from_millis(200);
+
 /// To the station in it.
 #[derive(Default)]
 struct Wire(Mutex<Option<Arc<Station>>>);
@@ -18,7 +21,10 @@ impl protocol::Transport for Wire {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, protocol::Error>> {
         let station = lock(&self.0).clone().unwrap();
-        Box::pin(async move { Ok(station.answer(request).await) })
+        Box::pin(async move {
+            tokio::time::sleep(DELAY).await;
+            Ok(station.answer(request).await)
+        })
     }
 }
 
@@ -96,7 +102,10 @@ fn packs(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
 async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
     let standby = Rig::new();
     standby.put("outages.csv", "id\nfarm");
-    let copies = Copies::new(Rig::with_readings(), standby).await;
+    let mut active = Rig::with_readings();
+    // A reading is shipped with its age by the boot clock.
+    active.machine.runs_since = Some(std::time::Instant::now());
+    let copies = Copies::new(active, standby).await;
     // Files are stamped by a coarser clock.
     std::thread::sleep(Duration::from_millis(20));
     let newer = METER.replace("-1.5", "-1.4");
@@ -165,4 +174,89 @@ async fn a_standby_on_a_clone_of_the_active_disk_stops_naming_that_incarnation()
     let Copies { standby, .. } = Copies::new(Rig::new(), clone).await;
     standby.wait(PATIENCE);
     assert_eq!(outputs::read_writer(&standby.station.outputs), None);
+}
+
+const FARM_IS_OUT: &str = "id\nfarm";
+
+fn outages(rig: &Rig) -> Option<String> {
+    let snapshot = rig.inbox.snapshot();
+    Some(String::from_utf8_lossy(&snapshot.files.get("outages.csv")?.bytes).into())
+}
+
+impl Copies {
+    /// The standby has been shipped a schedule, and these outages.
+    async fn in_step(outages: &str) -> Self {
+        let copies = Self::new(Rig::with_readings(), Rig::new()).await;
+        copies.active.pass(-2.0).await;
+        copies.active.put("outages.csv", outages);
+        copies.ship_until(|it| self::outages(it).is_some()).await;
+        copies.standby.guard();
+        copies
+    }
+}
+
+/// Restarts it as on a copy of its folders.
+fn restore(rig: &mut Rig) {
+    // Files are stamped by a coarser clock.
+    std::thread::sleep(Duration::from_millis(20));
+    let [journal, copy] = ["journal", "copy"].map(|it| rig.station.config.state.join(it));
+    fs::copy(&journal, &copy).unwrap();
+    fs::rename(copy, journal).unwrap();
+    rig.restart();
+}
+
+#[tokio::test]
+async fn a_newer_delivery_stays_over_the_standbys_restart() {
+    let mut copies = Copies::in_step("id").await;
+    copies.standby.put("outages.csv", FARM_IS_OUT);
+    copies.restart_standby();
+    copies.ship_until(|_| true).await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+}
+
+#[tokio::test]
+async fn a_newer_delivery_stays_though_it_repeats_an_earlier_one() {
+    let copies = Copies::in_step(FARM_IS_OUT).await;
+    copies.active.put("outages.csv", "id");
+    std::thread::sleep(Duration::from_millis(20));
+    copies.standby.put("outages.csv", FARM_IS_OUT);
+    copies.ship_until(|_| true).await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+}
+
+#[tokio::test]
+async fn files_that_the_active_machine_has_lost_are_not_refused_on_the_standby() {
+    let copies = Copies::in_step("id").await;
+    for name in ["devices.csv", "outages.csv"] {
+        fs::remove_file(copies.active.folder.path().join(name)).unwrap();
+    }
+    copies.active.inbox.scan();
+    assert!(copies.active.digest().is_err());
+    copies.ship_until(|_| true).await;
+    copies.standby.station.take_over(2, 0).await;
+    assert_eq!(copies.standby.digest().err(), None);
+}
+
+#[tokio::test]
+async fn a_clone_that_starts_out_of_touch_never_names_the_active_incarnation() {
+    let mut clone = Copies::in_step("id").await.active;
+    assert_eq!(outputs::read_writer(&clone.station.outputs), Some(1));
+    restore(&mut clone);
+    for _ in 0..2 {
+        clone.wait(Duration::from_mins(1));
+        assert_eq!(outputs::read_writer(&clone.station.outputs), None);
+        clone.restart();
+    }
+}
+
+#[tokio::test]
+async fn a_restored_copy_keeps_its_token_only_against_an_older_state() {
+    let mut copies = Copies::in_step("id").await;
+    let confer = async |rig: &Rig| rig.station.confer(1, vec![7]).await;
+    assert_eq!(confer(&copies.active).await, Ok(vec![7]));
+    restore(&mut copies.active);
+    assert_eq!(confer(&copies.active).await, Ok(Vec::new()));
+    // The standby now asks for the area too.
+    copies.standby.station.confer(1, Vec::new()).await.unwrap();
+    assert!(confer(&copies.active).await.is_err());
 }
