@@ -44,7 +44,7 @@ On the tests' areas with short taps, the median set went from 90% of `outer` to 
 | measure | result |
 | --- | --- |
 | A feeder of six buses with two fixed plants on curves, replayed in pandapower | From 114% loading and a miss of 1.23 MVA in 0.3.0, to 99.9% and 0.08 kVA. It keeps 94% of Ipopt's width |
-| The same with a line regulator | From 1.058 pu against 1.05, to within it. It keeps 98% of Ipopt's width, with a tolerance of 1.8 kVA |
+| The same with a line regulator | From 1.058 pu against 1.05, to within it. It keeps 98% of Ipopt's width, with a tolerance of 1.8 kVA, before [0.5 more for the verifier](bugs/verifier-refuses-play.md) |
 | SimBench's `1-HVMV-urban-all-0-sw`: 1,791 buses and 15 banks, for 96 periods | 0.8 CPU seconds, and 0.8 with the taps locked. Its tolerance is four times the worst miss seen |
 | Twelve generated areas of 500 to 900 buses, with half of the plants on curves | 0.9 to 1.3 times the CPU time without curves |
 | Their sets' areas, against the same with no curves | 94 to 98%, but 48 to 83% on the three weak feeders. A curve really takes some of that. But `error_mva` also grows three to six times there, so the stretch and the error's disc probably cost much of it |

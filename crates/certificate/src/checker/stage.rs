@@ -14,6 +14,8 @@ use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Triang
 
 /// Leaves the verifier room to bound the dead bands' part of a tolerance in its own way.
 const SPARE_PLAY: f64 = 1.05;
+/// A small play is cheap to double, so up to this much of it counts again.
+const SMALL_PLAY_MVA: f64 = 5e-4;
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
 pub struct Stage<'a> {
@@ -48,7 +50,8 @@ impl ProvenTriangulation {
     /// What its period must declare.
     pub(crate) fn tolerance_mva(&self) -> Option<f64> {
         let nudged = (self.draft.nudge_mva() - FREE_NUDGE_MVA).max(0.0);
-        Some(nudged + SPARE_PLAY * self.play_mva).filter(|mva| *mva > 0.0)
+        let play = SPARE_PLAY * self.play_mva + self.play_mva.min(SMALL_PLAY_MVA);
+        Some(nudged + play).filter(|mva| *mva > 0.0)
     }
 
     pub fn triangulation(&self) -> &Triangulation {

@@ -30,6 +30,18 @@ impl Circuit {
         substation: Option<Substation>,
         tapped: &[(usize, Tapped)],
     ) -> Result<Energised> {
+        self.energise_with(states, band, substation, tapped, None)
+    }
+
+    /// Without `widenings`, it finds them from the network, and starts again if they widen a regulator's band.
+    fn energise_with(
+        &self,
+        states: &[[bool; 2]],
+        band: [f64; 2],
+        substation: Option<Substation>,
+        tapped: &[(usize, Tapped)],
+        widenings: Option<&[f64]>,
+    ) -> Result<Energised> {
         let (is_regulated, substation) = (substation.is_some(), substation.unwrap_or_default());
         let mut leaders = self.busbars(states, &substation.absorbed);
         leaders.extend(self.nodes.len()..self.nodes.len() + substation.guards.len());
@@ -46,7 +58,8 @@ impl Circuit {
         );
         let is_inner =
             |at: usize| !replaced.contains_key(&at) && self.joins(&self.links[at], states[at]);
-        let chains = Self::chains(&leaders, tapped.iter().filter(|it| is_inner(it.0)));
+        let inner = Vec::from_iter(tapped.iter().filter(|it| is_inner(it.0)));
+        let chains = Self::chains(&leaders, inner.iter().copied(), widenings);
         leaders.extend(chains.first..chains.first + chains.buses.len());
         replaced.extend(
             chains
@@ -182,6 +195,15 @@ impl Circuit {
                 self.refuse_in_loop(regulators[&regulator.branch].0)?;
             }
             network.cancel_idle_powers();
+            if widenings.is_none() {
+                let banks = chains.regulators.iter().map(|it| (it.0, it.1[0]));
+                let found = self.widenings(states, band, (&network, &positions), banks)?;
+                let wider = Self::chains(&leaders, inner.into_iter(), Some(&found)).regulators;
+                if (wider.iter().zip(&chains.regulators)).any(|(a, b)| a.2.band != b.2.band) {
+                    let substation = is_regulated.then_some(substation);
+                    return self.energise_with(states, band, substation, tapped, Some(&found));
+                }
+            }
         }
         let is_fixed = |at: &usize| {
             let link = &self.links[*at];

@@ -4,6 +4,7 @@ mod control;
 mod energise;
 mod order;
 mod regulators;
+mod steps;
 mod substation;
 
 use std::collections::{BTreeMap, HashMap};

@@ -178,9 +178,11 @@ pub(super) struct Chains {
 
 impl Circuit {
     /// `leaders` has each node's busbar. Parallel ones that don't move in step stay apart, and so make a loop.
+    /// `widenings` has what the rest of the network multiplies each one's step by, once that is known.
     pub(super) fn chains<'a>(
         leaders: &[usize],
         tapped: impl Iterator<Item = &'a (usize, Tapped)>,
+        widenings: Option<&[f64]>,
     ) -> Chains {
         let mut banks: BTreeMap<_, Vec<Vec<&(usize, Tapped)>>> = BTreeMap::new();
         for own @ (_, Tapped { branch, motion }) in tapped {
@@ -200,7 +202,8 @@ impl Circuit {
         };
         for bank in banks.into_values().flatten() {
             let branch = joined(&Vec::from_iter(bank.iter().map(|it| &it.1.branch)));
-            let (held, regulator) = chains.add(branch, &bank[0].1.motion);
+            let widening = widenings.map_or(1.0, |it| it[chains.regulators.len()]);
+            let (held, regulator) = chains.add(branch, &bank[0].1.motion, widening);
             chains
                 .regulators
                 .push((held, bank.iter().map(|it| it.0).collect(), regulator));
@@ -251,13 +254,13 @@ impl Chains {
         });
     }
 
-    fn add(&mut self, own: Branch, motion: &Motion) -> (usize, Regulator) {
+    fn add(&mut self, own: Branch, motion: &Motion, widening: f64) -> (usize, Regulator) {
         const FREE: [f64; 2] = limits::VOLTAGE;
         let (name, z, [near, far]) = (&own.name, own.impedance, own.shunts);
         let stubs = own.limits.map(|it| Complex::new(0.0, STUB_DROP / it));
         let mut regulator = Regulator {
             branch: 0,
-            band: motion.reach(1.0),
+            band: motion.reach(widening),
             idle: Complex::ZERO,
             core: Complex::ZERO,
             doubt: LEFT_OUT * own.limits[1],
@@ -270,7 +273,7 @@ impl Chains {
             self.extend(inner, name, stubs[1], f64::INFINITY, FREE)
         } else {
             let drop = z.norm() * (own.limits[1] + far.norm() * FREE[1]);
-            let band = motion.reach((motion.band[0] + drop) / (motion.band[0] - drop));
+            let band = motion.reach(widening * (motion.band[0] + drop) / (motion.band[0] - drop));
             regulator.band = band;
             regulator.core = near.conj() * regulator.square();
             regulator.doubt += near.norm() * ((band[1] + drop).powi(2) - regulator.square());

@@ -115,6 +115,42 @@ fn a_band_that_one_step_can_jump_is_widened_to_where_the_taps_hunt() {
     assert!((low - 1.01).abs() + (high - 1.03).abs() < 1e-12);
 }
 
+/// A long line feeds a stiff regulator, `trafo 2`, with a capacitor on the bus that it holds.
+fn with_capacitor(km: u8, mvar: f64, tap_side: &str, position: i32) -> Net {
+    let line = json!({"from_bus": 3, "to_bus": 5, "length_km": km, "x_ohm_per_km": 0.35, "c_nf_per_km": 10});
+    let regulator = json!({
+        "hv_bus": 5, "lv_bus": 4, "vn_hv_kv": 20, "sn_mva": 10, "vk_percent": 0.5, "vkr_percent": 0.1,
+        "tap_side": tap_side, "tap_pos": position, "tap_min": -2, "tap_max": 2, "tap_step_percent": 2.5,
+    });
+    (town().with("bus", json!({})).with("bus", json!({})))
+        .with("line", line)
+        .with("trafo", regulator)
+        .with("shunt", json!({"bus": 4, "p_mw": 0, "q_mvar": -mvar, "step": 1, "vn_kv": 20, "in_service": true}))
+        .with("load", json!({"bus": 4, "p_mw": 1, "q_mvar": mvar}))
+}
+
+#[test]
+fn the_band_holds_taps_that_a_capacitor_makes_hunt() {
+    for tap_side in ["hv", "lv"] {
+        for (mvar, first) in [(4.0, -2), (4.0, 1), (2.0, -1)] {
+            let mut real = [first, first + 1].map(|position| {
+                let day = banded(&with_capacitor(20, mvar, tap_side, position)).day();
+                let bus = day.network.buses.iter().position(|it| it.name == "bus 4");
+                day.plan_flow(0).unwrap().1[bus.unwrap()].norm()
+            });
+            real.sort_by(f64::total_cmp);
+            let jumped = [real[0] + 1e-4, real[1] - 1e-4];
+            let net = holding(with_capacitor(20, mvar, tap_side, 0), &[2], "lv", jumped);
+            let [low, high] = banded(&net).day().network.regulators[0].band;
+            let case = format!("{tap_side}, {mvar} Mvar: {real:?} in {low} to {high}");
+            assert!(low <= real[0] && real[1] <= high, "{case}");
+            assert!(high - low < 2.5 * (real[1] - real[0]), "{case}");
+        }
+    }
+    let net = holding(with_capacitor(150, 4.0, "hv", 0), &[2], "lv", [1.0, 1.03]);
+    banded(&net).is_refused(&["trafo 2", "the shunts behind it"]);
+}
+
 #[test]
 fn a_regulator_in_a_loop_or_in_front_of_one_is_refused() {
     let (one, band) = (with_inner(&[6.0], &json!({})), [1.0, 1.03]);

@@ -224,7 +224,8 @@ impl<'a> Scene<'a> {
 
     pub(super) fn not_regulated(&self, place: &str, cause: &str) -> Error {
         let advice = "If its taps really stay as saved, say so in area.toml: regulated_substation = false. \
-                      The band is then the high side's";
+                      The band is then the high side's. If they move, as a line regulator's do, \
+                      set that and list it in regulators too";
         let cause = format!("{cause}, which isn't modelled in a regulated substation. {advice}");
         Error::new(&self.circuit.file, place, cause)
     }

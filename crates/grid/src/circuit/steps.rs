@@ -1,0 +1,84 @@
+//! How far the shunts behind a regulator widen its steps. `docs/internals/regulators.md` derives it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::Circuit;
+use crate::{Error, Network, Result};
+
+/// The share of a step that may come back to it through the network. At 1 the voltage runs away.
+const MOST_FEEDBACK: f64 = 0.9;
+
+impl Circuit {
+    /// What each regulator's step is multiplied by. `banks` has the node that each holds, and one of its links.
+    pub(super) fn widenings(
+        &self,
+        states: &[[bool; 2]],
+        band: [f64; 2],
+        (network, positions): (&Network, &[Option<usize>]),
+        banks: impl Iterator<Item = (usize, usize)>,
+    ) -> Result<Vec<f64>> {
+        let (impedances, powers) = (self.path_impedances(states), shunt_powers(network));
+        let widening = |(held, link): (usize, usize)| {
+            let branch = &self.links[link].branch;
+            let parent = std::cmp::min_by_key(branch.from, branch.to, |&it| positions[it]);
+            let (Some(held), Some(bus)) = (positions[held], positions[parent]) else {
+                return Ok(1.0);
+            };
+            let low = if bus == 0 {
+                band[0]
+            } else {
+                network.buses[bus].v_min
+            };
+            // A voltage that has already sagged gives way more easily.
+            let stiffness = low * (2.0 * low - band[1]).clamp(low / 2.0, low);
+            let own = branch.impedance.norm() * branch.tap.norm_sqr().max(1.0);
+            let feedback = 2.0 * (impedances[parent] + own) * powers[held] / stiffness;
+            if feedback > MOST_FEEDBACK {
+                let cause = format!(
+                    "the shunts behind it are so large that a step of its taps has no bound, if {} may fall to {low} pu",
+                    network.buses[bus].name
+                );
+                return Err(Error::new(&self.file, &branch.name, cause));
+            }
+            Ok(1.0 / (1.0 - feedback))
+        };
+        banks.map(widening).collect()
+    }
+
+    /// For each node, the sum of the impedances' sizes on its shortest path to the interface, as seen from it.
+    fn path_impedances(&self, states: &[[bool; 2]]) -> Vec<f64> {
+        let mut ways = vec![Vec::new(); self.nodes.len()];
+        for (link, _) in (self.links.iter().zip(states)).filter(|it| self.joins(it.0, *it.1)) {
+            let (z, turns) = (link.branch.impedance.norm(), link.branch.tap.norm_sqr());
+            let [from, to] = link.ends();
+            ways[from].push((to, 1.0 / turns, z));
+            ways[to].push((from, turns, z * turns));
+        }
+        let mut found = vec![f64::INFINITY; self.nodes.len()];
+        // Positive numbers sort as their bits do.
+        let mut waiting = BinaryHeap::from([Reverse((0, self.interface))]);
+        while let Some(Reverse((bits, node))) = waiting.pop() {
+            if found[node].is_infinite() {
+                found[node] = f64::from_bits(bits);
+                for (next, scale, z) in std::mem::take(&mut ways[node]) {
+                    waiting.push(Reverse(((found[node] * scale + z).to_bits(), next)));
+                }
+            }
+        }
+        found
+    }
+}
+
+/// For each held bus, the most that the shunts behind it draw. Regulators further on may rest through a step, so theirs count.
+fn shunt_powers(network: &Network) -> Vec<f64> {
+    let (above, mut powers) = (network.regulators_above(), vec![0.0; network.buses.len()]);
+    for regulator in network.regulators.iter().rev() {
+        let branch = &network.branches[regulator.branch];
+        powers[branch.to] += regulator.idle.norm() * regulator.band[1].powi(2);
+        if let Some(outer) = above[branch.from] {
+            powers[network.held_bus(outer)] += powers[branch.to];
+        }
+    }
+    powers
+}
