@@ -48,6 +48,7 @@ struct Parcel {
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
+    store: String,
     /// That of the proof. Another may take its name.
     modified: SystemTime,
     page_files: BTreeSet<String>,
@@ -64,6 +65,11 @@ impl Shelf {
         Ok(block_on(
             self.store.get(&format!("{}/{name}", self.area), None),
         )?)
+    }
+
+    fn has(&self, name: &str) -> Result<bool> {
+        let key = format!("{}/{name}", self.area);
+        Ok(block_on(self.store.get(&key, Some(0..1)))?.is_some())
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
@@ -137,7 +143,9 @@ impl Depot {
     fn tidy(&mut self) -> Result<()> {
         let (mut old, mut needed, mut outcome) = (Vec::new(), BTreeSet::new(), Ok(true));
         let page_files = self.disk.list(PAGES)?;
-        for (modified, name) in self.proofs()? {
+        let proofs = self.proofs()?;
+        self.notice_an_emptied_store(&proofs)?;
+        for (modified, name) in proofs {
             // One that can't be sent must not keep the later ones out.
             match self.receipt(&name, modified).with_context(|| name.clone()) {
                 Ok(Some(_)) if self.is_old(modified) => old.push((name, modified)),
@@ -177,6 +185,25 @@ impl Depot {
         Ok(())
     }
 
+    /// A new store may have the old one's name. The oldest receipt tells, so it is removed last.
+    fn notice_an_emptied_store(&mut self, proofs: &BTreeSet<(SystemTime, String)>) -> Result<()> {
+        let mut sent = (proofs.iter()).filter(|it| self.saved_receipt(&it.1, it.0).is_some());
+        if let Some((_, oldest)) = sent.next()
+            && !self.shelf.has(oldest)?
+        {
+            for name in sent.rev().map(|it| &it.1).chain([oldest]) {
+                self.disk.remove(&format!("{RECEIPTS}/{name}"))?;
+            }
+            self.confirmed.clear();
+        }
+        Ok(())
+    }
+
+    fn saved_receipt(&self, name: &str, modified: SystemTime) -> Option<Receipt> {
+        let saved = RECEIPT.load::<Receipt>(&self.disk, &format!("{RECEIPTS}/{name}"));
+        (saved.ok()?).filter(|it| it.modified == modified && it.store == self.shelf.store.name())
+    }
+
     /// Oldest first.
     fn proofs(&self) -> Result<BTreeSet<(SystemTime, String)>> {
         let names = self.disk.list("")?.into_iter();
@@ -195,8 +222,7 @@ impl Depot {
     /// Sends the proof, unless that has been done.
     fn receipt(&mut self, name: &str, modified: SystemTime) -> Result<Option<Receipt>> {
         let path = format!("{RECEIPTS}/{name}");
-        let saved = RECEIPT.load::<Receipt>(&self.disk, &path).ok().flatten();
-        if let Some(receipt) = saved.filter(|it| it.modified == modified) {
+        if let Some(receipt) = self.saved_receipt(name, modified) {
             return Ok(Some(receipt));
         }
         let receipt = self.send(name, modified)?;
@@ -250,6 +276,7 @@ impl Depot {
         }
         self.confirmed = confirmed;
         Ok(Some(Receipt {
+            store: self.shelf.store.name().into(),
             modified,
             page_files,
         }))

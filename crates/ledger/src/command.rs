@@ -93,6 +93,8 @@ pub enum Command {
     Seal(Vec<crate::Shelf>, u64),
     Move(crate::Move),
     NoteAudit(crate::Audit),
+    /// From any replica that has mended an object in a store.
+    DoubtStores,
 }
 
 /// Opens cycle 1.

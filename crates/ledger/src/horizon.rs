@@ -16,6 +16,8 @@ pub struct Horizon {
     pub moves: Vec<Digest>,
     pub extent: Extent,
     pub audit: Audit,
+    /// How many steps the audit must take without a rest, since damage was found.
+    pub urgent_steps: usize,
 }
 
 /// What the stores hold after a move.
@@ -114,11 +116,27 @@ impl Ledger {
         }
         horizon.moves.push(made.manifest);
         horizon.extent = made.extent;
+        // The way round has grown.
+        horizon.urgent_steps += usize::from(horizon.urgent_steps > 0);
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn doubt_stores(&mut self) -> Outcome {
+        // One more, for a step that began before the damage.
+        self.horizon.urgent_steps = match self.horizon.moves.len() {
+            0 => 0,
+            moves => moves + 1,
+        };
         Ok(Reply::Done)
     }
 
     pub(crate) fn note_audit(&mut self, audit: Audit) -> Outcome {
-        self.horizon.audit = audit;
+        let horizon = &mut self.horizon;
+        // The filling of a store notes only what is beyond repair, and is no step.
+        if (audit.next, audit.rested_since) != (horizon.audit.next, horizon.audit.rested_since) {
+            horizon.urgent_steps = horizon.urgent_steps.saturating_sub(1);
+        }
+        horizon.audit = audit;
         Ok(Reply::Done)
     }
 }

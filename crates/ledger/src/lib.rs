@@ -156,6 +156,7 @@ impl Ledger {
             Command::Seal(shelves, before) => Self::seal(shelves, before, step),
             Command::Move(made) => self.take_move(made, step),
             Command::NoteAudit(audit) => self.note_audit(audit),
+            Command::DoubtStores => self.doubt_stores(),
             Command::OldEnrol(enrol) => self.old_enrol(enrol, step),
             Command::OldDeclare(declare) => self.old_declare(declare, step),
             Command::OldSubmit(stamp, version) => self.old_submit(stamp, version, step),

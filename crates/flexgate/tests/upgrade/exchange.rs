@@ -548,6 +548,32 @@ async fn an_old_archive_moves_whole_but_not_while_its_store_is_away(
 }
 
 #[tokio::test]
+async fn an_archive_store_that_is_changed_or_emptied_gets_every_proof() {
+    let mut exchange = Exchange::start(Stored::unpack(THIRD));
+    let (config, root) = (
+        exchange.stored.read("east/config.toml"),
+        exchange.stored.path(""),
+    );
+    let files = fs::read_dir(root.join("east/archive")).unwrap();
+    let names = files.map(|it| it.unwrap().file_name().into_string().unwrap());
+    let names = Vec::from_iter(names.filter(|it| it.ends_with(".proof")));
+    assert!(names.len() > 2);
+    for store in ["first", "second", "second"] {
+        fs::remove_dir_all(root.join(store)).ok();
+        fs::create_dir(root.join(store)).unwrap();
+        let config = format!("{config}\n[archive_store]\nfolder = '../{store}'");
+        fs::write(root.join("east/config.toml"), config).unwrap();
+        exchange.run("area", "east");
+        let has = |name: &String| root.join(store).join("east").join(name).exists();
+        exchange.until(|_| names.iter().all(has)).await;
+        exchange.stop();
+        exchange.run_replicas();
+    }
+    (exchange.stored).succeed("retrieve cycle-2.proof --config east/config.toml --out back");
+    exchange.stored.succeed("reprove back/cycle-2.proof");
+}
+
+#[tokio::test]
 #[ignore = "needs an S3 server"]
 async fn s3_takes_an_old_archive_whole() {
     let bucket = std::env::var("TEST_S3_STORE").unwrap();

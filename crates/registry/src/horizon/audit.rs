@@ -29,23 +29,25 @@ impl Keeper {
         let rested = self.clock.agreed().duration_since(audit.rested_since);
         let rest = retention.audit_every / count as u32;
         let is_hurt = !audit.beyond_repair.is_empty();
-        if rested.unsigned_abs() < if is_hurt { rest.min(RECHECK) } else { rest } {
+        let rest = if is_hurt { rest.min(RECHECK) } else { rest };
+        if rested.unsigned_abs() < rest && !self.is_audit_urgent() {
             return Ok(());
         }
         self.take_a_step(count, audit).await
     }
 
+    fn is_audit_urgent(&self) -> bool {
+        self.vault().horizon(|it| it.urgent_steps > 0)
+    }
+
     async fn take_a_step(&self, count: usize, mut audit: Audit) -> Result<()> {
-        let (place, mended) = (audit.next % count, self.stores().mended());
+        let (place, is_urgent) = (audit.next % count, self.is_audit_urgent());
         let hurt = &audit.beyond_repair;
         let again = hurt.iter().nth(place % hurt.len().max(1)).copied();
         for place in again.into_iter().filter(|&it| it != place).chain([place]) {
-            self.audit_move(place, &mut audit).await?;
+            self.audit_move(place, &mut audit, is_urgent).await?;
         }
-        // Where there is some damage there may be more, so the next follows at once.
-        if self.stores().mended() == mended {
-            audit.rested_since = self.clock.agreed();
-        }
+        audit.rested_since = self.clock.agreed();
         audit.next = place + 1;
         self.record(Command::NoteAudit(audit)).await
     }
@@ -68,16 +70,16 @@ impl Keeper {
         }
         for (place, &manifest) in moves.iter().enumerate().skip(whole) {
             let mut audit = self.vault().horizon(|it| it.audit.clone());
-            self.audit_move(place, &mut audit).await?;
+            self.audit_move(place, &mut audit, true).await?;
             self.record(Command::NoteAudit(audit)).await?;
             self.stores().mark_whole(Some(manifest)).await?;
         }
         Ok(())
     }
 
-    async fn audit_move(&self, place: usize, audit: &mut Audit) -> Result<()> {
+    async fn audit_move(&self, place: usize, audit: &mut Audit, is_urgent: bool) -> Result<()> {
         let manifest = self.vault().horizon(|it| it.moves[place]);
-        if self.mend_move(manifest).await? {
+        if self.mend_move(manifest, is_urgent).await? {
             audit.beyond_repair.remove(&place);
         } else {
             tracing::error!(%manifest, "no store has a sound copy of part of a move");
@@ -87,14 +89,15 @@ impl Keeper {
     }
 
     /// Returns whether every store now has all of it.
-    async fn mend_move(&self, manifest: Digest) -> Result<bool> {
-        let Some(bytes) = self.stores().mend(Object::Manifest(manifest)).await? else {
+    async fn mend_move(&self, manifest: Digest, is_urgent: bool) -> Result<bool> {
+        let manifest = Object::Manifest(manifest);
+        let Some(bytes) = self.stores().mend(manifest, is_urgent).await? else {
             return Ok(false);
         };
         let mut is_whole = true;
         for object in Manifest::decode(&bytes)?.objects() {
             self.give_way().await;
-            is_whole &= self.stores().mend(object).await?.is_some();
+            is_whole &= self.stores().mend(object, is_urgent).await?.is_some();
         }
         Ok(is_whole)
     }

@@ -8,6 +8,7 @@ mod clearing;
 mod moving;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -100,6 +101,11 @@ impl Keeper {
                     "no store has a sound copy of part of {count} moves"
                 ));
             }
+            if let count @ 1.. = horizon.urgent_steps.min(horizon.moves.len()) {
+                alarms.push(format!(
+                    "damage was mended, and {count} moves have yet to be checked for more"
+                ));
+            }
             match due.map(|due| due.saturating_sub(horizon.extent.due)) {
                 Some(late @ LATE_CYCLES..) => alarms.push(format!("moving is {late} cycles late")),
                 None if !horizon.moves.is_empty() => {
@@ -122,7 +128,20 @@ impl Keeper {
             self.stores().mark_whole(None).await?;
         }
         self.stores().witness(last).await?;
-        self.stores().mend_suspects().await
+        let mended = self.stores().mend_suspects().await;
+        self.call_for_an_audit().await;
+        mended
+    }
+
+    /// Where there is some damage there may be more. The log tells the leader, and any after it.
+    async fn call_for_an_audit(&self) {
+        let are_doubted = &self.stores().are_doubted;
+        if are_doubted.swap(false, Relaxed) {
+            let entry = Entry::new(self.clock.agreed(), Command::DoubtStores);
+            if !matches!(self.leader.write(entry, Vec::new()).await, Ok(Ok(_))) {
+                are_doubted.store(true, Relaxed);
+            }
+        }
     }
 
     /// Does a duty over and over, with an alarm for as long as it fails.

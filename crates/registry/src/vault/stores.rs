@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -67,6 +67,8 @@ pub struct Stores {
     suspects: Mutex<BTreeSet<Object>>,
     /// By store, how many objects it had lost or damaged, and when the last was found.
     damage: Mutex<BTreeMap<String, (u64, Instant)>>,
+    /// Whether damage was mended that the log has yet to hear of.
+    pub are_doubted: AtomicBool,
 }
 
 impl Stores {
@@ -147,7 +149,8 @@ impl Stores {
     }
 
     /// Reads an object from every store, and mends those that lack it. `None` if they all do.
-    pub async fn mend(&self, object: Object) -> Result<Option<Bytes>> {
+    /// Damage puts the rest in doubt, unless that `is_all_being_read` already.
+    pub async fn mend(&self, object: Object, is_all_being_read: bool) -> Result<Option<Bytes>> {
         let key = object.key();
         let copies = join_all(self.all.iter().map(|it| it.get(&key, None))).await;
         let mut found = copies.iter().flatten().flatten();
@@ -162,6 +165,7 @@ impl Stores {
             };
             if mended.is_ok() && sound.is_some() {
                 tracing::warn!(store = store.name(), key, "mended an object");
+                self.are_doubted.fetch_or(!is_all_being_read, Relaxed);
                 let mut damage = lock(&self.damage);
                 let count = damage.get(store.name()).map_or(0, |it| it.0);
                 damage.insert(store.name().into(), (count + 1, Instant::now()));
@@ -177,7 +181,7 @@ impl Stores {
             let Some(object) = lock(&self.suspects).pop_first() else {
                 return Ok(());
             };
-            self.mend(object).await?;
+            self.mend(object, false).await?;
         }
     }
 

@@ -204,6 +204,37 @@ fn stores_mend_each_other_and_an_emptied_one_is_filled_again() {
 }
 
 #[test]
+fn damage_that_any_replica_reads_has_the_stores_read_whole_even_across_a_restart() {
+    THREE.into_par_iter().for_each(|restarted| {
+        let mut world = World::new(16, 3);
+        world.use_stores();
+        for name in THREE {
+            world.retention(name).as_mut().unwrap().audit_every = Duration::from_hours(9000);
+        }
+        let mut world = begun(world);
+        let old = latest_summary(&mut world);
+        (0..4).for_each(|_| age(&mut world, 5));
+        // This varies which replica leads, and which one reads.
+        restart(&mut world, &[restarted], Loss::Unsynced);
+        world.run_for(LONG);
+        let sound = world.store(0).objects().clone();
+        (world.harm_store(0).objects()).retain(|key, _| !key.starts_with("bundles/"));
+        fetch(&mut world, old).unwrap();
+        assert_alarm(&mut world, "store first had lost or damaged");
+        world.run_for(Duration::from_secs(1));
+        let meanwhile = alarms(&world);
+        restart(&mut world, THREE, Loss::Unsynced);
+        world.run_for(2 * LONG);
+        let lacks = |key: &&String| !world.store(0).objects().contains_key(*key);
+        assert_eq!(sound.keys().filter(lacks).count(), 0);
+        assert!(meanwhile.contains("yet to be checked"), "{meanwhile}");
+        assert!(!alarms(&world).contains("yet to be checked"));
+        world.store(1).set_condition(Condition::Down);
+        assert_clean(world);
+    });
+}
+
+#[test]
 fn what_both_stores_have_lost_is_an_alarm_until_it_is_put_back() {
     let (mut world, old) = aged(5);
     let sound = world.store(0).objects().clone();
