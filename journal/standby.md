@@ -23,7 +23,7 @@ Each copy renews by itself, so the link goes on using the first key. It once too
 
 **One port for a machine.** A port for each area, by its place in the list, would shift on one machine when an area was added. The process that runs them relays by the area's name, and sees only TLS.
 
-**The fresher copy goes first.** A wiped machine that restarts in a second waits for the same 8 s as its standby, and could win. It now asks the other first. That is a preference, and no safety rests on it.
+**The fresher copy goes first.** A wiped machine that restarts in a second waits for the same 8 s as its standby, and could win. It now asks the other first. We took that for a preference, but [old inputs make outputs unsafe](bugs/old-disk-overwrites-newer.md), so a copy in doubt now gives the other 11 s.
 
 **A handover passes a token, and stops nothing.** If the old copy stopped first, a standby that then failed would leave none. The start still withdraws the summary, so the command keeps a minute clear of a gate.
 To keep the summary would need the successor to show that it answers its own input, whose charge intervals differ.
@@ -44,10 +44,11 @@ No rule for the old copy makes a mix of two dispatches safe, since the successor
 2. A copy names its incarnation only once its files are ready, and vouches for no time before that. So whatever the old one told the plant meanwhile is in a gap.
 3. A record's time after the registry last confirmed its writer is a gap, if any other incarnation has come between.
 4. Only the machine that made a record resumes from it without the registry.
+5. Any other removes `incarnation` before it changes the files.
 
 A new period needs an acknowledged result, which the registry refuses the old copy. So its outputs run out by themselves.
 
-`crates/area/src/station/pair/model.rs` explores every order of claims, writes, shipments, kills, wipes and a rollback, for three incarnations. No incarnation has two writers,
+`crates/area/src/station/pair/model.rs` explores every order of claims, writes, shipments, kills, wipes, a rollback and a clone, for three incarnations. No incarnation has two writers,
 and all that the active copy has booked is what the plant followed. With any one rule left out, it finds a breach. The test has two ticks of time. Three took 9.8 million states and held, before a waiting copy removed its `incarnation`.
 It takes the plant to read both folders at once, as one copy always took it to read its one. A plant that can't reach the active copy is outside the promise.
 

@@ -2,9 +2,9 @@
 
 State: open. Rank 1.
 
-- **Found by:** a model tester, who checked the standby's promises under faults.
-- **How it showed:** The active machine came back within 8 s on a copy of its folders, and stayed active. Its old inputs replaced the standby's, with no alarm, and a line went to 111%.
-- **Cause:** Freshness counts no inputs, so a copy some seconds old ties. With the peer silent for 700 ms, one of any age used its token.
-- **Fix:** In part. A start on a copied or damaged journal gives way on a tie, and uses no token while the peer is silent. A snapshot of a whole disk doesn't show as a copy, and a copy can still win if the link stays down for 8 s.
-- **Cost:** Such a start waits 8 s if the peer is silent. In the cases left, the area goes by old inputs until they are delivered again.
-- **Test:** `a_restored_copy_keeps_its_token_only_against_an_older_state`, in `crates/area/src/station/tests/pair.rs`. None for what is left.
+- **Found by:** reading the code.
+- **How it showed:** It has not shown. It is what the fixes of [old-disk-overwrites-newer](old-disk-overwrites-newer.md) and [clone-shares-incarnation](clone-shares-incarnation.md) leave, while the other copy doesn't answer.
+- **Cause:** Only the other copy knows of newer inputs, so the older runs once that has been away for 11 s. And an image of a whole disk passes for a restart, as does a copy where files have no creation time: it resumes, and uses its token.
+- **Fix:** None was tried. The registry could keep a count of each area's inputs.
+- **Cost:** The area goes by old inputs, with no alarm for that, until they are delivered again. An image that is cut off writes under its original's incarnation.
+- **Test:** None.

@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use disk::owner_of;
+use disk::{RealDisk, owner_of};
 use protocol::Role;
 
 use super::outputs::{self, Writing};
-use super::record::Orders;
+use super::record::{Journal, Orders};
 use super::{Station, lock};
 use crate::archive::owner;
 use crate::{Alarm, Config, Status};
@@ -37,11 +37,15 @@ pub fn outputs_folder(config: &Config) -> PathBuf {
 }
 
 /// Withdraws whatever the files have, and gives the alarm for that. Nothing is booked: to the next start,
-/// this is time that nobody recorded.
-fn withdraw(folder: &Path, cause: &str) -> Option<Alarm> {
+/// this is time that nobody recorded. Unless this process `has_named` the files, they may be a clone's.
+fn withdraw(config: &Config, has_named: bool, cause: &str) -> Option<Alarm> {
+    let folder = &outputs_folder(config);
     let hold = outputs::withdrawal(folder)?;
+    let journal = Journal::in_folder(&config.state, folder);
+    let is_disowned =
+        !has_named && RealDisk::open(&config.state).is_ok_and(|it| journal.is_foreign(&it));
     let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));
-    Writing::of_hold(hold).carry_out(folder);
+    Writing::of_hold(hold, is_disowned).carry_out(folder);
     Some(alarm)
 }
 
@@ -50,8 +54,9 @@ impl Station {
     /// have crashed. The process must then end. It blocks.
     pub(crate) fn stop(&self, share: &Share, cause: &str) {
         *lock(&self.is_stopped) = true;
+        let has_named = self.status.borrow().incarnation.is_some();
         if share.is_last()
-            && let Some(alarm) = withdraw(&self.outputs, cause)
+            && let Some(alarm) = withdraw(&self.config, has_named, cause)
         {
             self.running_changed.send_replace(());
             self.instructed.send_replace(None);
@@ -73,7 +78,7 @@ pub fn stop_early(config: &Config, cause: &str) {
         return;
     }
     if Share::take(&folder).is_ok_and(|it| it.is_last())
-        && let Some(alarm) = withdraw(&folder, cause)
+        && let Some(alarm) = withdraw(config, false, cause)
         && is_own(&config.state)
     {
         let mut status = Status::fresh();

@@ -194,7 +194,6 @@ impl Station {
         let start = Start {
             record,
             is_behind,
-            may_be_clone: is_behind && around.other.is_some(),
             told: Told::read(&outputs),
             named: outputs::read_writer(&outputs),
             withdrawal: outputs::withdrawal(&outputs),

@@ -13,7 +13,7 @@ pub struct Writing {
     pub day: Option<DayFiles>,
     /// The incarnation that the files are to name, and whether that is news.
     pub writer: Option<(u64, bool)>,
-    /// A waiting copy names none. Its disk may be a clone, or the registry may use that number again.
+    /// A copy with a foreign record names none. Its disk may be a clone, or the registry may use that number again.
     pub is_disowned: bool,
 }
 
@@ -33,13 +33,13 @@ pub struct Written {
 
 impl Writing {
     /// Leaves only a hold.
-    pub fn of_hold(hold: Output) -> Self {
+    pub fn of_hold(hold: Output, is_disowned: bool) -> Self {
         Self {
             outputs: vec![hold.into()],
             changes: [true; 2],
             day: Some(DayFiles::First),
             writer: None,
-            is_disowned: false,
+            is_disowned,
         }
     }
 

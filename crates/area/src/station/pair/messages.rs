@@ -40,8 +40,9 @@ pub enum Role {
     },
 }
 
-/// Orders records by how much they know: the writer, the last cycle, its summaries, and the last confirmation.
-pub type Freshness = (u64, u64, (Timestamp, u64), Option<Timestamp>);
+/// Orders records by how much they know: the writer, the last cycle, its summaries, the last confirmation,
+/// and the last heartbeat.
+pub type Freshness = (u64, u64, (Timestamp, u64), [Option<Timestamp>; 2]);
 
 #[derive(Serialize, Deserialize)]
 pub struct Standing {

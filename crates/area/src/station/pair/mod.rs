@@ -31,16 +31,19 @@ use super::{Now, lock};
 const ANSWER: Duration = Duration::from_millis(700);
 /// How long an answer from the registry shows that a copy could take over, and tokens that it was given last.
 const RECENT: Duration = Duration::from_secs(4);
+/// How long a copy that may be behind leaves the area to the other, once it reaches the registry. It
+/// outlasts the registry's 8 s of silence, with its round and the other's next claim.
+const HEAD_START: Duration = Duration::from_secs(11);
 /// Past this many unsent entries, the whole record is sent instead.
 const MOST_UNSENT: usize = 1000;
 
 pub struct Pair {
     other: Remote,
-    /// Whether it began on a journal that was copied or damaged, so that there may have been a newer one.
-    is_behind: bool,
     pub role: watch::Sender<Role>,
     /// When the registry last answered this copy's wish to run the area.
     answered_at: Mutex<Option<Instant>>,
+    /// When the other copy's [`HEAD_START`] ends.
+    defers_until: Mutex<Instant>,
     /// The tokens with which the other copy last gave way.
     given: Mutex<Option<(Instant, Vec<u64>)>>,
     pub was_given_way: Notify,
@@ -62,9 +65,9 @@ impl Pair {
     pub fn new(other: Remote, record: &Record, is_behind: bool, now: Now) -> Self {
         Self {
             other,
-            is_behind,
             role: watch::Sender::new(Role::Unknown),
             answered_at: Mutex::default(),
+            defers_until: Instant::now().into(),
             given: Mutex::default(),
             was_given_way: Notify::new(),
             outbox: watch::Sender::new((record.clone(), None)),
@@ -92,7 +95,12 @@ impl Pair {
     fn freshness(&self) -> Freshness {
         let record = &self.outbox.borrow().0;
         let cycle = record.orders.last().map_or(0, |it| it.cycle);
-        (record.writer, cycle, record.quota, record.active)
+        (
+            record.writer,
+            cycle,
+            record.quota,
+            [record.active, record.until],
+        )
     }
 
     /// As [`crate::agent::Site::confer`]. A copy that comes back on an old or empty disk lets the other go first.
@@ -102,7 +110,11 @@ impl Pair {
         mut tokens: Vec<u64>,
         has_inputs: bool,
     ) -> Result<Vec<u64>, &'static str> {
-        *lock(&self.answered_at) = Some(Instant::now());
+        let now = Instant::now();
+        let before = lock(&self.answered_at).replace(now);
+        if previous > 0 && before.is_none_or(|it| now > it + RECENT) {
+            *lock(&self.defers_until) = now + HEAD_START;
+        }
         self.role.send_replace(Role::Waiting { behind: previous });
         if !has_inputs {
             return Err("its folder has no area.toml");
@@ -110,27 +122,40 @@ impl Pair {
         if let Some((_, given)) = lock(&self.given).take_if(|it| it.0.elapsed() < RECENT) {
             return Ok(given);
         }
-        // Freshness counts no inputs, so a tie doesn't clear a restored disk.
-        let is_suspect = self.is_behind && !tokens.is_empty();
-        let goes_first =
-            |other: Freshness| other > self.freshness() || is_suspect && other == self.freshness();
-        match timeout(ANSWER, self.other.ask()).await {
-            Ok(Ok(other)) if other.is_candidate && goes_first(other.freshness) => {
-                if !tokens.is_empty() {
-                    _ = timeout(ANSWER, self.other.call::<()>(Request::GiveWay(tokens))).await;
+        let other = timeout(ANSWER, self.other.ask()).await;
+        let is_early = now < *lock(&self.defers_until);
+        let was_last = {
+            let record = &self.outbox.borrow().0;
+            record.writer == previous && !record.is_foreign
+        };
+        let Ok(Ok(other)) = other else {
+            return match (was_last, is_early) {
+                (true, _) => Ok(tokens),
+                (false, true) => {
+                    Err("the other copy may have the newer state, and has yet to answer")
                 }
-                return Err("the other copy has the newer state");
+                (false, false) => Ok(Vec::new()),
+            };
+        };
+        let order = other.freshness.cmp(&self.freshness());
+        // An input need leave no trace in the record, so a tie doesn't clear a restored disk.
+        let is_in_doubt = order.is_eq() && !was_last && !matches!(other.role, Role::Active { .. });
+        let gives_way = match other.is_candidate {
+            true => order.is_gt() || is_in_doubt && is_early && !tokens.is_empty(),
+            false => order.is_gt() && is_early,
+        };
+        if gives_way {
+            if other.is_candidate && !tokens.is_empty() {
+                _ = timeout(ANSWER, self.other.call::<()>(Request::GiveWay(tokens))).await;
             }
-            Ok(Ok(other)) if is_suspect && goes_first(other.freshness) => tokens.clear(),
-            // This disk is a clone of the active copy's.
-            Ok(Ok(other)) => {
-                tokens.retain(
-                    |own| !matches!(other.role, Role::Active { token, .. } if token == *own),
-                );
-            }
-            _ if is_suspect => tokens.clear(),
-            _ => {}
+            return Err("the other copy has the newer state");
         }
+        if is_in_doubt {
+            return Ok(Vec::new());
+        }
+        *lock(&self.defers_until) = now;
+        // This disk may be a clone of the active copy's.
+        tokens.retain(|own| !matches!(other.role, Role::Active { token, .. } if token == *own));
         Ok(tokens)
     }
 }

@@ -19,6 +19,8 @@ enum Rule {
     DoubtUnconfirmed,
     /// Only the machine that made a record resumes from it without the registry.
     MirrorNeverResumes,
+    /// Nor does any other leave the name on files that it changes.
+    CloneDisowns,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -62,6 +64,8 @@ enum Step {
     Wipe,
     BackUp,
     RollBack,
+    /// Restores the other machine's backup, file by file.
+    Clone,
 }
 
 /// With every rule but this.
@@ -87,6 +91,7 @@ impl Model for Copies {
             Wipe,
             BackUp,
             RollBack,
+            Clone,
         ] {
             actions.extend([(0, step), (1, step)]);
         }
@@ -125,6 +130,7 @@ impl Model for Copies {
             Step::Write if copy.is_running => {
                 copy.files = (copy.record.writer, 2 * copy.record.writer + place as u8);
             }
+            Step::Write if !copy.record.is_own && !has(Rule::CloneDisowns) => copy.files.1 = 0,
             Step::Write => copy.files = (0, 0),
             Step::AskRegistry if copy.is_running => {
                 match copy.record.writer == before.incarnation {
@@ -148,6 +154,10 @@ impl Model for Copies {
                 ));
             }
             Step::RollBack => *copy = before.backup.clone().filter(|it| it.0 == place)?.1,
+            Step::Clone => {
+                *copy = before.backup.clone().filter(|it| it.0 != place)?.1;
+                copy.record.is_own = false;
+            }
             _ => return None,
         }
         Some(state)
@@ -155,8 +165,9 @@ impl Model for Copies {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![Property::always("it is safe", |_, state: &State| {
-            let [a, b] = state.copies.each_ref().map(|it| it.files.0);
-            let has_one_writer = a != b || a == 0;
+            let [a, b] = state.copies.each_ref().map(|it| it.files);
+            // Outputs differ by their writer, so equal ones are a clone's that it has not touched.
+            let has_one_writer = a.0 != b.0 || a.0 == 0 || a == b;
             let followed = state.followed.iter().filter(|it| **it > 0);
             let is_true = |copy: &Copy| {
                 let mut ticks = copy.record.booked.iter().zip(&state.followed);
@@ -185,6 +196,7 @@ fn each_rule_is_needed() {
         GapUntilNamed,
         DoubtUnconfirmed,
         MirrorNeverResumes,
+        CloneDisowns,
     ] {
         let checker = Copies(Some(rule)).checker().spawn_bfs().join();
         assert!(checker.discovery("it is safe").is_some(), "{rule:?}");

@@ -47,13 +47,24 @@ impl Journal {
         }
     }
 
-    fn made(&self) -> Option<SystemTime> {
-        self.folder.join(FILE).metadata().ok()?.created().ok()
+    fn made(&self, name: &str) -> Option<SystemTime> {
+        self.folder.join(name).metadata().ok()?.created().ok()
     }
 
     /// The record, and whether anything shows that there has been a newer one.
     pub fn load(&self, disk: &dyn Disk) -> (Record, bool) {
-        let mut record = Record::default();
+        let (mut record, is_behind) = self.read(disk);
+        record.open_evidence(&self.folder.join(PAGES));
+        (record, is_behind)
+    }
+
+    /// As [`Record::is_foreign`].
+    pub fn is_foreign(&self, disk: &dyn Disk) -> bool {
+        self.read(disk).0.is_foreign
+    }
+
+    fn read(&self, disk: &dyn Disk) -> (Record, bool) {
+        let (mut record, mut is_copy) = (Record::default(), false);
         let exists = |name: &&str| disk.exists(name).unwrap_or(true);
         let (entries, is_behind, is_damaged) = match [FILE, BEHIND].into_iter().find(exists) {
             None => (
@@ -64,14 +75,14 @@ impl Journal {
             Some(name) => {
                 let lines = Log::read(disk, name, FORMAT);
                 let is_damaged = lines.is_err() || Log::has_gap(disk, name).unwrap_or(true);
-                let (mut entries, mut is_behind) = (Vec::new(), name == BEHIND || is_damaged);
+                let mut entries = Vec::new();
                 for line in lines.unwrap_or_default() {
                     match line {
                         Line::Entry(entry) => entries.push(entry),
-                        Line::Made(made) => is_behind |= made != self.made(),
+                        Line::Made(made) => is_copy |= made != self.made(name),
                     }
                 }
-                (entries, is_behind, is_damaged)
+                (entries, name == BEHIND || is_damaged || is_copy, is_damaged)
             }
         };
         entries.into_iter().for_each(|it| record.apply(it));
@@ -79,7 +90,9 @@ impl Journal {
             tracing::warn!("the journal is damaged, and only the part before that is used");
             record.gauges = record.gauges.after_loss().into();
         }
-        record.open_evidence(&self.folder.join(PAGES));
+        if is_copy {
+            record.apply(Entry::Foreign(true));
+        }
         (record, is_behind)
     }
 
@@ -104,7 +117,7 @@ impl Journal {
         }
         let mut log = Log::create(disk, FILE, FORMAT, &lines(record.entries()), 0)
             .inspect_err(|_| drop(disk.rename(FILE, BEHIND)))?;
-        log.append_unsynced(disk, &[Line::Made(self.made())])?;
+        log.append_unsynced(disk, &[Line::Made(self.made(FILE))])?;
         for name in earlier::FILES.into_iter().chain([BEHIND]) {
             disk.remove(name).ok();
         }

@@ -63,6 +63,9 @@ pub struct Record {
     pub refusals: Refusals,
     /// What the writer last heard from the registry, and its clock. Only its own machine has this.
     pub heard: Option<Arc<(Setting, Clock)>>,
+    /// Whether another machine may run as the writer, or have run since: the record was copied or shipped
+    /// here, or this copy has had to wait. It stays so until the registry makes this copy active.
+    pub is_foreign: bool,
 }
 
 /// Variants are stored by their place, so a new one goes last.
@@ -97,6 +100,7 @@ pub enum Entry {
     Refusals(Refusals),
     /// Forgets everything. Another copy's record follows.
     Afresh,
+    Foreign(bool),
 }
 
 impl Default for Record {
@@ -115,6 +119,7 @@ impl Default for Record {
             quota: Default::default(),
             refusals: Refusals::new(),
             heard: None,
+            is_foreign: false,
         }
     }
 }
@@ -147,7 +152,14 @@ impl Record {
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
-            Entry::Afresh => *self = Self::default(),
+            Entry::Afresh => {
+                *self = Self::default();
+                self.is_foreign = true;
+            }
+            Entry::Foreign(is_foreign) => {
+                self.is_foreign = is_foreign;
+                self.heard.take_if(|_| is_foreign);
+            }
         }
     }
 
@@ -161,6 +173,7 @@ impl Record {
     /// The fewest entries that make it. Its time goes last, so that a part of them vouches for nothing.
     pub fn entries(&self) -> Vec<Entry> {
         let mut entries = vec![
+            Entry::Foreign(self.is_foreign),
             Entry::Writer(self.writer),
             Entry::Pins(self.pins.clone()),
             Entry::Switches(self.switches.clone()),

@@ -186,7 +186,7 @@ impl State {
                 changes,
                 day,
                 writer: writer.map(|it| (it, is_renamed)),
-                is_disowned: self.is_disowned(),
+                is_disowned: self.record.is_foreign,
             }));
         }
         draft.into_iter().for_each(|it| self.order(it));

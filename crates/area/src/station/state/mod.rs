@@ -45,8 +45,6 @@ pub struct Start {
     pub record: Record,
     /// Whether anything shows that there has been a newer record.
     pub is_behind: bool,
-    /// Whether the other copy may be running the incarnation that the record and the files name.
-    pub may_be_clone: bool,
     /// The rows in the output files, and the hold that would withdraw those files.
     pub told: BTreeMap<Timestamp, Told>,
     pub withdrawal: Option<Output>,
@@ -109,7 +107,7 @@ impl State {
         let told =
             BTreeMap::from_iter(start.told.into_iter().map(|(start, it)| (start, it.into())));
         let is_followed = config.standby.is_none()
-            || !start.may_be_clone && start.named == Some(start.record.writer);
+            || !start.record.is_foreign && start.named == Some(start.record.writer);
         let mut state = Self {
             config: config.clone(),
             now,
@@ -123,7 +121,7 @@ impl State {
             are_fresh: [true; 3],
             horizon: Horizon::default(),
             heard: None,
-            role: role::Role::new(!start.is_behind, start.may_be_clone, now.steady),
+            role: role::Role::new(!start.is_behind, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
             booking: booking::Booking::new(now.steady, told == start.record.told, is_followed),
@@ -144,10 +142,6 @@ impl State {
         }
         if start.is_behind {
             state.forget_rows();
-        }
-        if start.may_be_clone {
-            // The next start will take the journal for an original.
-            state.note(Entry::Heard(None));
         }
         state
     }
@@ -292,6 +286,9 @@ impl State {
                 self.booking.is_followed &= self.config.standby.is_none();
             }
             self.note(Entry::Writer(incarnation));
+        }
+        if self.record.is_foreign {
+            self.note(Entry::Foreign(false));
         }
     }
 

@@ -27,15 +27,13 @@ pub struct Role {
     pub is_confirmed: bool,
     /// When to stop waiting for that.
     pub resume_at: Option<Duration>,
-    may_be_clone: bool,
 }
 
 impl Role {
     /// A copy of a record must not write under its original's incarnation.
-    pub fn new(is_original: bool, may_be_clone: bool, now: Duration) -> Self {
+    pub fn new(is_original: bool, now: Duration) -> Self {
         Self {
             resume_at: is_original.then_some(now + OUT_OF_TOUCH),
-            may_be_clone,
             ..Self::default()
         }
     }
@@ -44,11 +42,6 @@ impl Role {
 impl State {
     pub fn is_waiting(&self) -> bool {
         self.role.standby.is_some()
-    }
-
-    /// Whether its files must name no incarnation.
-    pub(super) fn is_disowned(&self) -> bool {
-        self.is_waiting() || self.role.may_be_clone && self.writer().is_none()
     }
 
     /// Whether only the active copy changes the record.
@@ -69,7 +62,7 @@ impl State {
             self.role.mirrored_at = Some(self.now.steady);
             let shared = entries
                 .into_iter()
-                .filter(|it| !matches!(it, Entry::Heard(_)));
+                .filter(|it| !matches!(it, Entry::Heard(_) | Entry::Foreign(_)));
             shared.for_each(|it| self.note(it));
         }
     }
@@ -80,7 +73,7 @@ impl State {
             (self.heard, self.failed) = (None, None);
             self.unused.clear();
             self.steering.let_go(self.now.steady);
-            self.note(Entry::Heard(None));
+            self.note(Entry::Foreign(true));
             self.change();
         }
     }

@@ -17,6 +17,7 @@ mod random;
 mod readings;
 mod remembered;
 mod restarts;
+mod returns;
 mod searches;
 mod unknown;
 
