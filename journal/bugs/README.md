@@ -11,16 +11,25 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [cable-area-lanes-stall](cable-area-lanes-stall.md) | 2 | open |
+| [old-disk-stays-active](old-disk-stays-active.md) | 1 | open |
+| [standby-input-gives-way](standby-input-gives-way.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
+| [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | open |
+| [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
+| [lost-files-cost-standby-readings](lost-files-cost-standby-readings.md) | 2 | open |
+| [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
 | [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | open |
+| [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | open |
 | [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | open |
+| [handover-fails-after-move](handover-fails-after-move.md) | 3 | open |
+| [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
+| [slight-lack-of-reserve-stands](slight-lack-of-reserve-stands.md) | 3 | open |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
@@ -34,12 +43,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
 | [blocked-controller](blocked-controller.md) | 1 | fixed |
+| [capacitor-widens-step](capacitor-widens-step.md) | 1 | fixed |
 | [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
 | [check-passes-changed-limits](check-passes-changed-limits.md) | 1 | fixed |
 | [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
 | [clock-blip-drops-running](clock-blip-drops-running.md) | 1 | fixed |
 | [clock-jump-while-cut-off](clock-jump-while-cut-off.md) | 1 | fixed |
 | [clock-set-right-keeps-wrong-booking](clock-set-right-keeps-wrong-booking.md) | 1 | fixed |
+| [clone-shares-incarnation](clone-shares-incarnation.md) | 1 | fixed |
 | [cloned-twin-is-forgotten](cloned-twin-is-forgotten.md) | 1 | fixed |
 | [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
 | [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
@@ -115,6 +126,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
 | [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
+| [mended-store-still-damaged](mended-store-still-damaged.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
@@ -126,6 +138,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
+| [old-disk-overwrites-newer](old-disk-overwrites-newer.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
@@ -156,6 +169,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
+| [replica-signs-into-pair](replica-signs-into-pair.md) | 1 | fixed |
 | [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
 | [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
 | [restart-forgets-forecast-before](restart-forgets-forecast-before.md) | 1 | fixed |
@@ -198,6 +212,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
 | [standby-has-other-grid](standby-has-other-grid.md) | 1 | fixed |
+| [standby-loses-newer-input](standby-loses-newer-input.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
 | [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
@@ -246,6 +261,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
+| [cable-area-lanes-stall](cable-area-lanes-stall.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
 | [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | fixed |
 | [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | fixed |
@@ -331,6 +347,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [long-week-runs-out-of-files](long-week-runs-out-of-files.md) | 2 | fixed |
 | [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
+| [lost-disk-disables-standby](lost-disk-disables-standby.md) | 2 | fixed |
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
 | [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
@@ -354,6 +371,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
 | [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
+| [outer-leaves-out-last-tap](outer-leaves-out-last-tap.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
@@ -399,6 +417,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
 | [right-clock-keeps-old-correction](right-clock-keeps-old-correction.md) | 2 | fixed |
+| [rigid-line-collapses-period](rigid-line-collapses-period.md) | 2 | fixed |
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
@@ -483,6 +502,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [failed-period-shows-no-shortfall](failed-period-shows-no-shortfall.md) | 3 | fixed |
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
+| [fallback-held-to-one-side](fallback-held-to-one-side.md) | 3 | fixed |
 | [far-fallback-gets-no-outputs](far-fallback-gets-no-outputs.md) | 3 | fixed |
 | [far-link-defeats-clock-check](far-link-defeats-clock-check.md) | 3 | fixed |
 | [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
@@ -507,10 +527,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
 | [load-edit-pins-charger](load-edit-pins-charger.md) | 3 | fixed |
+| [lone-regulator-advice](lone-regulator-advice.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
 | [lossless-transformer-refused](lossless-transformer-refused.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
+| [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
@@ -570,6 +592,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unwritable-landmark-stays-healthy](unwritable-landmark-stays-healthy.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
+| [verifier-refuses-play](verifier-refuses-play.md) | 3 | fixed |
 | [watch-misses-delay](watch-misses-delay.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
 | [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |
