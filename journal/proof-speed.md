@@ -14,7 +14,7 @@ Ten ordinary generated areas with errors of 5% and 10% took 1,148 ms each. The p
 | With errors, a day ran 50 to 150 proofs of a centre alone | The summariser now runs few |
 | The tube's first guess at a fall was 2 to 20 times what it found | It is 0.01 plus a fifth of the errors, not half |
 | In areas with rings, the proof takes nearly four times as long, and a ring's rows are most of the trunk | Clusters, and tables by place |
-| In one blind area, 299 of 364 laterals have no device | Idle laterals |
+| In one independently generated area, 299 of 364 laterals have no device | Idle laterals |
 
 ## What each change gained
 
