@@ -22,7 +22,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Clients | An idle console lost the cluster when all its replicas were replaced within seconds. With 40 s between them it followed | Seen |
 | | A revoked console at times calls a replica "not answering", probably as its connection is closed in mid-call | Seen |
 | Scheduler | With 380 small areas on 6,470 buses, a drill published after 77 s on 32 cores, at just the cost on plan | Seen |
-| | A stopped scheduler's folder was restored with new dates, and an old case in it came into force. No read had ever shown that one in the registry, so it probably looked just like a delivery | Seen once |
 | | It keeps no room for an area's `tolerance_mva`, which regulators can raise to 0.8 MVA | Reading |
 | | If planned outages leave two live parts, only the larger is studied, yet the schedule calls itself secure | Seen |
 | | `study` takes a meter reading of 1e9 MW, and ignores a misnamed file | Seen |

@@ -17,6 +17,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | open |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
 | [lost-files-cost-standby-readings](lost-files-cost-standby-readings.md) | 2 | open |
+| [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | open |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
 | [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | open |
@@ -30,6 +31,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
 | [slight-lack-of-reserve-stands](slight-lack-of-reserve-stands.md) | 3 | open |
+| [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | open |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
@@ -569,7 +571,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [slow-links-close-gate-early](slow-links-close-gate-early.md) | 3 | fixed |
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
-| [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | fixed |
 | [small-change-withdraws-outputs](small-change-withdraws-outputs.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
