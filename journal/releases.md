@@ -39,3 +39,7 @@ The last row is a new tail, perhaps of [the station](station.md), and was not tr
 
 With forecast errors of 5% for load and 10% for sun, on 80 areas of seed 4107, `fdea186` was the faster. Its storms took 10.4, 10.3 and 10.4 s, against 14.0, 15.7 and 14.1.
 But its slowest verification took 1.5 s against 0.35, so the last result came 1.7 to 1.8 s after the gate, against 0.6 to 0.7.
+
+## Release 0.3.0 against 0.2.0
+
+In turn on seed 2702 with no forecast errors, `66f55b3` took 16.5 to 18.7 s for a storm and 4.7 to 5.3 s for the next cycle. 0.2.0 took 15.8 to 17.7 s and 4.1 to 4.6 s.
