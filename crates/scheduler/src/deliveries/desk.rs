@@ -112,6 +112,7 @@ impl Desk {
     pub fn settle(&self) {
         let (state, now) = (&mut *self.state(), self.now());
         let before = state.receipts.clone();
+        Receipt::doubt_copies(&mut state.receipts.own, &state.shared.version);
         for (name, receipt) in &mut state.receipts.own {
             receipt.fix_date(now);
             receipt.settle(name, &state.shared.version, now);

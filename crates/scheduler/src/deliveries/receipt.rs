@@ -5,7 +5,8 @@
 //! An old file that is put back is not a delivery, though it looks like one. Where the two can't be
 //! told apart, the registry's stays in force, with an alarm.
 
-use std::time::SystemTime;
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
 use inbox::{Arrival, File};
 use jiff::{SignedDuration, Timestamp};
@@ -16,6 +17,8 @@ use summary::Digest;
 const MOMENT: SignedDuration = SignedDuration::from_micros(1);
 /// A delivery that is dated this far ahead had a wrong clock, and says nothing of the order.
 const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
+/// Files that were found with dates this close came in one copy.
+const TOGETHER: Duration = Duration::from_secs(10);
 const EARLIER_KEPT: usize = 32;
 
 /// What last happened to one name in this folder.
@@ -45,6 +48,8 @@ enum Origin {
     Inherited { since: SystemTime },
     /// The registry has had it.
     Saved,
+    /// It was found beside an old file that had been given a new date, so its own date says nothing.
+    Copied,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -158,6 +163,26 @@ impl Receipt {
         }
     }
 
+    /// A restored folder may hold a file that the registry never had. Only its company gives it away.
+    pub fn doubt_copies(folder: &mut BTreeMap<String, Self>, version: &Version) {
+        let redated = folder.iter().filter(|(name, it)| {
+            let is_replaced =
+                (version.files.get(*name)).is_some_and(|saved| saved.digest != it.digest);
+            it.origin == Origin::Found && is_replaced && it.is_former(name, version)
+        });
+        let copied_at = Vec::from_iter(redated.map(|it| it.1.modified));
+        for it in folder.values_mut().filter(|it| it.origin == Origin::Found) {
+            let is_near = |at: &SystemTime| (*at - TOGETHER..*at + TOGETHER).contains(&it.modified);
+            if copied_at.iter().any(is_near) {
+                it.origin = Origin::Copied;
+            }
+        }
+    }
+
+    fn is_former(&self, name: &str, version: &Version) -> bool {
+        (self.digest).is_some_and(|it| self.earlier.contains(&it) || version.had(name, it))
+    }
+
     pub fn was_saved(&self) -> bool {
         self.origin == Origin::Saved
     }
@@ -189,12 +214,12 @@ impl Receipt {
             let is_sure = self.origin == Saved || saved.dated.duration_since(now.0) < FAR_AHEAD;
             return if is_sure { Superseded } else { Doubtful };
         }
-        let is_former =
-            (self.digest).is_none_or(|it| self.earlier.contains(&it) || version.had(name, it));
+        let is_former = self.digest.is_none() || self.is_former(name, version);
         let predates = |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0);
         let is_older = predates(self.modified);
         match self.origin {
             Watched if is_former && is_older => Doubtful,
+            Copied => Doubtful,
             Found if is_former || is_older => Doubtful,
             // It came by itself, so it may be a delivery whose receipt was lost.
             Inherited { since } if is_former && !is_older && predates(since) => Doubtful,

@@ -77,3 +77,30 @@ fn a_file_that_was_replaced_before_the_registry_had_it_is_not_confirmed() {
     assert!(matches!(first, Effect::Replaced(_)), "{first:?}");
     assert_eq!(second, Effect::Full);
 }
+
+#[test]
+fn a_file_that_the_registry_never_had_is_doubted_in_an_old_folder_with_new_dates() {
+    for (row, is_old) in [(1, true), (3, false)] {
+        let (root, inbox) = settled();
+        inbox.deliver(OUTAGES, &outage(2)).unwrap();
+        save(inbox.reader());
+        // The dates of files are coarser than the clock.
+        std::thread::sleep(Duration::from_millis(50));
+        let folder = root.path().join("old");
+        let case = fs::read_to_string(folder.join(CASE)).unwrap() + "% another\n";
+        fs::write(folder.join(CASE), &case).unwrap();
+        fs::write(folder.join(OUTAGES), outage(row)).unwrap();
+        for (from, to) in [("live", "gone"), ("old", "live")] {
+            fs::rename(root.path().join(from), root.path().join(to)).unwrap();
+        }
+        inbox.scan();
+        save(inbox.reader());
+        let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
+        assert_eq!(
+            *state.shared.set.files[CASE].bytes != *case.as_bytes(),
+            is_old
+        );
+        let mut doubted = state.having(Standing::Doubtful, now);
+        assert_eq!(doubted.any(|it| it.0 == CASE), is_old);
+    }
+}
