@@ -123,6 +123,16 @@ class Client:
         request = calls.ReadSetpointsRequest(area=area, cycle=cycle)
         return self.call("ReadSetpoints", request, calls.Setpoints)
 
+    def statement(self, since: str, until: str, area: str | None = None) -> Iterator[records.Line]:
+        """What areas delivered and are owed in the periods between two RFC 3339 times."""
+        request = calls.ReadStatementRequest(since=since, until=until, area=area)
+        while True:
+            page = self.call("ReadStatement", request, calls.Statement)
+            yield from page.lines
+            if not page.more:
+                return
+            request.since = page.until
+
     def inputs(self, version: int | None = None) -> dict[str, bytes]:
         """The schedulers' input files: the newest, or those that a schedule names."""
         request = calls.ReadInputsRequest(version=version)

@@ -4,6 +4,7 @@ import { area } from "./area.js";
 import { now } from "./now.js";
 import { LoggedOut, Trouble, clock, el, explain, merge, section } from "./page.js";
 import { schedule, schedules } from "./schedules.js";
+import { statements } from "./statements.js";
 
 // Each view, with the milliseconds between its updates.
 const VIEWS = new Map([
@@ -11,6 +12,7 @@ const VIEWS = new Map([
   ["area", [area, 5000]],
   ["schedules", [schedules, 5000]],
   ["schedule", [schedule, 5000]],
+  ["statements", [statements, 5000]],
 ]);
 // How far past its update the data may be before it is called old.
 const GRACE_MS = 4000;
@@ -30,7 +32,9 @@ function route() {
   const asked = new URLSearchParams(query);
   // Another version or page of the same area keeps the focus and the scrolling.
   const stays = view === area && visit.view === area && visit.query.get("id") === asked.get("id");
-  visit = { view, interval, query: asked, memory: stays ? visit.memory : {} };
+  // The warning stays up until there is newer data.
+  const warning = isOld() && { updated: visit.updated, error: visit.error };
+  visit = { view, interval, query: asked, memory: stays ? visit.memory : {}, ...warning };
   if (!stays) {
     main.replaceChildren(el("p", {}, "Loading…"));
     main.focus();
@@ -43,23 +47,24 @@ async function update(own) {
     const { nodes, error } = await own.view(own.query, own.memory);
     if (own !== visit) return;
     merge(main, nodes);
-    own.error = error;
+    Object.assign(own, { error, isDrawn: true });
     if (!error) own.updated = Date.now();
   } catch (error) {
     if (own !== visit) return;
     if (error instanceof LoggedOut) return login();
     if (!(error instanceof Trouble)) reportError(error);
     own.error = explain(error);
-    if (!own.updated) main.replaceChildren();
+    if (!own.isDrawn) main.replaceChildren();
   }
   showAge();
   own.timer = setTimeout(update, own.interval, own);
 }
 
+const isOld = () => visit.updated && (visit.error || Date.now() - visit.updated > visit.interval + GRACE_MS);
+
 function showAge() {
-  const { updated, interval, error } = visit;
-  const age = Date.now() - updated;
-  const old = updated && (error || age > interval + GRACE_MS);
+  const { updated, error } = visit;
+  const [age, old] = [Date.now() - updated, isOld()];
   const warning = old && `This data is old: it was last updated ${Math.round(age / 1000)} s ago.`;
   trouble.hidden = !old && !error;
   trouble.textContent = [warning, error].filter(Boolean).join(" ");
@@ -75,8 +80,9 @@ function login() {
     route();
   };
   const form = el("form", { onsubmit }, el("label", {}, "Login token", input, el("button", {}, "Log in")));
+  const where = el("p", { class: "faint" }, "The token is in the file api-token, in the console's state folder. It also ends the address that the console prints.");
   visit = {};
-  main.replaceChildren(section("Log in", form, refused));
+  main.replaceChildren(section("Log in", form, where, refused));
   input.focus();
 }
 

@@ -1,7 +1,7 @@
 // One area.
 
 import {
-  CONDITIONS, conditionOf, cycleLink, el, explain, figures, link, list, merge, minute, nothing, number, picture, read, result, second,
+  CONDITIONS, HELD, cycleLink, el, explain, figures, link, list, merge, minute, nothing, number, picture, read, result, second,
   section, table,
 } from "./page.js";
 
@@ -11,12 +11,13 @@ export async function area(query, memory) {
   const data = await read(`area?${query}`);
   const { status, state, version } = data;
   const drawn = version && (await charts(query, data, memory));
+  const metered = await meter(status, memory);
   // The slider has pinned what was shown meanwhile.
   if (asked !== pin()) return area(query, memory);
   const nodes = [
     el("h1", {}, `${status.area}, run by ${status.operator}`),
     figures([
-      ["Now", CONDITIONS[conditionOf(state)].join(" ")],
+      ["Now", state.held ? HELD : "Not on fallback"],
       ["For the next gate", CONDITIONS[state.condition].join(" ")],
       ["Fallback (MW)", number(status.fallback[0], 2)],
       ["Price per MWh", number(status.terms.price_per_mwh)],
@@ -27,6 +28,7 @@ export async function area(query, memory) {
     el("div", { class: "bad" }, data.troubles.length ? list(data.troubles.map((text) => `⚠ ${text}`)) : null),
     el("p", {}, caption(query, data)),
     el("div", { id: "charts", class: "stack" }, drawn ?? nothing(data.versions.length ? `No summary of it was scheduled in cycle ${data.cycle}.` : "It has saved no summary.")),
+    el("div", { id: "meter", class: "charts" }, metered),
     el("div", { class: "columns" }, versions(query, data.versions), results(data.reports)),
     timeline(query, data),
   ];
@@ -41,6 +43,21 @@ function address(query, changes) {
   return link("area", entries.filter(([, value]) => value != null));
 }
 
+// A link to such an address. It keeps its changes, so that the slider can bring it up to date.
+const choice = (query, changes, text) => el("a", { href: address(query, changes), "data-changes": JSON.stringify(changes) }, text);
+
+// The registry searches the whole fleet's day for these, so they are read only when a period can have changed.
+async function meter({ area: id, metered_at, last_report, results_owed }, memory) {
+  const key = [Math.floor(new Date(metered_at) / 900_000), last_report?.cycle, results_owed].join();
+  try {
+    if (memory.meter?.key !== key) memory.meter = { key, drawn: await read(`area/meter?${new URLSearchParams({ id })}`) };
+  } catch (error) {
+    if (!memory.meter) return nothing(`Its meter can't be drawn. ${explain(error)}`);
+  }
+  const image = (svg, axis) => el("section", {}, el("img", { src: picture(svg), alt: `Metered ${["MW", "Mvar"][axis]} against the setpoints and the plan` }));
+  return memory.meter.drawn?.map(image);
+}
+
 function caption(query, { state, fallback, version, scheduled }) {
   const named = scheduled ? "which its schedule named" : "with no setpoints";
   const pinned = query.has("version") || query.has("cycle");
@@ -49,7 +66,7 @@ function caption(query, { state, fallback, version, scheduled }) {
     !fallback && !pinned && state.held ? `It holds its exchange, as ${state.held.reason}. ` : null,
     state.reason && `A gate now would put it on fallback, as ${state.reason}. `,
     version && `The charts show version ${version.number} (${version.quality}) for cycle ${version.cycle}, ${named}. `,
-    pinned ? el("a", { href: address(query, { version: null, cycle: null }) }, "Follow the schedule in force") : null,
+    pinned ? choice(query, { version: null, cycle: null }, "Follow the schedule in force") : null,
   ];
 }
 
@@ -81,9 +98,10 @@ async function charts(query, { version, scheduled, cycle }, memory) {
 
 async function slide({ target }, memory) {
   const { query, version, cycle } = memory.shown;
-  const choice = { version: version.number, cycle, period: target.value };
-  for (const [name, value] of Object.entries(choice)) query.set(name, value);
+  const chosen = { version: version.number, cycle, period: target.value };
+  for (const [name, value] of Object.entries(chosen)) query.set(name, value);
   history.replaceState(null, "", address(query, {}));
+  for (const anchor of document.querySelectorAll("a[data-changes]")) anchor.href = address(query, JSON.parse(anchor.dataset.changes));
   // One request at a time, which then catches up with the slider.
   if (memory.sliding) return;
   memory.sliding = true;
@@ -100,7 +118,7 @@ const scrolling = (...content) => el("div", { class: "scroll" }, table(...conten
 
 function versions(query, all) {
   const row = (it) => [
-    el("a", { href: address(query, { version: it.number, cycle: it.cycle }) }, `${it.number}`),
+    choice(query, { version: it.number, cycle: it.cycle }, `${it.number}`),
     `${it.cycle}`,
     it.quality,
     number(it.error_mva, 3),
@@ -115,7 +133,7 @@ function results(all) {
 
 function timeline(query, { timeline, has_older }) {
   const row = (it) => [second(it.at), it.kind === "published" ? el("span", {}, `${it.detail} `, cycleLink(it.cycle)) : it.detail];
-  const page = (name, before, until) => el("a", { href: address(query, { before, until }) }, name);
+  const page = (name, before = null, until = null) => choice(query, { before, until }, name);
   const older = has_older ? page("Older", timeline[0].revision, timeline[0].cycle) : null;
   return section(
     "Timeline",

@@ -1,6 +1,6 @@
 // The overview.
 
-import { CONDITIONS, areaLink, conditionOf, cycleLink, el, figures, link, list, minute, number, read, second, section, table } from "./page.js";
+import { CONDITIONS, HELD, areaLink, cycleLink, el, figures, link, list, minute, number, read, second, section, table } from "./page.js";
 
 export async function now(_, memory) {
   const data = await read("now");
@@ -27,25 +27,29 @@ function countdown({ cycle, gate }, time) {
 function headline(exchange, time) {
   const count = ([condition, [symbol, name]]) => [
     `${symbol} ${name}`,
-    `${exchange.areas.filter((area) => conditionOf(area) === condition).length}`,
+    `${exchange.areas.filter((area) => area.condition === condition).length}`,
   ];
   const total = (mw) => number(exchange.areas.reduce((sum, area) => sum + Math.abs(mw(area) ?? 0), 0), 1);
   const last = exchange.last_ended;
-  return figures([
+  const next = figures([
     ["Gate", countdown(exchange, time)],
     ...Object.entries(CONDITIONS).filter(([condition]) => condition !== "retired").map(count),
-    ["MW on fallback", total((area) => area.held?.mw)],
     ["MW not ready", total((area) => area.fallback_mw)],
-    ["In force", last?.schedule ? cycleLink(last.cycle.number) : last ? "skipped" : "none"],
   ]);
+  const inForce = figures([
+    ["In force", last?.schedule ? cycleLink(last.cycle.number) : last ? "skipped" : "none"],
+    [HELD, `${exchange.areas.filter((area) => area.held).length}`],
+    ["MW on fallback", total((area) => area.held?.mw)],
+  ]);
+  return el("div", { class: "beside" }, section("For the next gate", next), section("From the last gate", inForce));
 }
 
 function tile(area) {
   const { id, condition, reason, held } = area;
   const next = `${CONDITIONS[condition][1]}${reason ? `, as ${reason}` : ""}`;
   const title = held ? `${id}: On fallback, as ${held.reason}. For the next gate: ${next}` : `${id}: ${next}`;
-  const attributes = { class: `tile ${conditionOf(area)}`, href: link("area", { id }), title, "aria-label": title };
-  return el("a", attributes, `${CONDITIONS[conditionOf(area)][0]} ${id}`);
+  const attributes = { class: `tile ${condition}${held ? " held" : ""}`, href: link("area", { id }), title, "aria-label": title };
+  return el("a", attributes, `${CONDITIONS[condition][0]} ${id}${held ? " ✕" : ""}`);
 }
 
 // An operator that has no standby at all is not reminded of each area.

@@ -14,11 +14,11 @@ export class LoggedOut extends Error {}
 // A failure in words that the page may show.
 export class Trouble extends Error {}
 
-export async function read(path, as = "json") {
+export async function read(path, as = "json", patience = 8000) {
   const silent = () => Promise.reject(new Trouble("The console is not answering."));
   const response = await fetch(`api/${path}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    signal: AbortSignal.timeout(8000),
+    signal: AbortSignal.timeout(patience),
   }).catch(silent);
   if (response.status === 401) throw new LoggedOut();
   if (response.ok) return response[as]().catch(silent);
@@ -28,15 +28,28 @@ export async function read(path, as = "json") {
 
 export const explain = (error) => (error instanceof Trouble ? error.message : "The page could not be drawn.");
 
-// What is in force comes before how the area stands for the next gate.
-export const conditionOf = (area) => (area.held ? "fallback" : area.condition);
+// A failure is shown in the element `#export`.
+export async function download(path, name, memory, patience) {
+  try {
+    const href = URL.createObjectURL(await read(path, "blob", patience));
+    el("a", { href, download: name }).click();
+    URL.revokeObjectURL(href);
+    memory.exportFailure = "";
+  } catch (error) {
+    memory.exportFailure = ` The export failed. ${explain(error)}`;
+  }
+  document.querySelector("#export")?.replaceChildren(memory.exportFailure);
+}
 
+export const HELD = "✕ On fallback";
+
+// How an area stands for the next gate.
 export const CONDITIONS = {
   full: ["●", "Full"],
   coarse: ["◐", "Coarse"],
   computing: ["⟳", "Computing"],
   stale: ["○", "Stale"],
-  fallback: ["✕", "On fallback"],
+  fallback: ["⊘", "Will fall back"],
   retired: ["–", "Retired"],
 };
 

@@ -1,6 +1,6 @@
 // The list of past schedules, and one schedule.
 
-import { areaLink, cycleLink, el, explain, figures, link, minute, number, read, result, second, section, table } from "./page.js";
+import { areaLink, cycleLink, download, el, figures, link, minute, number, read, result, second, section, table } from "./page.js";
 
 export async function schedules(query) {
   const cycles = await read(`schedules?${query}`);
@@ -33,7 +33,7 @@ export async function schedule(query, memory) {
       "p",
       { class: "faint" },
       `ID ${id} `,
-      el("button", { onclick: () => download(cycle, memory) }, "Export CSV"),
+      el("button", { onclick: () => download(`schedules/${cycle}/csv`, `schedule-${cycle}.csv`, memory) }, "Export CSV"),
       el("span", { id: "export", class: "bad", role: "status" }, memory.exportFailure ?? ""),
     ),
     el("p", { class: "bad" }, violations.map((text) => `⚠ It ${text}. `)),
@@ -110,16 +110,4 @@ function named(parts, cycle) {
     result(verification),
   ];
   return section("What it named", table(["Area", "Version", "First MW", "First Mvar", "Result"], parts.map(row), "No areas"));
-}
-
-async function download(cycle, memory) {
-  try {
-    const href = URL.createObjectURL(await read(`schedules/${cycle}/csv`, "blob"));
-    el("a", { href, download: `schedule-${cycle}.csv` }).click();
-    URL.revokeObjectURL(href);
-    memory.exportFailure = "";
-  } catch (error) {
-    memory.exportFailure = ` The export failed. ${explain(error)}`;
-  }
-  document.querySelector("#export")?.replaceChildren(memory.exportFailure);
 }

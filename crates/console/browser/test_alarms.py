@@ -117,6 +117,7 @@ def test_lost_schedulers_and_a_late_gate_are_alarms(cluster, page):
     try:
         cluster.signal(signal.SIGSTOP, "s1")
         expect(alone).to_contain_text("Only s2 is running")
+        expect(page.get_by_text("Scheduler s1 is no longer heard")).to_be_visible()
         cluster.signal(signal.SIGSTOP, "s2")
         expect(page.get_by_text("No scheduler is running")).to_be_visible()
         expect(page.get_by_text(late)).to_be_visible()

@@ -79,6 +79,7 @@ def test_nothing_is_shown_without_the_token(cluster, page):
     assert page.request.get(f"{origin}api/now").status == 401
     page.goto(f"{origin}#token=wrong")
     expect(page.get_by_text("That token was refused.")).to_be_visible()
+    expect(page.get_by_text("in the file api-token")).to_be_visible()
     expect(page.locator(".tile")).to_have_count(0)
     page.get_by_label("Login token").fill(token)
     page.keyboard.press("Enter")
@@ -124,6 +125,7 @@ def test_the_address_keeps_the_period_and_the_version(cluster, page):
     first = day.get_attribute("src")
     assert "Chosen%20period" in first
     page.get_by_label("Period").fill("37")
+    assert "period=37" in page.locator("td a[href*=version]").first.get_attribute("href")
     expect(day).not_to_have_attribute("src", first)
     assert re.search(r"version=\d+.*period=37", page.url)
     numbers = page.locator("#numbers").inner_text()
@@ -138,8 +140,8 @@ def test_the_address_keeps_the_period_and_the_version(cluster, page):
 def test_shares_and_mwh_have_a_chart_each(cluster, page):
     tile(page, "a004").click()
     shares, mwh = (page.locator(it).get_attribute("src") for it in ["#energy", "#stored"])
-    assert "energy_use" in shares and "_mwh" not in shares
-    assert "stored_mwh" in mwh and "energy_use" not in mwh and "(MWh)" in mwh
+    assert "Free%20to%20move" in shares and "pole" not in shares and "can%20give" not in shares
+    assert "can%20give" in mwh and "Free%20to%20move" not in mwh and "(MWh)" in mwh
 
 
 def test_the_focus_stays_on_its_row(cluster, page):
@@ -202,6 +204,7 @@ def test_a_paused_area_shows_the_fallback_in_force(cluster, page):
     os.kill(pid, signal.SIGSTOP)
     try:
         expect(tile(page, "a004")).to_have_attribute("title", re.compile("On fallback, as.*Stale"))
+        expect(tile(page, "a004")).to_have_text("○ a004 ✕")
         expect(page.locator(".figure", has_text="✕ On fallback")).not_to_contain_text("0")
         tile(page, "a004").click()
         expect(page.get_by_text("holds it on fallback at")).to_be_visible()
@@ -323,6 +326,9 @@ def test_old_data_says_so(cluster, page):
     try:
         expect(page.get_by_role("alert")).to_contain_text("This data is old")
         expect(page.locator(".tile")).to_have_count(4)
+        tile(page, "a004").click()
+        page.wait_for_timeout(1500)
+        assert "This data is old" in page.locator("#trouble").inner_text()
     finally:
         os.kill(cluster.pid, signal.SIGCONT)
     expect(page.get_by_role("alert")).to_be_hidden()

@@ -12,6 +12,7 @@ use crate::errors::{Errors, LARGE_ERROR};
 use crate::in_force::InForce;
 
 const EVENTS_SHOWN: usize = 10;
+const EVENTS_STAY: SignedDuration = SignedDuration::from_hours(1);
 /// Several times what an election or a change of scheduler takes.
 const LATE: SignedDuration = SignedDuration::from_secs(10);
 /// Many times what a verification takes.
@@ -119,8 +120,12 @@ fn is_verifying(status: &AreaStatus, last: Option<&Ended>, now: Timestamp) -> bo
     })
 }
 
-pub fn of_events<'a>(events: impl Iterator<Item = &'a Event>) -> impl Iterator<Item = Alarm> {
-    events.take(EVENTS_SHOWN).map(|event| Alarm {
+pub fn of_events<'a>(
+    events: impl Iterator<Item = &'a Event>,
+    now: Timestamp,
+) -> impl Iterator<Item = Alarm> {
+    let fresh = events.filter(move |it| now.duration_since(it.at) < EVENTS_STAY);
+    fresh.take(EVENTS_SHOWN).map(|event| Alarm {
         at: Some(event.at),
         area: event.area.clone(),
         text: event.detail.clone(),

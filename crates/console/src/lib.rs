@@ -12,6 +12,7 @@ mod in_force;
 mod now;
 mod processes;
 mod schedules;
+mod statements;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -80,6 +81,8 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         .route("/api/now", get(now::show))
         .route("/api/area", get(area::show))
         .route("/api/area/charts", get(charts::show))
+        .route("/api/area/meter", get(statements::meter))
+        .route("/api/statement", get(statements::show))
         .route("/api/schedules", get(schedules::list))
         .route("/api/schedules/{cycle}", get(schedules::show))
         .route("/api/schedules/{cycle}/csv", get(schedules::export))
@@ -107,6 +110,7 @@ fn assets() -> Router {
         asset!("/now.js", "text/javascript"),
         asset!("/area.js", "text/javascript"),
         asset!("/schedules.js", "text/javascript"),
+        asset!("/statements.js", "text/javascript"),
     ];
     assets
         .into_iter()

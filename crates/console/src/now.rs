@@ -66,6 +66,7 @@ struct Looks {
     /// When the last one began and ended, and what it saw.
     last: Option<(Range<Instant>, Value)>,
     events: Notable,
+    schedulers: processes::Schedulers,
 }
 
 pub async fn show(State(console): State<Arc<Console>>) -> Answer {
@@ -80,14 +81,14 @@ pub async fn show(State(console): State<Arc<Console>>) -> Answer {
         sleep_until(*start + LOOK_EVERY).await;
     }
     let began = Instant::now();
-    let seen = look(&console, &mut looks.events).await;
+    let seen = look(&console, &mut looks).await;
     looks.last = Some((began..Instant::now(), seen.clone()));
     Ok(Json(seen))
 }
 
 /// It answers even when the registry doesn't, since that is when replicas' health matters most.
-async fn look(console: &Arc<Console>, events: &mut Notable) -> Value {
-    let client = &console.client;
+async fn look(console: &Arc<Console>, looks: &mut Looks) -> Value {
+    let (client, events) = (&console.client, &mut looks.events);
     let read = async {
         let overview = client.overview().await?;
         let (in_force, _) = tokio::join!(
@@ -98,7 +99,11 @@ async fn look(console: &Arc<Console>, events: &mut Notable) -> Value {
     };
     let (survey, read) = tokio::join!(client.survey(PING_LIMIT), read);
     let now = registry_time(&survey);
-    let texts = processes::alarms(&survey, read.as_ref().err());
+    let mut texts = processes::alarms(&survey, read.as_ref().err());
+    let last = read
+        .iter()
+        .filter_map(|it| it.0.last_ended.as_ref()?.schedule.as_ref());
+    texts.extend(looks.schedulers.lost(&survey, last.map(|it| &it.scheduler)));
     let mut alarms: Vec<_> = texts.into_iter().map(Alarm::general).collect();
     let exchange = read.map_err(Failure).map(|(overview, in_force)| {
         let (cycle, in_force) = (&overview.cycle, in_force.as_deref());
@@ -106,7 +111,7 @@ async fn look(console: &Arc<Console>, events: &mut Notable) -> Value {
         let mut own = Vec::from_iter(alarms::of_gate(cycle, gate, now));
         own.extend(alarms::of_schedule(&overview, in_force));
         own.extend(alarms::of_areas(console, &overview, now));
-        own.extend(alarms::of_events(events.newest_first()));
+        own.extend(alarms::of_events(events.newest_first(), now));
         alarms.extend(own.iter().cloned());
         let last = overview.last_ended.as_ref();
         let areas = overview

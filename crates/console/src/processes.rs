@@ -1,5 +1,7 @@
 //! How the replicas and schedulers are, as far as their answers show.
 
+use std::collections::BTreeSet;
+
 use protocol::{Error, Health, Member, Survey};
 use serde_json::{Value, json};
 
@@ -60,6 +62,30 @@ pub fn replicas(survey: &Survey) -> Vec<Value> {
     let others = unlisted(survey).map(|it| (&it.address, "not watched"));
     let row = |(address, state)| json!({"address": address, "state": state});
     listed.chain(others).map(row).collect()
+}
+
+/// The schedulers that have been known to run since there last were two.
+#[derive(Default)]
+pub struct Schedulers(BTreeSet<String>);
+
+impl Schedulers {
+    /// A console that has just started knows only which `published` last.
+    pub fn lost<'a>(
+        &mut self,
+        survey: &Survey,
+        published: impl Iterator<Item = &'a String>,
+    ) -> Vec<String> {
+        let running = survey.schedulers();
+        match running.len() {
+            _ if survey.leader().is_none() => return Vec::new(),
+            0 | 1 => self.0.extend(published.cloned()),
+            _ => self.0.clear(),
+        }
+        self.0.extend(running.iter().cloned());
+        let lost = self.0.iter().filter(|it| !running.contains(it));
+        lost.map(|it| format!("Scheduler {it} is no longer heard"))
+            .collect()
+    }
 }
 
 /// `failure` is that of a read just made. One that succeeds takes a leader and a majority.

@@ -13,13 +13,15 @@ use crate::files;
 const MARKER: &str = ".drill";
 pub const SUMMARIES: &str = "summaries";
 pub const SCHEDULES: &str = "schedules";
+pub const STATEMENT: &str = "statement.csv";
 /// What a drill may write. The first three come with every cluster.
-const NAMES: [&str; 8] = [
+const NAMES: [&str; 9] = [
     "cluster",
     "history",
     "probes.jsonl",
     SUMMARIES,
     SCHEDULES,
+    STATEMENT,
     "final.json",
     "notes.json",
     "report.json",
@@ -102,7 +104,9 @@ fn find_other(root: &Path, name: &str) -> Result<Option<PathBuf>> {
         let is_own = match (name, entry.depth()) {
             ("cluster", 1) => is_folder && is_process(&own),
             ("cluster", _) => IN_PROCESS.contains(&own.trim_end_matches(".new")),
-            ("history", 1) => is_process(stem) && ["jsonl", "outputs", "metered"].contains(&ending),
+            ("history", 1) => {
+                is_process(stem) && ["jsonl", "outputs", "metered", "readings"].contains(&ending)
+            }
             (SUMMARIES, 1) => is_folder,
             (SUMMARIES, _) => stem.parse::<u64>().is_ok() && ending == "json",
             (SCHEDULES, 1) => is_folder && own.parse::<u64>().is_ok(),

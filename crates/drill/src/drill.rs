@@ -14,7 +14,7 @@ use crate::events::{Action, Blow, Damage, Event, Fault, Milestone, Node};
 use crate::fleet::Fleet;
 use crate::host::Host;
 use crate::player::{Stage, play};
-use crate::readback::{export_outputs, read_back};
+use crate::readback::{export_outputs, export_statement, read_back};
 use crate::report::{Notes, Report};
 use crate::{Options, POLL, claim, files};
 
@@ -61,7 +61,7 @@ pub(crate) async fn take_notes(
 ) -> Result<()> {
     let host = &stage.control.host;
     let (folder, roles) = (host.layout.evidence(), host.usage().await);
-    let exported = [claim::SUMMARIES, claim::SCHEDULES]
+    let exported = [claim::SUMMARIES, claim::SCHEDULES, claim::STATEMENT]
         .into_iter()
         .filter(|_| export);
     for name in ["final.json", Notes::FILE].into_iter().chain(exported) {
@@ -74,6 +74,7 @@ pub(crate) async fn take_notes(
                 &folder.0.join(claim::SCHEDULES),
             )
             .await?;
+            export_statement(&stage.control.client, &folder.0.join(claim::STATEMENT)).await?;
         }
         read_back(&stage.control.client, &folder, export).await
     };

@@ -91,6 +91,11 @@ impl Layout {
         self.output_times(area).with_extension("metered")
     }
 
+    /// Has a line for each reading of the area's meter: its time, MW and Mvar.
+    pub fn readings(&self, area: usize) -> PathBuf {
+        self.output_times(area).with_extension("readings")
+    }
+
     /// Holds the events, and the calls that play them.
     pub fn own_history(&self) -> PathBuf {
         self.history_of("drill")

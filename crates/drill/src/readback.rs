@@ -74,6 +74,12 @@ pub async fn export_outputs(client: &Client, folder: &Path) -> Result<()> {
     Ok(())
 }
 
+pub async fn export_statement(client: &Client, path: &Path) -> Result<()> {
+    let mut csv = Vec::new();
+    statement::write(client, &statement::Times::ALL, None, &mut csv).await?;
+    files::replace(path, &csv)
+}
+
 /// None if no replica has the bytes, or they are not the ones asked for.
 pub async fn payload(client: &Client, digest: Digest) -> Result<Option<impl AsRef<[u8]> + use<>>> {
     match client.fetch(&[digest]).await {

@@ -1,7 +1,7 @@
 //! What can be judged of a write without the ledger.
 
 use crate::outcome::require;
-use crate::{Command, Fallback, Limits, MAX_INPUT_FILES, Refusal};
+use crate::{Command, Fallback, Limits, MAX_INPUT_FILES, MAX_READINGS, Refusal};
 
 const MAX_NAME_BYTES: usize = 255;
 pub const MAX_TEXT_BYTES: usize = 1000;
@@ -16,7 +16,20 @@ impl Command {
     /// Refuses a write that is too large, which must happen before it reaches the log.
     pub fn check_size(&self) -> Result<(), Refusal> {
         match self {
-            Self::Declare(declare, _) | Self::DeclareV4(declare) => declare.fallback.check(),
+            Self::Declare(declare, _, metering) => {
+                require!(
+                    metering.earlier.len() <= MAX_READINGS,
+                    Malformed,
+                    "a declaration may have {MAX_READINGS} earlier readings at most"
+                );
+                require!(
+                    metering.drift_mva.is_none_or(|it| it >= 0.0),
+                    Malformed,
+                    "drift_mva must be 0 or more"
+                );
+                declare.fallback.check()
+            }
+            Self::DeclareV5(declare, _) | Self::DeclareV4(declare) => declare.fallback.check(),
             Self::Withdraw(withdraw) => check_text(&withdraw.cause),
             Self::Report(report) | Self::ReportV4(report) => {
                 check_text(&report.verification.detail)

@@ -64,8 +64,7 @@ pub enum Command {
     SetStandingV5(SetStanding, u64),
     /// The same.
     AddTie(AddTie, u64),
-    /// With whether its base is the meter's own figure, sections and all.
-    Declare(Declare, bool),
+    DeclareV5(Declare, bool),
     /// With the neighbour that reports it, or `None` for an administrator.
     Switch(Option<String>, Switch),
     Report(Report),
@@ -95,6 +94,8 @@ pub enum Command {
     NoteAudit(crate::Audit),
     /// From any replica that has mended an object in a store.
     DoubtStores,
+    /// With whether its base is the meter's own figure, sections and all.
+    Declare(Declare, bool, crate::Metering),
 }
 
 /// Opens cycle 1.
@@ -360,6 +361,8 @@ pub struct Particulars {
     pub inputs: Option<u64>,
     /// What it admits to be wrong with it.
     pub alarms: Vec<String>,
+    /// For each area, in order of ID.
+    pub targets: Vec<crate::Target>,
 }
 
 impl Particulars {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use summary::{Basis, FallbackReason, Part, Schedule, Summary};
 
 use crate::outcome::require;
-use crate::{Cycle, Refusal, Rule, Terms};
+use crate::{Cycle, Refusal, Rule, Target, Terms};
 
 /// All that a scheduler may build on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,10 +115,11 @@ impl FrozenArea {
 }
 
 /// Checks a part's setpoints against every facet and link of the summary that it names.
-pub fn check_setpoints(part: &Part, payload: &[u8]) -> Result<(), Refusal> {
+pub fn check_setpoints(part: &Part, payload: &[u8]) -> Result<Target, Refusal> {
     let summary = Summary::decode(payload).map_err(|cause| misfit(part, cause))?;
     let inside = summary.contains(&part.setpoints);
-    inside.map_err(|cause| misfit(part, cause))
+    inside.map_err(|cause| misfit(part, cause))?;
+    Ok(Target::of(part, summary.periods.first()))
 }
 
 fn misfit(part: &Part, cause: impl Display) -> Refusal {

@@ -317,6 +317,7 @@ impl Ledger {
         for alarm in &schedule.alarms {
             step.announce(EventKind::Alarm, alarm.clone());
         }
+        self.book(&frozen, &particulars.targets, next, step);
         step.records.push(Record::Frozen(frozen));
         self.end(cycle, Some(schedule), next, step)
     }
@@ -345,7 +346,8 @@ impl Ledger {
         let next = next_start(&cycle, skip.advance)?;
         let detail = format!("skipped, so every area holds: {}", skip.cause);
         step.announce(EventKind::Skipped, detail);
-        self.frozen = None;
+        let frozen = self.frozen.take().expect("the gate has closed");
+        self.book(&frozen, &[], next, step);
         self.end(cycle, None, next, step)
     }
 

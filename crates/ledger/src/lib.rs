@@ -4,6 +4,7 @@
 //! everything, the gate included. The state holds only what a later rule needs. What happened is
 //! handed out as [`Record`]s for the registry to archive, so a snapshot doesn't grow with history.
 
+mod accounts;
 mod area;
 mod bounds;
 mod checks;
@@ -34,6 +35,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use accounts::{
+    Booked, Booking, Course, Line, MAX_READINGS, MeterReading, Metered, Metering, Target, statement,
+};
 pub use bounds::check_summary;
 pub use checks::{MAX_ALARMS, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
 pub use command::*;
@@ -91,6 +95,7 @@ pub struct Ledger {
     horizon: Horizon,
     /// By area, for its present incarnation.
     presences: BTreeMap<String, Presence>,
+    accounts: accounts::Accounts,
 }
 
 impl Ledger {
@@ -139,7 +144,9 @@ impl Ledger {
             Command::Start(start) => self.start(start, step),
             Command::Claim(claim, is_unheard) => self.claim(claim, is_unheard, step),
             Command::CallRoll(found) => self.call_roll(found, step),
-            Command::Declare(declare, is_whole) => self.declare(declare, is_whole, step),
+            Command::Declare(declare, is_whole, metering) => {
+                self.declare_metered(declare, is_whole, metering, step)
+            }
             Command::Withdraw(withdraw) => self.withdraw(withdraw, step),
             Command::Submit(submit, checked) => {
                 self.submit(submit, checked, Terms::check_supply, step)
@@ -165,6 +172,7 @@ impl Ledger {
             Command::AddTieV4(tie) => self.join(tie, step),
             Command::SetStandingV4(change) => self.set_standing(change, step),
             Command::DeclareV4(declare) => self.declare_v4(declare, step),
+            Command::DeclareV5(declare, is_whole) => self.declare(declare, is_whole, step),
             Command::SwitchV4(by, switch) => self.switch_v4(by, switch, step),
             Command::ReportV4(report) => self.take_report(report, true, step),
             Command::SubmitV4(submit) => self.submit(submit, None, Terms::check_supply_v5, step),

@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::{Ended, Frozen, Inputs, Report, Version};
+use crate::{Booked, Ended, Frozen, Inputs, Metered, Report, Version};
 
 /// One row of the archive. Add new kinds at the end: the archive stores the position.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub enum Record {
     },
     /// Never stored. It has the archive make a page of the shelf's records before this cycle.
     Seal(Shelf, u64),
+    Booked(Booked),
+    Metered(Metered),
 }
 
 /// Each kind of record is archived apart, so that a query reads only its own kind.
@@ -36,6 +38,8 @@ pub enum Shelf {
     Reports,
     Events,
     Inputs,
+    Booked,
+    Metered,
 }
 
 impl Record {
@@ -48,6 +52,8 @@ impl Record {
             Self::Event(_) => Shelf::Events,
             Self::Inputs { .. } => Shelf::Inputs,
             Self::Seal(shelf, _) => *shelf,
+            Self::Booked(_) => Shelf::Booked,
+            Self::Metered(_) => Shelf::Metered,
         }
     }
 
@@ -60,6 +66,8 @@ impl Record {
             Self::Report(report) => report.cycle,
             Self::Event(event) => event.cycle,
             Self::Inputs { cycle, .. } | Self::Seal(_, cycle) => *cycle,
+            Self::Booked(booked) => booked.cycle,
+            Self::Metered(metered) => metered.cycle,
         }
     }
 

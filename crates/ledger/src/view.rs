@@ -198,6 +198,7 @@ impl Ledger {
         let presence = self.presence(id);
         let silence = (presence.silent_since).map(|since| format!("{SILENT}, as of {since:.0}"));
         let findings = silence.into_iter().chain(refusals.cloned());
+        let findings = findings.chain(self.missed_setpoints(id));
         let findings = findings.chain(disputes).chain(unstated).chain(vague);
         AreaStatus {
             area: id.to_owned(),

@@ -1,5 +1,8 @@
 //! The figures themselves. `setpoints` is a schedule's series for the summary, or empty.
 
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
 use summary::Summary;
 use svg::Document;
 use svg::node::element::Group;
@@ -78,22 +81,50 @@ pub fn energy(summary: &Summary, setpoints: &[Vec<f64>]) -> [Chart; 2] {
         ),
         over_time(summary, "energy and room left", "At least this much (MWh)"),
     ];
-    let names = summary.periods.iter().map(|period| &period.columns[2..]);
-    let mut names: Vec<_> = names.flatten().collect();
-    names.sort();
-    names.dedup();
-    for name in names {
-        let values = summary
-            .periods
-            .iter()
-            .zip(setpoints)
-            .map(|(period, point)| {
-                Some(point[period.columns.iter().position(|column| column == name)?])
-            });
-        let chart = &mut charts[usize::from(name.ends_with("_mwh"))];
-        chart.add(name, line(chart.series.len()), steps(values));
+    let mut series = BTreeMap::new();
+    for (index, (period, point)) in summary.periods.iter().zip(setpoints).enumerate() {
+        for (name, value) in period.columns.iter().zip(point).skip(2) {
+            let key = (name.ends_with("_mwh"), in_words(name));
+            let values = series.entry(key).or_insert(vec![None; setpoints.len()]);
+            *values[index].get_or_insert(0.0) += value;
+        }
+    }
+    for ((is_energy, label), values) in series {
+        let chart = &mut charts[usize::from(is_energy)];
+        chart.add(label, line(chart.series.len()), steps(values.into_iter()));
     }
     charts
+}
+
+/// What an operator would call a column. A summary doesn't say what each pole does, so they are summed.
+fn in_words(column: &str) -> String {
+    match Vec::from_iter(column.split('_'))[..] {
+        ["energy", "use"] => "Free to move".into(),
+        ["pole", _] => "Cycling in step".into(),
+        ["class", group, "stored", "mwh"] => format!("Group {group} can give"),
+        ["class", group, "room", "mwh"] => format!("Group {group} can take"),
+        _ => column.into(),
+    }
+}
+
+/// A period's start, and its plan, setpoint and metered mean, where it has them.
+pub type Metered = (Timestamp, [Option<[f64; 2]>; 3]);
+
+/// The meter against the setpoints, for P and for Q. A period with no reading has no mark.
+pub fn metered(area: &str, periods: &[Metered]) -> [Chart; 2] {
+    [(0, "P into the area (MW)"), (1, "Q into the area (Mvar)")].map(|(axis, name)| {
+        let title = format!("{area}: meter against setpoint");
+        let mut chart = over_periods(title, name, periods.iter().map(|it| it.0));
+        let values = |kind: usize| periods.iter().map(move |it| Some(it.1[kind]?[axis]));
+        let marks = |kind| {
+            let known = values(kind).enumerate();
+            Vec::from_iter(known.filter_map(|(at, value)| Some([at as f64 + 0.5, value?])))
+        };
+        chart.add("Plan", line(1), steps(values(0)));
+        chart.add("Setpoint", Style::Dot, marks(1));
+        chart.add("Metered mean", Style::Cross, marks(2));
+        chart
+    })
 }
 
 /// [`region`] beside [`day`].
@@ -106,11 +137,20 @@ pub fn sheet(summary: &Summary, index: usize) -> Document {
 }
 
 fn over_time(summary: &Summary, subject: &str, axis: &'static str) -> Chart {
-    let every = summary.periods.len().div_ceil(8);
-    let periods = summary.periods.iter().enumerate().step_by(every);
-    let ticks = periods.map(|(index, it)| (index as f64, it.start.strftime("%H:%M").to_string()));
+    let starts = summary.periods.iter().map(|it| it.start);
+    over_periods(format!("{}: {subject}", summary.area), axis, starts)
+}
+
+fn over_periods(
+    title: String,
+    axis: &'static str,
+    starts: impl ExactSizeIterator<Item = Timestamp>,
+) -> Chart {
+    let every = starts.len().div_ceil(8);
+    let starts = starts.enumerate().step_by(every);
+    let ticks = starts.map(|(index, it)| (index as f64, it.strftime("%H:%M").to_string()));
     Chart {
-        title: format!("{}: {subject}", summary.area),
+        title,
         axes: ["Start of period (UTC)", axis],
         series: Vec::new(),
         ticks: ticks.collect(),

@@ -5,4 +5,4 @@ mod figures;
 mod shape;
 
 pub use chart::Chart;
-pub use figures::{day, energy, region, sheet};
+pub use figures::{Metered, day, energy, metered, region, sheet};

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
     AddTie, AreaView, Begin, Claim, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Inputs,
-    Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp, Start,
-    Switch, Terms, Verification, Version, Withdraw,
+    Line, Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp,
+    Start, Switch, Terms, Verification, Version, Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -97,6 +97,7 @@ calls! {
     Receive(Receive) -> Encoded;
     ReadSchedule(ReadSchedule) -> Encoded;
     ReadSetpoints(ReadSetpoints) -> Setpoints;
+    ReadStatement(ReadStatement) -> Statement;
     ListCycles(ListCycles) -> Cycles;
     ListVersions(ListVersions) -> Versions;
     ListReports(ListReports) -> Reports;
@@ -159,6 +160,8 @@ plain! {
     Encoded { schedule_id: ScheduleId, payload: Bytes }
     ReadSetpoints { area: String, cycle: u64 }
     Setpoints { schedule_id: ScheduleId, start: Timestamp, basis: Basis, periods: Vec<[f64; 2]> }
+    ReadStatement { since: Timestamp, until: Timestamp, area: Option<String> }
+    Statement { since: Timestamp, until: Timestamp, lines: Vec<Line>, more: bool }
     /// A list holds the newest `limit` matches in these cycles, oldest first.
     #[derive(Copy)]
     Span { first_cycle: u64, last_cycle: Option<u64>, limit: u32, before: Option<u64> }

@@ -115,6 +115,7 @@ macro_rules! enums {
 enums! {
     Quality { Coarse, Full }
     Verdict { Passed, Failed, Unverifiable }
+    Course { Passed, Failed, Unverifiable, Unreported, Fallback, Skipped }
     Standing { Active, Held, Revoked, Retired }
     FallbackReason {
         Missing, OtherCycle, Withdrawn, Uncertified, Restarted, TieSwitched, Manual, Revoked,
@@ -175,6 +176,12 @@ structs! {
     Limits = Limits { p_mw, q_mvar }
     ForecastError = ForecastError { load, solar }
     Fallback = Fallback { base, sections, metered_at }
+    MeterReading = MeterReading { at, exchange }
+    Metering = Metering { earlier, drift_mva }
+    Line = Line {
+        operator, area, start, cycle, course, plan, setpoint, metered, price_per_mwh,
+        price_per_mvarh, payment, payment_q
+    }
     Tie = Tie { feeder, neighbour, revision, token, switched_at, disputed, reports, spells }
     Spell = Spell { feeder, since, reporter, dated }
     Sighting = Sighting { feeder, at }
@@ -237,6 +244,8 @@ structs! {
     Encoded = Encoded { schedule_id, payload }
     ReadSetpoints = ReadSetpointsRequest { area, cycle }
     Setpoints = Setpoints { schedule_id, start, basis, periods }
+    ReadStatement = ReadStatementRequest { since, until, area }
+    Statement = Statement { since, until, lines, more }
     Span = Span { first_cycle, last_cycle, limit, before }
     ListCycles = ListCyclesRequest { span, schedule_id }
     ListVersions = ListVersionsRequest { span, area }
@@ -251,16 +260,17 @@ structs! {
     ForceJoin = ForceJoinRequest { note }
 }
 
-/// Requests with an optional field that their type lacks. Alone, the type leaves that field out.
+/// Requests with optional fields that their type lacks. Alone, the type leaves those out.
 macro_rules! extended {
-    ($($type:ident = $wire:ident { $($field:ident),* } + $more:ident: $kind:ty;)*) => {$(
+    ($($type:ident = $wire:ident { $($field:ident),* } + $($more:ident),+: $kind:ty;)*) => {$(
+        #[allow(unused_parens, clippy::double_parens)]
         impl Wire<pb::$wire> for With<$type, $kind> {
             fn pack(self) -> pb::$wire {
-                let With($type { $($field),* }, $more) = self;
-                pb::$wire { $($field: $field.pack(),)* $more: $more.pack() }
+                let With($type { $($field),* }, ($($more),+)) = self;
+                pb::$wire { $($field: $field.pack(),)* $($more: $more.pack()),+ }
             }
-            fn unpack(pb::$wire { $($field,)* $more }: pb::$wire) -> Result<Self, String> {
-                Ok(With($type { $($field: field!($field)),* }, field!($more)))
+            fn unpack(pb::$wire { $($field,)* $($more),+ }: pb::$wire) -> Result<Self, String> {
+                Ok(With($type { $($field: field!($field)),* }, ($(field!($more)),+)))
             }
         }
         message!(With<$type, $kind>, pb::$wire);
@@ -277,7 +287,8 @@ macro_rules! extended {
 }
 extended! {
     Upload = SubmitRequest { stamp, submission } + base: Option<Digest>;
-    Declare = DeclareRequest { stamp, ties_revision, fallback } + whole: bool;
+    Declare = DeclareRequest { stamp, ties_revision, fallback }
+        + whole, metering: (bool, Option<Metering>);
     Offer = PublishRequest { refreezes, payload, inputs } + deadline: Option<Timestamp>;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;

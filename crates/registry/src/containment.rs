@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{pending, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use ledger::{Refusal, check_setpoints};
+use ledger::{Refusal, Target, check_setpoints};
 use planted::Bug;
 use protocol::Error;
 use serde::{Deserialize, Serialize};
@@ -25,8 +25,8 @@ const CHECKS_AT_ONCE: usize = 32;
 /// How long after its own share a replica starts on those that are still unanswered.
 const PATIENCE: Duration = Duration::from_millis(50);
 
-/// Whether some parts lie in their sets.
-pub type Finding = Result<(), Refusal>;
+/// What some parts ask of their areas, if they lie in their sets.
+pub type Finding = Result<Vec<Target>, Refusal>;
 
 /// Asks a replica to check its share.
 #[derive(Serialize, Deserialize)]
@@ -48,9 +48,9 @@ impl Containment {
         }
     }
 
-    pub async fn check_every_set(&self, parts: &[Part]) -> Result<(), Error> {
+    pub async fn check_every_set(&self, parts: &[Part]) -> Result<Vec<Target>, Error> {
         if Bug::SetsUnchecked.is_planted() {
-            return Ok(());
+            return Ok(parts.iter().map(|it| Target::of(it, None)).collect());
         }
         let mut helpers: Vec<_> = self.node.membership()?.voter_ids().collect();
         helpers.retain(|&id| id != self.node.id && self.peers.is_in_touch(id));
@@ -68,7 +68,8 @@ impl Containment {
                 }
             }
         });
-        futures::try_join!(try_join_all(others), own.clone()).map(drop)
+        let (others, own) = futures::try_join!(try_join_all(others), own.clone())?;
+        Ok([own, others.concat()].concat())
     }
 
     /// Fails only if a summary can't be had.
@@ -77,7 +78,7 @@ impl Containment {
             let fetcher = self.fetcher.clone();
             tokio::spawn(async move {
                 let Basis::Summary { digest, .. } = part.basis else {
-                    return Ok(());
+                    return Ok(Target::of(&part, None));
                 };
                 Ok(check_setpoints(&part, &fetcher.look_up(digest).await?)?)
             })

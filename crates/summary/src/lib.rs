@@ -13,6 +13,7 @@ mod findings;
 mod merkle;
 mod packing;
 pub mod polygon;
+mod prices;
 mod schedule;
 mod security;
 mod stored_part;
@@ -28,6 +29,7 @@ pub use facets::Facets;
 pub use findings::{Binding, Ending, Findings};
 pub use grid::PERIOD;
 pub use grid::limits::PERIODS as MAX_PERIODS;
+pub use prices::Prices;
 pub use schedule::{
     Basis, Congestion, Costs, Delivery, FallbackReason, Header, Part, Schedule, ScheduleId,
 };

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
-use ledger::{AreaView, Fallback, Limits, Rule};
+use ledger::{AreaView, Fallback, Limits, Metering, Rule};
 use protocol::{Client, Error, Session};
 use summary::Delivery;
 use tokio::sync::{Mutex, watch};
@@ -170,7 +170,13 @@ impl<S: Site> Agent<'_, S> {
         if newest == *declared {
             return Ok(());
         }
-        let outcome = persist(|| self.session.declare_reading(reading.clone())).await;
+        let earlier = (self.site).readings_between(view.status.metered_at, reading.metered_at);
+        let metering = Metering {
+            earlier: earlier.await,
+            drift_mva: self.site.drift_mva(),
+        };
+        let declare = || (self.session).declare_reading(reading.clone(), metering.clone());
+        let outcome = persist(declare).await;
         *declared = newest;
         (self.site).fallback_refused(outcome.as_ref().err().map(Error::to_string));
         survive(outcome).map(drop)

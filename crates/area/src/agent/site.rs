@@ -5,7 +5,7 @@ use std::io;
 
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{AreaView, Cycle, Fallback, Terms, Tie, Verdict, Verification};
+use ledger::{AreaView, Cycle, Fallback, MeterReading, Terms, Tie, Verdict, Verification};
 use serde::{Deserialize, Serialize};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
@@ -263,6 +263,20 @@ pub trait Site: Send + Sync {
 
     /// The exchange as last metered, with whichever tie sections it held.
     fn fallback(&self, setting: &Setting) -> impl Future<Output = Option<Fallback>> + Send;
+
+    /// The meter's readings between two others, oldest first.
+    fn readings_between(
+        &self,
+        _after: Timestamp,
+        _before: Timestamp,
+    ) -> impl Future<Output = Vec<MeterReading>> + Send {
+        async { Vec::new() }
+    }
+
+    /// How far its stated forecast errors can now move the exchange, if it knows.
+    fn drift_mva(&self) -> Option<f64> {
+        None
+    }
 
     /// Says why the registry refused the last fallback, or that it didn't.
     fn fallback_refused(&self, _cause: Option<String>) {}

@@ -1,12 +1,14 @@
-//! Turns the newest meter reading into a fallback.
+//! Turns the newest meter reading into a fallback, and finds those before it for the accounts.
 //!
 //! A reading is declared whole, with each tie section's load beside it. Only the registry knows
 //! every switch, so it alone says which sections the reading holds.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 
-use grid::Conditions;
-use ledger::Fallback;
+use grid::{Conditions, Day};
+use jiff::Timestamp;
+use ledger::{Fallback, MAX_READINGS, MeterReading};
 
 use super::Station;
 use super::inputs::{self, Inputs, METER, Reading};
@@ -14,7 +16,44 @@ use super::state::{Event, State};
 use crate::agent::Setting;
 use crate::turns::Urgency;
 
+/// The newest rows of this file and of those before it. It has the last word on the time that it spans.
+pub(super) fn history(
+    before: Option<&Inputs>,
+    rows: &BTreeMap<Timestamp, [f64; 2]>,
+) -> BTreeMap<Timestamp, [f64; 2]> {
+    let first = rows.keys().next().unwrap_or(&Timestamp::MAX);
+    let older = before
+        .into_iter()
+        .flat_map(|it| it.meter_history.range(..first));
+    let newest = older.chain(rows).rev().take(MAX_READINGS);
+    newest.map(|(time, exchange)| (*time, *exchange)).collect()
+}
+
+/// How far the stated errors can move the exchange in the day's first period, losses aside.
+pub(super) fn drift_mva(day: &Day) -> f64 {
+    let first = day.period(0);
+    day.network.base_mva
+        * first
+            .uncertainty
+            .iter()
+            .chain(&first.shortfall)
+            .sum::<f64>()
+}
+
 impl Station {
+    /// Those strictly between the two times. It blocks.
+    pub(super) fn readings(&self, after: Timestamp, before: Timestamp) -> Vec<MeterReading> {
+        let revision = self.step(State::revision);
+        let rows = match revision.value.as_deref() {
+            Ok(inputs) => inputs.meter_history.clone(),
+            Err(_) => history(None, &inputs::meter(&revision.files).unwrap_or_default()).into(),
+        };
+        let between = rows.range(..before).filter(|it| *it.0 > after);
+        between
+            .map(|(&at, &exchange)| MeterReading { at, exchange })
+            .collect()
+    }
+
     /// Gives the same answer until the reading changes. It blocks.
     pub(super) fn metered(&self, setting: &Setting) -> Option<Fallback> {
         if self.horizon.borrow().cycle.is_none() {

@@ -358,6 +358,20 @@ impl Site for Arc<Station> {
             .await
     }
 
+    async fn readings_between(
+        &self,
+        after: Timestamp,
+        before: Timestamp,
+    ) -> Vec<ledger::MeterReading> {
+        self.blocking(move |station| station.readings(after, before))
+            .await
+    }
+
+    fn drift_mva(&self) -> Option<f64> {
+        let day = self.studied.borrow().as_ref()?.0.day.clone();
+        Some(super::meter::drift_mva(&day))
+    }
+
     fn fallback_refused(&self, cause: Option<String>) {
         self.post
             .send(Event::Unused(crate::status::FALLBACK, cause));

@@ -372,7 +372,13 @@ impl Site {
         let meter = self
             .courier
             .meter(self.seen.metered_at, self.meter.exchange)?;
+        let last = self.delivered;
         self.courier.deliver(METER, &meter, &mut self.delivered)?;
+        if self.delivered != last {
+            let (at, [p, q]) = (self.seen.metered_at, self.meter.exchange);
+            let mut readings = files::append(&self.layout.readings(self.area))?;
+            readings.write_all(format!("{at} {p} {q}\n").as_bytes())?;
+        }
         self.courier
             .deliver(CHARGE, &charges, &mut self.seen.charges)
     }

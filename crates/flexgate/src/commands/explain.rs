@@ -69,6 +69,9 @@ pub fn run(args: Args) -> Result<()> {
             last_cycle: args.cycle,
             ..Span::ALL
         };
+        for trouble in view.status.troubles() {
+            println!("Alarm: {}", one_line(trouble));
+        }
         fallback(&client, &view, span).await?;
         failure(&client, &args.area, span).await?;
         let summary = match view.status.basis {

@@ -20,6 +20,7 @@ mod reprove;
 mod retrieve;
 mod scheduler;
 mod spread;
+mod statement;
 mod status;
 mod study;
 mod summarize;
@@ -70,6 +71,8 @@ pub enum Command {
     Admin(admin::Args),
     /// Show the state of a running cluster
     Status(status::Args),
+    /// Write what areas were asked for, what they delivered and what they are owed
+    Statement(statement::Args),
     /// List or fetch the schedulers' inputs: those in force, or those that a schedule used
     Inputs(inputs::Args),
     /// Solve a saved cycle against edited inputs, and show what changes
@@ -105,6 +108,7 @@ impl Command {
             Self::Console(args) => console::run(args),
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),
+            Self::Statement(args) => statement::run(args),
             Self::Inputs(args) => inputs::run(args),
             Self::Study(args) => study::run(args),
             Self::Audit(args) => audit::run(args),

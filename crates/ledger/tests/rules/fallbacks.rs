@@ -145,6 +145,7 @@ fn registry(news: Vec<(i64, i64, News)>, fast_s: [i64; 2]) -> Ledger {
                         fallback,
                     },
                     true,
+                    Metering::default(),
                 )
             }
             News::Switch(area, feeder) => Command::Switch(

@@ -1,5 +1,6 @@
 //! The rules, as transcripts and under a model checker.
 
+mod accounts;
 mod commands;
 mod fallbacks;
 mod limits;

@@ -280,6 +280,7 @@ impl Player {
                     fallback: words.fallback(),
                 },
                 verb == "read",
+                Metering::default(),
             ),
             [verb @ ("withdraw" | "give-up"), area] => Command::Withdraw(Withdraw {
                 stamp: stamp(area),
@@ -341,6 +342,7 @@ impl Player {
                             alarms: Vec::from_iter(
                                 words.options.get("alarm").map(|it| it.to_string()),
                             ),
+                            targets: Vec::new(),
                         },
                     ),
                     other => other,

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use jiff::Timestamp;
 use ledger::{
-    AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp,
-    Start, Verification, Withdraw,
+    AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Metering, Report, Rule,
+    SetAlarms, Stamp, Start, Verification, Withdraw,
 };
 use serde_json::json;
 use summary::{Digest, ScheduleId};
@@ -151,13 +151,20 @@ impl Session {
     }
 
     /// Declares a meter reading whole: its `base` holds whichever sections the area fed then.
-    pub async fn declare_reading(&self, reading: Fallback) -> Result<(), Error> {
+    pub async fn declare_reading(
+        &self,
+        reading: Fallback,
+        metering: Metering,
+    ) -> Result<(), Error> {
         let declare = Declare {
             stamp: self.stamp(),
             ties_revision: 0,
             fallback: reading,
         };
-        self.client.call(With(declare, true)).await.map(drop)
+        self.client
+            .call(With(declare, (true, Some(metering))))
+            .await
+            .map(drop)
     }
 
     /// Makes the summary stale. `uncertified` says that no new one is coming for the present input.

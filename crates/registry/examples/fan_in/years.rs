@@ -266,7 +266,7 @@ async fn read_old_cycle(admin: &Client, id: ScheduleId) -> Result<Figures> {
     });
     let summaries = admin.fetch(&Vec::from_iter(digests)).await?;
     (schedule.parts().iter().zip(summaries))
-        .try_for_each(|(part, it)| check_setpoints(part, &it))?;
+        .try_for_each(|(part, it)| check_setpoints(part, &it).map(drop))?;
     let audit = began.elapsed();
     let (span, area) = (Span::cycles(cycle, cycle), fleet::name(0));
     let (reports, versions, events) = tokio::try_join!(

@@ -21,7 +21,9 @@ fn roles(method: Method) -> &'static [Role] {
         ReadFrozen | ReadInputs => &[Scheduler, Admin, Viewer],
         // These show an area or an operator only its own areas, except for schedules.
         Watch | WatchFleet | Fetch | Receive | ReadSchedule | ReadSetpoints | ListCycles
-        | ListVersions | ListReports | ListEvents => &[Area, Operator, Scheduler, Admin, Viewer],
+        | ListVersions | ListReports | ListEvents | ReadStatement => {
+            &[Area, Operator, Scheduler, Admin, Viewer]
+        }
         Form | Begin | Enrol | AddTie | RemoveTie | SetStanding | Revoke | RevokeAll
         | AddReplica | RemoveReplica | ForceJoin => &[Admin],
     }

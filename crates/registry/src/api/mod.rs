@@ -11,6 +11,7 @@ mod renewal;
 mod revocation;
 mod schedulers;
 mod schedules;
+mod statements;
 mod upkeep;
 mod writes;
 
@@ -130,6 +131,7 @@ impl<'a> Visit<'a> {
             Method::Receive => run(body, move |call| self.receive(call)),
             Method::ReadSchedule => run(body, move |call| self.read_schedule(call)),
             Method::ReadSetpoints => run(body, move |call| self.read_setpoints(call)),
+            Method::ReadStatement => run(body, move |call| self.read_statement(call)),
             Method::ListCycles => run(body, move |call| self.list_cycles(call)),
             Method::ListVersions => run(body, move |call| self.list_versions(call)),
             Method::ListReports => run(body, move |call| self.list_reports(call)),

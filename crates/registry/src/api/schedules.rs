@@ -57,7 +57,7 @@ impl Visit<'_> {
                 .await?)
         };
         let checked = self.replica.containment.check_every_set(schedule.parts());
-        let (stored, ()) = futures::try_join!(stored, checked)?;
+        let (stored, targets) = futures::try_join!(stored, checked)?;
 
         let parts = schedule.parts().iter();
         let publish = Publish {
@@ -72,6 +72,7 @@ impl Visit<'_> {
             deadline,
             inputs,
             alarms: schedule.alarms(),
+            targets,
         };
         _ = self.service.schedules.slot(schedule_id).set(schedule);
         let published = self.propose(Command::Publish(publish, particulars), Some(stored));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::{
-    Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Refusal, Reply, Report, Rule,
+    Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Metering, Refusal, Reply, Report, Rule,
     SetAlarms, Start, Submit, Switch, Terms, Verification, Version, Withdraw,
 };
 use protocol::calls::{Done, ListReports, Upload, With};
@@ -92,11 +92,13 @@ impl Visit<'_> {
         self.commit(start, Command::Start).await
     }
 
-    pub async fn declare(self, With(declare, whole): With<Declare, bool>) -> Result<Done, Error> {
+    pub async fn declare(
+        self,
+        With(declare, (whole, metering)): With<Declare, (bool, Option<Metering>)>,
+    ) -> Result<Done, Error> {
         self.check_is(&declare.stamp.area)?;
-        self.propose(Command::Declare(declare, whole), None)
-            .await
-            .map(|_| Done {})
+        let command = Command::Declare(declare, whole, metering.unwrap_or_default());
+        self.propose(command, None).await.map(|_| Done {})
     }
 
     pub async fn withdraw(self, withdraw: Withdraw) -> Result<Done, Error> {

@@ -7,3 +7,4 @@ mod exchange;
 mod inputs;
 mod limits;
 mod lists;
+mod statements;

@@ -53,6 +53,8 @@ pub struct Inputs {
     pub forecast: Digest,
     pub figures: Figures,
     pub meter: BTreeMap<Timestamp, [f64; 2]>,
+    /// The same, after the rows of the files that it replaced, which the registry may have yet to get.
+    pub meter_history: Arc<BTreeMap<Timestamp, [f64; 2]>>,
     pub charges: Arc<Charges>,
     pub branches: BTreeMap<usize, bool>,
     /// What `switching.csv` calls those.
@@ -251,6 +253,10 @@ impl Reader {
             files: digest,
             network_file: AreaFiles::network_file(&files[AreaFiles::SETTINGS].bytes)?,
             forecast,
+            meter_history: match before {
+                Some(it) if it.meter == meter => it.meter_history.clone(),
+                _ => super::meter::history(before, &meter).into(),
+            },
             meter,
             charges,
             sightings,

@@ -1,0 +1,77 @@
+//! Whether an area's meter keeps missing its setpoints.
+
+use std::collections::VecDeque;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Target;
+
+/// This many metered periods in a row raise the alarm. A tie's switch or a late start explains fewer.
+const LASTING: u32 = 3;
+/// Room for the meter's own error, and for what voltage does to losses.
+const SLACK_SHARE: f64 = 0.02;
+const SLACK_MVA: f64 = 0.01;
+/// A reading that comes later than this many cycles is kept, but raises no alarm.
+const AWAITED: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Misses {
+    /// Each period's start and target, and how far forecast error could then move the exchange.
+    awaited: VecDeque<(Timestamp, Target, f64)>,
+    /// The last period that was judged, and the run before it, since a correction judges it again.
+    judged: Option<(Timestamp, Option<Run>)>,
+    run: Option<Run>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Run {
+    since: Timestamp,
+    periods: u32,
+    /// Of the last period: the meter less the setpoint.
+    off: [f64; 2],
+    allowed_mva: f64,
+}
+
+impl Misses {
+    pub fn expect(&mut self, start: Timestamp, target: Target, drift_mva: f64) {
+        if self.awaited.len() == AWAITED {
+            self.awaited.pop_front();
+        }
+        self.awaited.push_back((start, target, drift_mva));
+    }
+
+    /// A period with no setpoint, like one with no reading, neither ends a run nor adds to it.
+    pub fn judge(&mut self, start: Timestamp, mean: [f64; 2], drift_mva: f64) {
+        self.awaited.retain(|it| it.0 >= start);
+        let Some((_, target, drift_then)) = self.awaited.front().filter(|it| it.0 == start) else {
+            return;
+        };
+        let again = self.judged.filter(|it| it.0 == start);
+        let before = self.judged.insert(again.unwrap_or((start, self.run))).1;
+        let off = [0, 1].map(|axis| mean[axis] - target.setpoint[axis]);
+        let slack = SLACK_MVA + SLACK_SHARE * length(target.setpoint);
+        let allowed_mva = drift_mva.max(*drift_then) + target.tolerance_mva + slack;
+        self.run = (length(off) > allowed_mva).then(|| Run {
+            since: before.map_or(start, |it| it.since),
+            periods: before.map_or(0, |it| it.periods) + 1,
+            off,
+            allowed_mva,
+        });
+    }
+
+    pub fn alarm(&self) -> Option<String> {
+        let run = self.run.filter(|it| it.periods >= LASTING)?;
+        let [p, q] = run.off;
+        Some(format!(
+            "its meter has missed its setpoint in {} periods since {}: last by {p:+.3} MW and \
+             {q:+.3} Mvar, where its stated errors allow {:.3} MVA",
+            run.periods, run.since, run.allowed_mva
+        ))
+    }
+}
+
+/// Unlike `hypot`, this has the same bits on every replica.
+fn length([p, q]: [f64; 2]) -> f64 {
+    (p * p + q * q).sqrt()
+}

@@ -1,0 +1,135 @@
+//! The rule of payment.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use grid::PERIOD_HOURS;
+use jiff::Timestamp;
+use serde::Serialize;
+use summary::PERIOD;
+
+use super::Booking;
+use crate::{Record, Verdict};
+
+/// One area in one period.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Line {
+    /// The area's at the time.
+    pub operator: String,
+    pub area: String,
+    pub start: Timestamp,
+    pub cycle: u64,
+    pub course: Course,
+    pub plan: Option<[f64; 2]>,
+    pub setpoint: Option<[f64; 2]>,
+    pub metered: Option<[f64; 2]>,
+    pub price_per_mwh: f64,
+    pub price_per_mvarh: f64,
+    /// For P and for Q. `None` where they wait for a reading.
+    pub payment: Option<f64>,
+    pub payment_q: Option<f64>,
+}
+
+/// What became of a period. Only a pass is paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(into = "&str")]
+pub enum Course {
+    Passed,
+    Failed,
+    Unverifiable,
+    Unreported,
+    Fallback,
+    Skipped,
+}
+
+impl From<Course> for &str {
+    fn from(course: Course) -> Self {
+        match course {
+            Course::Passed => "passed",
+            Course::Failed => "failed",
+            Course::Unverifiable => "unverifiable",
+            Course::Unreported => "unreported",
+            Course::Fallback => "fallback",
+            Course::Skipped => "skipped",
+        }
+    }
+}
+
+/// The lines of these periods, by time and then by area. `span` begins on a period's start, and
+/// `records` has their cycles' bookings, means and results, each kind in the order of the log.
+pub fn statement(
+    records: &[Record],
+    span: Range<Timestamp>,
+    is_shown: impl Fn(&Booking) -> bool,
+) -> Vec<Line> {
+    let (mut cycles, mut means, mut verdicts) = (Vec::new(), HashMap::new(), HashMap::new());
+    for record in records {
+        match record {
+            Record::Booked(it) => cycles.push(it),
+            Record::Metered(it) => _ = means.insert((it.cycle, &it.area, it.start), it.mean),
+            Record::Report(it) => {
+                _ = verdicts.insert((it.cycle, &it.area), it.verification.verdict)
+            }
+            _ => {}
+        }
+    }
+    let mut lines = Vec::new();
+    for booked in cycles {
+        let (cycle, mut start) = (booked.cycle, booked.start.max(span.start));
+        while start < booked.until.min(span.end) {
+            for it in booked.areas.iter().filter(|it| is_shown(it)) {
+                let verdict = verdicts.get(&(cycle, &it.area)).copied();
+                let mean = means.get(&(cycle, &it.area, start)).copied();
+                lines.push(it.line(cycle, start, verdict, mean));
+            }
+            start += PERIOD;
+        }
+    }
+    lines
+}
+
+impl Booking {
+    fn line(
+        &self,
+        cycle: u64,
+        start: Timestamp,
+        verdict: Option<Verdict>,
+        mean: Option<[f64; 2]>,
+    ) -> Line {
+        // Rounded first, so that anyone can work out a payment from its line alone.
+        let to_watts = |exchange: [f64; 2]| exchange.map(|it| (it * 1e6).round() / 1e6);
+        let plan = self.target.and_then(|it| it.plan).map(to_watts);
+        let setpoint = self.target.map(|it| to_watts(it.setpoint));
+        let metered = mean.map(to_watts);
+        let course = match (setpoint, plan, verdict) {
+            (None, ..) => Course::Skipped,
+            (_, None, _) => Course::Fallback,
+            (.., None) => Course::Unreported,
+            (.., Some(Verdict::Passed)) => Course::Passed,
+            (.., Some(Verdict::Failed)) => Course::Failed,
+            (.., Some(Verdict::Unverifiable)) => Course::Unverifiable,
+        };
+        let pay = |axis: usize, price: f64| {
+            if course != Course::Passed {
+                return Some(0.0);
+            }
+            let (asked, moved) = (setpoint?[axis] - plan?[axis], metered?[axis] - plan?[axis]);
+            let delivered = (moved * asked.signum()).min(asked.abs()).max(0.0);
+            Some((delivered * PERIOD_HOURS * price * 100.0).round() / 100.0)
+        };
+        Line {
+            operator: self.operator.clone(),
+            area: self.area.clone(),
+            start,
+            cycle,
+            course,
+            plan,
+            setpoint,
+            metered,
+            price_per_mwh: self.prices.per_mwh,
+            price_per_mvarh: self.prices.per_mvarh,
+            payment: pay(0, self.prices.per_mwh),
+            payment_q: pay(1, self.prices.per_mvarh),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! One period's mean exchange, from its meter readings so far.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::PERIOD;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeterReading {
+    pub at: Timestamp,
+    pub exchange: [f64; 2],
+}
+
+impl MeterReading {
+    /// The start of its period, given any other's. Meters date a mean by its end, so a reading on
+    /// a boundary belongs to the period that ends there.
+    pub(super) fn period(&self, any_start: Timestamp) -> Option<Timestamp> {
+        let just_before = self.at.as_nanosecond() - 1;
+        let into = (just_before - any_start.as_nanosecond()).rem_euclid(PERIOD.as_nanos());
+        Timestamp::from_nanosecond(just_before - into).ok()
+    }
+}
+
+/// Each reading stands for the time since the one before, and the last for the rest of the period too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub cycle: u64,
+    pub start: Timestamp,
+    /// The share of the period that the earlier readings stand for, and their part of the mean.
+    share: f64,
+    sum: [f64; 2],
+    pub last: MeterReading,
+    /// Whether the history has its present mean.
+    pub is_filed: bool,
+}
+
+impl Tally {
+    pub fn new(cycle: u64, start: Timestamp, last: MeterReading) -> Self {
+        Self {
+            cycle,
+            start,
+            share: 0.0,
+            sum: [0.0; 2],
+            last,
+            is_filed: false,
+        }
+    }
+
+    /// One with the last one's date corrects it.
+    pub fn add(&mut self, reading: MeterReading) {
+        if reading.at > self.last.at {
+            let share = (self.last.at.duration_since(self.start)).div_duration_f64(PERIOD);
+            (self.sum, self.share) = (self.sum_until(share), share);
+        }
+        self.is_filed &= reading == self.last;
+        self.last = reading;
+    }
+
+    pub fn mean(&self) -> [f64; 2] {
+        self.sum_until(1.0)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.last.at.duration_since(self.start) == PERIOD
+    }
+
+    fn sum_until(&self, share: f64) -> [f64; 2] {
+        [0, 1].map(|axis| self.sum[axis] + (share - self.share) * self.last.exchange[axis])
+    }
+}

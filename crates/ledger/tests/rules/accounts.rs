@@ -1,0 +1,303 @@
+//! Metered means, the alarm on a miss that lasts, and payments.
+
+use flexgate_ledger::*;
+use jiff::SignedDuration;
+use proptest::prelude::*;
+use summary::PERIOD;
+
+use crate::commands::*;
+
+/// One area, which states errors of 5% and asks 40 for a MWh.
+struct Story {
+    ledger: Ledger,
+    records: Vec<Record>,
+    counter: u64,
+}
+
+fn terms() -> Terms {
+    let (load, solar) = (0.05, 0.05);
+    Terms {
+        price_per_mwh: 40.0,
+        forecast_error: Some(ForecastError { load, solar }),
+        ..Terms::default()
+    }
+}
+
+impl Story {
+    fn new() -> Self {
+        let mut story = Self {
+            ledger: begun(Settings::default()),
+            records: Vec::new(),
+            counter: 0,
+        };
+        story.apply(enrol("a", fallback(1.0, Default::default())));
+        let (area, previous, token) = ("a".into(), 0, 1);
+        story.apply(Command::Start(Start {
+            area,
+            previous,
+            token,
+        }));
+        story
+    }
+
+    fn apply(&mut self, command: Command) {
+        let entry = Entry::new(START, command);
+        self.ledger.apply(entry, &mut self.records).unwrap();
+        self.ledger = Ledger::decode(&self.ledger.encode()).unwrap().0;
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        self.counter += 1;
+        Stamp {
+            area: "a".into(),
+            incarnation: 1,
+            counter: self.counter,
+        }
+    }
+
+    fn close(&mut self) -> u64 {
+        let cycle = self.ledger.cycle().unwrap().number;
+        self.apply(Command::Close(Close { cycle }, 0));
+        cycle
+    }
+
+    /// Publishes this setpoint. With no plan, it is a fallback.
+    fn cycle(&mut self, plan: Option<[f64; 2]>, setpoint: [f64; 2], verdict: Option<Verdict>) {
+        let cycle = self.ledger.cycle().unwrap().number;
+        if plan.is_some() {
+            let (stamp, usual) = (self.stamp(), version(cycle, cycle, Default::default()));
+            self.apply(submit(
+                stamp,
+                Version {
+                    terms: terms(),
+                    ..usual
+                },
+            ));
+        }
+        self.close();
+        let mut command = publish(&format!("s{cycle}"), cycle, 0, [("a", plan.map(|_| cycle))]);
+        if let Command::Publish(_, particulars) = &mut command {
+            particulars.targets = vec![Target {
+                setpoint,
+                plan,
+                tolerance_mva: 0.1,
+            }];
+        }
+        self.apply(command);
+        if let Some(verdict) = verdict {
+            self.apply(report("a", 1, cycle, 0, verdict));
+        }
+    }
+
+    fn skip(&mut self, advance: u32) {
+        let (cycle, cause) = (self.close(), String::new());
+        self.apply(Command::Skip(Skip {
+            cycle,
+            advance,
+            cause,
+        }));
+    }
+
+    /// Each has its seconds since the start.
+    fn read(&mut self, rows: &[(i64, [f64; 2])]) {
+        let mut earlier = Vec::from_iter(rows.iter().map(|&(seconds, exchange)| MeterReading {
+            at: START + SignedDuration::from_secs(seconds),
+            exchange,
+        }));
+        let last = earlier.pop().unwrap();
+        let declare = Declare {
+            stamp: self.stamp(),
+            ties_revision: 0,
+            fallback: Fallback {
+                base: last.exchange,
+                sections: Default::default(),
+                metered_at: last.at,
+            },
+        };
+        let drift_mva = Some(0.5);
+        self.apply(Command::Declare(
+            declare,
+            true,
+            Metering { earlier, drift_mva },
+        ));
+    }
+
+    /// At the end of the period that was scheduled last.
+    fn meter(&mut self, exchange: [f64; 2]) {
+        let end = self.ledger.cycle().unwrap().start;
+        self.read(&[(end.duration_since(START).as_secs(), exchange)]);
+    }
+
+    fn lines(&self) -> Vec<Line> {
+        statement(&self.records, START..START + PERIOD * 99, |_| true)
+    }
+
+    fn alarm(&self) -> Option<String> {
+        self.ledger.view("a").unwrap().status.findings.pop()
+    }
+}
+
+#[test]
+fn only_what_was_asked_for_and_metered_is_paid() {
+    use Verdict::*;
+    let (mut story, plan, setpoint) = (Story::new(), Some([10.0, 2.0]), [6.0, 4.0]);
+    let cases = [
+        (
+            plan,
+            Some(Passed),
+            Some([6.0, 4.0]),
+            Course::Passed,
+            Some([40.0, 2.0]),
+        ),
+        (
+            plan,
+            Some(Passed),
+            Some([9.0, 9.0]),
+            Course::Passed,
+            Some([10.0, 2.0]),
+        ),
+        (
+            plan,
+            Some(Passed),
+            Some([11.0, 1.0]),
+            Course::Passed,
+            Some([0.0; 2]),
+        ),
+        (plan, Some(Passed), None, Course::Passed, None),
+        (
+            plan,
+            Some(Failed),
+            Some(setpoint),
+            Course::Failed,
+            Some([0.0; 2]),
+        ),
+        (
+            plan,
+            Some(Unverifiable),
+            None,
+            Course::Unverifiable,
+            Some([0.0; 2]),
+        ),
+        (
+            plan,
+            None,
+            Some(setpoint),
+            Course::Unreported,
+            Some([0.0; 2]),
+        ),
+        (
+            None,
+            Some(Passed),
+            Some(setpoint),
+            Course::Fallback,
+            Some([0.0; 2]),
+        ),
+    ];
+    for (plan, verdict, metered, ..) in cases {
+        story.cycle(plan, setpoint, verdict);
+        metered.into_iter().for_each(|it| story.meter(it));
+    }
+    story.skip(2);
+    story.meter([3.0, 0.0]);
+    let skipped = [None, Some([3.0, 0.0])].map(|it| (it, Course::Skipped, Some([0.0; 2])));
+    let expected = cases
+        .map(|it| (it.2, it.3, it.4))
+        .into_iter()
+        .chain(skipped);
+    let found = |it: Line| {
+        (
+            it.metered,
+            it.course,
+            it.payment.zip(it.payment_q).map(Into::into),
+        )
+    };
+    assert_eq!(
+        Vec::from_iter(story.lines().into_iter().map(found)),
+        Vec::from_iter(expected)
+    );
+}
+
+#[test]
+fn a_miss_raises_an_alarm_once_it_has_lasted_and_until_it_ends() {
+    let mut story = Story::new();
+    // 0.81 MVA is allowed: 0.5 of drift, 0.1 of tolerance and 0.21 of slack.
+    let offs = [0.8, 0.8, 0.8, 3.0, 3.0, 0.0, 0.82, f64::NAN, -3.0, 3.0, 3.0];
+    for (index, off) in offs.into_iter().enumerate() {
+        story.cycle(Some([0.0; 2]), [10.0, 0.0], Some(Verdict::Passed));
+        if !off.is_nan() {
+            story.meter([10.0 + off, 0.0]);
+        }
+        assert_eq!(story.alarm().is_some(), index >= 9, "{index}");
+    }
+    let alarm = story.alarm().unwrap();
+    assert!(
+        alarm.contains("4 periods since 2027-01-01T01:30:00Z: last by +3.000 MW"),
+        "{alarm}"
+    );
+    story.meter([10.0, 0.0]);
+    assert_eq!(story.alarm(), None);
+    story.meter([13.0, 0.0]);
+    assert_eq!(story.alarm(), Some(alarm));
+}
+
+#[test]
+fn a_wild_reading_is_left_out_and_costs_no_fallback() {
+    let mut story = Story::new();
+    story.read(&[(0, [1.0, 0.0])]);
+    story.skip(3);
+    story.read(&[
+        (900, [2e3, 0.0]),
+        (1800, [f64::NAN, 0.0]),
+        (2700, [2.0, 0.0]),
+    ]);
+    let means = Vec::from_iter(story.lines().iter().map(|it| it.metered));
+    assert_eq!(means, [None, None, Some([2.0, 0.0])]);
+}
+
+#[test]
+fn an_older_log_leaves_no_accounts() {
+    let mut story = Story::new();
+    let declare = Declare {
+        stamp: story.stamp(),
+        ties_revision: 0,
+        fallback: fallback(2.0, Default::default()),
+    };
+    story.apply(Command::DeclareV5(declare, true));
+    story.skip(1);
+    assert!(story.records.iter().all(|it| it.shelf() < Shelf::Booked));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(200) })]
+
+    /// Whichever way the readings are split among declarations, repeated and delayed.
+    #[test]
+    fn a_mean_is_that_of_its_minutes(
+        rows in prop::collection::btree_map(1..=90_i64, (-9.0..9.0, 0..4_usize), 1..25),
+    ) {
+        let mut story = Story::new();
+        story.read(&[(0, [0.0; 2])]);
+        let all = Vec::from_iter(rows.iter().map(|(minute, it)| (60 * minute, [it.0, 0.0])));
+        let mut sent = 0_usize;
+        for (index, (minute, &(_, choice))) in rows.iter().enumerate() {
+            while story.ledger.cycle().unwrap().number as i64 * 15 < minute + 7 * choice as i64 {
+                story.cycle(None, [0.0; 2], None);
+            }
+            if choice > 1 || index + 1 == all.len() {
+                story.read(&all[sent.saturating_sub(2 * (choice % 2))..=index]);
+                sent = index + 1;
+            }
+        }
+        (0..8).for_each(|_| story.cycle(None, [0.0; 2], None));
+        for (period, line) in (0..6).zip(story.lines()) {
+            let (first, last) = (15 * period + 1, 15 * period + 15);
+            let at = |minute| {
+                let next = rows.range(minute..=last).next();
+                Some(next.or(rows.range(first..=last).next_back())?.1.0 / 15.0)
+            };
+            let expected: Option<f64> = (first..=last).map(at).sum();
+            prop_assert_eq!(expected.is_some(), line.metered.is_some());
+            prop_assert!(expected.zip(line.metered).is_none_or(|(a, b)| (a - b[0]).abs() < 1e-6));
+        }
+    }
+}

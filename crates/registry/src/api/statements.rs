@@ -1,0 +1,118 @@
+//! Statements, a page at a time.
+
+use std::collections::HashSet;
+
+use jiff::Timestamp;
+use ledger::{Booking, Record, Shelf};
+use protocol::calls::{ReadStatement, Statement};
+use protocol::{Error, Identity, Role, Span};
+use summary::PERIOD;
+
+use super::Visit;
+
+/// A page has the periods for this many lines of the whole fleet, since all of those are searched.
+const PAGE_LINES: usize = 40_000;
+
+/// A cycle's number and its start.
+type Mark = (u64, Timestamp);
+
+impl Visit<'_> {
+    pub async fn read_statement(self, call: ReadStatement) -> Result<Statement, Error> {
+        if call.since >= call.until {
+            return Err(Error::invalid("a statement must end after it begins"));
+        }
+        let Identity { role, name } = &self.caller.identity;
+        let bounds = self.read(|ledger| {
+            // An operator may ask after an area that it once ran.
+            if let Some(area) = call.area.as_ref().filter(|_| *role != Role::Operator) {
+                self.check_reads(ledger, area)?;
+            }
+            let unbegun = || Error::NotFound("the exchange has not begun".into());
+            let present = ledger.cycle().map(|it| (it.number, it.start));
+            let present = present.ok_or_else(unbegun)?;
+            let first = ledger.accounts_since().unwrap_or(present);
+            Ok((first, present, ledger.area_ids().count()))
+        });
+        let (first, present, areas) = bounds.await?;
+        let [since, end] = [call.since, call.until].map(|time| {
+            let span = present.1.duration_since(time.clamp(first.1, present.1));
+            present.1 - PERIOD * (span.as_secs() / PERIOD.as_secs()) as i32
+        });
+        let periods = periods_between(since, end).min(PAGE_LINES.div_ceil(areas.max(1)) as u64);
+        let until = since + PERIOD * periods as i32;
+        let is_shown = |it: &Booking| {
+            let may_read = match role {
+                Role::Area => it.area == *name,
+                Role::Operator => it.operator == *name,
+                _ => self.reads_all(),
+            };
+            may_read && call.area.as_ref().is_none_or(|area| *area == it.area)
+        };
+        let mut lines = Vec::new();
+        if periods > 0 {
+            let cycle = self.cycle_at(since, first, present).await?;
+            let records = self.accounts(cycle, cycle + periods - 1, is_shown).await?;
+            lines = ledger::statement(&records, since..until, is_shown);
+        }
+        Ok(Statement {
+            since,
+            until,
+            lines,
+            more: until < end,
+        })
+    }
+
+    /// Each cycle takes a period or more, so only skips leave anything to search.
+    async fn cycle_at(self, time: Timestamp, first: Mark, present: Mark) -> Result<u64, Error> {
+        let back = present.0.saturating_sub(periods_between(time, present.1));
+        let mut low = back.max(first.0);
+        let mut high = (first.0 + periods_between(first.1, time)).min(present.0 - 1);
+        while low < high {
+            let probe = low.midpoint(high) + 1;
+            let span = Span::cycles(probe, probe);
+            let start = self.list(Shelf::Ended, None, span, |record| match record {
+                Record::Ended(it) => Some(&it.cycle.start),
+                _ => None,
+            });
+            match start.await?.pop().is_some_and(|start| start <= time) {
+                true => low = probe,
+                false => high = probe - 1,
+            }
+        }
+        Ok(low)
+    }
+
+    /// These cycles' bookings, and the means and results of the areas that are shown.
+    async fn accounts(
+        self,
+        first: u64,
+        last: u64,
+        is_shown: impl Fn(&Booking) -> bool,
+    ) -> Result<Vec<Record>, Error> {
+        let span = Span {
+            limit: u32::MAX,
+            ..Span::cycles(first, last)
+        };
+        let mut records = self.list(Shelf::Booked, None, span, |it| Some(it)).await?;
+        let mut areas = HashSet::new();
+        for record in &records {
+            if let Record::Booked(booked) = record {
+                let shown = booked.areas.iter().filter(|it| is_shown(it));
+                areas.extend(shown.map(|it| it.area.clone()));
+            }
+        }
+        for shelf in [Shelf::Metered, Shelf::Reports] {
+            let found = self.list(shelf, None, span, |record| match record {
+                Record::Metered(it) => areas.contains(&it.area).then_some(record),
+                Record::Report(it) => areas.contains(&it.area).then_some(record),
+                _ => None,
+            });
+            records.extend(found.await?);
+        }
+        Ok(records)
+    }
+}
+
+fn periods_between(start: Timestamp, end: Timestamp) -> u64 {
+    (end.duration_since(start).as_secs() / PERIOD.as_secs()) as u64
+}
