@@ -214,7 +214,7 @@ impl Walker<'_> {
         let pool = self.reader.positions[index].load(simd);
         let slope = -inverse * inverse;
         let shunted = voltage - model.usual_voltage;
-        let mut below = Below::new(scale_add(C32::splat(simd, section.shunt), shunted, onward));
+        let mut below = Below::new(onward);
         let (mut arriving, mut fall) = (below.flow, splat(simd, 0.0));
         let (mut heaviest, mut depth) = (Heaviest::none(simd), 0);
         let (stack, members) = (&mut *self.set_aside, section.members.clone());
@@ -230,6 +230,9 @@ impl Walker<'_> {
                     depth -= 1;
                     below.join(&stack[depth]);
                 }
+            }
+            if place == section.shunt_place {
+                below.flow = scale_add(C32::splat(simd, section.shunt), shunted, below.flow);
             }
             let Some(supply) = supplies.next() else { break };
             arriving = below.flow - self.reader.given_by(supply, demands.get(place), pool);

@@ -21,6 +21,7 @@ mod play;
 mod properties;
 mod regulators;
 mod shared_exchange;
+mod shunts;
 mod small_region;
 mod split_busbars;
 mod stated_limits;

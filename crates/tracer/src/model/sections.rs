@@ -25,6 +25,9 @@ pub struct Section {
     pub squared_impedance: f32,
     /// The power that its shunts draw for each unit of `w`.
     pub shunt: Complex32,
+    /// The member at their middle, where all are taken to stand. At the bottom, a feeder's capacitor
+    /// could end up behind a pole transformer.
+    pub shunt_place: usize,
     /// The bottom bus's squared voltage over `w`.
     pub ratio: f32,
     /// How far its `w` can rise for each unit of the interface's.
@@ -224,7 +227,17 @@ impl Sections {
             self.loaded.extend(place.loaded.then_some(node.line));
             self.sections[section].shunt += node.shunt;
         }
+        let size = |&node: &usize| source.nodes.nodes[node].shunt.l1_norm();
+        let sizes = self.nodes[first..].iter().map(size);
+        let mut left = sizes.clone().sum::<f32>() / 2.0;
+        let middle = sizes
+            .zip(walk.iter().rev())
+            .position(|(size, &(_, on_spine, _))| {
+                left -= size;
+                left < 0.0 && on_spine
+            });
         let section = &mut self.sections[section];
+        section.shunt_place = middle.unwrap_or(usize::MAX);
         section.members = first..self.members.len();
         section.rating = self.loaded[first_loaded..]
             .iter()
