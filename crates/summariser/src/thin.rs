@@ -27,6 +27,9 @@ const LAST_RUNG: i32 = 20;
 const ROOM_FOR_SWING: f64 = 3.0;
 /// It then doubles rather than go below this rung.
 const TOLERANT_RUNG: i32 = 6;
+/// It doubles further while that buys this many times as much length, until the set has this share of its sketch's.
+const WORTH_TOLERATING: f64 = 20.0;
+const ENOUGH_LENGTH: f64 = 0.9;
 /// Later hubs need more energy, so the first that leaves this share of the last one's room will do.
 const MOST_OF_THE_ROOM: f64 = 0.6;
 /// Keeps a nudge within its limit when it is rounded.
@@ -96,6 +99,9 @@ impl<'a> Thin<'a> {
         let swing = length(steadiest.swing);
         let most = ROUNDED * self.run.checker.most_nudge_mva();
         let mut nudge = ROUNDED * FREE_NUDGE_MVA;
+        let enough = ENOUGH_LENGTH * length(retreat::span(traced));
+        let worth = |length: f64, nudge: f64| length - WORTH_TOLERATING * nudge;
+        let mut best: Option<(f64, i32, Attempt)> = None;
         loop {
             let is_enough =
                 |hub: &&Hub| nudge - length(hub.swing) > MOST_OF_THE_ROOM * (nudge - swing);
@@ -118,13 +124,26 @@ impl<'a> Thin<'a> {
                 let is_fair = |it: &Attempt| it.width > least_width && it.length > least_length;
                 Ok(match drafts.attempt(scribe, &sketch, &mut |_, _| ()) {
                     Ok(attempt) if is_fair(&attempt) || rung == LAST_RUNG => Some(attempt),
-                    Err(Setback::Rejected(cause)) if rung == LAST_RUNG && nudge >= most => {
+                    Err(Setback::Rejected(cause))
+                        if rung == LAST_RUNG && nudge >= most && best.is_none() =>
+                    {
                         return Err(cause.into());
                     }
                     _ => None,
                 })
             };
-            if let Some((rung, mut attempt)) = climb(self.rung, lowest, on_rung)? {
+            if let Some((rung, attempt)) = climb(self.rung, lowest, on_rung)?
+                && best
+                    .as_ref()
+                    .is_none_or(|it| worth(attempt.length, nudge) > it.0)
+            {
+                best = Some((worth(attempt.length, nudge), rung, attempt));
+            }
+            let next = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
+            let is_last = nudge >= most || nudge < FREE_NUDGE_MVA;
+            if let Some((_, rung, mut attempt)) =
+                best.take_if(|it| is_last || it.0 >= worth(enough, next))
+            {
                 (self.rung, attempt.is_nudged) = (rung, true);
                 return Ok(attempt);
             }
@@ -132,7 +151,7 @@ impl<'a> Thin<'a> {
                 let period = scribe.stage.period();
                 return Err(Error::too_rigid(self.run.day, period, swing, most));
             }
-            nudge = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
+            nudge = next;
         }
     }
 }

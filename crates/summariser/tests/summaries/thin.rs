@@ -86,3 +86,24 @@ fn a_fallback_is_held_exactly_where_the_swing_is_a_large_part_of_the_reach() {
         assert!(held.exact, "{more_p}, {more_q}: {held:?}");
     }
 }
+
+/// Iron losses swing in P, which no plant can cancel at night, and the copper's bend the set into an arc.
+#[test]
+fn a_tolerance_that_is_needed_anyway_buys_the_whole_range_of_q() {
+    let mut files = feeder::files(&["field,2,solar,6,3,,,,,sun,"]);
+    let network = String::from_utf8(files.network).unwrap();
+    files.network = network
+        .replace("2 1 0.5 0.1 0 0", "2 1 0.5 0.1 0.12 0")
+        .into();
+    let day = feeder::day_of(&files);
+    let [_, full] = both(&day).map(Result::unwrap);
+    assert_safe(&day, &full, 3);
+    for period in &full.summary().periods[14..] {
+        assert!(
+            period.tolerance_mva.is_some_and(|it| it < 0.03),
+            "{:?}",
+            period.tolerance_mva
+        );
+        assert!(period.error_mva < 0.7, "{}", period.error_mva);
+    }
+}
