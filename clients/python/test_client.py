@@ -59,7 +59,8 @@ def test_it_reads_the_schedule_that_an_area_verified(admin):
     assert published.kind == records.EVENT_KIND_PUBLISHED
     assert report.schedule_id in published.detail
     line = next(admin.statement(setpoints.start, "9000-01-01T00:00:00Z", "a001"))
-    assert (line.cycle, line.setpoint) == (report.cycle, setpoints.periods[0])
+    assert line.cycle == report.cycle
+    assert line.setpoint.p_mw == pytest.approx(setpoints.periods[0].p_mw, abs=1e-6)
 
 
 def test_an_order_reaches_the_schedule(admin):

@@ -33,7 +33,7 @@ function route() {
   // Another version or page of the same area keeps the focus and the scrolling.
   const stays = view === area && visit.view === area && visit.query.get("id") === asked.get("id");
   // The warning stays up until there is newer data.
-  const warning = isOld() && { updated: visit.updated, error: visit.error };
+  const warning = isOld() && { updated: visit.updated, error: visit.error, wasOld: true };
   visit = { view, interval, query: asked, memory: stays ? visit.memory : {}, ...warning };
   if (!stays) {
     main.replaceChildren(el("p", {}, "Loading…"));
@@ -48,7 +48,7 @@ async function update(own) {
     if (own !== visit) return;
     merge(main, nodes);
     Object.assign(own, { error, isDrawn: true });
-    if (!error) own.updated = Date.now();
+    if (!error) Object.assign(own, { updated: Date.now(), wasOld: false });
   } catch (error) {
     if (own !== visit) return;
     if (error instanceof LoggedOut) return login();
@@ -60,7 +60,7 @@ async function update(own) {
   own.timer = setTimeout(update, own.interval, own);
 }
 
-const isOld = () => visit.updated && (visit.error || Date.now() - visit.updated > visit.interval + GRACE_MS);
+const isOld = () => visit.updated && (visit.error || visit.wasOld || Date.now() - visit.updated > visit.interval + GRACE_MS);
 
 function showAge() {
   const { updated, error } = visit;

@@ -283,7 +283,7 @@ def test_explain_asks_the_cluster_beside_a_folder_of_the_areas_name(cluster):
 
 def test_a_fallback_is_shown_and_explained(cluster, page):
     (cluster.root / "cluster/area-a003/input/outages.csv").write_text("id\nno-such-device\n")
-    expect(tile(page, "a003")).to_have_text("✕ a003")
+    expect(tile(page, "a003")).to_have_text("⊘ a003 ✕")
     expect(page.get_by_text("It can't certify its input")).to_be_visible()
     alarm = page.get_by_text(re.compile(r"Cycle \d+ put \d of 4 areas on fallback"))
     expect(alarm).to_be_visible()

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
+use jiff::Timestamp;
 use ledger::{AreaView, Fallback, Limits, Metering, Rule};
 use protocol::{Client, Error, Session};
 use summary::Delivery;
@@ -170,7 +171,12 @@ impl<S: Site> Agent<'_, S> {
         if newest == *declared {
             return Ok(());
         }
-        let earlier = (self.site).readings_between(view.status.metered_at, reading.metered_at);
+        // Until this process has declared one, the registry's date may be only an enrolment's.
+        let sent = declared
+            .as_ref()
+            .map_or(Timestamp::MIN, |it| it.0.metered_at);
+        let earlier =
+            (self.site).readings_between(sent.min(view.status.metered_at), reading.metered_at);
         let metering = Metering {
             earlier: earlier.await,
             drift_mva: self.site.drift_mva(),
