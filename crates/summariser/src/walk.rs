@@ -11,6 +11,7 @@ use certificate::physics::Prover;
 use certificate::{Frame, ProvenPeriod, Role, Triangulation};
 use grid::PERIOD;
 use jiff::Timestamp;
+use tracer::Calibration;
 
 use crate::across::Across;
 use crate::attempt::{Attempt, Attempts, SPARE_USE};
@@ -19,7 +20,7 @@ use crate::layout::{Layout, Outline, Pace};
 use crate::point::{Point, Scribe};
 use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
-use crate::{Error, Run};
+use crate::{Error, Run, reserves};
 use contest::Contest;
 use probing::learn;
 use retries::{LEG_RETRIES, Tries, Usual};
@@ -58,6 +59,7 @@ pub type Trail = (Outline, Option<Usual>, Centre);
 #[derive(Clone)]
 pub struct Ending {
     time: Timestamp,
+    calibration: Calibration,
     layout: Layout,
     usual: Option<Usual>,
     is_weak: bool,
@@ -142,6 +144,7 @@ impl Job<'_> {
 struct Stance {
     layout: Layout,
     contest: Contest,
+    calibration: Calibration,
     usual: Option<Usual>,
     centre: Centre,
     /// For how many more periods no other centre is tried.
@@ -159,6 +162,9 @@ impl Stance {
         Self {
             layout: Layout::new(job.levels.len(), job.tolerance),
             contest: Contest::default(),
+            calibration: (job.endings.iter().flatten().next())
+                .map(|it| it.calibration.clone())
+                .unwrap_or_default(),
             usual: None,
             centre: Centre::Low,
             rest: 0,
@@ -220,6 +226,7 @@ impl<'a> Walker<'a> {
     fn step(&mut self, spare_use: f64, fork: Fork) -> Result<Walked<Attempt>, Error> {
         let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
         (*self.attempts.spare_use(), self.attempts.drafts.is_weak) = (spare_use, self.is_weak());
+        self.across.tracer.calibrate(&self.leg.stance.calibration);
         let poles = self.poles()?;
         // Across a gap in the open periods, the last run's layout is the better start.
         let furthest = if self.leg.next > 0 {
@@ -245,6 +252,7 @@ impl<'a> Walker<'a> {
         stance.rest = stance.rest.saturating_sub(1);
         let ending = (period == 0 || period + 1 == run.day.periods).then(|| Ending {
             time: run.day.time(period),
+            calibration: stance.calibration.clone(),
             layout: stance.layout.clone(),
             usual: stance.usual,
             is_weak: stance.is_weak,
@@ -383,10 +391,23 @@ impl<'a> Walker<'a> {
                     .drafts
                     .attempt(scribe, sketch, &mut learn)
                     .ok();
+                self.calibrate(period);
             }
             self.leg.stance.layout.adapt(SETTLING);
         }
         Ok(())
+    }
+
+    /// Has later traces leave the room for forecast error that the last proof needed.
+    fn calibrate(&mut self, period: usize) {
+        let (run, stance) = (self.job.run, &mut self.leg.stance);
+        if let Some(room) = self.attempts.drafts.prover.room() {
+            let periods = [reserves::firmly(&run.checker, period), period];
+            stance.calibration = run
+                .model
+                .calibrate(&stance.calibration, periods, |limit| room.at(limit));
+            self.across.tracer.calibrate(&stance.calibration);
+        }
     }
 
     /// Traces and proves a period once. Also returns its merit, as a share of its outline.
@@ -407,6 +428,7 @@ impl<'a> Walker<'a> {
             learn(layout, base, self.is_first, sketch, triangulation)
         };
         let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
+        self.calibrate(scribe.stage.period());
         let attempt = self.recentre(scribe, sketch, attempt);
         Ok((attempt.merit() / sketch.area(), attempt))
     }

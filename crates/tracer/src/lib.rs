@@ -31,7 +31,7 @@ mod tree;
 mod walk;
 mod witnesses;
 
-pub use model::Model;
+pub use model::{Calibration, Model};
 pub use outputs::Outputs;
 pub use ring::{Ring, Seed};
 pub use task::{End, Goal, Margin, Multiplier, Prices, Pull, Status, Task, Witness};

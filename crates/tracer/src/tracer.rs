@@ -8,7 +8,7 @@ use crate::plan::{Order, Plan};
 use crate::search::Search;
 use crate::solve::Solved;
 use crate::witnesses::{pair, worse};
-use crate::{Goal, LANES, Model, Outputs, Ring, Status, Task, Witness};
+use crate::{Calibration, Goal, LANES, Model, Outputs, Ring, Status, Task, Witness};
 
 /// The slack that a centre first aims for, and the least that it aims for.
 const MOST_CENTRE_SLACK: f32 = 0.5;
@@ -68,6 +68,11 @@ impl<'a> Tracer<'a> {
             interface_price: C32s::ZERO,
             steps: 0,
         }
+    }
+
+    /// Scales the model's reserves in every later trace.
+    pub fn calibrate(&mut self, calibration: &Calibration) {
+        self.search.calibration = calibration.clone();
     }
 
     /// Solves task `i` in lane `i` of the ring, from that lane's last solution. It costs about the

@@ -34,7 +34,7 @@ pub struct Enclosure {
     pub terms: Terms,
     pub tube: Tube,
     pub follower: Follower,
-    judge: Judge,
+    pub judge: Judge,
     /// For each group, the flow that its terms add at the interface.
     tops: Vec<Discs>,
     /// How far the regulators' dead bands move that flow.

@@ -25,6 +25,7 @@ mod model;
 mod proof;
 #[cfg(test)]
 mod reference;
+mod room;
 mod skeleton;
 mod states;
 mod terms;
@@ -41,6 +42,7 @@ pub(crate) use lanes::prefetch;
 pub use model::{Model, Piece};
 pub use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
+pub use room::Room;
 pub use skeleton::CENTRE;
 use skeleton::Skeleton;
 pub use states::Outputs;
@@ -55,6 +57,8 @@ const LEAST_PULLS: [f64; 9] = [0.0, 0.04, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 
 pub struct Prover<'a> {
     model: &'a Model<'a>,
     space: Enclosure,
+    /// Whether that holds a proof whose room hasn't been asked for.
+    has_room: bool,
     /// The model in full and its own space, once [`Self::confirm`] has needed them.
     in_full: Option<Box<(Model<'a>, Enclosure)>>,
 }
@@ -64,6 +68,7 @@ impl<'a> Prover<'a> {
         Self {
             model,
             space: Enclosure::default(),
+            has_room: false,
             in_full: None,
         }
     }
@@ -91,12 +96,19 @@ impl<'a> Prover<'a> {
             skeleton,
             is_thorough: false,
         };
+        self.has_room = false;
         for pull in LEAST_PULLS {
             if let Some(proof) = attempt(&mut self.space, claim, outputs, &|_| pull)? {
+                self.has_room = model.day.forecast_error != Default::default();
                 return Ok(proof.with_pulls(|_| pull));
             }
         }
         Err(Unproven::NearCollapse)
+    }
+
+    /// What the last proof set aside for forecast error, once. `None` if it failed, or the day states no error.
+    pub fn room(&mut self) -> Option<Room> {
+        std::mem::take(&mut self.has_room).then(|| Room::new(self.model, &self.space))
     }
 
     /// Like [`Self::prove`], but for the given pull of each slot. It spares no effort, so that it

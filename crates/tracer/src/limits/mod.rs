@@ -10,11 +10,13 @@ mod multipliers;
 mod price;
 mod watched;
 
+use std::sync::Arc;
+
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*, transposed};
 
 use crate::LANES;
 use crate::algebra::{mask, splat};
-use crate::model::{Level, Model};
+use crate::model::{Calibration, Level, Model};
 use crate::plan::Plan;
 use crate::response::Responses;
 use crate::roster::Roster;
@@ -55,6 +57,7 @@ pub struct Limits {
     /// As in the model's periods, for each lane's own.
     reserves: Vec<[F32s; 3]>,
     periods: Option<[usize; LANES]>,
+    calibration: Calibration,
     /// By section.
     pub voltages: Watched<Voltage>,
     /// By place.
@@ -77,7 +80,7 @@ impl<S: Simd> Screen<S> {
 
 impl Limits {
     /// Takes each lane's aim, and stops watching anything.
-    pub fn prepare(&mut self, model: &Model, plans: &[Plan; LANES]) {
+    pub fn prepare(&mut self, model: &Model, plans: &[Plan; LANES], calibration: &Calibration) {
         let each = |value: fn(&Plan) -> f32| F32s(plans.each_ref().map(value));
         self.aim = Aim {
             voltage: each(|plan| plan.voltage_aim),
@@ -90,9 +93,20 @@ impl Limits {
         self.voltages.clear(model.sections.len());
         self.currents.clear(model.current_limits());
         let periods = plans.each_ref().map(|plan| plan.period);
-        if self.periods.replace(periods) == Some(periods) {
+        if self.periods == Some(periods) && Arc::ptr_eq(&self.calibration.0, &calibration.0) {
             return;
         }
+        (self.periods, self.calibration) = (Some(periods), calibration.clone());
+        self.load_reserves(model, periods);
+        dispatch!(simd => {
+            let is_copy = mask(simd, periods.map(|it| model.periods[it].origin != it));
+            for (lanes, &[of_copy, own]) in self.reserves.as_flattened_mut().iter_mut().zip(calibration.0.as_flattened()) {
+                lanes.store(lanes.load(simd) * is_copy.select(splat(simd, of_copy), splat(simd, own)));
+            }
+        });
+    }
+
+    fn load_reserves(&mut self, model: &Model, periods: [usize; LANES]) {
         let pair = (model.pair(periods)).map(|pair| pair.map(|it| &it.reserves));
         let Some([first, second]) = pair.filter(|it| it[0].len() == it[1].len()) else {
             return self.take_reserves(periods.map(|it| model.periods[it].reserves.as_flattened()));

@@ -14,10 +14,10 @@ mod lines;
 mod nodes;
 mod pairs;
 mod partition;
+mod reserves;
 mod sections;
 
-use grid::lanes::F32s;
-use grid::{Day, Limit, narrow};
+use grid::{Day, narrow};
 use num_complex::Complex32;
 
 use crate::LANES;
@@ -31,6 +31,7 @@ pub(crate) use lines::{CoreLine, END_SITES, Line};
 use nodes::Node;
 pub(crate) use nodes::{MeshNodes, Nodes};
 pub(crate) use pairs::Pairs;
+pub use reserves::Calibration;
 use sections::Sections;
 pub(crate) use sections::{Member, Section};
 
@@ -199,49 +200,6 @@ impl Model {
         });
         self.periods[period].p_range =
             Pairs::new(ranges.map(|[low, high]| Complex32::new(low, high)));
-    }
-
-    /// Makes the witnesses of some periods leave `raise` times the `room` at each limit, beyond their margins.
-    /// That has a period in each lane, in per unit for a voltage and as a share of the rating for a current.
-    pub fn reserve<'a>(&mut self, periods: &[usize], raise: f32, room: impl Fn(Limit) -> &'a F32s) {
-        let widen = |most: &mut [f32; LANES], scale: f32, limit| {
-            for (most, room) in most.iter_mut().zip(room(limit).0) {
-                *most = most.max(raise * scale * room);
-            }
-        };
-        let of_section = |section: &Section| {
-            let mut most = [[0.0; LANES]; 3];
-            for place in section.members.clone() {
-                let (member, bus) = (&self.members[place], self.buses[place]);
-                let slope = |square: f32| 2.0 * (square / section.ratio).sqrt();
-                widen(&mut most[0], slope(member.floor), Limit::LowVoltage(bus));
-                widen(
-                    &mut most[1],
-                    slope(-member.below_ceiling),
-                    Limit::HighVoltage(bus),
-                );
-                if let Some(line) = member.loaded {
-                    let line = &self.lines[line as usize];
-                    widen(&mut most[2], line.stretch(), Limit::Current(line.branch));
-                }
-            }
-            most
-        };
-        let links = self.meshes.iter().flat_map(|mesh| &mesh.links).map(|link| {
-            let mut most = [[0.0; LANES]; 3];
-            for line in &link.lines {
-                widen(&mut most[2], line.stretch(), Limit::Current(line.branch));
-            }
-            most
-        });
-        let places = Vec::from_iter(self.sections.iter().map(of_section).chain(links));
-        for (lane, &period) in periods.iter().enumerate() {
-            let mut reserves = vec![[0.0; 3]; places.len().next_multiple_of(LANES)];
-            for (own, place) in reserves.iter_mut().zip(&places) {
-                *own = place.each_ref().map(|it| it[lane]);
-            }
-            self.periods[period].reserves = reserves;
-        }
     }
 
     /// The first lane's period and the one other, if the lanes have no more and both have the same loads.

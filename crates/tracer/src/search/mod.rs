@@ -17,7 +17,7 @@ use crate::limits::{Limits, Verdict};
 use crate::mend::Mender;
 use crate::mesh::flow::{Flow, Scratch};
 use crate::mesh::step::{Step, Waiting};
-use crate::model::Model;
+use crate::model::{Calibration, Model};
 use crate::plan::Plan;
 use crate::response::Responses;
 use crate::ring::{Estimate, Estimates, Path, Ring};
@@ -34,6 +34,7 @@ const MEND_ROUNDING: f32 = 0.1;
 /// Working space, which holds nothing of value between solves.
 pub struct Search<'a> {
     pub model: &'a Model,
+    pub calibration: Calibration,
     pub devices: Devices,
     pub limits: Limits,
     pub goals: Goals,
@@ -72,6 +73,7 @@ impl<'a> Search<'a> {
     pub fn new(model: &'a Model) -> Self {
         Self {
             model,
+            calibration: Calibration::default(),
             devices: Devices::new(model),
             limits: Limits::default(),
             goals: Goals::default(),
@@ -111,7 +113,7 @@ impl<'a> Search<'a> {
         if self.is_carried {
             self.goals = Goals::new(plans);
         }
-        self.limits.prepare(self.model, plans);
+        self.limits.prepare(self.model, plans, &self.calibration);
         let interface = F32s(plans.map(|plan| plan.interface));
         dispatch!(simd => {
             path.multipliers.recall(simd, &mut self.limits);

@@ -277,7 +277,14 @@ impl Response {
             let loss = sources.loss_with(simd, none, &gain.row, mesh.root);
             let ends = [self.at(strand.ends[0]), self.at(strand.ends[1])];
             let given = (strand, gain, &pass.strands[pass.places[index]]);
-            self.strands[index].steps(simd, given, (row, ends, loss), steps);
+            let (step, own) = (
+                self.strands[index].steps(simd, given, (row, ends, loss)),
+                &mut steps[strand.buses.clone()],
+            );
+            match sources.is_by_cluster() {
+                true => own[0] = step,
+                false => own.fill(step),
+            }
             most = most.max(self.most_in(simd, pass, index));
         }
         most

@@ -84,7 +84,7 @@ impl Carried {
         added
     }
 
-    /// Writes the steps of its buses' squared voltages, given its ends' y_e and what else joins each l.
+    /// Bounds the steps of all its buses' squared voltages, given its ends' y_e and what else joins each l.
     /// A step's bound is convex in y_e, so a blend of the ends' holds it.
     #[inline(always)]
     pub fn steps<S: Simd>(
@@ -92,8 +92,7 @@ impl Carried {
         simd: S,
         (strand, gain, sums): (&Strand, &StrandGain, &Sums<F32s>),
         (row, ends, loss): (&Row, [Discs; 2], Interval<S>),
-        steps: &mut [Span],
-    ) {
+    ) -> Span {
         let [.., first, last, radius] = sums;
         let apart = size(ends[0].centre.load(simd) - ends[1].centre.load(simd))
             + (ends[0].radius.load(simd) + ends[1].radius.load(simd));
@@ -114,9 +113,11 @@ impl Carried {
             outer[0].accumulate(-own.load(simd));
             outer[1].accumulate(own.load(simd));
         }
-        for (step, along) in steps[strand.buses.clone()].iter_mut().zip(strand.along) {
-            *step = blended(simd, [&outer[0], &outer[1]], along);
-        }
+        let [first, last] = &outer;
+        [
+            first[0].load(simd).max(last[0].load(simd)).into(),
+            first[1].load(simd).max(last[1].load(simd)).into(),
+        ]
     }
 
     /// One of its currents, given the deviation of e_a - e_b, and the most of e_b's.

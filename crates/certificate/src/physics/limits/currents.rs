@@ -191,6 +191,15 @@ pub fn exposed<S: Simd>(exposures: F32<S>, [firm, whole]: [f32; 2]) -> F32<S> {
     fused(exposures, whole, (-exposures + 1.0) * firm)
 }
 
+/// Each witness's share of a rating, at the worse end of the band.
+#[inline(always)]
+pub fn loading<S: Simd>(simd: S, watched: &Watched, state: &State) -> F32<S> {
+    let [(low, at_low), (high, at_high)] = scaled(simd, watched, state);
+    (dot(low, low) * at_low)
+        .max(dot(high, high) * at_high)
+        .sqrt()
+}
+
 /// The scaled F over w, and w, at each end of the band.
 #[inline(always)]
 fn scaled<S: Simd>(simd: S, watched: &Watched, state: &State) -> Ends<(C32<S>, F32<S>)> {

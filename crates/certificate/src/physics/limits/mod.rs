@@ -13,16 +13,19 @@ mod currents;
 mod edges;
 mod pull;
 
-use grid::lanes::{F32, F32s, Simd, prelude::*};
+use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::deviations::{Follower, Single};
 use super::lanes::{Ends, LANES, at, fit, grow};
 use super::skeleton::{CENTRE, MOST_VERTICES, Rank, Skeleton};
 use super::states::Witnesses;
 use super::tube::{Scene, Tube, Watchlist};
-use currents::{Meter, exposed};
+use currents::{Meter, exposed, loading};
 use edges::Group;
 pub use pull::Quadratics;
+
+/// A witness is near a rating if its g is above this.
+const NEAR: f32 = -0.2;
 
 /// The limits that are judged.
 #[derive(Clone, Copy, Debug)]
@@ -260,6 +263,26 @@ impl Judge {
                 self.failing[limit].push(((index * LANES + lane) as u32, twice.0[lane]));
             }
         }
+    }
+
+    /// The greatest share of a watched rating that was set aside at any witness near it: at those with no exposure, and at the others.
+    pub fn room(&self, (witnesses, watchlist): (&Witnesses, &Watchlist), place: usize) -> [f32; 2] {
+        let limit = 2 * self.clusters + place;
+        if self.highest[limit][0] < 2.0 * NEAR {
+            return [0.0; 2];
+        }
+        dispatch!(simd => {
+            let zero = F32::splat(simd, 0.0);
+            let mut most = [zero; 2];
+            for batch in 0..self.batches {
+                let excess = F32s(self.excesses[limit * self.batches + batch]).load(simd);
+                let own = loading(simd, &watchlist.ratings[place], &watchlist.states[place * self.batches + batch]);
+                let room = excess.simd_gt(NEAR).select((excess + 1.0).sqrt() - own, zero);
+                let is_exposed = witnesses.batches[batch].exposures.load(simd).simd_gt(0.01);
+                most = [most[0].max(is_exposed.select(zero, room)), most[1].max(is_exposed.select(room, zero))];
+            }
+            [most[0].reduce_max(), most[1].reduce_max()]
+        })
     }
 
     /// The parts of the quadratics that may call for a pull. Fails with the limit that the centre is

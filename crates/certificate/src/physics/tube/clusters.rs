@@ -1,6 +1,6 @@
 //! Nodes whose squared voltages a term moves alike form a *cluster*, which is followed and judged as one.
 //!
-//! A ring's rows are a cluster. An *idle* lateral has no device, and so no terms, and joins its parent's.
+//! A ring's rows are a cluster, and so are a strand's. An *idle* lateral has no device, and so no terms, and joins its parent's.
 
 use super::MeshGain;
 use crate::physics::model::Model;
@@ -22,17 +22,19 @@ pub struct Cluster {
 
 impl Clusters {
     pub fn find(&mut self, model: &Model, meshes: &[MeshGain]) {
-        let rings = model
-            .meshes
-            .iter()
-            .zip(meshes)
-            .filter(|it| it.1.ring.is_some());
-        let mut rings = rings.map(|it| &it.0.rows).peekable();
+        let runs = model.meshes.iter().zip(meshes).flat_map(|(mesh, gain)| {
+            let (first, strands) = (mesh.rows.start, &mesh.outline.strands[..gain.strands.len()]);
+            let strands = strands
+                .iter()
+                .map(move |it| first + it.buses.start..first + it.buses.end);
+            strands.chain(gain.ring.as_ref().map(|_| mesh.rows.clone()))
+        });
+        let mut runs = runs.peekable();
         self.places.clear();
         self.list.clear();
         while let Some(row) = model.rows.get(self.places.len()) {
-            let ring = rings.next_if(|rows| rows.start == self.places.len());
-            self.open(row.parent as usize, ring.map_or(1, ExactSizeIterator::len));
+            let run = runs.next_if(|rows| rows.start == self.places.len());
+            self.open(row.parent as usize, run.map_or(1, |rows| rows.len()));
         }
         for lateral in &model.laterals {
             match lateral.is_idle() {
