@@ -15,6 +15,7 @@ mod sum;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use grid::lanes::{F32s, dispatch, prelude::*};
 
@@ -29,6 +30,7 @@ pub use sum::Discs;
 use sum::Span;
 pub use sweep::Deviations;
 use sweep::Sweeper;
+use zones::Zones;
 
 /// The lane of the unit, beside [`NOISE`] and [`DOUBT`].
 const UNIT: usize = 0;
@@ -51,6 +53,7 @@ pub struct Follower {
     /// The group at hand.
     pub found: Deviations,
     unit: Unit,
+    zones: Zones,
     sweeper: Sweeper,
     given: Vec<Span>,
     /// Over the vertices, and over the edges: the most of [`Deviations::strays`].
@@ -69,6 +72,9 @@ impl Follower {
             self.given.clear();
             self.given.resize(model.rows.len(), in_trunk);
             self.given.resize(model.nodes(), in_laterals);
+            if kind == 0 {
+                self.zones.give(model, &mut self.given);
+            }
             let (group, given, top) = (None, Some(&self.given[..]), [noise(tube.rounded); 2]);
             self.sweeper.run(
                 &Sources {
@@ -100,6 +106,8 @@ impl Follower {
         rise.0[UNIT] = 1.0;
         sweep(0, [[F32s::ZERO, only(UNIT)], [fall, rise]], &mut self.found);
         self.unit.take(&self.found, UNIT, model.round_up())?;
+        self.zones
+            .take(&self.found, &tube.clusters, model.round_up());
         let misfits = scene
             .witnesses
             .misfits
@@ -156,8 +164,9 @@ impl Follower {
         };
         let least_dip = if model.is_split() { 0.0 } else { dip };
         let is_twice = is_thorough || of_edges && self.unit.strength() > STRONG_UNIT;
+        let tries_zones = is_twice && !is_thorough && self.zones.may_close();
         let sources = Sources {
-            reads_currents: !is_twice,
+            reads_currents: !is_twice || tries_zones,
             reads_doubts: false,
             model,
             tube,
@@ -168,8 +177,12 @@ impl Follower {
         };
         self.sweeper.run(&sources, &mut self.found);
         let leaders = || tube.clusters.list.iter().map(|it| it.leader as usize);
-        dispatch!(simd => self.unit.close(simd, &mut self.found, leaders(), &[F32s::ZERO; 2]));
-        if is_twice {
+        let is_closed = tries_zones
+            && dispatch!(simd => self.zones.close(simd, &mut self.found, &tube.clusters));
+        if !is_closed {
+            dispatch!(simd => self.unit.close(simd, &mut self.found, leaders(), &[F32s::ZERO; 2]));
+        }
+        if is_twice && !is_closed {
             tube.clusters.spread(&mut self.found.voltages);
             std::mem::swap(&mut self.given, &mut self.found.voltages);
             let given = Some(&self.given[..]);

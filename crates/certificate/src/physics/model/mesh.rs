@@ -52,6 +52,11 @@ pub struct Mesh {
 }
 
 impl Mesh {
+    /// Whether it has junctions, and is too large or too loaded to be a ring.
+    pub fn is_street_grid(&self) -> bool {
+        self.ring.is_none() && self.outline.junctions.is_some()
+    }
+
     pub fn rounding(&self) -> f32 {
         self.whole.rounding().max(self.outline.rounding())
     }
