@@ -68,15 +68,12 @@ pub(crate) async fn take_notes(
         claim::note(&folder.0, name)?;
     }
     let read = async {
+        let scheduler = || stage.control.as_scheduler();
         if export {
-            export_outputs(
-                &stage.control.as_scheduler()?,
-                &folder.0.join(claim::SCHEDULES),
-            )
-            .await?;
+            export_outputs(&scheduler()?, &folder.0.join(claim::SCHEDULES)).await?;
             export_statement(&stage.control.client, &folder.0.join(claim::STATEMENT)).await?;
         }
-        read_back(&stage.control.client, &folder, export).await
+        read_back(&stage.control.client, scheduler, &folder, export).await
     };
     let (totals, outside) = match stage.patience.wait("reading back", read).await {
         Ok(read) => read,

@@ -10,9 +10,9 @@ use protocol::{Client, Error, Span};
 use rayon::prelude::*;
 use summary::{Basis, Digest, Quality, Schedule, Summary};
 
-use crate::files;
 use crate::progress::Progress;
 use crate::report::Totals;
+use crate::{files, supplies};
 
 pub const AREAS_AT_ONCE: usize = 16;
 /// Stands for the digest of bytes that the registry could not return.
@@ -21,6 +21,7 @@ const LOST: &str = "lost";
 /// Returns each schedule's totals, and any setpoints that lie outside the sets that they name.
 pub async fn read_back(
     client: &Client,
+    as_scheduler: impl Fn() -> Result<Client>,
     folder: &Folder,
     export: bool,
 ) -> Result<(Vec<Totals>, Vec<Violation>)> {
@@ -36,11 +37,17 @@ pub async fn read_back(
 
     let (mut totals, mut outside) = (Vec::new(), Vec::new());
     let cycles = client.cycles(Span::ALL).await?;
-    let published = cycles.iter().filter(|ended| ended.schedule.is_some());
+    let published = cycles
+        .iter()
+        .filter_map(|it| Some((&it.cycle, it.schedule.as_ref()?.inputs)));
     progress = Progress::new("schedules read back", cycles.len());
-    for ledger::Ended { cycle, .. } in published {
+    for (cycle, inputs) in published {
         let schedule = client.schedule(cycle.number).await?;
-        let with_results = with_results(client, &schedule).await?;
+        let mut with_results = with_results(client, &schedule).await?;
+        let supplies = supplies::of_dropped(&as_scheduler, &schedule, inputs).await?;
+        for (area, entry) in &mut with_results.areas {
+            entry.supply = supplies.get(area).copied();
+        }
         let export = export.then_some(folder);
         outside.extend(check_sets(client, &schedule, &with_results, export).await?);
         let coarse =
@@ -115,6 +122,7 @@ async fn with_results(client: &Client, schedule: &Schedule) -> Result<promises::
                 ledger::Verdict::Failed => Verdict::Failed,
                 ledger::Verdict::Unverifiable => Verdict::Unverifiable,
             }),
+            supply: None,
         };
         (part.area.clone(), entry)
     });

@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 
 pub use folder::{Folder, ReadError};
 pub use history::{Call, Op, Outcome, parse_history};
-pub use record::{CertifiedSet, Entry, Final, Link, Period, Probe, Record, Schedule, Verdict};
+pub use record::{
+    CertifiedSet, Entry, Final, Link, Period, Probe, Record, Schedule, Supply, Verdict,
+};
 
 use timeline::Timeline;
 

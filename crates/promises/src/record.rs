@@ -39,6 +39,16 @@ pub struct Entry {
     pub reason: Option<String>,
     pub setpoints: Vec<Vec<f64>>,
     pub result: Option<Verdict>,
+    /// Given if a scheduler dropped its summary.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supply: Option<Supply>,
+}
+
+/// The voltage that a schedule gives an area's bus in the first period, and what the area can take.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Supply {
+    pub voltage_pu: f64,
+    pub proved_for_pu: [f64; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -189,6 +189,7 @@ async fn read_back(admin: Client) -> Result<(Final, Payloads), Error> {
                 reason: part.basis.reason().map(|reason| reason.to_string()),
                 setpoints: part.setpoints.clone(),
                 result: report.map(|report| via_json(report.verification.verdict)),
+                supply: None,
             };
             (part.area.clone(), entry)
         };

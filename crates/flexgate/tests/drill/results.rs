@@ -51,3 +51,14 @@ fn areas_report_every_schedule_that_they_missed_whatever_their_disks_hold() {
     assert_eq!(left.entry(1, "a003")["result"], "unverifiable");
     left.assert_recovered();
 }
+
+#[test]
+fn an_area_that_the_grid_cannot_supply_is_on_fallback_and_breaks_no_promise() {
+    let rig = Rig::playing(&["0,gate,,ready"]);
+    let case = rig.read("fleet/transmission.m");
+    rig.write(
+        "fleet/transmission.m",
+        &case.replace("\t1.06\t0.95;", "\t1.3\t1.2;"),
+    );
+    assert_eq!(rig.drill(1).on_fallback(1).len(), 3);
+}

@@ -90,9 +90,13 @@ fn needless<'a>(
 ) -> Option<String> {
     let saved = timeline.saved(area);
     let last = saved.filter(|saved| saved.cycle == schedule.cycle).last()?;
-    // A scheduler may drop a summary that it can't use, but a real one is always usable.
+    // A scheduler may drop a summary that it can't use, but a real one is usable wherever it is supplied.
     let is_dropped = (entry.reason.as_ref()).is_some_and(|it| it.starts_with(DROPPED));
-    if is_dropped && may_be_absurd(timeline, area, last) {
+    let is_unsupplied = entry.supply.is_some_and(|it| {
+        let [low, high] = it.proved_for_pu;
+        it.voltage_pu < low || it.voltage_pu > high
+    });
+    if is_dropped && (is_unsupplied || may_be_absurd(timeline, area, last)) {
         return None;
     }
     let published = timeline.publication(schedule);

@@ -68,6 +68,22 @@ fn a_scheduler_may_drop_only_the_summary_of_a_rogue() {
 }
 
 #[test]
+fn it_may_also_drop_that_of_an_area_that_the_grid_cannot_supply() {
+    let mut story = Story::reported();
+    story.fall_back("a").entry("a").reason = Some("the scheduler could not use it".into());
+    let at = |voltage_pu| {
+        Some(flexgate_promises::Supply {
+            voltage_pu,
+            proved_for_pu: [0.98, 1.02],
+        })
+    };
+    story.entry("a").supply = at(0.98);
+    story.breaks(Fallback, "a is on fallback although version 1 was current");
+    story.entry("a").supply = at(0.97);
+    story.keeps_every_promise();
+}
+
+#[test]
 fn a_fallback_holds_one_exchange_and_has_a_reason() {
     let mut story = Story::reported();
     story.ok(30, withdraw("a")).fall_back("a");
