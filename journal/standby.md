@@ -19,14 +19,30 @@ with the active copy, and only the registry decides who is active. What the link
 | **Ship entries and files, and wait for none** | Chosen |
 
 **The standby holds the same certificate.** With one each, the link would need the registry's revocations, or a stolen key could still feed it inputs.
-Each copy renews by itself, so the link goes on using the first key. It once took any renewal of that one, until a model reviewer saw that any replica's key, even a revoked one, could then sign its way in.
+Each copy renews by itself. The link once took any renewal, until a model reviewer saw that any replica's key, even a revoked one, could then sign its way in.
+It next used the first key alone, which a thief could have used for ever. Now it needs both: a certificate that has yet to end, and a proof of the first key that is bound to the connection.
 
 **One port for a machine.** A port for each area, by its place in the list, would shift on one machine when an area was added. The process that runs them relays by the area's name, and sees only TLS.
 
 **The fresher copy goes first.** A wiped machine that restarts in a second waits for the same 8 s as its standby, and could win. It now asks the other first. We took that for a preference, but [old inputs make outputs unsafe](bugs/old-disk-overwrites-newer.md), so a copy in doubt now gives the other 11 s.
 
-**A handover passes a token, and stops nothing.** If the old copy stopped first, a standby that then failed would leave none. The start still withdraws the summary, so the command keeps a minute clear of a gate.
-To keep the summary would need the successor to show that it answers its own input, whose charge intervals differ.
+**A handover passes a token, and stops nothing.** If the old copy stopped first, a standby that then failed would leave none.
+A copy that has been unfit for 5 s passes its token by itself, if the other is healthy. To stop its heartbeats instead would cost 8 s more, and could leave the area to a worse copy.
+
+**A waiting copy costs no round of the replicas.** It asked for a linearizable read with each claim, and another every 2 s. A claim that must wait is now refused on the replica's own state and the leader's word, and the standby watches for changes.
+
+## The summary survives
+
+The record has the last full summary, with the conditions that it was proved for. A successor builds that day from its own files, and checks its digest and the shipped pages.
+The summary is then the solver's last, so the rule for a new reading decides whether it covers the successor's wider charges. If it does, a takeover submits it again, and a handover never withdraws it.
+
+| option | why not |
+| --- | --- |
+| The standby solves too, to keep warm | It doubles an operator's processor time, for a gain only in the seconds after a loss in a storm |
+| Seed the search from the shipped proof | A summary that is missing is for a new forecast, which voids every period's proof |
+| Any claim keeps the summary | A process that crashed at each start would keep a stale one current |
+
+A handover still keeps a minute clear of a gate, in case the summary doesn't cover the successor's input.
 
 ## A copy that can't know whether it is active
 
@@ -43,12 +59,12 @@ No rule for the old copy makes a mix of two dispatches safe, since the successor
 1. The plant never goes back to a lower incarnation. The old copy knows nothing of what the stores did under the new.
 2. A copy names its incarnation only once its files are ready, and vouches for no time before that. So whatever the old one told the plant meanwhile is in a gap.
 3. A record's time after the registry last confirmed its writer is a gap, if any other incarnation has come between.
-4. Only the machine that made a record resumes from it without the registry.
+4. Only the machine that made a record resumes from it without the registry, and only until it boots.
 5. Any other removes `incarnation` before it changes the files.
 
 A new period needs an acknowledged result, which the registry refuses the old copy. So its outputs run out by themselves.
 
-`crates/area/src/station/pair/model.rs` explores every order of claims, writes, shipments, kills, wipes, a rollback and a clone, for three incarnations. No incarnation has two writers,
+`crates/area/src/station/pair/model` explores every order of claims, writes, shipments, kills, wipes, a rollback and a clone, for three incarnations. No incarnation has two writers,
 and all that the active copy has booked is what the plant followed. With any one rule left out, it finds a breach. The test has two ticks of time. Three took 9.8 million states and held, before a waiting copy removed its `incarnation`.
 It takes the plant to read both folders at once, as one copy always took it to read its one. A plant that can't reach the active copy is outside the promise.
 
@@ -66,6 +82,4 @@ Five failures of an earlier run were the simulation's own: a killed copy left it
 ## What is left
 
 - In the timed kill, pause and cut, one area of 70 had outputs on only one machine when its plant turned. The storm may have made its period uncarriable. That was not traced.
-- The standby's solver is cold, so a takeover computes every summary afresh. On four shared cores that once left 9 of 70 areas on fallback after 30 s. Seeding it from the shipped proof would spare that.
-- An area that is heard but can't work, as on a full disk, is not handed over by itself.
 - A proof that the active copy has archived and removed, moments before its machine is lost for good, may not have reached the other archive.

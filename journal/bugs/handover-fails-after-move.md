@@ -1,10 +1,10 @@
 # handover-fails-after-move
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester, once, just after a gate.
 - **How it showed:** After a complete move, `handover` failed with "the other copy is active, but has no summary". The area could make none before it either.
-- **Cause:** Probably that a copy which has yet to report trouble is taken to have a summary. That is not confirmed.
-- **Fix:** None was tried.
-- **Cost:** A false failure. The command is safe to repeat.
-- **Test:** None.
+- **Cause:** A copy that had yet to report trouble was taken to have a summary, and so was one whose summary was for the cycle before. That was found by reading, and not reproduced.
+- **Fix:** The command waits until the copy has a summary for the open cycle, or says why not.
+- **Cost:** A move waits for that summary.
+- **Test:** None of its own.

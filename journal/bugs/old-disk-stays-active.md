@@ -1,10 +1,10 @@
 # old-disk-stays-active
 
-State: open. Rank 1.
+State: fixed. Rank 1.
 
 - **Found by:** reading the code.
-- **How it showed:** It has not shown. It is what the fixes of [old-disk-overwrites-newer](old-disk-overwrites-newer.md) and [clone-shares-incarnation](clone-shares-incarnation.md) leave, while the other copy doesn't answer.
-- **Cause:** Only the other copy knows of newer inputs, so the older runs once that has been away for 11 s. And an image of a whole disk passes for a restart, as does a copy where files have no creation time: it resumes, and uses its token.
-- **Fix:** None was tried. The registry could keep a count of each area's inputs.
-- **Cost:** The area goes by old inputs, with no alarm for that, until they are delivered again. An image that is cut off writes under its original's incarnation.
-- **Test:** None.
+- **How it showed:** It never showed. It was what the fixes of [old-disk-overwrites-newer](old-disk-overwrites-newer.md) and [clone-shares-incarnation](clone-shares-incarnation.md) left, while the other copy didn't answer.
+- **Cause:** Only the other copy knew of newer inputs, so the older ran once that had been away for 11 s. And an image of a whole disk passed for a restart: it resumed, and used its token.
+- **Fix:** [The registry keeps each input's date](../standby-inputs.md), and a copy that has missed one does no work. A journal from another boot counts as a copy.
+- **Cost:** One log entry for each new forecast or list. After a reboot, one of two copies has no outputs until it reaches the registry.
+- **Test:** `a_copy_that_has_missed_an_input_does_no_work_until_it_comes` in `crates/area/src/station/tests/pair.rs`, `an_image_of_a_whole_disk_neither_resumes_nor_uses_its_token` in `returns.rs` beside it, and `crates/simulation/src/plant/returns.rs`.

@@ -1,10 +1,10 @@
 # standby-input-gives-way
 
-State: open. Rank 1.
+State: fixed. Rank 1.
 
 - **Found by:** reading the code.
-- **How it showed:** It has not shown. It is what the fix of [standby-loses-newer-input](standby-loses-newer-input.md) leaves: a delivery that only the standby has can still give way.
-- **Cause:** Removals have no date, so a file that the active copy lacks goes to `state/replaced` when the standby restarts. And one with the same bytes as a shipment takes that shipment's older date, so the next may replace it.
-- **Fix:** None was tried.
-- **Cost:** After a takeover the area goes by the older input, until it is delivered again.
-- **Test:** None.
+- **How it showed:** It never showed. It was what the fix of [standby-loses-newer-input](standby-loses-newer-input.md) left: a delivery that only the standby had could still give way.
+- **Cause:** Removals had no date, so a file that the active copy lacked went to `state/replaced` when the standby restarted. And one with the same bytes as a shipment took that shipment's older date, so the next could replace it.
+- **Fix:** [Every change has a date](../standby-inputs.md), which outlasts a restart. The later stands.
+- **Cost:** None.
+- **Test:** `a_list_that_only_the_standby_has_stays_over_its_restart` and the next two, in `crates/area/src/station/tests/pair.rs`.

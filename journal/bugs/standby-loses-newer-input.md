@@ -5,7 +5,7 @@ State: fixed. Rank 1.
 - **Found by:** a model tester, who checked the standby's promises under faults.
 - **How it showed:** The active copy's older `outages.csv` replaced the standby's, after the standby restarted, or when the list went back to an earlier content. After a takeover, a battery that was out was told to give 0.16 MW.
 - **Cause:** A file gave way if it was older than the process, or had the last shipment's bytes.
-- **Fix:** Both go by the dates. The first rule stays for a standby with no journal of its own, whose files may be dated by their copying. [Some cases are left](standby-input-gives-way.md).
+- **Fix:** Both go by the dates. The first rule stays for a standby with no journal of its own, whose files may be dated by their copying. [Some cases were left](standby-input-gives-way.md).
 - **Cost:** Inputs that are restored alone, with new dates, count as deliveries.
 - **Test:** `a_newer_delivery_stays_over_the_standbys_restart` and `a_newer_delivery_stays_though_it_repeats_an_earlier_one`, in `crates/area/src/station/tests/pair.rs`.
 

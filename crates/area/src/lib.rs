@@ -16,6 +16,7 @@ mod status;
 mod turns;
 
 use std::panic::AssertUnwindSafe;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use futures::FutureExt;
 use grid::Day;
 use inbox::Inbox;
 use ledger::AreaView;
-use protocol::pair::{Link, Listener};
+use protocol::pair::{LOCAL, Link, Listener};
 use protocol::{Client, Role};
 
 #[cfg(test)]
@@ -43,6 +44,9 @@ pub use turns::pass_over;
 
 /// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
 const LAST_EVENTS: Duration = Duration::from_secs(1);
+
+/// How many areas a handover moves together. Any of them may need a core for a new summary.
+pub const MOVED_AT_ONCE: usize = 8;
 
 /// Runs one area. It returns only when the area must stop, and then its outputs are withdrawn.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -89,21 +93,22 @@ pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>>
 }
 
 /// Moves an area from this machine to its standby, or else says after `limit` what stands in the way.
-/// Returns whether it ran here.
-pub async fn hand_over(config: &Config, limit: Duration) -> anyhow::Result<bool> {
-    let address = (config.standby.clone()).map_or_else(Standby::relayed, |it| it.listen);
+/// Returns whether it ran here. The `config` is read from `folder`.
+pub async fn hand_over(mut config: Config, folder: &Path, limit: Duration) -> anyhow::Result<bool> {
+    let mut address = (config.standby).map_or_else(Standby::relayed, |it| it.listen);
+    if let Some(socket) = address.strip_prefix(LOCAL) {
+        address = format!("{LOCAL}{}", folder.join(socket).display());
+    }
+    config.registry.identity.0 = folder.join(config.registry.identity.0);
     let (identity, client) = (
         &config.registry.identity,
         Client::connect(&config.registry)?,
     );
-    let link = Arc::new(Link::new(identity)?);
-    station::hand_over(
-        &identity.holder()?.identity.name,
-        &client,
-        &Remote { link, address },
-        limit,
-    )
-    .await
+    let (link, area) = (
+        Arc::new(Link::new(identity)?),
+        identity.holder()?.identity.name,
+    );
+    station::hand_over(&area, &client, &Remote { link, address }, limit).await
 }
 
 /// As [`run`], within the caller's runtime and through any client.

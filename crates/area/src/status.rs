@@ -193,6 +193,10 @@ impl Status {
         before != cause
     }
 
+    pub(crate) fn cannot_save(&self, what: &str) -> bool {
+        self.unsaved.contains_key(what)
+    }
+
     /// The most pressing thing that needs an operator, if any does.
     pub fn trouble(&self) -> Option<String> {
         let waiting = (self.files.is_none() && self.waiting.is_none())

@@ -166,17 +166,19 @@ impl Host {
         (self.layout.inputs(area).iter()).try_for_each(|it| self.put(&it.join(&name), &bytes))
     }
 
-    /// Runs `flexgate handover` for each of these copies in turn.
+    /// Runs `flexgate handover` for each of these copies, as many at once as it would move itself.
     pub async fn hand_over(&self, nodes: &[Node]) -> Result<()> {
-        for &node in nodes {
+        let move_one = |node| async move {
             let mut command = tokio::process::Command::new(&self.program);
             command.arg("handover").arg(self.layout.folder(node));
             let ended = command.kill_on_drop(true).output().await?;
             if !ended.status.success() {
                 bail!("{}", String::from_utf8_lossy(&ended.stderr).trim());
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        let nodes = futures::stream::iter(Vec::from_iter(nodes.iter().copied().map(Ok)));
+        futures::TryStreamExt::try_for_each_concurrent(nodes, area::MOVED_AT_ONCE, move_one).await
     }
 
     /// Renames an input into place.

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+pub use entry::FINISHING;
 pub use folder::is_alike;
 pub use inbox::{Inbox, WHOLE_FOLDER};
 pub use saved::has_saved;

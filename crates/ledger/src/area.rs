@@ -196,7 +196,7 @@ impl Ledger {
         Ok(area)
     }
 
-    pub(crate) fn start(&mut self, start: Start, step: &mut Step) -> Outcome {
+    pub(crate) fn start(&mut self, start: Start, keeps_summary: bool, step: &mut Step) -> Outcome {
         let area = self.caller(&start.area)?;
         let next = start.previous.saturating_add(1);
         if (next, start.token) == (area.incarnation, area.start_token) {
@@ -219,7 +219,7 @@ impl Ledger {
             area.owed = Owed::default();
         }
         // Its input may have changed while it was down.
-        if area.last_version.is_some() {
+        if area.last_version.is_some() && !keeps_summary {
             area.stale = Some(FallbackReason::Restarted);
         }
         let detail = format!("started as incarnation {next}");

@@ -8,6 +8,7 @@ pub const MAX_TEXT_BYTES: usize = 1000;
 pub const MAX_ALARMS: usize = 16;
 /// The most tokens in [`crate::Claim::succeeds`].
 pub const MAX_SUCCEEDED: usize = 16;
+const MAX_NOTE_BYTES: usize = 4096;
 pub(crate) const MAX_TIES_PER_AREA: usize = 256;
 /// Far past any real exchange or price, and small enough that no sum overflows.
 pub(crate) const MAX_MAGNITUDE: f64 = 1e9;
@@ -54,6 +55,14 @@ impl Command {
                 );
                 (set.alarms.iter())
                     .try_for_each(|(topic, text)| check_name(topic).and(check_text(text)))
+            }
+            Self::NoteInputs(note) => {
+                require!(
+                    note.inputs.len() <= MAX_NOTE_BYTES,
+                    Malformed,
+                    "a note of inputs may have {MAX_NOTE_BYTES} bytes at most"
+                );
+                Ok(())
             }
             Self::Claim(claim, _) => {
                 require!(

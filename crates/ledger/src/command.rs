@@ -96,6 +96,7 @@ pub enum Command {
     DoubtStores,
     /// With whether its base is the meter's own figure, sections and all.
     Declare(Declare, bool, crate::Metering),
+    NoteInputs(crate::NoteInputs),
 }
 
 /// Opens cycle 1.

@@ -46,7 +46,7 @@ pub use gate::{Cycle, Ended, MAX_REFREEZES};
 pub use horizon::{Audit, Extent, Horizon, Mark, Move};
 pub use inputs::{Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
-pub use presence::{Attendance, Claim, Presence, Pulse};
+pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
 pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
 pub use renewal::Renewed;
@@ -96,6 +96,8 @@ pub struct Ledger {
     /// By area, for its present incarnation.
     presences: BTreeMap<String, Presence>,
     accounts: accounts::Accounts,
+    /// By area.
+    noted_inputs: BTreeMap<String, NoteInputs>,
 }
 
 impl Ledger {
@@ -141,7 +143,7 @@ impl Ledger {
                 step.announce(EventKind::Upkeep, note);
                 Ok(Reply::Done)
             }
-            Command::Start(start) => self.start(start, step),
+            Command::Start(start) => self.start(start, false, step),
             Command::Claim(claim, is_unheard) => self.claim(claim, is_unheard, step),
             Command::CallRoll(found) => self.call_roll(found, step),
             Command::Declare(declare, is_whole, metering) => {
@@ -153,6 +155,7 @@ impl Ledger {
             }
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
+            Command::NoteInputs(note) => self.note_inputs(note, step),
             Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),

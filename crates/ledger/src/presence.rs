@@ -5,11 +5,12 @@
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use summary::{Basis, FallbackReason};
+use summary::{Basis, Digest, FallbackReason};
 
+use crate::area::advance;
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{AreaStatus, EventKind, Ledger, Outcome, Refusal, Reply, Start};
+use crate::{AreaStatus, EventKind, Ledger, Outcome, Refusal, Reply, Stamp, Start};
 
 /// A start that displaces no running copy. Its incarnation then sends heartbeats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +19,15 @@ pub struct Claim {
     /// The tokens with which incarnation `previous` may have begun, if it ran on the claimant's
     /// own state folder. Only one process can hold that, so it has then ended.
     pub succeeds: Vec<u64>,
+    /// If one of those is right, and this is the last summary, the start doesn't make it stale.
+    pub keeps: Option<Digest>,
+}
+
+/// What an area's active copy wants its successors to know of its inputs. Only they can read it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NoteInputs {
+    pub stamp: Stamp,
+    pub inputs: Vec<u8>,
 }
 
 /// What the leader has found out about one incarnation.
@@ -98,7 +108,8 @@ impl Ledger {
     ///
     /// One that began with a plain start sends no heartbeats, so nothing could tell its calls from
     /// the claimant's. It is displaced at once.
-    pub fn check_vacant(&self, Claim { start, succeeds }: &Claim) -> Result<(), Refusal> {
+    pub fn check_vacant(&self, claim: &Claim) -> Result<(), Refusal> {
+        let (start, succeeds) = (&claim.start, &claim.succeeds);
         let is_held = self.areas.get(&start.area).is_some_and(|area| {
             start.previous == area.incarnation && !succeeds.contains(&area.start_token)
         });
@@ -116,11 +127,29 @@ impl Ledger {
             self.check_vacant(&claim)?;
         }
         let id = claim.start.area.clone();
-        let reply = self.start(claim.start, step)?;
+        let keeps = self.areas.get(&id).is_some_and(|area| {
+            claim.succeeds.contains(&area.start_token)
+                && claim.keeps == area.last_version.as_ref().map(|it| it.digest)
+        });
+        let reply = self.start(claim.start, keeps, step)?;
         if reply == Reply::Done {
             self.presences.entry(id).or_default().is_claimed = true;
         }
         Ok(reply)
+    }
+
+    pub(crate) fn note_inputs(&mut self, note: NoteInputs, step: &mut Step) -> Outcome {
+        let (stamp, last) = (&note.stamp, self.noted_inputs.get(&note.stamp.area));
+        let last = last.filter(|it| it.stamp.incarnation == stamp.incarnation);
+        let mut counter = last.map_or(0, |it| it.stamp.counter);
+        let area = self.writer(stamp)?;
+        if !advance(&mut counter, stamp)? {
+            return Ok(Reply::Repeat);
+        }
+        let detail = "noted new inputs for its other copy".into();
+        area.tell(&stamp.area, step, EventKind::Upkeep, detail);
+        self.noted_inputs.insert(stamp.area.clone(), note);
+        Ok(Reply::Done)
     }
 
     pub(crate) fn call_roll(&mut self, found: Vec<Attendance>, step: &mut Step) -> Outcome {

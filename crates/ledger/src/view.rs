@@ -27,6 +27,9 @@ pub struct AreaView {
     pub ties_revision: u64,
     /// The cycles whose schedules it owes a result for, newest first.
     pub owed: Vec<u64>,
+    /// As in its last [`crate::NoteInputs`].
+    #[serde(skip)]
+    pub inputs: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -163,6 +166,7 @@ impl Ledger {
             ties: ties.collect(),
             ties_revision: area.ties_revision,
             owed: area.owed.newest_first().take(OWED_LISTED).collect(),
+            inputs: (self.noted_inputs.get(id)).map_or(Vec::new(), |it| it.inputs.clone()),
         })
     }
 

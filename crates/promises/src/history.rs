@@ -41,6 +41,9 @@ pub enum Op {
     },
     Withdraw {
         area: String,
+        /// The digest of a summary that a handover may have left current.
+        #[serde(default)]
+        keeps: Option<String>,
     },
     Switch {
         tie: String,

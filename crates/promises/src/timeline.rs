@@ -74,6 +74,7 @@ impl Window {
 pub struct Submission<'a> {
     pub version: u64,
     pub cycle: u64,
+    pub digest: &'a str,
     pub ties: &'a BTreeMap<String, String>,
     pub window: Window,
 }
@@ -90,7 +91,8 @@ pub struct Timeline<'a> {
     pub submissions: BTreeMap<(&'a str, u64, &'a str), Submission<'a>>,
     /// By cycle and schedule ID.
     pub publications: BTreeMap<(u64, &'a str), Window>,
-    withdrawals: BTreeMap<&'a str, Vec<Window>>,
+    /// Each with the digest that it spares.
+    withdrawals: BTreeMap<&'a str, Vec<(Window, &'a Option<String>)>>,
     heartbeats: BTreeMap<&'a str, Vec<Window>>,
     switches: BTreeMap<&'a str, Vec<Switch<'a>>>,
     gates: BTreeMap<u64, Window>,
@@ -127,13 +129,18 @@ impl<'a> Timeline<'a> {
                 let first = Submission {
                     version: *version,
                     cycle: *cycle,
+                    digest,
                     ties,
                     window,
                 };
                 let slot = self.submissions.entry((area, *version, digest));
                 slot.or_insert(first).window.repeat(window);
             }
-            Op::Withdraw { area } => self.withdrawals.entry(area).or_default().push(window),
+            Op::Withdraw { area, keeps } => self
+                .withdrawals
+                .entry(area)
+                .or_default()
+                .push((window, keeps)),
             Op::Switch { tie, feeder } => {
                 let switches = self.switches.entry(tie).or_default();
                 switches.push(Switch { feeder, window });
@@ -164,7 +171,7 @@ impl<'a> Timeline<'a> {
         self.saved(area).find(|saved| saved.version == version)
     }
 
-    pub fn withdrawals(&self, area: &str) -> &[Window] {
+    pub fn withdrawals(&self, area: &str) -> &[(Window, &'a Option<String>)] {
         self.withdrawals.get(area).map_or(&[], Vec::as_slice)
     }
 

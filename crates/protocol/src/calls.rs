@@ -7,8 +7,8 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
     AddTie, AreaView, Begin, Claim, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Inputs,
-    Line, Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp,
-    Start, Switch, Terms, Verification, Version, Withdraw,
+    Line, NoteInputs, Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip,
+    Stamp, Start, Switch, Terms, Verification, Version, Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -80,6 +80,7 @@ calls! {
     Submit(Upload) -> Done;
     Switch(Switch) -> Done;
     SetAlarms(SetAlarms) -> Done;
+    NoteInputs(NoteInputs) -> Done;
     Report(Report) -> Verification;
     DeliverInputs(DeliverInputs) -> Done;
     Delay(Delay) -> Done;

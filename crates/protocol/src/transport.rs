@@ -18,6 +18,16 @@ pub trait Transport: Send + Sync + 'static {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>>;
 
+    /// The same, by a connection that no other kind of call can hold up.
+    fn call_apart<'a>(
+        &'a self,
+        address: &'a str,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        self.call(address, method, request)
+    }
+
     /// What has crossed the connection to `address`, if there is one.
     fn flow(&self, _address: &str) -> Option<Flow> {
         None

@@ -29,6 +29,15 @@ macro_rules! as_is {
 }
 as_is!(bool, u32, u64, f64, String, Bytes);
 
+impl Wire<Bytes> for Vec<u8> {
+    fn pack(self) -> Bytes {
+        self.into()
+    }
+    fn unpack(wire: Bytes) -> Result<Self, String> {
+        Ok(wire.into())
+    }
+}
+
 macro_rules! as_text {
     ($($type:ty),*) => {$(
         impl Wire<String> for $type {
@@ -197,7 +206,7 @@ structs! {
     InputFile = InputFile { digest, bytes, version, by, dated, former }
     Frozen = Frozen { cycle, refreezes, areas }
     FrozenArea = FrozenArea { basis, fallback, ties, terms }
-    AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed }
+    AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed, inputs }
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
         results_owed, last_report, changed_at, waiting_since, alarms, findings, silent_since,
@@ -209,7 +218,8 @@ structs! {
 
     Stamp = Stamp { area, incarnation, counter }
     Start = StartRequest { area, previous, token }
-    Claim = ClaimRequest { start, succeeds }
+    Claim = ClaimRequest { start, succeeds, keeps }
+    NoteInputs = NoteInputsRequest { stamp, inputs }
     Heartbeat = HeartbeatRequest { area, incarnation }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
     SetAlarms = SetAlarmsRequest { stamp, alarms }

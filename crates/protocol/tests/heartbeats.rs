@@ -21,6 +21,8 @@ enum Trouble {
     Silence,
     /// A long upload holds up everything on that connection.
     Transfer,
+    /// Its repeats hold up those to the others too, while a second copy waits.
+    Flood,
 }
 
 struct Sent {
@@ -40,7 +42,9 @@ struct Replicas {
 impl Replicas {
     fn is_troubled(&self, address: &str) -> bool {
         let is_first = self.first.get_or_init(|| address.into()) == address;
-        is_first && self.trouble != Trouble::None && self.began.elapsed() > TROUBLE_AT
+        (is_first || self.trouble == Trouble::Flood)
+            && self.trouble != Trouble::None
+            && self.began.elapsed() > TROUBLE_AT
     }
 }
 
@@ -49,12 +53,21 @@ impl Transport for Replicas {
         &'a self,
         address: &'a str,
         method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        match self.is_troubled(address) {
+            true => Box::pin(pending()),
+            false => self.call_apart(address, method, request),
+        }
+    }
+
+    fn call_apart<'a>(
+        &'a self,
+        address: &'a str,
+        method: &'static str,
         _: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
-            if self.is_troubled(address) {
-                return pending().await;
-            }
             let now = Timestamp::from_millisecond(700).unwrap() + self.began.elapsed();
             let (is_at_first, at_ms) = (self.first.get().unwrap() == address, now.as_millisecond());
             self.heard.lock().unwrap().push(Sent {
@@ -99,7 +112,15 @@ async fn heard_of_an_idle_area(trouble: Trouble) -> Vec<Sent> {
         token: 1,
     };
     let succeeds = Vec::new();
-    let session = client.claim(&Claim { start, succeeds }).await.unwrap();
+    let session = client
+        .claim(&Claim {
+            start,
+            succeeds,
+            keeps: None,
+        })
+        .await
+        .unwrap();
+    session.note_rival(trouble == Trouble::Flood);
     let idle = async { tokio::join!(session.keep_claim(), client.watch("a", 1)) };
     _ = timeout(Duration::from_secs(29), idle).await;
     std::mem::take(&mut replicas.heard.lock().unwrap())
@@ -125,6 +146,19 @@ async fn its_poll_leaves_a_silent_replica_with_its_next_heartbeat() {
         .iter()
         .find(|it| it.method == Watch::METHOD && !it.is_at_first);
     assert!(moved.unwrap().at_ms < 12_400);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_area_with_a_rival_is_heard_though_uploads_hold_up_every_replica() {
+    let beats = times(
+        &heard_of_an_idle_area(Trouble::Flood).await,
+        Heartbeat::METHOD,
+    );
+    assert!(
+        beats.windows(2).all(|it| it[1] - it[0] <= 2000),
+        "{beats:?}"
+    );
+    assert_eq!(beats.last(), Some(&28_000));
 }
 
 #[tokio::test(start_paused = true)]

@@ -80,3 +80,28 @@ async fn a_renewed_copy_is_answered_but_not_whoever_a_replica_calls_one() {
         both = async { [is_answered(&copy).await, is_answered(&thief).await] } => assert_eq!(both, [true, false]),
     }
 }
+
+#[tokio::test]
+async fn a_first_key_lets_no_one_in_once_its_certificate_has_ended() {
+    let top = tempfile::tempdir().unwrap();
+    let authority = Authority::create(&top.path().join("ca")).unwrap();
+    let (keys, area) = (
+        Credentials(top.path().join("keys")),
+        "area:a".parse().unwrap(),
+    );
+    let (request, life) = (
+        pki::request(&keys, &area).unwrap(),
+        std::time::Duration::from_secs(2),
+    );
+    pki::accept(&keys, &authority.sign(&request, &area, life).unwrap()).unwrap();
+    let address = format!("{LOCAL}{}/socket", top.path().display());
+    let (link, listener) = (
+        Link::new(&keys).unwrap(),
+        Listener::bind(&address).await.unwrap(),
+    );
+    tokio::time::sleep(2 * life).await;
+    tokio::select! {
+        never = link.serve(&listener, std::future::ready) => match never {},
+        reply = link.call(&address, "lane", Bytes::new()) => assert!(reply.unwrap_err().to_string().contains("expired")),
+    }
+}

@@ -22,16 +22,17 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 /// The file only saves a wait, so a disk that hangs is not worth a longer one.
 const DISK_LIMIT: Duration = Duration::from_secs(5);
 
-/// Waits for as long as another copy runs the area.
+/// Waits for as long as another copy runs the area. Also says whether it asked to keep the summary.
 pub async fn claim(
     area: &str,
     client: &Client,
     disk: &Arc<dyn Disk>,
     site: &impl Site,
-) -> Result<Session, Error> {
+) -> Result<(Session, bool), Error> {
     let mut has_waited = false;
     loop {
         let view = persist(|| client.view(area)).await?;
+        site.hear_inputs(&view.inputs);
         let start = client.next_start(&view);
         let own = remember(disk, &start).await;
         loop {
@@ -40,6 +41,7 @@ pub async fn claim(
                 Ok(succeeds) => {
                     let claim = Claim {
                         start: start.clone(),
+                        keeps: site.keeps().filter(|_| !succeeds.is_empty()),
                         succeeds,
                     };
                     match persist(|| client.claim(&claim)).await {
@@ -48,7 +50,7 @@ pub async fn claim(
                         Err(error) => return Err(error),
                         Ok(session) => {
                             site.take_over(session.incarnation(), start.token).await;
-                            return Ok(session);
+                            return Ok((session, claim.keeps.is_some()));
                         }
                     }
                 }

@@ -33,6 +33,8 @@ struct Agent<'a, S> {
     store: Store,
     site: &'a S,
     coarse: bool,
+    /// Whether its claim may have left the last summary current.
+    may_have_kept: bool,
     views: watch::Sender<AreaView>,
     /// The latest cycle whose predecessor has been verified and followed. Only then is it known
     /// what the stores will hold when it starts.
@@ -74,8 +76,9 @@ async fn run_session<S: Site>(
     site: &S,
     coarse: bool,
 ) -> Result<(), Error> {
-    let session = claims::claim(area, client, &disk, site).await?;
+    let (session, may_have_kept) = claims::claim(area, client, &disk, site).await?;
     let view = persist(|| client.view(area)).await?;
+    site.hear_inputs(&view.inputs);
     let agent = Agent {
         area,
         client,
@@ -83,6 +86,7 @@ async fn run_session<S: Site>(
         store: Store(disk),
         site,
         coarse,
+        may_have_kept,
         declared: Mutex::default(),
         views: watch::Sender::new(view),
         settled: watch::Sender::new(0),
@@ -93,6 +97,7 @@ async fn run_session<S: Site>(
         stop = agent.watch_registry() => stop,
         never = agent.session.keep_claim() => match never {},
         never = agent.await_schedules() => match never {},
+        Err(stop) = agent.note_inputs() => Err(stop),
         Err(stop) = agent.report_results() => Err(stop),
         Err(stop) = agent.publish_summaries() => Err(stop),
         Err(stop) = agent.declare_fallbacks() => Err(stop),
@@ -124,6 +129,7 @@ impl<S: Site> Agent<'_, S> {
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
             self.site.note_twin(seen.status.has_standby);
+            self.session.note_rival(seen.status.has_standby);
             let view = persist(|| self.client.watch(self.area, seen.revision)).await?;
             // A twin that has taken over must not be displaced in turn.
             let is_own = view.status.incarnation == self.session.incarnation();
@@ -144,6 +150,17 @@ impl<S: Site> Agent<'_, S> {
                 biased;
                 _ = changes.changed() => {}
                 _ = views.wait_for(|view| view.status.terms.limits != limits) => {}
+            }
+        }
+    }
+
+    async fn note_inputs(&self) -> Result<Infallible, Error> {
+        let mut noted = self.view().inputs;
+        loop {
+            noted = self.site.next_inputs(&noted).await;
+            // A registry that is being upgraded may not take it yet.
+            while survive(persist(|| self.session.note_inputs(noted.clone())).await)?.is_none() {
+                tokio::time::sleep(HUNG_AFTER).await;
             }
         }
     }

@@ -46,8 +46,10 @@ impl<S: Site> Agent<'_, S> {
     pub(super) async fn publish_summaries(&self) -> Result<Infallible, Error> {
         let last_version = self.view().status.last_version;
         let sent = Sent {
-            version: last_version.map_or(0, |last| last.number).into(),
-            current_in: 0.into(),
+            version: last_version.as_ref().map_or(0, |last| last.number).into(),
+            current_in: (last_version.filter(|_| self.may_have_kept))
+                .map_or(0, |it| it.cycle)
+                .into(),
             archived_before: 0.into(),
         };
         tokio::select! {
@@ -58,28 +60,36 @@ impl<S: Site> Agent<'_, S> {
     }
 
     async fn answer_tasks(&self, sent: &Sent) -> Result<Infallible, Error> {
+        let mut is_first = true;
         loop {
             let view = self.settled_view().await;
             let setting = Setting::of(&view);
+            let inherited = match std::mem::take(&mut is_first) {
+                true => self.site.inherit(&setting).await,
+                false => None,
+            };
             let input = self.site.input(&setting).await;
             let task = Task {
                 cycle: view.cycle.number,
                 ties: view.ties_revision,
                 input: digest(&input),
             };
+            let inherited = inherited.filter(|it| task.input == Ok(it.0));
+            let is_kept = inherited.is_some() && view.status.basis.reason().is_none();
             self.site.progress(input.files, Progress::Working);
             let work = Work {
                 agent: self,
                 sent,
                 task,
                 setting,
+                is_kept,
                 told: Mutex::new((input.files, Progress::Working)),
             };
             // Dropping the work abandons it, so a busy feed builds no backlog.
             tokio::select! {
                 biased;
                 () = work.outdated() => {}
-                stop = work.answer(input.study) => return stop,
+                stop = work.answer(input.study, inherited.map(|it| it.1)) => return stop,
             }
         }
     }
@@ -107,6 +117,8 @@ struct Work<'a, S> {
     sent: &'a Sent,
     task: Task,
     setting: Setting,
+    /// Whether the summary that a handover left current answers it.
+    is_kept: bool,
     /// The newest files that gave this task, and how far it has got.
     told: Mutex<(Files, Progress)>,
 }
@@ -114,6 +126,15 @@ struct Work<'a, S> {
 impl<S: Site> Work<'_, S> {
     fn tell(&self, progress: Progress) {
         self.update(|told| told.1 = progress);
+    }
+
+    fn note_saved(&self, version: u64, quality: Quality) {
+        self.tell(Progress::Saved(Saved {
+            version,
+            cycle: self.task.cycle,
+            quality,
+            at: protocol::clock::now(),
+        }));
     }
 
     fn update(&self, change: impl FnOnce(&mut (Files, Progress))) {
@@ -138,7 +159,7 @@ impl<S: Site> Work<'_, S> {
             };
             view.cycle.number != self.task.cycle
                 || view.ties_revision != self.task.ties
-                || is_own && is_undone
+                || (is_own || self.is_kept) && is_undone
         });
         let changed = async {
             let mut changes = self.agent.site.changes();
@@ -158,7 +179,19 @@ impl<S: Site> Work<'_, S> {
         }
     }
 
-    async fn answer(&self, study: Result<Study<S::Day>, String>) -> Result<Infallible, Error> {
+    async fn answer(
+        &self,
+        study: Result<Study<S::Day>, String>,
+        inherited: Option<Proof>,
+    ) -> Result<Infallible, Error> {
+        if let (Ok(study), Some(proof)) = (&study, inherited) {
+            match self.is_kept {
+                true => self.note_saved(self.sent.version.load(Relaxed), Quality::Full),
+                false => self.save(study, Quality::Full, proof).await?,
+            }
+            tracing::info!("the last summary still answers its input");
+            return pending().await;
+        }
         let cause = match study {
             Ok(study) => self.summarise(&study).await?,
             Err(cause) => cause,
@@ -293,12 +326,7 @@ impl<S: Site> Work<'_, S> {
         }
         let version = submission.version;
         tracing::info!(cycle, version, %quality, "saved a summary");
-        self.tell(Progress::Saved(Saved {
-            version,
-            cycle,
-            quality,
-            at: protocol::clock::now(),
-        }));
+        self.note_saved(version, quality);
         // No schedule yet to be verified can name an earlier one.
         let archived_before = self.sent.archived_before.load(Relaxed);
         let is_spent = |at, other| match at == cycle {

@@ -173,6 +173,24 @@ pub trait Site: Send + Sync {
         async { Ok(tokens) }
     }
 
+    /// The summary that may stay current over a claim with those tokens.
+    fn keeps(&self) -> Option<Digest> {
+        None
+    }
+
+    /// The last summary that an earlier process saved for this cycle, with its [`Study::digest`].
+    fn inherit(&self, _setting: &Setting) -> impl Future<Output = Option<(Digest, Proof)>> + Send {
+        async { None }
+    }
+
+    /// What an active copy last had the registry note of its inputs.
+    fn hear_inputs(&self, _noted: &[u8]) {}
+
+    /// What the registry should note, once that differs from what it has.
+    fn next_inputs(&self, _noted: &[u8]) -> impl Future<Output = Vec<u8>> + Send {
+        std::future::pending()
+    }
+
     /// Returns when [`Site::confer`] has new tokens.
     fn given_way(&self) -> impl Future<Output = ()> + Send {
         std::future::pending()

@@ -150,6 +150,11 @@ impl Clock {
         Some(shift)
     }
 
+    /// When a file came that has this stamp.
+    pub fn date(&self, stamp: SystemTime, now: Now) -> Timestamp {
+        self.time(now) - self.sighting(stamp, now).first_age()
+    }
+
     pub fn sighting(&self, delivered: SystemTime, now: Now) -> Sighting {
         Sighting {
             delivered,

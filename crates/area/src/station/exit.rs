@@ -41,7 +41,8 @@ pub fn outputs_folder(config: &Config) -> PathBuf {
 fn withdraw(config: &Config, has_named: bool, cause: &str) -> Option<Alarm> {
     let folder = &outputs_folder(config);
     let hold = outputs::withdrawal(folder)?;
-    let journal = Journal::in_folder(&config.state, folder);
+    let boot = config.standby.as_ref().map(|_| super::this_boot());
+    let journal = Journal::in_folder(&config.state, folder, boot);
     let is_disowned =
         !has_named && RealDisk::open(&config.state).is_ok_and(|it| journal.is_foreign(&it));
     let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));

@@ -16,7 +16,7 @@ use super::clock::Answers;
 use super::inputs::{SAVED_SWITCHES, Switch, TIE_SWITCHES};
 use super::state::{Event, Job, TICK};
 use super::{Jobs, Station, lock};
-use crate::agent::Setting;
+use crate::agent::{Setting, Site};
 use crate::status::CUT_OFF;
 use crate::turns::{Claim, Urgency};
 
@@ -56,7 +56,7 @@ impl Station {
     }
 
     /// A heartbeat won't do, since a replica that lags may acknowledge a displaced copy's.
-    async fn keep_confirming(&self, client: &Client) -> Infallible {
+    async fn keep_confirming(self: &Arc<Self>, client: &Client) -> Infallible {
         let mut status = self.status.subscribe();
         loop {
             let is_waiting = tokio::select! {
@@ -71,11 +71,26 @@ impl Station {
             };
             self.post
                 .send(Event::Active(view.status.incarnation, asked));
-            // A waiting copy has no agent to tell it the cycle, by which it judges deliveries.
             if is_waiting {
-                self.post
-                    .send(Event::Opened(self.own(&Setting::of(&view)).into()));
-                sleep(2 * TICK).await;
+                tokio::select! {
+                    biased;
+                    _ = status.wait_for(|it| it.waiting.is_none()) => {}
+                    () = self.watch_as_standby(client, view) => {}
+                }
+            }
+        }
+    }
+
+    /// A waiting copy has no agent to tell it the cycle, by which it judges deliveries.
+    async fn watch_as_standby(self: &Arc<Self>, client: &Client, mut view: ledger::AreaView) {
+        loop {
+            let setting = self.own(&Setting::of(&view));
+            self.post.send(Event::Opened(setting.into()));
+            self.hear_inputs(&view.inputs);
+            sleep(2 * TICK).await;
+            match client.watch(&self.area, view.revision).await {
+                Ok(next) => view = next,
+                Err(_) => return,
             }
         }
     }
@@ -216,6 +231,11 @@ impl Station {
             false => "no replica that answers it is serving",
         };
         self.warn(CUT_OFF, (!answers.is_served).then(|| cause.into()));
+        // Its agent has yet to begin, and it may know of no period to raise an alarm for.
+        self.status.send_if_modified(|it| {
+            let own = (answers.times.is_empty() && it.waiting.is_none()).then(|| cause.into());
+            it.files.is_none() && std::mem::replace(&mut it.uncertified, own) != it.uncertified
+        });
         is_agreed && answers.is_served
     }
 }

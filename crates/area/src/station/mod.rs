@@ -40,7 +40,7 @@ pub use pair::{Remote, hand_over};
 use record::Journal;
 use search::Case;
 use solver::Solver;
-use state::{Command, Event, Job, Start, State};
+use state::{Command, Event, Job, Start, State, Witnessed};
 
 use crate::agent::Setting;
 use crate::{Config, Status};
@@ -56,6 +56,12 @@ pub struct Surroundings {
     pub has_threads: bool,
     /// The area's other copy.
     pub other: Option<Remote>,
+    /// Differs for each machine, and each time that it boots.
+    pub boot: String,
+}
+
+fn this_boot() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }
 
 impl Surroundings {
@@ -65,6 +71,7 @@ impl Surroundings {
             disk: Arc::new(RealDisk::open(&config.state)?),
             has_threads: true,
             other: None,
+            boot: this_boot(),
         })
     }
 }
@@ -131,6 +138,8 @@ pub struct Station {
     changes: watch::Sender<()>,
     horizon: watch::Sender<Horizon>,
     revision: watch::Sender<Revision>,
+    /// What the registry should witness, once this copy is active.
+    to_witness: watch::Sender<Option<Witnessed>>,
 
     area: String,
     config: Config,
@@ -183,7 +192,8 @@ impl Station {
             network_file: Mutex::default(),
         });
         let outputs = outputs_folder(config);
-        let journal = Journal::in_folder(&config.state, &outputs);
+        let boot = around.other.as_ref().map(|_| around.boot.clone());
+        let journal = Journal::in_folder(&config.state, &outputs, boot);
         let (record, is_behind) = journal.load(&*around.disk);
         let solver = Solver::new(config, around.has_threads);
         lock(&solver.ration).resume(record.quota);
@@ -194,12 +204,13 @@ impl Station {
         let start = Start {
             record,
             is_behind,
+            is_paired: around.other.is_some(),
             told: Told::read(&outputs),
             named: outputs::read_writer(&outputs),
             withdrawal: outputs::withdrawal(&outputs),
             revisions: revisions.collect(),
         };
-        let pair = |other| Pair::new(other, &start.record, is_behind, (around.clocks)()).into();
+        let pair = |other| Pair::new(other, &start.record).into();
         let station = Self {
             pair: around.other.clone().map(pair),
             revision: watch::Sender::new(start.revisions.last().expect("an inbox has one").clone()),
@@ -213,6 +224,7 @@ impl Station {
             stepped: watch::Sender::default(),
             changes: watch::Sender::default(),
             horizon,
+            to_witness: watch::Sender::default(),
             area: area.into(),
             config: config.clone(),
             around,
@@ -260,6 +272,7 @@ impl Station {
                         .unwritten
                         .map(|(cycle, start)| Output::hold(cycle, start));
                     replace_other(&self.instructed, hold.map(|it| it.empty_json()));
+                    replace_other(&self.to_witness, report.to_witness.clone());
                     self.status.send_modify(|status| report.enter(status));
                 }
                 Command::Do(job) => drop(self.jobs.send(job)),

@@ -17,7 +17,7 @@ use super::inputs::CHARGE;
 use super::pair::Role;
 use super::record::{Duty, Orders};
 use super::search::{self, Case, Checked};
-use super::state::{Event, State};
+use super::state::{Event, State, Witnessed};
 use super::{Station, lock};
 use crate::agent::{
     Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study, proof_path,
@@ -68,14 +68,17 @@ impl Station {
         setting
     }
 
-    async fn ask<T: Send + 'static>(
+    pub(super) async fn ask<T: Send + 'static>(
         self: &Arc<Self>,
         question: impl FnOnce(&State) -> T + Send + 'static,
     ) -> T {
         self.blocking(|station| station.step(question)).await
     }
 
-    async fn until(self: &Arc<Self>, holds: impl Fn(&State) -> bool + Copy + Send + 'static) {
+    pub(super) async fn until(
+        self: &Arc<Self>,
+        holds: impl Fn(&State) -> bool + Copy + Send + 'static,
+    ) {
         let mut stepped = self.stepped.subscribe();
         while !self.ask(holds).await {
             _ = timeout(POLL, stepped.changed()).await;
@@ -95,8 +98,7 @@ impl Station {
             self.studied
                 .send_replace(Some((case.clone(), setting.gate)));
             let day = self.solver.covering(&case).unwrap_or(case);
-            let terms = day.terms().clone();
-            let digest = Digest::of(format!("{} {terms:?}", day.digest).as_bytes());
+            let (digest, terms) = (day.study(), day.terms().clone());
             Study { digest, terms, day }
         });
         let files = Files {
@@ -179,9 +181,34 @@ impl Site for Arc<Station> {
 
     async fn confer(&self, previous: u64, tokens: Vec<u64>) -> Result<Vec<u64>, &'static str> {
         match &self.pair {
-            Some(pair) => pair.confer(previous, tokens, self.has_inputs()).await,
+            Some(pair) => {
+                let has_missed = self.ask(State::has_missed_input).await;
+                (pair.confer(previous, tokens, self.has_inputs(), has_missed)).await
+            }
             None => Ok(tokens),
         }
+    }
+
+    fn keeps(&self) -> Option<Digest> {
+        *lock(&self.pair.as_ref()?.keeps)
+    }
+
+    async fn inherit(&self, setting: &Setting) -> Option<(Digest, Proof)> {
+        let setting = self.turn_to(setting).await;
+        self.blocking(move |it| it.inherited(&setting)).await
+    }
+
+    fn hear_inputs(&self, noted: &[u8]) {
+        let witnessed = postcard::from_bytes(noted).unwrap_or_default();
+        self.post.send(Event::Witnessed(witnessed));
+    }
+
+    async fn next_inputs(&self, noted: &[u8]) -> Vec<u8> {
+        let noted: Witnessed = postcard::from_bytes(noted).unwrap_or_default();
+        let mut own = self.to_witness.subscribe();
+        let news = own.wait_for(|it| it.iter().any(|it| *it != noted)).await;
+        let news = news.expect("the station holds the sender").clone();
+        postcard::to_stdvec(&news.unwrap_or_default()).expect("it is plain data")
     }
 
     async fn given_way(&self) {
@@ -211,6 +238,7 @@ impl Site for Arc<Station> {
     async fn take_over(&self, incarnation: u64, token: u64) {
         if let Some(pair) = &self.pair {
             pair.role.send_replace(Role::Active { incarnation, token });
+            lock(&pair.keeps).take();
         }
         self.blocking(|station| {
             // No update may come between these steps.
@@ -242,6 +270,7 @@ impl Site for Arc<Station> {
         if let Some((start, used)) = lock(&self.solver.ration).to_save() {
             self.post.send(Event::Quota(start, used));
         }
+        proof.iter().for_each(|it| self.bequeath(case, it));
         // Which readings are covered has changed with it.
         self.changes.send_replace(());
         proof

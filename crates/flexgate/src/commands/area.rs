@@ -1,13 +1,14 @@
 //! `flexgate area`, `areas` and `handover`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use area::{Config, Standby};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::config::enter;
+use crate::config::{enter, read};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,29 +76,42 @@ pub fn run_all(args: AllArgs, log_json: bool) -> Result<()> {
     block_on(area::run_all(&args.folder, standby.transpose()?, log_json))
 }
 
-/// One area at a time, so that each has the other machine's cores for its first summary.
 pub fn hand_over(args: HandoverArgs) -> Result<()> {
     let path = std::path::absolute(&args.path)?;
-    let files = match [path.clone(), path.join(area::CONFIG)]
-        .into_iter()
-        .find(|it| it.is_file())
-    {
-        Some(file) => vec![file],
-        None => Vec::from_iter(
-            (area::areas_in(&path)?.iter()).map(|it| path.join(it).join(area::CONFIG)),
+    let mut single = [path.clone(), path.join(area::CONFIG)].into_iter();
+    let (top, files) = match single.find(|it| it.is_file()) {
+        Some(file) => (
+            file.with_file_name(""),
+            Vec::from_iter(file.file_name().map(PathBuf::from)),
         ),
+        None => {
+            let areas = area::areas_in(&path)?.into_iter();
+            (
+                path,
+                areas.map(|it| Path::new(&it).join(area::CONFIG)).collect(),
+            )
+        }
     };
+    // A socket's path may have only about 100 bytes.
+    std::env::set_current_dir(top)?;
     let limit = Duration::from_secs(args.patience.into());
-    block_on(async {
-        for file in files {
-            let config: Config = enter(&file)?;
-            let id = config.registry.identity.holder()?.identity.name;
-            let moved = area::hand_over(&config, limit).await;
-            match moved.with_context(|| format!("the handover stopped at {id}"))? {
-                true => println!("{id}: handed over"),
-                false => println!("{id}: already runs on the other machine"),
-            }
+    let move_one = async |file: PathBuf| {
+        let (config, folder): (Config, _) = (read(&file)?, file.with_file_name(""));
+        let id = protocol::Connection::read(&file)?
+            .identity
+            .holder()?
+            .identity
+            .name;
+        let moved = area::hand_over(config, &folder, limit).await;
+        match moved.with_context(|| format!("the handover stopped at {id}"))? {
+            true => println!("{id}: handed over"),
+            false => println!("{id}: already runs on the other machine"),
         }
         Ok(())
-    })
+    };
+    block_on(
+        stream::iter(files)
+            .map(Ok)
+            .try_for_each_concurrent(area::MOVED_AT_ONCE, move_one),
+    )
 }

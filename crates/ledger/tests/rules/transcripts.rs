@@ -154,6 +154,7 @@ impl Player {
             ["owed", area] => format!("{:?}", view(area).owed),
             ["awaited", area] => view(area).status.is_awaited().to_string(),
             ["supply", area] => format!("{:?}", view(area).status.terms.supply_voltage_pu),
+            ["noted", area] => String::from_utf8(view(area).inputs).unwrap(),
             ["standby", area] => view(area).status.has_standby.to_string(),
             ["inputs"] => {
                 let files = self
@@ -245,6 +246,10 @@ impl Player {
                 Claim {
                     start: start(area),
                     succeeds: vec![words.get("succeeds", 0)],
+                    keeps: (self.ledger.view(area))
+                        .and_then(|it| it.status.last_version)
+                        .filter(|it| it.number == words.get("keeps", 0))
+                        .map(|it| it.digest),
                 },
                 words.get("unheard", false),
             ),
@@ -303,6 +308,10 @@ impl Player {
                     checked.map(|_| Limits::either_way(words.get("checked", 0.0))),
                 )
             }
+            ["note-inputs", area, text] => Command::NoteInputs(NoteInputs {
+                stamp: stamp(area),
+                inputs: text.into(),
+            }),
             ["alarms", area, ref topics @ ..] => Command::SetAlarms(SetAlarms {
                 stamp: stamp(area),
                 alarms: (topics.iter().map(|&it| (it.into(), it.into()))).collect(),

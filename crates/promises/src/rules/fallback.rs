@@ -31,9 +31,10 @@ fn stale(
 ) -> Option<String> {
     let gate = timeline.gate(schedule);
     let intervened = |write: Window| named.window.precedes(write) && write.precedes(gate);
+    let mut withdrawals = timeline.withdrawals(area).iter();
     let cause = if named.cycle != schedule.cycle {
         format!("is for cycle {}", named.cycle)
-    } else if timeline.withdrawals(area).iter().copied().any(intervened) {
+    } else if withdrawals.any(|it| intervened(it.0) && it.1.as_deref() != Some(named.digest)) {
         "was withdrawn before the gate".into()
     } else {
         // A switch to the feeder that a tie already has changes nothing, so it doesn't count.
@@ -113,7 +114,7 @@ fn needless<'a>(
     }
     let switches = last.ties.keys().flat_map(|tie| timeline.switches(tie));
     let excused = (switches.map(|switch| switch.window))
-        .chain(timeline.withdrawals(area).iter().copied())
+        .chain(timeline.withdrawals(area).iter().map(|it| it.0))
         .any(|write| write.may_fall_between(last.window, published));
     (last.window.precedes(timeline.gate(schedule)) && !excused).then(|| {
         format!(

@@ -116,3 +116,14 @@ fn an_area_is_silent_only_after_a_minute_and_a_gap_in_its_heartbeats() {
     heard_again.breaks(Fallback, "was current");
     story.ok(45 * SECOND, beat).breaks(Fallback, "was current");
 }
+
+#[test]
+fn a_handover_spares_only_the_summary_that_it_names() {
+    let keeping = |version| {
+        let mut start = withdraw("a");
+        start["keeps"] = submit("a", version, 1, "a")["digest"].clone();
+        start
+    };
+    Story::reported().ok(30, keeping(1)).keeps_every_promise();
+    (Story::reported().ok(30, keeping(2))).breaks(Fallback, "was withdrawn before the gate");
+}

@@ -118,6 +118,12 @@ impl Replicas {
         C::Reply::decode(reply.await?)
     }
 
+    /// The same, by [`Transport::call_apart`].
+    pub async fn call_apart<C: Call>(&self, address: &str, call: C) -> Result<C::Reply, Error> {
+        let reply = self.transport.call_apart(address, C::METHOD, call.encode());
+        C::Reply::decode(reply.await?)
+    }
+
     /// One attempt, at whichever replica other than the usual one has this `turn`.
     pub async fn call_elsewhere<C: Call>(&self, turn: u64, call: C) -> Option<C::Reply> {
         let others = self.others(&self.home());
@@ -297,7 +303,7 @@ impl Replicas {
         seen_at.get(address).is_some_and(|at| at.elapsed() < STALL)
     }
 
-    fn home(&self) -> String {
+    pub fn home(&self) -> String {
         self.home.lock().expect("no holder panics").clone()
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use jiff::Timestamp;
 use ledger::{
-    AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Metering, Report, Rule,
-    SetAlarms, Stamp, Start, Verification, Withdraw,
+    AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Metering, NoteInputs, Report,
+    Rule, SetAlarms, Stamp, Start, Verification, Withdraw,
 };
 use serde_json::json;
 use summary::{Digest, ScheduleId};
@@ -38,6 +38,7 @@ pub struct Session {
     counter: Arc<AtomicU64>,
     /// The last summary that was saved, with its cycle.
     saved: Arc<Mutex<Option<(u64, Bytes)>>>,
+    has_rival: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -46,7 +47,7 @@ impl Client {
     pub async fn start(&self, area: &str) -> Result<Session, Error> {
         loop {
             let start = self.next_start(&self.view(area).await?);
-            match self.begin(&start, start.clone()).await {
+            match self.begin(&start, None, start.clone()).await {
                 Err(error) if error.rule() == Some(Rule::Incarnation) => continue,
                 outcome => return outcome,
             }
@@ -65,7 +66,7 @@ impl Client {
     /// As [`Self::start`], but it fails with [`Rule::Active`] while another copy runs the area, and with
     /// [`Rule::Incarnation`] if one has started since the view. Then run [`Session::keep_claim`].
     pub async fn claim(&self, claim: &Claim) -> Result<Session, Error> {
-        self.begin(&claim.start, claim.clone()).await
+        self.begin(&claim.start, claim.keeps, claim.clone()).await
     }
 
     /// Sleeps about this long, until a heartbeat goes. A routine call that follows then shares
@@ -75,8 +76,14 @@ impl Client {
         _ = timeout(HEARTBEAT.min(pause), self.beats.notified()).await;
     }
 
-    async fn begin(&self, start: &Start, call: impl Call) -> Result<Session, Error> {
-        let line = json!({"op": "withdraw", "area": start.area});
+    async fn begin(
+        &self,
+        start: &Start,
+        keeps: Option<Digest>,
+        call: impl Call,
+    ) -> Result<Session, Error> {
+        let mut line = json!({"op": "withdraw", "area": start.area});
+        keeps.into_iter().for_each(|it| line["keeps"] = json!(it));
         self.write(line, call).await?;
         Ok(Session {
             client: self.clone(),
@@ -84,6 +91,7 @@ impl Client {
             incarnation: start.previous + 1,
             counter: Arc::new(AtomicU64::new(1)),
             saved: Arc::default(),
+            has_rival: Arc::default(),
         })
     }
 }
@@ -93,8 +101,38 @@ impl Session {
         self.incarnation
     }
 
-    /// Sends heartbeats for ever. They overlap, so that one that is lost or slow delays no other.
+    /// Says whether another copy waits to take over.
+    pub fn note_rival(&self, is_waiting: bool) {
+        self.has_rival.store(is_waiting, Relaxed);
+    }
+
+    /// Sends heartbeats for ever.
     pub async fn keep_claim(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.keep_beating() => never,
+            never = self.keep_beating_apart() => never,
+        }
+    }
+
+    /// On a narrow link, an upload and its repeats can hold up the connection to every replica, and a new
+    /// one's handshake. So while that would cost the area to a rival, one is kept for heartbeats alone.
+    async fn keep_beating_apart(&self) -> Infallible {
+        let (replicas, mut last) = (&self.client.replicas, None);
+        loop {
+            self.client.beats.notified().await;
+            while self.has_rival.load(Relaxed) {
+                let next = self.client.beats.notified();
+                let address = last.take().unwrap_or_else(|| replicas.home());
+                let beat = timeout(BEAT_LIMIT, replicas.call_apart(&address, self.heartbeat()));
+                last = matches!(beat.await, Ok(Ok(_))).then_some(address);
+                next.await;
+            }
+        }
+    }
+
+    /// They overlap, so that one that is lost or slow delays no other.
+    async fn keep_beating(&self) -> Infallible {
         let mut under_way = FuturesUnordered::new();
         let mut due = interval(HEARTBEAT);
         due.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -185,6 +223,15 @@ impl Session {
             alarms: Self::as_saved(alarms),
         };
         self.client.call(set).await.map(drop)
+    }
+
+    /// Replaces [`AreaView::inputs`].
+    pub async fn note_inputs(&self, inputs: Vec<u8>) -> Result<(), Error> {
+        let stamp = self.stamp();
+        self.client
+            .call(NoteInputs { stamp, inputs })
+            .await
+            .map(drop)
     }
 
     /// As much of these alarms as the registry takes, to compare with those in a view.

@@ -32,6 +32,7 @@ type Enquiry = Shared<BoxFuture<'static, ()>>;
 /// A transport that learns of revocations and members, and renews its certificate, for as long as it is used.
 pub struct Vetted {
     enquirer: Arc<Enquirer>,
+    apart: Grpc,
     /// When the replicas were last asked, and the last enquiry that calls must wait for.
     asked: Mutex<Option<(Instant, Enquiry)>>,
     /// The last news of other members that set off an enquiry.
@@ -61,8 +62,11 @@ impl Vetted {
     pub fn new(connection: &Connection) -> anyhow::Result<Self> {
         let memo = Memo::new(&connection.identity, "members-1");
         let revoked = Revoked::default();
+        let dialler =
+            || anyhow::Ok(Grpc::new(&connection.identity, SILENCE)?.refusing(revoked.clone()));
+        let apart = dialler()?;
         let enquirer = Enquirer {
-            grpc: Grpc::new(&connection.identity, SILENCE)?.refusing(revoked.clone()),
+            grpc: dialler()?,
             credentials: connection.identity.clone(),
             revoked,
             roster: Mutex::new(Roster::resume(&connection.replicas, memo.read())),
@@ -71,6 +75,7 @@ impl Vetted {
         };
         Ok(Self {
             enquirer: Arc::new(enquirer),
+            apart,
             asked: Mutex::default(),
             rumour: Mutex::default(),
         })
@@ -130,6 +135,19 @@ impl Transport for Vetted {
                 self.ask_if_changed(&Health::decode(reply.clone())?);
             }
             Ok(reply)
+        })
+    }
+
+    fn call_apart<'a>(
+        &'a self,
+        address: &'a str,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        Box::pin(async move {
+            let seen = self.enquirer.roster().seen;
+            let call = self.apart.call_having_seen(seen, address, method, request);
+            Ok(call.await?.0)
         })
     }
 

@@ -1,7 +1,7 @@
 //! The link between an area's two copies: requests and replies, each after its length, over mutual TLS.
 //!
-//! Both ends must hold the one key that the authority certified, however often it has been renewed since. So
-//! a replica's signature lets no one in, and a key that has been replaced is shut out with no list of revoked ones.
+//! Each end shows a certificate that has yet to end, and that is or renews the one that the authority issued to both.
+//! A replica could sign such a renewal, so each also proves that it knows the first key. That key alone lets no one in.
 //!
 //! A connection begins with a line that names the area, so that all of a machine's areas can share a port.
 
@@ -22,17 +22,19 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::version::TLS13;
 use rustls::{
-    ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
+    ClientConfig, ConnectionCommon, DigitallySignedStruct, DistinguishedName, ServerConfig,
+    SignatureScheme,
 };
+use summary::Digest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::tls::{Keys, Reloading, provider};
-use crate::{Credentials, Error, Transport};
+use crate::{Caller, Credentials, Error, Transport};
 
-const PROTOCOL: &[u8] = b"flexgate-pair-1";
+const PROTOCOL: &[u8] = b"flexgate-pair-2";
 /// Begins an address that is the path of a socket.
 pub const LOCAL: &str = "unix:";
 const PIECE_BYTES: usize = 64 << 10;
@@ -44,7 +46,10 @@ const MOST_CONNECTIONS: usize = 900;
 trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
 type Stream = Box<dyn Duplex>;
-type Settings = (TlsConnector, TlsAcceptor);
+/// With the secret that comes of the first key.
+type Settings = (TlsConnector, TlsAcceptor, Digest);
+
+const OTHER_KEYS: &str = "the two copies have different certificates";
 
 /// One copy's end. Each method has a connection of its own, so that a large call holds up no small one.
 pub struct Link {
@@ -77,7 +82,9 @@ impl Link {
         let converse = |mut stream| async move {
             read_name(&mut stream).await?;
             let tls = self.tls.current();
-            let mut stream: Stream = Box::new(limited(tls.1.accept(stream)).await?);
+            let stream = limited(tls.1.accept(stream)).await?;
+            let [theirs, own] = passwords(tls.2, stream.get_ref().1)?;
+            let mut stream = greet(Box::new(stream), own, theirs).await?;
             loop {
                 let request = receive(&mut stream).await?;
                 let is_current = Arc::ptr_eq(&tls, &self.tls.current());
@@ -97,7 +104,9 @@ impl Link {
             Some(idle) => idle.stream,
             None => {
                 let stream = dial(address, &self.area).await?;
-                Box::new(limited(tls.0.connect("pair".try_into()?, stream)).await?)
+                let stream = limited(tls.0.connect("pair".try_into()?, stream)).await?;
+                let [own, theirs] = passwords(tls.2, stream.get_ref().1)?;
+                greet(Box::new(stream), own, theirs).await?
             }
         };
         send(&mut stream, request).await?;
@@ -238,12 +247,26 @@ async fn receive(stream: &mut Stream) -> Result<Bytes> {
     Ok(message.into())
 }
 
+/// The caller's and the answerer's. They hold for this connection alone, so neither can be passed on.
+fn passwords<T>(secret: Digest, connection: &ConnectionCommon<T>) -> Result<[Digest; 2]> {
+    let unique = connection.export_keying_material([0; 32], PROTOCOL, None)?;
+    Ok([0, 1].map(|end| Digest::of([secret.0, unique, [end; 32]].as_flattened())))
+}
+
+async fn greet(mut stream: Stream, own: Digest, theirs: Digest) -> Result<Stream> {
+    let mut given = [0; 32];
+    limited(stream.write_all(&own.0)).await?;
+    limited(stream.flush()).await?;
+    limited(stream.read_exact(&mut given)).await?;
+    ensure!(given == theirs.0, OTHER_KEYS);
+    Ok(stream)
+}
+
 fn settings(keys: Keys) -> Result<Settings> {
-    let Keys {
-        roots, chain, key, ..
-    } = keys.first()?;
+    let (roots, chain, key) = (keys.roots.clone(), keys.chain.clone(), keys.key.clone_key());
+    let secret = Digest::of(keys.first()?.key.secret_der());
     let usual = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
-    let same = Arc::new(Same(chain[0].clone(), usual));
+    let same = Arc::new(Same(Caller::from_certificate(&chain[0])?, usual));
     let mut client = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
@@ -255,17 +278,25 @@ fn settings(keys: Keys) -> Result<Settings> {
         .with_single_cert(chain, key)?;
     client.alpn_protocols = vec![PROTOCOL.into()];
     server.alpn_protocols = vec![PROTOCOL.into()];
-    Ok((Arc::new(client).into(), Arc::new(server).into()))
+    Ok((Arc::new(client).into(), Arc::new(server).into(), secret))
 }
 
-/// Accepts only this certificate, even after its end. The verifier checks signatures.
+/// Accepts only this holder's first certificate and its renewals, while they are valid.
 #[derive(Debug)]
-struct Same(CertificateDer<'static>, Arc<dyn ClientCertVerifier>);
+struct Same(Caller, Arc<dyn ClientCertVerifier>);
 
 impl Same {
-    fn check(&self, shown: &CertificateDer) -> Result<(), rustls::Error> {
-        let other = || rustls::Error::General("the two copies have different certificates".into());
-        (*shown == self.0).then_some(()).ok_or_else(other)
+    fn check(
+        &self,
+        shown: &CertificateDer,
+        chain: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let theirs = Caller::from_certificate(shown).ok();
+        match theirs.is_some_and(|it| it.certificate() == self.0.certificate()) {
+            true => self.1.verify_client_cert(shown, chain, now).map(drop),
+            false => Err(rustls::Error::General(OTHER_KEYS.into())),
+        }
     }
 }
 
@@ -293,12 +324,13 @@ impl ServerCertVerifier for Same {
     fn verify_server_cert(
         &self,
         shown: &CertificateDer,
-        _: &[CertificateDer],
+        chain: &[CertificateDer],
         _: &ServerName,
         _: &[u8],
-        _: UnixTime,
+        now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        self.check(shown).map(|()| ServerCertVerified::assertion())
+        self.check(shown, chain, now)
+            .map(|()| ServerCertVerified::assertion())
     }
 }
 
@@ -312,9 +344,10 @@ impl ClientCertVerifier for Same {
     fn verify_client_cert(
         &self,
         shown: &CertificateDer,
-        _: &[CertificateDer],
-        _: UnixTime,
+        chain: &[CertificateDer],
+        now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        self.check(shown).map(|()| ClientCertVerified::assertion())
+        self.check(shown, chain, now)
+            .map(|()| ClientCertVerified::assertion())
     }
 }

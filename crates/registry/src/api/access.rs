@@ -12,7 +12,8 @@ fn roles(method: Method) -> &'static [Role] {
     use Role::*;
     match method {
         Ping | ListRevocations => &Role::ALL,
-        Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | Report => &[Area],
+        Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | NoteInputs
+        | Report => &[Area],
         Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
         Publish => &[Scheduler],

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{Claim, Command, Ledger, Rule};
+use ledger::{Claim, Command, Ledger, NoteInputs, Rule};
 use protocol::calls::{Done, Heartbeat};
 use protocol::{Error, Health, Role};
 use tokio::time::{Instant, sleep};
@@ -14,14 +14,13 @@ use crate::barrier::PATIENCE;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 impl Visit<'_> {
-    /// A copy that has to wait asks every second, so that refusal stays out of the log.
+    /// A copy that has to wait asks every second, so that refusal stays out of the log, and costs no
+    /// round of the replicas. If this one lags, the copy only waits a little longer.
     pub async fn claim(self, claim: Claim) -> Result<Done, Error> {
         self.check_is(&claim.start.area)?;
         let look = |ledger: &Ledger| Ok(ledger.check_vacant(&claim));
-        let held = match self.peek(look) {
-            Ok(Ok(())) => None,
-            _ => self.read(look).await?.err(),
-        };
+        self.screen().await?;
+        let held = self.peek(look)?.err();
         if let Some(refusal) = held.clone()
             && !self.replica.leader.may_take_over(&claim.start).await?
         {
@@ -29,6 +28,11 @@ impl Visit<'_> {
         }
         let claim = Command::Claim(claim, held.is_some());
         self.propose(claim, None).await.map(|_| Done {})
+    }
+
+    pub async fn note_inputs(self, note: NoteInputs) -> Result<Done, Error> {
+        self.check_is(&note.stamp.area)?;
+        self.commit(note, Command::NoteInputs).await
     }
 
     /// It fails where the leader wouldn't come to hear of it, which sends the area elsewhere. But it

@@ -113,6 +113,7 @@ impl<'a> Visit<'a> {
             Method::Withdraw => run(body, move |call| self.withdraw(call)),
             Method::Submit => run(body, move |call| self.submit(call)),
             Method::Switch => run(body, move |call| self.switch(call)),
+            Method::NoteInputs => run(body, move |call| self.note_inputs(call)),
             Method::SetAlarms => run(body, move |call| self.set_alarms(call)),
             Method::Report => run(body, move |call| self.report(call)),
             Method::DeliverInputs => run(body, move |call| self.deliver_inputs(call)),

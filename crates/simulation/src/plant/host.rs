@@ -28,7 +28,8 @@ pub struct Machine {
     /// Time that has passed for everyone, with no process running.
     pub skipped: Duration,
     pub clock_error: SignedDuration,
-    folder: Files,
+    pub boots: u32,
+    pub folder: Files,
     /// The station's copy of the files in force, which shares the fate of its disk.
     pub saved: Files,
     inbox: Option<Arc<Inbox>>,
@@ -157,6 +158,15 @@ impl Host {
             delivered: self.now().files,
         };
         self.machine().folder.insert(name.into(), file);
+        self.ring();
+    }
+
+    pub fn remove(&self, name: &str) {
+        self.machine().folder.remove(name);
+        self.ring();
+    }
+
+    fn ring(&self) {
         let inbox = self.machine().inbox.clone();
         inbox.into_iter().for_each(Folder::take_in);
     }
@@ -172,6 +182,7 @@ impl Host {
             clocks: Arc::new(move || host.now()),
             disk: disk.clone(),
             has_threads: false,
+            boot: format!("{} {}", self.name, self.machine().boots),
             other: (self.config.standby.as_ref()).map(|it| self.remote(&it.peer)),
         };
         let (station, jobs, inbox) = Station::new(area, &self.config, around, |it| self.open(it));

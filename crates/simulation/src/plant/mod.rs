@@ -6,6 +6,7 @@
 mod feeder;
 mod host;
 mod pair;
+mod returns;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -76,8 +77,15 @@ fn play(seed: u64, copies: usize) -> (Verdict, usize) {
     }
     if copies > 1 {
         run.check_takeover();
+        run.check_inputs();
     }
     run.finish()
+}
+
+fn put_back(files: &[std::path::PathBuf], contents: [Option<Vec<u8>>; 3]) {
+    for (file, bytes) in files.iter().zip(contents) {
+        _ = bytes.map_or_else(|| fs::remove_file(file), |it| fs::write(file, it));
+    }
 }
 
 impl Run {
@@ -229,9 +237,7 @@ impl Run {
             29..31 => self.hand_over(copy),
             _ => self.heal(),
         }
-        for (file, bytes) in files.iter().zip(outputs.into_iter().flatten()) {
-            _ = bytes.map_or_else(|| fs::remove_file(file), |it| fs::write(file, it));
-        }
+        outputs.into_iter().for_each(|it| put_back(&files, it));
         self.world
             .disk(name)
             .set_max_latency(Duration::from_millis(8));

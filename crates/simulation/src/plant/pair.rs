@@ -9,7 +9,7 @@ use rand::Rng;
 use super::{AREA, COPIES, Run};
 
 /// From the active copy's loss to the standby's outputs.
-const TAKEOVER: Duration = Duration::from_secs(15);
+pub const TAKEOVER: Duration = Duration::from_secs(15);
 
 impl Run {
     /// The plant follows the copy that names the highest incarnation that it has ever seen, or else holds.

@@ -26,7 +26,14 @@ fn second_copy(world: &mut World, area: &'static str) -> JoinHandle<()> {
         loop {
             let start = client.next_start(&client.view(area).await.unwrap());
             let succeeds = Vec::new();
-            if let Ok(session) = client.claim(&Claim { start, succeeds }).await {
+            if let Ok(session) = client
+                .claim(&Claim {
+                    start,
+                    succeeds,
+                    keeps: None,
+                })
+                .await
+            {
                 session.keep_claim().await;
             }
             sleep(SECOND).await;

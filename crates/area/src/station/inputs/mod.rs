@@ -33,6 +33,7 @@ pub const TIE_SWITCHES: &str = "ties.csv";
 /// What `ties.csv` is renamed to once the registry has its switches.
 pub const SAVED_SWITCHES: &str = "ties.saved.csv";
 pub const AGEING: [&str; 3] = [FORECAST, METER, CHARGE];
+const MODEL: [&str; 3] = [AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST];
 const LIVE: [&str; 6] = [
     METER,
     CHARGE,
@@ -41,6 +42,15 @@ const LIVE: [&str; 6] = [
     TIE_SWITCHES,
     SAVED_SWITCHES,
 ];
+
+pub fn absence(name: &str) -> Absence {
+    match name {
+        METER | CHARGE => Absence::Harmless,
+        TIE_SWITCHES | SAVED_SWITCHES => Absence::Usual,
+        SWITCHING | OUTAGES => Absence::Meaningful,
+        _ => Absence::Mistaken,
+    }
+}
 
 /// One set of files that was put in force. It never changes.
 pub type Revision = Arc<Snapshot<Inputs>>;
@@ -67,11 +77,16 @@ pub struct Inputs {
     pub receipts: Vec<Switch>,
     /// Of each file that can grow too old.
     pub sightings: BTreeMap<&'static str, Sighting>,
-    network_file: String,
+    pub network_file: String,
     most_mw: Arc<OnceLock<f64>>,
 }
 
 impl Inputs {
+    /// Whether a file of that name would count.
+    pub fn reads(&self, name: &str) -> bool {
+        MODEL.contains(&name) || LIVE.contains(&name) || name == self.network_file
+    }
+
     /// The most that the area could exchange.
     fn most_mw(&self) -> f64 {
         let most = || crate::limits(&self.area).map_or(f64::INFINITY, |it| it.p_mw[1]);
@@ -113,18 +128,12 @@ impl inbox::Reader for Reader {
             }
             name.clone()
         });
-        let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST];
-        let names = model.into_iter().chain(LIVE).map(String::from);
+        let names = MODEL.into_iter().chain(LIVE).map(String::from);
         names.chain(network).collect()
     }
 
     fn absence(&self, name: &str) -> Absence {
-        match name {
-            METER | CHARGE => Absence::Harmless,
-            TIE_SWITCHES | SAVED_SWITCHES => Absence::Usual,
-            SWITCHING | OUTAGES => Absence::Meaningful,
-            _ => Absence::Mistaken,
-        }
+        absence(name)
     }
 
     fn subject(&self, name: &str) -> &'static [&'static str] {

@@ -13,19 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::{COLUMNS, END_COLUMNS, NOW, Output, RUNNING, rounded};
 use crate::station::search::First;
 
-/// A file's rounding may differ in the last digit.
 const LAST_DIGIT: f64 = 1.5e-9;
 
 /// By device, in MW and Mvar: the plain output, and those for the band's two ends.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Told(BTreeMap<String, [[f64; 2]; 3]>);
-
-impl PartialEq for Told {
-    fn eq(&self, other: &Self) -> bool {
-        let [own, others] = [self, other].map(|it| it.0.values().flatten().flatten());
-        self.0.keys().eq(other.0.keys()) && own.zip(others).all(|(a, b)| (a - b).abs() < LAST_DIGIT)
-    }
-}
 
 impl Told {
     pub fn by(output: &Output) -> Option<Self> {
@@ -72,8 +64,13 @@ impl Told {
             day.devices.iter().map(|it| given(&it.id)).collect()
         };
         let (plain, low, high) = (column(0)?, column(1)?, column(2)?);
+        // A plain output that was the middle has it better than two rounded ends do.
+        let middle = |(place, plain): (usize, &Complex)| match (low[place] + high[place]) / 2.0 {
+            mean if (mean - plain).norm() * day.network.base_mva < LAST_DIGIT => *plain,
+            mean => mean,
+        };
         let dispatch = Dispatch {
-            middle: low.iter().zip(&high).map(|(a, b)| (a + b) / 2.0).collect(),
+            middle: plain.iter().enumerate().map(middle).collect(),
             ends: (low != plain || high != plain).then_some([low, high]),
         };
         First::as_written(day, dispatch, plain)

@@ -1,20 +1,29 @@
-//! Moving an area to its standby on purpose.
+//! Moving an area to its standby on purpose, or because this copy can't do its work.
 //!
 //! The standby is given the active copy's token, so it need not wait for silence. The active copy works on
 //! until the registry tells it, and so a handover that fails leaves the area as it was.
 
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::SignedDuration;
 use protocol::Client;
-use tokio::time::{Instant, sleep, timeout_at};
+use summary::Basis;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::messages::{Remote, Request, Role};
+use super::Pair;
+use super::messages::{RECORD, Remote, Request, Role};
 use crate::agent::Setting;
+use crate::station::state::{State, TICK};
+use crate::station::{Station, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A start withdraws the summary, so the successor needs this long before a gate to save another.
+/// How long a copy is unfit before it gives way, and how long it then waits before it does so again.
+const UNFIT_FOR: Duration = Duration::from_secs(5);
+const REST: Duration = Duration::from_mins(1);
+/// If the summary doesn't answer the successor's input, it needs this long before a gate to save another.
 const CLEAR_OF_GATE: SignedDuration = SignedDuration::from_mins(1);
 
 /// Returns once the other copy runs the area, with outputs and with a summary if `own` had one. Says
@@ -43,7 +52,7 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
                 "the other copy has yet to write outputs"
             );
             ensure!(
-                theirs.has_summary || had_summary != Some(true),
+                theirs.saved_in.is_some() || had_summary != Some(true),
                 "the other copy is active, but has no summary: {}",
                 theirs.trouble.as_deref().unwrap_or("it is at work")
             );
@@ -66,8 +75,22 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             !is_near && view.cycle.closed_at.is_none() && view.owed.is_empty(),
             "a gate is near, or its schedule has yet to be verified"
         );
-        other.call::<()>(Request::GiveWay(vec![token])).await?;
-        had_summary = Some(ours.has_summary || ours.trouble.is_none());
+        let has_summary = ours.saved_in == Some(view.cycle.number);
+        ensure!(
+            has_summary || ours.trouble.is_some(),
+            "this machine's copy is at work on its summary"
+        );
+        let is_current =
+            |it: &_| matches!(&view.status.basis, Basis::Summary { digest, .. } if digest == it);
+        let keeps = ours.proved.filter(is_current);
+        ensure!(
+            keeps.is_none() || keeps == theirs.proved,
+            "the standby has yet to get the proof"
+        );
+        other
+            .call::<()>(Request::GiveWay(vec![token], keeps))
+            .await?;
+        had_summary = Some(has_summary);
         bail!("the standby has yet to take over")
     };
     let mut cause = anyhow::anyhow!("a copy or the registry doesn't answer");
@@ -81,4 +104,36 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
         }
     }
     Err(cause)
+}
+
+impl Station {
+    /// The registry still hears a copy whose disk is full, or which has missed an input.
+    pub(super) async fn give_way_if_unfit(self: &Arc<Self>, pair: &Pair, token: u64) -> Infallible {
+        let (mut status, mut since) = (self.status.subscribe(), None);
+        loop {
+            let lacks_proof = status.borrow_and_update().cannot_save("proof");
+            if !lacks_proof && !self.ask(State::is_unfit).await {
+                since = None;
+                _ = status
+                    .wait_for(|it| it.fault.is_some() || !it.refused.is_empty())
+                    .await;
+            } else if since.get_or_insert_with(Instant::now).elapsed() >= UNFIT_FOR
+                && lock(&pair.gave_way_at).is_none_or(|it| it.elapsed() > REST)
+                && let Ok(Ok(())) = timeout(UNFIT_FOR, pair.give_way(token)).await
+            {
+                tracing::warn!("this copy can't do its work, so it gives way to the other");
+                *lock(&pair.gave_way_at) = Some(Instant::now());
+            }
+            sleep(TICK / 2).await;
+        }
+    }
+}
+
+impl Pair {
+    async fn give_way(&self, token: u64) -> Result<()> {
+        let other = self.other.ask().await?;
+        let lags = (lock(&self.lags).get(RECORD)).is_some_and(|it| it.0.elapsed() > TICK);
+        ensure!(other.is_candidate && other.trouble.is_none() && !lags);
+        self.other.call(Request::GiveWay(vec![token], None)).await
+    }
 }

@@ -10,6 +10,7 @@ use protocol::{Error, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use summary::Digest;
 
 use crate::station::record::Entry;
 
@@ -18,7 +19,8 @@ pub enum Request {
     /// Answered with a [`Standing`].
     Ask,
     /// The incarnation that began with one of these tokens gives way, so its silence need not be waited for.
-    GiveWay(Vec<u64>),
+    /// This summary may stay current.
+    GiveWay(Vec<u64>, Option<Digest>),
     /// Answered with whether the standby reaches the registry.
     Update(Update),
     /// Every file that the standby should have. Answered with those that it lacks.
@@ -60,7 +62,10 @@ pub struct Standing {
     pub lag: Option<String>,
     /// The incarnation that its outputs name.
     pub named: Option<u64>,
-    pub has_summary: bool,
+    /// The cycle for which it has a summary in the registry.
+    pub saved_in: Option<u64>,
+    /// The last full summary, if it has all that a successor needs of that.
+    pub proved: Option<Digest>,
     pub trouble: Option<String>,
 }
 
@@ -73,6 +78,8 @@ pub struct Update {
     pub entries: Vec<Entry>,
     /// Every file in force, if any has changed.
     pub files: Option<BTreeMap<String, Option<Delivery>>>,
+    /// When each of those last changed, and each list was removed, by the standby's time.
+    pub dates: BTreeMap<String, Timestamp>,
 }
 
 /// When a file came, by the standby's clock, and its bytes unless they are the same as before.
@@ -115,7 +122,7 @@ pub struct Remote {
 impl Remote {
     pub(super) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let (lane, room) = match &request {
-            Request::Ask | Request::GiveWay(_) | Request::Update(_) => (RECORD, 0),
+            Request::Ask | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
             Request::Offer(lot, _) => (lot.name(), 0),
             Request::Piece(item, _, bytes) => (item.lot.name(), bytes.len()),
         };

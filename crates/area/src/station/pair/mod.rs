@@ -5,6 +5,8 @@
 //! unsafe: it only lengthens a gap. See `journal/standby.md`.
 
 mod handover;
+mod heritage;
+mod merging;
 mod messages;
 #[cfg(test)]
 mod model;
@@ -17,6 +19,7 @@ use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use summary::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
@@ -24,8 +27,8 @@ pub use handover::hand_over;
 use messages::{Freshness, Request};
 pub use messages::{Remote, Role};
 
+use super::lock;
 use super::record::{Entry, Record};
-use super::{Now, lock};
 
 /// How long the other copy gets to say how it stands.
 const ANSWER: Duration = Duration::from_millis(700);
@@ -46,6 +49,10 @@ pub struct Pair {
     defers_until: Mutex<Instant>,
     /// The tokens with which the other copy last gave way.
     given: Mutex<Option<(Instant, Vec<u64>)>>,
+    /// The summary that it then left to this one.
+    pub keeps: Mutex<Option<Digest>>,
+    /// When this copy last gave way by itself. Two that are both unfit must not take turns fast.
+    gave_way_at: Mutex<Option<Instant>>,
     pub was_given_way: Notify,
     /// The record, and the entries since the last update, unless those have been given up.
     outbox: watch::Sender<(Record, Option<Vec<Entry>>)>,
@@ -55,28 +62,30 @@ pub struct Pair {
     /// By what it lacks: since when the standby has, and why.
     lags: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_other_cut_off: AtomicBool,
-    /// When this copy began, was last active, or last got an update, by the boot clock.
-    updated_at: Mutex<Duration>,
+    /// When this copy was last active, or last got an update, by the boot clock.
+    updated_at: Mutex<Option<Duration>>,
     pub mirror: Mutex<receiver::Mirror>,
     stock: Mutex<shelves::Stock>,
 }
 
 impl Pair {
-    pub fn new(other: Remote, record: &Record, is_behind: bool, now: Now) -> Self {
+    pub fn new(other: Remote, record: &Record) -> Self {
         Self {
             other,
             role: watch::Sender::new(Role::Unknown),
             answered_at: Mutex::default(),
             defers_until: Instant::now().into(),
             given: Mutex::default(),
+            keeps: Mutex::default(),
+            gave_way_at: Mutex::default(),
             was_given_way: Notify::new(),
             outbox: watch::Sender::new((record.clone(), None)),
             proofs: watch::Sender::default(),
             archive: watch::Sender::default(),
             lags: Mutex::default(),
             is_other_cut_off: false.into(),
-            updated_at: now.steady.into(),
-            mirror: receiver::Mirror::new(now.files, !is_behind && record.writer > 0).into(),
+            updated_at: Mutex::default(),
+            mirror: Mutex::default(),
             stock: Mutex::default(),
         }
     }
@@ -109,6 +118,7 @@ impl Pair {
         previous: u64,
         mut tokens: Vec<u64>,
         has_inputs: bool,
+        has_missed_input: bool,
     ) -> Result<Vec<u64>, &'static str> {
         let now = Instant::now();
         let before = lock(&self.answered_at).replace(now);
@@ -126,7 +136,7 @@ impl Pair {
         let is_early = now < *lock(&self.defers_until);
         let was_last = {
             let record = &self.outbox.borrow().0;
-            record.writer == previous && !record.is_foreign
+            record.writer == previous && !record.is_foreign && !has_missed_input
         };
         let Ok(Ok(other)) = other else {
             return match (was_last, is_early) {
@@ -146,7 +156,11 @@ impl Pair {
         };
         if gives_way {
             if other.is_candidate && !tokens.is_empty() {
-                _ = timeout(ANSWER, self.other.call::<()>(Request::GiveWay(tokens))).await;
+                _ = timeout(
+                    ANSWER,
+                    self.other.call::<()>(Request::GiveWay(tokens, None)),
+                )
+                .await;
             }
             return Err("the other copy has the newer state");
         }

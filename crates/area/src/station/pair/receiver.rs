@@ -1,7 +1,7 @@
 //! Answers the other copy.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -14,31 +14,16 @@ use super::{Pair, RECENT};
 use crate::station::record::Entry;
 use crate::station::state::Event;
 use crate::station::{Station, lock};
+use crate::status::STANDBY;
 
-/// The folder in `state` for each input that the active copy never had, and has replaced.
-const REPLACED: &str = "replaced";
 /// An update is under way for about this long.
 const MOMENT: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub struct Mirror {
-    /// When this process began.
-    began: SystemTime,
-    /// Whether it began on its own journal. Otherwise its files may be dated by their copying.
-    are_dates_true: bool,
     /// Of the last update.
     number: (u64, u64),
     files: Files,
-}
-
-impl Mirror {
-    pub fn new(began: SystemTime, are_dates_true: bool) -> Self {
-        Self {
-            began,
-            are_dates_true,
-            number: (0, 0),
-            files: Files::new(),
-        }
-    }
 }
 
 fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
@@ -69,7 +54,8 @@ impl Station {
         };
         match request {
             Request::Ask => encode(Ok(self.standing(&pair))),
-            Request::GiveWay(tokens) => encode(pair.check_waiting().map(|_| {
+            Request::GiveWay(tokens, keeps) => encode(pair.check_waiting().map(|_| {
+                *lock(&pair.keeps) = keeps;
                 *lock(&pair.given) = Some((tokio::time::Instant::now(), tokens));
                 pair.was_given_way.notify_one();
             })),
@@ -99,6 +85,7 @@ impl Station {
 
     fn standing(&self, pair: &Pair) -> Standing {
         let (status, role) = (self.status.borrow().clone(), *pair.role.borrow());
+        let proved = pair.outbox.borrow().0.proved.as_ref().map(|it| it.digest);
         Standing {
             role,
             peer: pair.other.address.clone(),
@@ -110,15 +97,19 @@ impl Station {
             clock: self.now().files,
             lag: pair.lag(MOMENT),
             named: status.incarnation,
-            has_summary: status.saved.is_some(),
+            saved_in: status.saved.as_ref().map(|it| it.cycle),
+            proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),
             trouble: status.trouble(),
         }
     }
 
     /// What a waiting copy says if the active one sends it nothing.
     pub(super) fn neglect(&self, pair: &Pair) -> Option<String> {
-        let waited = self.now().steady.saturating_sub(*lock(&pair.updated_at));
-        (waited > ALARM_AFTER).then(|| "the active copy doesn't keep this one up to date".into())
+        let is_neglected = match *lock(&pair.updated_at) {
+            Some(at) => self.now().steady > at + ALARM_AFTER,
+            None => self.status.borrow().waiting.is_some(),
+        };
+        is_neglected.then(|| "the active copy doesn't keep this one up to date".into())
     }
 
     /// The inputs go first, since a record may refer to them. It blocks.
@@ -143,42 +134,14 @@ impl Station {
             };
             let files: Option<Files> = described.into_iter().map(file).collect();
             let files = files.context("it has missed a file")?;
-            let stays = |name: &str, own: &File| self.stays(&mirror, name, own, files.get(name));
-            self.folder
-                .impose(&files, &stays)
-                .map_err(|it| anyhow!(it))?;
+            self.merge(&mirror.files, files.clone(), update.dates)?;
             mirror.files = files;
         }
         let afresh = update.is_whole.then_some(Entry::Afresh).into_iter();
         self.post
             .send(Event::Mirrored(afresh.chain(update.entries).collect()));
-        (mirror.number, *lock(&pair.updated_at)) = (update.number, self.now().steady);
+        (mirror.number, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
+        self.warn(STANDBY, None);
         Ok(())
-    }
-
-    /// Whether a file in this copy's folder is a delivery that the active copy has yet to get, or to ship.
-    fn stays(&self, mirror: &Mirror, name: &str, own: &File, shipped: Option<&File>) -> bool {
-        let repeated = mirror.files.get(name).filter(|it| it.bytes == own.bytes);
-        // A removal has no date to compare with.
-        let is_superseded = |it: &File| shipped.is_none() || own.delivered <= it.delivered;
-        if shipped.is_some_and(|it| it.bytes == own.bytes) || repeated.is_some_and(is_superseded) {
-            return false;
-        }
-        let since = match shipped {
-            Some(it) if mirror.are_dates_true => it.delivered,
-            Some(it) => it.delivered.max(mirror.began),
-            None => mirror.began,
-        };
-        let stays = own.delivered >= since;
-        if !stays && repeated.is_none() {
-            tracing::info!(file = name, "the active copy's input replaces this one's");
-            disk::replace(
-                &*self.around.disk,
-                &format!("{REPLACED}/{name}"),
-                &own.bytes,
-            )
-            .ok();
-        }
-        stays
     }
 }

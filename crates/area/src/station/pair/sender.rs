@@ -1,5 +1,6 @@
 //! The active copy's side. Nothing waits for it, and a standby that stays behind raises an alarm.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use super::Pair;
 use super::messages::{Item, Lot, RECORD, Request, Role, Update};
 use crate::station::inputs::AGEING;
 use crate::station::record::Entry;
-use crate::station::state::TICK;
+use crate::station::state::{State, TICK};
 use crate::station::{Revision, Station, lock};
 use crate::status::STANDBY;
 
@@ -66,14 +67,14 @@ impl Station {
         loop {
             lock(&pair.lags).clear();
             let role = *roles.borrow_and_update();
-            let Role::Active { incarnation, .. } = role else {
+            let Role::Active { incarnation, token } = role else {
                 self.warn(STANDBY, self.neglect(pair));
-                roles.changed().await.ok();
+                _ = timeout(TICK, roles.changed()).await;
                 continue;
             };
             let watch = async {
                 loop {
-                    *lock(&pair.updated_at) = self.now().steady;
+                    *lock(&pair.updated_at) = Some(self.now().steady);
                     let cut_off = || {
                         format!(
                             "the copy at {} doesn't reach the registry",
@@ -94,6 +95,7 @@ impl Station {
                 never = self.ship_files(pair, Lot::Proofs) => return never,
                 never = self.ship_files(pair, Lot::Archive), if self.config.archive.is_some() => return never,
                 never = watch => return never,
+                never = self.give_way_if_unfit(pair, token) => return never,
             }
         }
     }
@@ -133,14 +135,19 @@ impl Station {
     ) -> Result<Revision> {
         let is_whole = before.is_none();
         // Either clock may have jumped since the last file. The answer's delay can only make one seem older.
-        let mut clock = None;
-        let revision = loop {
-            let revision = self.revision.borrow().clone();
-            if clock.is_some() || before.iter().any(|it| Arc::ptr_eq(it, &revision)) {
-                break revision;
-            }
-            clock = Some(pair.other.ask().await?.clock);
-        };
+        let (mut revision, mut clock, mut dates) =
+            (self.revision.borrow().clone(), None, BTreeMap::new());
+        if !before.iter().any(|it| Arc::ptr_eq(it, &revision)) {
+            // Only then has it dated every file that it vouches for.
+            self.until(State::has_dated_as_active).await;
+            let other = pair.other.ask().await?;
+            let shift = (other.time).duration_since(self.horizon.borrow().clock.time(self.now()));
+            let marks;
+            (revision, marks) = self.ask(|it| (it.revision(), it.marks())).await;
+            let marks = marks.into_iter().flatten();
+            dates.extend(marks.filter_map(|(name, it)| Some((name, it.at? + shift))));
+            clock = Some(other.clock);
+        }
         let (mut entries, mut refusals) = Default::default();
         pair.outbox.send_if_modified(|(record, unsent)| {
             let unsent = unsent.replace(Vec::new());
@@ -179,6 +186,7 @@ impl Station {
             is_whole,
             entries,
             files,
+            dates,
         };
         let is_in_touch: bool = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!is_in_touch, Relaxed);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use certificate::{Evidence, Spool};
 use disk::{Disk, RealDisk};
+use summary::Digest;
 
 use super::Pair;
 use super::messages::{Item, Lot};
@@ -26,6 +27,13 @@ pub struct Stock {
     received: BTreeSet<String>,
     /// The last proof whose pages were damaged, and those of its files that have yet to come again.
     damaged: (String, BTreeSet<String>),
+}
+
+impl Stock {
+    /// Whether the proof of this summary has come.
+    pub fn has(&self, summary: Digest) -> bool {
+        (self.received.iter()).any(|it| it.ends_with(&summary.to_string()))
+    }
 }
 
 impl Station {

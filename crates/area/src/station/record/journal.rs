@@ -25,11 +25,14 @@ enum Line {
     Entry(Entry),
     /// When the file system says that this file was made. A copy was made later.
     Made(Option<SystemTime>),
+    /// The boot in which one of two copies made it. Nothing else tells an image of a whole disk from its original.
+    Boot(String),
 }
 
 pub struct Journal {
     folder: PathBuf,
     outputs: PathBuf,
+    boot: Option<String>,
     /// With the length that it began with.
     log: Option<(Log, u64)>,
 }
@@ -39,8 +42,10 @@ fn lines(entries: Vec<Entry>) -> Vec<Line> {
 }
 
 impl Journal {
-    pub fn in_folder(state: &Path, outputs: &Path) -> Self {
+    /// Only one of two copies need say which `boot` this is.
+    pub fn in_folder(state: &Path, outputs: &Path, boot: Option<String>) -> Self {
         Self {
+            boot,
             folder: state.into(),
             outputs: outputs.into(),
             log: None,
@@ -65,6 +70,7 @@ impl Journal {
 
     fn read(&self, disk: &dyn Disk) -> (Record, bool) {
         let (mut record, mut is_copy) = (Record::default(), false);
+        let mut has_booted = false;
         let exists = |name: &&str| disk.exists(name).unwrap_or(true);
         let (entries, is_behind, is_damaged) = match [FILE, BEHIND].into_iter().find(exists) {
             None => (
@@ -80,6 +86,7 @@ impl Journal {
                     match line {
                         Line::Entry(entry) => entries.push(entry),
                         Line::Made(made) => is_copy |= made != self.made(name),
+                        Line::Boot(boot) => has_booted = self.boot.iter().any(|it| *it != boot),
                     }
                 }
                 (entries, name == BEHIND || is_damaged || is_copy, is_damaged)
@@ -90,7 +97,7 @@ impl Journal {
             tracing::warn!("the journal is damaged, and only the part before that is used");
             record.gauges = record.gauges.after_loss().into();
         }
-        if is_copy {
+        if is_copy || has_booted {
             record.apply(Entry::Foreign(true));
         }
         (record, is_behind)
@@ -103,10 +110,18 @@ impl Journal {
         entries: Vec<Entry>,
         record: &Record,
     ) -> io::Result<()> {
-        // To lose a heartbeat only makes the next start's gap longer.
-        let is_heartbeat = entries
-            .iter()
-            .all(|it| matches!(it, Entry::Until(_) | Entry::Active(_) | Entry::Heard(_)));
+        // To lose a heartbeat only makes the next start's gap longer. Files can be dated again, and a summary
+        // made again.
+        let is_heartbeat = entries.iter().all(|it| {
+            matches!(
+                it,
+                Entry::Until(_)
+                    | Entry::Active(_)
+                    | Entry::Heard(_)
+                    | Entry::Marks(_)
+                    | Entry::Proved(_)
+            )
+        });
         if let Some((mut log, first)) = self.log.take()
             && log.length() < 2 * first + GROWTH_BYTES
             && log.append_unsynced(disk, &lines(entries)).is_ok()
@@ -115,7 +130,9 @@ impl Journal {
             self.log = Some((log, first));
             return Ok(());
         }
-        let mut log = Log::create(disk, FILE, FORMAT, &lines(record.entries()), 0)
+        let mut all = Vec::from_iter(self.boot.clone().map(Line::Boot));
+        all.extend(lines(record.entries()));
+        let mut log = Log::create(disk, FILE, FORMAT, &all, 0)
             .inspect_err(|_| drop(disk.rename(FILE, BEHIND)))?;
         log.append_unsynced(disk, &[Line::Made(self.made(FILE))])?;
         for name in earlier::FILES.into_iter().chain([BEHIND]) {

@@ -15,9 +15,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use summary::Digest;
 
 pub use account::Account;
@@ -37,6 +39,29 @@ pub type Pins = BTreeMap<(String, String), grid::Identity>;
 
 /// By file: why an earlier active copy refused it, and the digest of the one that stood.
 pub type Refusals = BTreeMap<String, (String, Option<Digest>)>;
+
+/// The last change of one input.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its digest and its stamp, unless it was removed.
+    pub file: Option<(Digest, SystemTime)>,
+    /// By the registry's clock. `None` is older than any other.
+    pub at: Option<Timestamp>,
+}
+
+pub type Marks = BTreeMap<String, Mark>;
+
+/// A full summary, and what it was proved for.
+#[derive(Serialize, Deserialize)]
+pub struct Proved {
+    pub summary: ByteBuf,
+    pub digest: Digest,
+    /// As in [`crate::agent::Study::digest`].
+    pub study: Digest,
+    pub conditions: grid::Conditions,
+    /// Those of the conditions, whose stored form lacks them.
+    pub spreads: BTreeMap<String, [f64; 2]>,
+}
 
 #[derive(Clone)]
 pub struct Record {
@@ -66,6 +91,9 @@ pub struct Record {
     /// Whether another machine may run as the writer, or have run since: the record was copied or shipped
     /// here, or this copy has had to wait. It stays so until the registry makes this copy active.
     pub is_foreign: bool,
+    /// Of this machine's own inputs. Only one of two copies keeps these, or `proved`.
+    pub marks: Marks,
+    pub proved: Option<Arc<Proved>>,
 }
 
 /// Variants are stored by their place, so a new one goes last.
@@ -98,9 +126,11 @@ pub enum Entry {
     Active(Timestamp),
     Heard(Option<Arc<(Setting, Clock)>>),
     Refusals(Refusals),
-    /// Forgets everything. Another copy's record follows.
+    /// Forgets all but the marks. Another copy's record follows.
     Afresh,
     Foreign(bool),
+    Marks(Marks),
+    Proved(Arc<Proved>),
 }
 
 impl Default for Record {
@@ -120,6 +150,8 @@ impl Default for Record {
             refusals: Refusals::new(),
             heard: None,
             is_foreign: false,
+            marks: Marks::new(),
+            proved: None,
         }
     }
 }
@@ -153,9 +185,11 @@ impl Record {
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
             Entry::Afresh => {
-                *self = Self::default();
+                self.marks = std::mem::take(self).marks;
                 self.is_foreign = true;
             }
+            Entry::Marks(marks) => self.marks = marks,
+            Entry::Proved(proved) => self.proved = Some(proved),
             Entry::Foreign(is_foreign) => {
                 self.is_foreign = is_foreign;
                 self.heard.take_if(|_| is_foreign);
@@ -181,7 +215,9 @@ impl Record {
             Entry::Gauges(self.gauges.clone()),
             Entry::Refusals(self.refusals.clone()),
             Entry::Heard(self.heard.clone()),
+            Entry::Marks(self.marks.clone()),
         ];
+        entries.extend(self.proved.clone().map(Entry::Proved));
         entries.extend(self.orders.iter().cloned().map(Entry::Orders));
         let told = self.told.iter();
         entries.extend(told.map(|(start, rows)| Entry::Told(*start, Some(rows.clone()))));

@@ -73,6 +73,11 @@ impl Case {
         self.terms.get_or_init(|| crate::terms(&self.area))
     }
 
+    /// As [`crate::agent::Study::digest`].
+    pub fn study(&self) -> Digest {
+        Digest::of(format!("{} {:?}", self.digest, self.terms()).as_bytes())
+    }
+
     /// Whether the same outputs suit both.
     pub fn is_same(&self, other: &Self) -> bool {
         let (own, others) = (&self.conditions.stores, &other.conditions.stores);

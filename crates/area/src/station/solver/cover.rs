@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use certificate::Certified;
 use certificate::outer::{CHARGE_NOISE, bounds_cover};
+use certificate::{Certified, Evidence};
 use grid::Day;
-use summary::Digest;
+use summary::{Digest, Summary};
 
+use super::Solver;
+use crate::station::lock;
 use crate::station::search::Case;
 
 pub struct Cover {
     pub case: Case,
     /// The best summary of it so far.
-    certified: Option<Certified>,
+    certified: Option<(Summary, Evidence)>,
     /// The last other day that it was found to cover.
     covered: (Digest, Arc<Day>),
 }
@@ -28,16 +30,17 @@ impl Cover {
 
     pub fn proved(case: &Case, full: Certified) -> Self {
         Self {
-            certified: Some(full),
+            certified: Some(parts(&full)),
             ..Self::new(case)
         }
     }
 
     /// Returns false if a reading that came meanwhile is outside it. The full one may do better.
     pub fn take_coarse(&mut self, coarse: &Certified) -> bool {
-        let holds = self.covered.0 == self.case.digest || proves(coarse, &self.covered.1);
+        let coarse = parts(coarse);
+        let holds = self.covered.0 == self.case.digest || proves(&coarse, &self.covered.1);
         if holds && self.certified.is_none() {
-            self.certified = Some(coarse.clone());
+            self.certified = Some(coarse);
         }
         holds
     }
@@ -73,6 +76,20 @@ impl Cover {
     }
 }
 
-fn proves(certified: &Certified, day: &Day) -> bool {
-    certificate::covers(day, certified.summary(), certified.evidence())
+impl Solver {
+    /// Takes another process's summary for the last that it made.
+    pub fn adopt(&self, case: &Case, summary: Summary, evidence: Evidence) {
+        *lock(&self.cover) = Some(Cover {
+            certified: Some((summary, evidence)),
+            ..Cover::new(case)
+        });
+    }
+}
+
+fn parts(certified: &Certified) -> (Summary, Evidence) {
+    (certified.summary().clone(), certified.evidence().clone())
+}
+
+fn proves((summary, evidence): &(Summary, Evidence), day: &Day) -> bool {
+    certificate::covers(day, summary, evidence)
 }

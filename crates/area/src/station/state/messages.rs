@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 
-use super::Report;
+use super::{Report, Witnessed};
 use crate::Alarm;
 use crate::agent::Setting;
 use crate::station::clock::Answers;
 use crate::station::inputs::{Horizon, Revision, Switch};
 use crate::station::outputs::{Draft, Output, Writing, Written};
-use crate::station::record::{Entry, Orders, Record};
+use crate::station::record::{Entry, Orders, Proved, Record};
 use crate::station::search::{Checked, Decision, Search};
 use crate::turns::Urgency;
 
@@ -29,6 +29,13 @@ pub enum Event {
     StandBy(String),
     /// That copy has made these entries.
     Mirrored(Vec<Entry>),
+    /// Its files are about to be put in force.
+    Merging,
+    /// These have been, or have been removed, each with its name and date.
+    Merged(Vec<(Option<inbox::File>, String, Timestamp)>),
+    /// What the registry knows of the inputs.
+    Witnessed(Witnessed),
+    Proved(Arc<Proved>),
     /// The wait is over. These are the record's orders, with their evidence.
     TookOver(Vec<Arc<Orders>>),
     /// The registry's incarnation of the area, and when it was asked, by the boot clock.

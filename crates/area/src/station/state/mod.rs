@@ -6,6 +6,7 @@
 
 mod booking;
 mod course;
+mod dating;
 mod desk;
 mod messages;
 mod pins;
@@ -26,6 +27,7 @@ use grid::PERIOD;
 use jiff::Timestamp;
 
 pub use course::PATIENCE;
+pub use dating::Witnessed;
 pub use messages::{Command, Event, Job};
 pub use report::Report;
 
@@ -45,6 +47,8 @@ pub struct Start {
     pub record: Record,
     /// Whether anything shows that there has been a newer record.
     pub is_behind: bool,
+    /// Whether it is one of two copies.
+    pub is_paired: bool,
     /// The rows in the output files, and the hold that would withdraw those files.
     pub told: BTreeMap<Timestamp, Told>,
     pub withdrawal: Option<Output>,
@@ -67,6 +71,7 @@ pub struct State {
     next_tick: Duration,
 
     revision: Revision,
+    dating: dating::Dating,
     /// When the devices' figures last changed.
     restated_at: Duration,
     are_fresh: [bool; 3],
@@ -117,11 +122,12 @@ impl State {
             announced: 0,
             next_tick: now.steady,
             revision: start.revisions.first().expect("an inbox has one").clone(),
+            dating: dating::Dating::new(&start.record, start.is_behind, now.files),
             restated_at: now.steady,
             are_fresh: [true; 3],
             horizon: Horizon::default(),
             heard: None,
-            role: role::Role::new(!start.is_behind, now.steady),
+            role: role::Role::new(start.is_paired, !start.is_behind, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
             booking: booking::Booking::new(now.steady, told == start.record.told, is_followed),
@@ -158,6 +164,7 @@ impl State {
             self.apply(event);
         }
         self.resume_unconfirmed();
+        self.date_inputs();
         if is_tick && self.timing.deadline().is_some() {
             self.order(Job::AskTime);
         }
@@ -204,6 +211,7 @@ impl State {
             | Event::Failed(_)
             | Event::Decided(_)
             | Event::Quota(..)
+            | Event::Proved(_)
             | Event::Unused(..)
                 if self.is_waiting() => {}
             Event::Inputs(revision) => self.take_inputs(revision, false),
@@ -217,6 +225,10 @@ impl State {
             Event::Opened(_) => {}
             Event::StandBy(cause) => self.stand_by(cause),
             Event::Mirrored(entries) => self.mirror(entries),
+            Event::Merging => self.dating.is_merging = true,
+            Event::Merged(taken) => self.dating.end_merge(taken),
+            Event::Witnessed(witnessed) => self.dating.hear(witnessed),
+            Event::Proved(proved) => self.note(Entry::Proved(proved)),
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
             Event::Time(answers) => self.take_time(&answers),
@@ -240,6 +252,7 @@ impl State {
 
     fn take_inputs(&mut self, revision: Revision, is_at_start: bool) {
         let before = std::mem::replace(&mut self.revision, revision);
+        self.dating.is_due = true;
         if self.is_mirror() {
             return;
         }
@@ -269,6 +282,7 @@ impl State {
         let (incarnation, is_live) = (setting.incarnation, setting.is_live);
         self.take_setting(setting);
         let is_first = !std::mem::replace(&mut self.role.is_confirmed, true);
+        self.dating.is_due |= is_first;
         if is_first && !self.was_mirrored_lately() && is_live && lacks_proof {
             self.forget_rows();
             self.change();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jiff::Timestamp;
 
 use super::course::Course;
-use super::{Command, State};
+use super::{Command, State, Witnessed};
 use crate::station::inputs::TIE_SWITCHES;
 use crate::station::record::Duty;
 use crate::status::{OUTPUTS, STANDBY, UNSAFE_BAND};
@@ -18,6 +18,8 @@ pub struct Report {
     pub alarms: Vec<Alarm>,
     pub warnings: BTreeMap<&'static str, Option<String>>,
     pub refused: BTreeMap<String, String>,
+    /// What the registry should know of the inputs, while this copy is active.
+    pub to_witness: Option<Witnessed>,
     /// Why the outputs or the journal can't be written.
     pub fault: Option<String>,
     /// The cycle and the start of a day whose files are missing for that cause.
@@ -104,7 +106,10 @@ impl State {
             .map(|(file, cause)| (*file, cause.clone()));
         let unused = unused.chain(self.switching.refusal().map(|it| (TIE_SWITCHES, it)));
         let inherited = self.record.refusals.iter();
+        let inherited = inherited.filter(|(file, it)| !self.dating.outdates(file, it.1));
         let unused = unused.chain(inherited.map(|(file, it)| (&**file, it.0.clone())));
+        let missed = self.dating.missed.iter();
+        let unused = unused.chain(missed.map(|(file, cause)| (&**file, cause.clone())));
         let mut refused = BTreeMap::new();
         for (file, cause) in unused.filter(|it| !self.revision.refused.contains_key(it.0)) {
             if last.refused.get(file) != Some(&cause) {
@@ -131,6 +136,11 @@ impl State {
             },
             warnings: warnings.into_iter().chain(mistake).collect(),
             refused,
+            // An area that has lost its pair would leave the registry's dates untrue.
+            to_witness: self.role.is_confirmed.then(|| match self.role.is_paired {
+                true => self.dating.witnessed.clone(),
+                false => Witnessed::new(),
+            }),
             fault: failure.map(|it| format!("the outputs or the state can't be written: {it}")),
             unwritten: self.desk.unwritten().map(|it| (it.cycle, it.start)),
             followed: written

@@ -19,6 +19,8 @@ const LATELY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Role {
+    /// Whether it is one of two copies.
+    pub is_paired: bool,
     /// Why another copy of the area is active.
     pub standby: Option<String>,
     /// When that one last shipped its record, unless this one has since run the area.
@@ -31,8 +33,9 @@ pub struct Role {
 
 impl Role {
     /// A copy of a record must not write under its original's incarnation.
-    pub fn new(is_original: bool, now: Duration) -> Self {
+    pub fn new(is_paired: bool, is_original: bool, now: Duration) -> Self {
         Self {
+            is_paired,
             resume_at: is_original.then_some(now + OUT_OF_TOUCH),
             ..Self::default()
         }
@@ -42,6 +45,16 @@ impl Role {
 impl State {
     pub fn is_waiting(&self) -> bool {
         self.role.standby.is_some()
+    }
+
+    /// Whether it can't do its work, for a cause that the other machine need not share.
+    pub fn is_unfit(&self) -> bool {
+        let mut failures = self.desk.failures.iter().chain([&self.saving.failure]);
+        let is_lost = |name| self.revision.refused.contains_key(name);
+        failures.any(Option::is_some)
+            || self.has_missed_input()
+            || is_lost(grid::AreaFiles::SETTINGS)
+            || is_lost(inbox::WHOLE_FOLDER)
     }
 
     /// Whether only the active copy changes the record.
@@ -62,7 +75,7 @@ impl State {
             self.role.mirrored_at = Some(self.now.steady);
             let shared = entries
                 .into_iter()
-                .filter(|it| !matches!(it, Entry::Heard(_) | Entry::Foreign(_)));
+                .filter(|it| !matches!(it, Entry::Heard(_) | Entry::Foreign(_) | Entry::Marks(_)));
             shared.for_each(|it| self.note(it));
         }
     }

@@ -83,6 +83,7 @@ impl State {
             .find(|it| !AGEING.contains(&&**it.0));
         if let Some(cause) = (self.role.standby.as_ref())
             .or(refused.map(|it| it.1))
+            .or(self.dating.missed.values().next())
             .or(self.record.refusals.values().next().map(|it| &it.0))
             .or(self.unused.get(super::pins::MOVED))
         {

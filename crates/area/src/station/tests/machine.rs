@@ -10,6 +10,7 @@ pub struct Machine {
     /// How much of that its boot clock has missed.
     pub paused: Arc<Mutex<Duration>>,
     pub other: Option<Remote>,
+    pub boots: u32,
     /// From then on its other clocks run too, as the one that stamps files always does.
     pub runs_since: Option<std::time::Instant>,
 }
@@ -38,6 +39,7 @@ impl Machine {
         let around = Surroundings {
             clocks: Arc::new(clocks),
             other: self.other.clone(),
+            boot: self.boots.to_string(),
             ..Surroundings::real(config).unwrap()
         };
         let open = |reader| Inbox::open(&config.folder, &config.state, reader);

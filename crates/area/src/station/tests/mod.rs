@@ -20,6 +20,7 @@ mod restarts;
 mod returns;
 mod searches;
 mod unknown;
+mod wire;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -113,6 +114,7 @@ impl Rig {
             time,
             paused: Arc::default(),
             other: None,
+            boots: 0,
             runs_since: None,
         };
         let process = machine.start(&config);

@@ -1,32 +1,11 @@
 //! What a standby makes of the active copy's shipments.
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
-
+use super::wire::{Wire, copy_journal};
 use super::*;
 use crate::station::pair::Role;
 
 /// How long a request is under way.
 const DELAY: Duration = Duration::from_millis(200);
-
-/// To the station in it.
-#[derive(Default)]
-struct Wire(Mutex<Option<Arc<Station>>>);
-
-impl protocol::Transport for Wire {
-    fn call<'a>(
-        &'a self,
-        _: &'a str,
-        _: &'static str,
-        request: Bytes,
-    ) -> BoxFuture<'a, Result<Bytes, protocol::Error>> {
-        let station = lock(&self.0).clone().unwrap();
-        Box::pin(async move {
-            tokio::time::sleep(DELAY).await;
-            Ok(station.answer(request).await)
-        })
-    }
-}
 
 struct Copies {
     active: Rig,
@@ -36,15 +15,15 @@ struct Copies {
 
 impl Copies {
     async fn new(mut active: Rig, mut standby: Rig) -> Self {
-        let wire = Arc::new(Wire::default());
+        let wire = Wire::from(&mut active, DELAY);
+        standby.machine.other = active.machine.other.clone();
+        // Inputs are dated by the clocks, which must then keep up with the one that stamps files.
         for rig in [&mut active, &mut standby] {
-            rig.machine.other = Some(Remote {
-                link: wire.clone(),
-                address: "b".into(),
-            });
+            rig.machine.runs_since = Some(std::time::Instant::now());
         }
         active.restart();
         active.station.take_over(1, 0).await;
+        active.study(&setting(0));
         let mut copies = Self {
             active,
             standby,
@@ -64,7 +43,7 @@ impl Copies {
             .role
             .send_replace(Role::Waiting { behind: 1 });
         station.stand_by("another copy is active".into());
-        *lock(&self.wire.0) = Some(station.clone());
+        self.wire.lead_to(Some(&self.standby));
     }
 
     async fn ship_until(&self, is_done: impl Fn(&Rig) -> bool) {
@@ -102,10 +81,7 @@ fn packs(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
 async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
     let standby = Rig::new();
     standby.put("outages.csv", "id\nfarm");
-    let mut active = Rig::with_readings();
-    // A reading is shipped with its age by the boot clock.
-    active.machine.runs_since = Some(std::time::Instant::now());
-    let copies = Copies::new(active, standby).await;
+    let copies = Copies::new(Rig::with_readings(), standby).await;
     // Files are stamped by a coarser clock.
     std::thread::sleep(Duration::from_millis(20));
     let newer = METER.replace("-1.5", "-1.4");
@@ -197,11 +173,7 @@ impl Copies {
 
 /// Restarts it as on a copy of its folders.
 fn restore(rig: &mut Rig) {
-    // Files are stamped by a coarser clock.
-    std::thread::sleep(Duration::from_millis(20));
-    let [journal, copy] = ["journal", "copy"].map(|it| rig.station.config.state.join(it));
-    fs::copy(&journal, &copy).unwrap();
-    fs::rename(copy, journal).unwrap();
+    copy_journal(rig, rig);
     rig.restart();
 }
 
@@ -225,9 +197,128 @@ async fn a_newer_delivery_stays_though_it_repeats_an_earlier_one() {
 }
 
 #[tokio::test]
+async fn a_list_that_only_the_standby_has_stays_over_its_restart() {
+    let mut copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    copies.ship_until(|_| true).await;
+    copies.standby.put("outages.csv", FARM_IS_OUT);
+    copies.restart_standby();
+    copies.ship_until(|_| true).await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+}
+
+#[tokio::test]
+async fn a_delivery_keeps_its_date_though_a_shipment_has_the_same_bytes() {
+    let copies = Copies::in_step(FARM_IS_OUT).await;
+    let delayed = SystemTime::now();
+    std::thread::sleep(Duration::from_millis(20));
+    copies.standby.put("outages.csv", FARM_IS_OUT);
+    copies.ship_until(|_| true).await;
+    let [draft, file] = ["draft", "outages.csv"].map(|it| copies.active.folder.path().join(it));
+    fs::write(&draft, "id").unwrap();
+    fs::File::open(&draft)
+        .unwrap()
+        .set_modified(delayed)
+        .unwrap();
+    fs::rename(draft, file).unwrap();
+    copies.active.inbox.scan();
+    copies.ship_until(|_| true).await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+}
+
+#[tokio::test]
+async fn a_removal_stands_whichever_copy_saw_it() {
+    let check = async |is_on_standby| {
+        let mut copies = Copies::in_step(FARM_IS_OUT).await;
+        let rig = [&copies.active, &copies.standby][usize::from(is_on_standby)];
+        fs::remove_file(rig.folder.path().join("outages.csv")).unwrap();
+        let mut revisions = rig.inbox.subscribe();
+        drop(
+            revisions
+                .wait_for(|it| !it.files.contains_key("outages.csv"))
+                .await,
+        );
+        rig.guard();
+        copies.restart_standby();
+        copies.ship_until(|_| true).await;
+        assert_eq!(outages(&copies.standby), None);
+    };
+    tokio::join!(check(false), check(true));
+}
+
+#[tokio::test]
+async fn a_copy_that_has_missed_an_input_does_no_work_until_it_comes() {
+    let Copies {
+        active, standby, ..
+    } = Copies::in_step("id").await;
+    active.put("outages.csv", FARM_IS_OUT);
+    active.guard();
+    standby
+        .station
+        .hear_inputs(&active.station.next_inputs(&[]).await);
+    standby.station.take_over(2, 0).await;
+    assert!(
+        standby
+            .digest()
+            .unwrap_err()
+            .contains("has had a newer one")
+    );
+    assert_eq!(
+        Vec::from_iter(standby.status().alarms().into_keys()),
+        ["outages.csv", "outputs"]
+    );
+    standby.put("outages.csv", "id");
+    assert_eq!(standby.digest().err(), None);
+}
+
+#[tokio::test]
+async fn a_successor_inherits_the_summary_unless_its_input_differs() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    let (proof, standby) = (copies.active.pass(-2.0).await, &copies.standby);
+    let digest = Digest::of(&proof.summary);
+    let store = crate::agent::Store(copies.active.station.around.disk.clone());
+    store.save_proof(1, digest, &proof.private).await.unwrap();
+    let path = standby
+        .station
+        .config
+        .state
+        .join(crate::agent::proof_path(1, digest));
+    copies.ship_until(|_| path.exists()).await;
+    standby.station.take_over(2, 0).await;
+    let setting = Setting {
+        saved: Some((1, digest)),
+        ..setting(0)
+    };
+    let (study, inherited) = standby.station.inherit(&setting).await.unwrap();
+    assert!(inherited.summary == proof.summary && standby.digest() == Ok(study));
+    standby.put("outages.csv", FARM_IS_OUT);
+    assert_ne!(standby.digest(), Ok(study));
+    standby.put("profiles.csv", &forecast([0.5; 20]));
+    assert!(standby.station.inherit(&setting).await.is_none());
+}
+
+#[tokio::test]
+async fn a_copy_that_cannot_write_gives_way_to_one_that_can() {
+    let copies = Copies::in_step("id").await;
+    let (active, standby) = (&copies.active, &copies.standby);
+    fs::remove_dir_all(&active.station.outputs).unwrap();
+    fs::write(&active.station.outputs, "").unwrap();
+    active.put("outages.csv", FARM_IS_OUT);
+    active.guard();
+    let given_token = async {
+        while standby.station.confer(1, Vec::new()).await != Ok(vec![0]) {
+            standby.guard();
+        }
+    };
+    tokio::select! {
+        never = active.station.keep_shipping() => match never {},
+        done = tokio::time::timeout(Duration::from_secs(30), given_token) => done.unwrap(),
+    }
+}
+
+#[tokio::test]
 async fn files_that_the_active_machine_has_lost_are_not_refused_on_the_standby() {
     let copies = Copies::in_step("id").await;
-    for name in ["devices.csv", "outages.csv"] {
+    for name in ["devices.csv", "outages.csv", "meter.csv", "charge.csv"] {
         fs::remove_file(copies.active.folder.path().join(name)).unwrap();
     }
     copies.active.inbox.scan();

@@ -33,16 +33,13 @@ async fn right_outputs_outlast_a_restart_in_either_file_and_before_their_period(
 
 #[tokio::test]
 async fn so_do_those_for_the_ends_of_the_band() {
-    let mut plant = held_before_sunshine(Plant::narrow([1.0; 2], 0.04)).await;
-    plant.go_to(0, 9.0);
-    let before = plant.orders(0);
-    assert!(before["b"].contains_key("p_low_mw"));
-    plant.restart();
-    let after = plant.orders(0);
-    // The middle of two rounded ends may differ in its last digit.
-    for (id, row) in &before {
-        let is_same = |(name, value): (&String, &f64)| (after[id][name] - value).abs() < 2e-9;
-        assert!(row.iter().all(is_same), "{before:?}\n{after:?}");
+    for reactance in [0.04, 0.05, 0.06, 0.08] {
+        let mut plant = held_before_sunshine(Plant::narrow([1.0; 2], reactance)).await;
+        plant.go_to(0, 9.0);
+        let before = plant.orders(0);
+        assert!(before["b"].contains_key("p_low_mw"));
+        plant.restart();
+        assert_eq!(plant.orders(0), before, "{reactance}");
     }
 }
 

@@ -1,44 +1,14 @@
 //! A copy that starts on an old disk, or on a clone of the other's.
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
-
 use super::plant::Plant;
+use super::wire::{Wire, copy_journal};
 use super::*;
 
 const TOKEN: u64 = 7;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// To the station in it. With none, the link is down.
-#[derive(Default)]
-struct Link(Mutex<Option<Arc<Station>>>);
-
-impl protocol::Transport for Link {
-    fn call<'a>(
-        &'a self,
-        _: &'a str,
-        _: &'static str,
-        request: Bytes,
-    ) -> BoxFuture<'a, Result<Bytes, protocol::Error>> {
-        match lock(&self.0).clone() {
-            Some(station) => Box::pin(async move { Ok(station.answer(request).await) }),
-            None => Box::pin(std::future::pending()),
-        }
-    }
-}
-
-/// For its next start.
-fn link(rig: &mut Rig) -> Arc<Link> {
-    let link = Arc::new(Link::default());
-    rig.machine.other = Some(Remote {
-        link: link.clone(),
-        address: "b".into(),
-    });
-    link
-}
-
 /// It runs a live period as incarnation 1.
-async fn active() -> (Plant, Arc<Link>) {
+async fn active() -> (Plant, Arc<Wire>) {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     plant.load.insert(0, 2.5);
     plant.forecast(-1);
@@ -46,7 +16,7 @@ async fn active() -> (Plant, Arc<Link>) {
     plant.go_to(0, 5.0);
     plant.wait(SECOND);
     assert_eq!(named(&plant), Some(1));
-    let link = link(&mut plant.rig);
+    let link = Wire::from(&mut plant.rig, Duration::ZERO);
     (plant, link)
 }
 
@@ -54,18 +24,10 @@ fn named(plant: &Plant) -> Option<u64> {
     outputs::read_writer(&plant.rig.station.outputs)
 }
 
-fn copy_journal(from: &Rig, to: &Rig) {
-    // Files are stamped by a coarser clock.
-    std::thread::sleep(Duration::from_millis(20));
-    let [from, to] = [from, to].map(|it| &it.station.config.state);
-    fs::copy(from.join("journal"), to.join("copy")).unwrap();
-    fs::rename(to.join("copy"), to.join("journal")).unwrap();
-}
-
 /// A second machine that has all of its record so far, and has yet to reach the registry.
-fn standby_of(plant: &Plant) -> (Rig, Arc<Link>) {
+fn standby_of(plant: &Plant) -> (Rig, Arc<Wire>) {
     let mut standby = Rig::new();
-    let link = link(&mut standby);
+    let link = Wire::from(&mut standby, Duration::ZERO);
     copy_journal(&plant.rig, &standby);
     standby.restart();
     (standby, link)
@@ -95,6 +57,19 @@ async fn a_clone_never_writes_under_its_originals_incarnation() {
 }
 
 #[tokio::test]
+async fn an_image_of_a_whole_disk_neither_resumes_nor_uses_its_token() {
+    let (mut plant, _) = active().await;
+    for (boots, incarnation) in [(0, Some(1)), (0, Some(1)), (1, None)] {
+        plant.rig.machine.boots = boots;
+        plant.start();
+        plant.wait(SECOND);
+        plant.wait(PATIENCE);
+        assert_eq!(named(&plant), incarnation);
+    }
+    assert_eq!(confer(&plant.rig, 1).await, None);
+}
+
+#[tokio::test]
 async fn only_the_original_names_the_hold_that_a_failed_start_leaves() {
     for is_clone in [false, true] {
         let (plant, _) = active().await;
@@ -111,7 +86,7 @@ async fn only_the_original_names_the_hold_that_a_failed_start_leaves() {
 async fn restored_files_give_way_to_a_standby_that_seems_no_newer() {
     let (mut plant, link) = active().await;
     let (standby, _) = standby_of(&plant);
-    *lock(&link.0) = Some(standby.station.clone());
+    link.lead_to(Some(&standby));
     confer(&standby, 1).await;
     plant.start();
     assert_eq!(confer(&plant.rig, 1).await, Some(vec![TOKEN]));
@@ -129,7 +104,7 @@ async fn a_disk_image_that_is_seconds_old_gives_way() {
     let image = fs::read(&journal).unwrap();
     plant.wait(2 * SECOND);
     let (standby, _) = standby_of(&plant);
-    *lock(&link.0) = Some(standby.station.clone());
+    link.lead_to(Some(&standby));
     fs::write(journal, image).unwrap();
     plant.start();
     assert_eq!(confer(&plant.rig, 1).await, None);
@@ -165,8 +140,8 @@ async fn a_standby_that_has_caught_up_does_not_wait_for_a_lost_copy() {
     let (standby, link) = standby_of(&plant);
     plant.start();
     plant.rig.station.take_over(1, TOKEN).await;
-    *lock(&link.0) = Some(plant.rig.station.clone());
+    link.lead_to(Some(&plant.rig));
     assert_eq!(confer(&standby, 1).await, Some(vec![]));
-    *lock(&link.0) = None;
+    link.lead_to(None);
     assert_eq!(confer(&standby, 1).await, Some(vec![]));
 }

@@ -3,6 +3,8 @@
 //! A copy that is cut off or paused is one that takes some steps late or never. The model has the rules of
 //! `journal/standby.md`, and none of the code: the simulation runs that.
 
+mod inputs;
+
 use stateright::{Checker, Model, Property};
 
 /// Three take ten million states, and over a minute.
@@ -21,6 +23,8 @@ enum Rule {
     MirrorNeverResumes,
     /// Nor does any other leave the name on files that it changes.
     CloneDisowns,
+    /// A record from another boot counts as another machine's.
+    BootTellsImage,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -64,7 +68,7 @@ enum Step {
     Wipe,
     BackUp,
     RollBack,
-    /// Restores the other machine's backup, file by file.
+    /// Restores the other machine's backup, as an image of its whole disk.
     Clone,
 }
 
@@ -156,7 +160,7 @@ impl Model for Copies {
             Step::RollBack => *copy = before.backup.clone().filter(|it| it.0 == place)?.1,
             Step::Clone => {
                 *copy = before.backup.clone().filter(|it| it.0 != place)?.1;
-                copy.record.is_own = false;
+                copy.record.is_own &= !has(Rule::BootTellsImage);
             }
             _ => return None,
         }
@@ -197,6 +201,7 @@ fn each_rule_is_needed() {
         DoubtUnconfirmed,
         MirrorNeverResumes,
         CloneDisowns,
+        BootTellsImage,
     ] {
         let checker = Copies(Some(rule)).checker().spawn_bfs().join();
         assert!(checker.discovery("it is safe").is_some(), "{rule:?}");

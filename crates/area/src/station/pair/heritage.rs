@@ -1,0 +1,54 @@
+//! The last summary, which a successor takes over with no solving if it answers its own input too.
+
+use std::sync::Arc;
+
+use certificate::Evidence;
+use summary::{Digest, Summary};
+
+use crate::agent::{Proof, Setting, decode_proof, proof_path};
+use crate::archive::Private;
+use crate::station::Station;
+use crate::station::record::{Model, Proved};
+use crate::station::search::Case;
+use crate::station::state::Event;
+
+impl Station {
+    pub(in crate::station) fn bequeath(&self, case: &Case, proof: &Proof) {
+        if self.pair.is_some() {
+            self.post.send(Event::Proved(Arc::new(Proved {
+                digest: Digest::of(&proof.summary),
+                summary: proof.summary.clone().into(),
+                study: case.study(),
+                conditions: (*case.conditions).clone(),
+                spreads: case.conditions.spreads.clone(),
+            })));
+        }
+    }
+
+    /// As [`crate::agent::Site::inherit`]. It blocks.
+    pub(in crate::station) fn inherited(&self, setting: &Setting) -> Option<(Digest, Proof)> {
+        let (cycle, digest) = setting.saved.filter(|_| self.pair.is_some())?;
+        let (revision, proved) = self.step(|it| (it.revision(), it.record().proved));
+        let proved =
+            proved.filter(|it| (it.digest, it.conditions.start) == (digest, setting.start))?;
+        let model = Model {
+            area: revision.value.as_ref().ok()?.area.clone(),
+            restated: None,
+        };
+        let mut conditions = proved.conditions.clone();
+        conditions.spreads = proved.spreads.clone();
+        let case = Case::new(&revision, model, conditions, Default::default(), None).ok();
+        let case = case.filter(|it| it.study() == proved.study)?;
+
+        let private = decode_proof(&self.around.disk.read(&proof_path(cycle, digest)).ok()??)?;
+        let Private { evidence, origin } = Private::decode("the proof", &private).ok()?;
+        let evidence = Evidence::from_bytes(&evidence, Some(&self.solver.pages)).ok()?;
+        let summary = Summary::decode(&proved.summary).ok()?;
+        let can_be_archived = origin.is_some() || self.config.archive.is_none();
+        (can_be_archived && evidence.is_intact()).then(|| {
+            self.solver.adopt(&case, summary, evidence);
+            let summary = proved.summary.to_vec();
+            (proved.study, Proof { summary, private })
+        })
+    }
+}
