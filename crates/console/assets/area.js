@@ -17,7 +17,7 @@ export async function area(query, memory) {
   const nodes = [
     el("h1", {}, `${status.area}, run by ${status.operator}`),
     figures([
-      ["Now", state.held ? HELD : "Not on fallback"],
+      ["Now", state.held ? HELD : "–"],
       ["For the next gate", CONDITIONS[state.condition].join(" ")],
       ["Fallback (MW)", number(status.fallback[0], 2)],
       ["Price per MWh", number(status.terms.price_per_mwh)],

@@ -151,7 +151,6 @@ impl Chart {
 
 impl Style {
     fn draw(self, pixels: &[Point]) -> Element {
-        let [x, y] = pixels[0];
         let (name, fill, stroke, dashes) = match self {
             Self::Area { fill } => ("polygon", fill, "#2a6fb0", "none"),
             Self::Outline { dashes } => ("polygon", "none", "#5b6673", dashes),
@@ -170,8 +169,18 @@ impl Style {
             Self::Dot => &[[0.0, -6.0], [6.0, 0.0], [0.0, 6.0], [-6.0, 0.0]],
             _ => &[],
         };
-        let marker: Vec<_> = offsets.iter().map(|[dx, dy]| [x + dx, y + dy]).collect();
-        let mut element = shape(name, if marker.is_empty() { pixels } else { &marker }, fill);
+        let mut element = Element::new("g");
+        if offsets.is_empty() {
+            element.append(shape(name, pixels, fill));
+        } else {
+            let size = if pixels.len() > 1 { 0.6 } else { 1.0 };
+            for [x, y] in pixels {
+                let marker = offsets
+                    .iter()
+                    .map(|[dx, dy]| [x + size * dx, y + size * dy]);
+                element.append(shape(name, &Vec::from_iter(marker), fill));
+            }
+        }
         element.assign("stroke", stroke);
         element.assign("stroke-width", 1.5);
         element.assign("stroke-dasharray", dashes);

@@ -166,3 +166,14 @@ fn steps(values: impl Iterator<Item = Option<f64>>) -> Vec<Point> {
         .flat_map(|(at, value)| [[at, value], [at + 1.0, value]])
         .collect()
 }
+
+#[test]
+fn each_period_with_a_reading_has_a_mark() {
+    let marks = |means: [Option<[f64; 2]>; 3]| {
+        let periods = means.map(|it| (Timestamp::UNIX_EPOCH, [None, None, it]));
+        let svg = metered("a", &periods)[0].draw().to_string();
+        svg.matches("<polyline").count()
+    };
+    let mean = Some([1.0, 0.0]);
+    assert_eq!(marks([mean; 3]), marks([None, mean, None]) + 2);
+}
