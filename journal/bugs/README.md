@@ -11,19 +11,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [old-disk-stays-active](old-disk-stays-active.md) | 1 | open |
-| [standby-input-gives-way](standby-input-gives-way.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | open |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
-| [lost-files-cost-standby-readings](lost-files-cost-standby-readings.md) | 2 | open |
-| [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | open |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | open |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
-| [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | open |
 | [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | open |
-| [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | open |
-| [handover-fails-after-move](handover-fails-after-move.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
@@ -31,8 +24,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
 | [slight-lack-of-reserve-stands](slight-lack-of-reserve-stands.md) | 3 | open |
-| [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | open |
-| [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -141,6 +132,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [old-disk-overwrites-newer](old-disk-overwrites-newer.md) | 1 | fixed |
+| [old-disk-stays-active](old-disk-stays-active.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
@@ -214,6 +206,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
 | [standby-has-other-grid](standby-has-other-grid.md) | 1 | fixed |
+| [standby-input-gives-way](standby-input-gives-way.md) | 1 | fixed |
 | [standby-loses-newer-input](standby-loses-newer-input.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
@@ -264,6 +257,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 2 | fixed |
+| [capacitor-behind-pole-transformer](capacitor-behind-pole-transformer.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
 | [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | fixed |
 | [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | fixed |
@@ -350,6 +344,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
 | [lost-disk-disables-standby](lost-disk-disables-standby.md) | 2 | fixed |
+| [lost-files-cost-standby-readings](lost-files-cost-standby-readings.md) | 2 | fixed |
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
 | [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
@@ -399,6 +394,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
+| [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
@@ -457,6 +453,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
+| [tolerant-set-is-a-stump](tolerant-set-is-a-stump.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
 | [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
@@ -479,6 +476,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
 | [clock-step-ages-inputs](clock-step-ages-inputs.md) | 3 | fixed |
 | [clocks-set-forward-delay-gate](clocks-set-forward-delay-gate.md) | 3 | fixed |
+| [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
@@ -489,6 +487,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
 | [cut-off-scheduler-stays-healthy](cut-off-scheduler-stays-healthy.md) | 3 | fixed |
 | [deleted-landmark-still-blocks](deleted-landmark-still-blocks.md) | 3 | fixed |
+| [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | fixed |
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
@@ -511,6 +510,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | fixed |
+| [handover-fails-after-move](handover-fails-after-move.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
 | [healthy-schedule-falls-short](healthy-schedule-falls-short.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
@@ -571,6 +571,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [slow-links-close-gate-early](slow-links-close-gate-early.md) | 3 | fixed |
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
+| [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | fixed |
 | [small-change-withdraws-outputs](small-change-withdraws-outputs.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
@@ -581,6 +582,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
+| [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |
 | [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | fixed |
