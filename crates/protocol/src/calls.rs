@@ -218,6 +218,8 @@ pub struct Health {
     pub horizon: u64,
     /// What it finds wrong with those stores.
     pub store_alarms: Vec<String>,
+    /// The identity of the cluster that it has entered, or empty.
+    pub cluster: String,
 }
 
 impl Span {

@@ -237,7 +237,7 @@ structs! {
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
         schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
-        time_is_doubtful, era, members_since, scheduler_alarms, horizon, store_alarms
+        time_is_doubtful, era, members_since, scheduler_alarms, horizon, store_alarms, cluster
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices, health }

@@ -1,9 +1,10 @@
 //! The time with which a replica stamps entries. Schedulers count from those stamps, so no single
 //! wrong clock may decide it, not even this replica's own.
 
+use std::io::ErrorKind::NotConnected;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -31,6 +32,11 @@ pub type WallClock = Box<dyn Fn() -> Timestamp + Send + Sync>;
 pub struct Time;
 call!(Time -> Timestamp, Control, 1);
 
+/// The same, for a starting replica whose clock may be past the end of the others' certificates.
+#[derive(Serialize, Deserialize)]
+pub struct FirstTime;
+call!(FirstTime -> Timestamp, Dating, 1);
+
 /// A time of day that runs on by the monotonic clock, which can't be set.
 #[derive(Clone, Copy)]
 struct Reading(Timestamp, Instant);
@@ -47,6 +53,8 @@ impl Reading {
 
 pub struct Clock {
     pub own: Arc<WallClock>,
+    /// When the cycle opened that its log had at the start. [`FirstTime`] judges certificates by it.
+    pub last_logged: OnceLock<Timestamp>,
     agreed: Mutex<Reading>,
     /// When another replica last told its time, or there was none to ask.
     compared: Mutex<Option<Instant>>,
@@ -60,6 +68,7 @@ impl Clock {
         let compared = Mutex::default();
         Self {
             own,
+            last_logged: OnceLock::new(),
             agreed,
             compared,
             is_doubtful: true.into(),
@@ -83,19 +92,30 @@ impl Clock {
         self.is_doubtful.load(Relaxed)
     }
 
-    pub async fn keep_comparing(&self, peers: &Peers, is_only_voter: impl Fn() -> bool) {
+    pub async fn keep_comparing(
+        &self,
+        peers: &Peers,
+        is_only_voter: impl Fn() -> bool,
+        is_starting: impl Fn() -> bool,
+    ) {
         loop {
             sleep(COMPARE_EVERY).await;
-            self.compare(peers, is_only_voter()).await;
+            self.compare(peers, is_only_voter(), is_starting()).await;
         }
     }
 
     /// Takes the median of three clocks: its own, and the first two to answer. The time last agreed
     /// stands in for one that is silent. The only voter needs no other clock, whatever spares it lists.
-    pub async fn compare(&self, peers: &Peers, is_only_voter: bool) {
+    pub async fn compare(&self, peers: &Peers, is_only_voter: bool, is_starting: bool) {
         let asked = Instant::now();
         let ask = async |id| {
-            let time = peers.call(id, Time).await.ok()?;
+            let time = match peers.call(id, Time).await {
+                // It takes two such answers to outvote its own clock, so no one key vouches for itself.
+                Err(error) if is_starting && error.kind() == NotConnected && self.is_doubtful() => {
+                    peers.call(id, FirstTime).await.ok()?
+                }
+                time => time.ok()?,
+            };
             Some(Reading::of(match asked.elapsed() < SLOWEST_ANSWER {
                 true => time,
                 false => self.agreed().min(Reading(time, asked).now()).max(time),

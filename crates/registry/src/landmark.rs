@@ -1,4 +1,4 @@
-//! A note beside a replica's key of the latest change of members, or era, that it saw committed.
+//! A note beside a replica's key of its cluster, and of the latest change of members, or era, that it saw committed.
 //!
 //! A state folder from before a change of members names replicas that may have left since. Nothing
 //! in it can show that, so the note is kept outside it.
@@ -10,26 +10,37 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use disk::{Disk, Format, offload};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::{LogId, Machine, position_of};
-use crate::rule::{Position, ReplicaId};
+use crate::consensus::{LogId, LogStore, Machine, position_of};
+use crate::rule::{ClusterId, Position, ReplicaId};
 
 const FILE: &str = "landmark";
 const FORMAT: Format = Format {
     name: "landmark",
+    version: 2,
+};
+const FIRST: Format = Format {
     version: 1,
+    ..FORMAT
 };
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_secs(30);
 
-/// A position, and the members there.
-pub type Mark = (Position, BTreeSet<ReplicaId>);
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub position: Position,
+    pub members: BTreeSet<ReplicaId>,
+    /// `None` as 0.3.0 wrote it.
+    pub cluster: Option<ClusterId>,
+}
 
 pub struct Landmark {
     keys: Arc<dyn Disk>,
+    log: LogStore,
     machine: Machine,
     latest: watch::Sender<Option<Mark>>,
     /// When the file was last seen to hold that. `None` if it has yet to be written.
@@ -40,12 +51,21 @@ pub struct Landmark {
 impl Landmark {
     /// A note that can't be read counts as lost with its disk.
     pub async fn read(keys: &Arc<dyn Disk>) -> Option<Mark> {
-        offload(keys, |keys| FORMAT.load(keys, FILE)).await.ok()?
+        let bytes = offload(keys, |keys| keys.read(FILE)).await.ok()??;
+        FORMAT.decode(FILE, &bytes).ok().or_else(|| {
+            let (position, members) = FIRST.decode(FILE, &bytes).ok()?;
+            Some(Mark {
+                position,
+                members,
+                cluster: None,
+            })
+        })
     }
 
-    pub fn new(keys: Arc<dyn Disk>, saved: Option<Mark>, machine: Machine) -> Self {
+    pub fn new(keys: Arc<dyn Disk>, saved: Option<Mark>, log: LogStore, machine: Machine) -> Self {
         Self {
             keys,
+            log,
             machine,
             latest: watch::Sender::new(saved),
             seen_at: Mutex::new(Some(Instant::now())),
@@ -81,8 +101,16 @@ impl Landmark {
         };
         let era = last.map(|last| position_of(last).start_of_era());
         let reached = set_by.map(position_of).max(era);
-        if let Some(reached) = reached.filter(|&it| Some(it) > self.mark().map(|it| it.0)) {
-            self.latest.send_replace(Some((reached, members)));
+        let cluster = self.log.look(|it| it.identity());
+        let noted = self.mark().map(|it| (it.position, it.cluster));
+        let is_news =
+            |&it: &Position| noted.is_none_or(|noted| noted.0 <= it && noted != (it, cluster));
+        if let Some(position) = reached.filter(is_news) {
+            self.latest.send_replace(Some(Mark {
+                position,
+                members,
+                cluster,
+            }));
             *seen_at = None;
         }
         let is_due = seen_at.is_none_or(|at| at.elapsed() >= trusted_for);
@@ -112,4 +140,16 @@ impl Landmark {
             .await;
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn the_first_version_is_read_as_of_no_cluster() {
+    let keys: Arc<dyn Disk> = Arc::new(disk::SimulatedDisk::new(0));
+    let (term, candidate, index) = (5_u64, 2_u64, 9_u64);
+    let note = (term, candidate, index, vec![1_u64, 2, 4]);
+    FIRST.save(&*keys, FILE, &note).unwrap();
+    let mark = Landmark::read(&keys).await.unwrap();
+    assert_eq!((mark.position.index, mark.cluster), (9, None));
+    assert_eq!(mark.members, [1, 2, 4].into());
 }

@@ -9,6 +9,7 @@ mod appender;
 mod archive;
 mod backup;
 mod barrier;
+mod belonging;
 mod clock;
 mod config;
 mod consensus;
@@ -33,7 +34,7 @@ mod unavailable;
 mod vault;
 mod workers;
 
-pub use backup::{Backup, back_up, copy_state, restore, restore_state};
+pub use backup::{Backup, back_up, copy_state, rehearse, rehearse_state, restore, restore_state};
 pub use clock::WallClock;
 pub use config::{Config, History, Peer, Retention, Tuning};
 pub use consensus::{Image, LOG_FILE, State};

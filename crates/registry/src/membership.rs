@@ -114,7 +114,11 @@ impl Members {
             Some(node) => ensure!(node.addr == address, "replica {id} is at {}", node.addr),
             None => {
                 ensure!(
-                    !self.recovery.is_of_another_cluster(id, &address).await,
+                    !self
+                        .recovery
+                        .belonging
+                        .is_of_another_cluster(id, &address)
+                        .await,
                     "replica {id} holds the history of another cluster: start it on an empty state folder"
                 );
                 (self.change(Change::AddLearner(id, address.clone()), &seen)).await?;

@@ -16,14 +16,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::Unavailable;
 use crate::archive::Held;
+use crate::belonging::Belonging;
 use crate::consensus::{Image, LogStore, Node};
-use crate::landmark::Landmark;
 use crate::payloads::{Fetcher, Stocktake};
-use crate::peers::{OtherCluster, Peers, call};
-use crate::rule::{Answer, Choice, Doubt, Fingerprint, ReplicaId, Round, is_majority};
+use crate::peers::{Peers, call};
+use crate::rule::{
+    Answer, Census, Choice, ClusterId, ReplicaId, Round, Unsure, Verdict, is_majority,
+};
 use crate::store::Purpose;
-use crate::{Unavailable, WallClock};
 
 const RETRY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -68,8 +70,7 @@ pub struct Recovery {
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
     stocktake: Arc<Stocktake>,
-    landmark: Arc<Landmark>,
-    clock: Arc<WallClock>,
+    pub belonging: Belonging,
     revoked: Revoked,
     /// Held while recovery or the forming of a cluster may replace the log.
     starting: Mutex<()>,
@@ -85,8 +86,7 @@ impl Recovery {
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
         stocktake: &Arc<Stocktake>,
-        landmark: &Arc<Landmark>,
-        clock: &Arc<WallClock>,
+        belonging: Belonging,
         revoked: Revoked,
     ) -> Self {
         Self {
@@ -96,8 +96,7 @@ impl Recovery {
             peers: peers.clone(),
             fetcher: fetcher.clone(),
             stocktake: stocktake.clone(),
-            landmark: landmark.clone(),
-            clock: clock.clone(),
+            belonging,
             revoked,
             starting: Mutex::new(()),
             forced: AtomicBool::new(false),
@@ -111,44 +110,11 @@ impl Recovery {
         Ok(Holdings {
             answer: Answer {
                 may_forget,
-                ..self.own_answer(self.node.has_joined())
+                ..self.belonging.answer()
             },
             addresses: self.log.addresses(),
             log_bytes: self.log.bytes()?,
         })
-    }
-
-    fn own_answer(&self, running: bool) -> Answer {
-        // Read first, so that it is never ahead of a log that is growing.
-        let (landmark, landmark_members) = self.landmark.mark().unzip();
-        let image = self.log.image();
-        Answer {
-            running,
-            may_forget: false,
-            ballot: image.ballot,
-            last: image.last(),
-            cluster: image.name(),
-            is_unnamed: image.name() != image.given_name(),
-            is_of_earlier_release: image.old_version.is_some_and(|it| it < 5),
-            is_restored: image.restored_at.is_some() && image.restored_at == image.last(),
-            voters: image.voters(),
-            members: self.log.addresses().into_keys().collect(),
-            landmark,
-            landmark_members: landmark_members.unwrap_or_default(),
-            time: u64::try_from((self.clock)().as_second()).unwrap_or(0),
-        }
-    }
-
-    /// Whether the replica at this address holds the log of another cluster. A rehearsal has this
-    /// one's name, and a log that an earlier release wrote has none.
-    pub async fn is_of_another_cluster(&self, id: ReplicaId, address: &str) -> bool {
-        let ours = BTreeSet::from_iter(self.log.voters().into_iter().flatten());
-        match self.peers.call_at(address, id, Recover).await {
-            Ok(Holdings { answer, .. }) => answer.last.is_some_and(|last| {
-                answer.members.is_disjoint(&ours) || Some(last.start_of_era()) > self.log.last()
-            }),
-            Err(error) => OtherCluster::is_cause_of(&error),
-        }
     }
 
     /// Makes it join with the answers that it can get, though they are too few.
@@ -188,16 +154,17 @@ impl Recovery {
                 "`replicas` in replica {me}'s config lacks {id}"
             );
         }
-        let round = self.ask_around().await;
-        if round.best_so_far().is_none() {
-            let silent = self.silent_in(&round);
+        let census = self.belonging.census(|_| false).await;
+        if census.verdict(false) == Err(Unsure::Unformed) {
+            let silent = self.silent(|id| census.cards.contains_key(&id));
             ensure!(silent.is_empty(), "replicas {silent:?} don't answer");
             let mut image = Image::founding(members)?;
+            let random = self.peers.own_boot().next_process() as u64;
+            let cluster = ClusterId::minted(image.cluster.name, random);
             // A disk of an earlier cluster with the same certificates may yet turn up.
-            image.ballot = round.new_era();
-            self.peers.set_cluster(image.name());
+            (image.cluster, image.ballot) = (cluster, census.preview(None).new_era());
             self.log.adopt(image).await?;
-            tracing::info!("formed a new cluster");
+            tracing::info!(%cluster, "formed a new cluster");
         }
         Ok(())
     }
@@ -246,29 +213,29 @@ impl Recovery {
             let turn = self.starting.lock().await;
             let forced = self.forced.load(Ordering::Relaxed);
             self.peers.unsettle();
-            let round = self.ask_around().await;
-            if let Some(name) = round.only_name()
-                && self.peers.turn_to(name).await
-            {
-                continue;
-            }
-            if let Some(choice) = self.choose(&round, forced)
+            let mut census = self.belonging.census(Census::is_settled).await;
+            let entered = self.belonging.enter(&mut census, forced).await?;
+            let round = match entered {
+                Ok(_) => Ok(self.ask_around(&census).await),
+                Err(unsure) => Err(unsure),
+            };
+            if let (Ok(cluster), Ok(round)) = (entered, &round)
+                && let Some(choice) = self.choose(round, forced)
                 && self.peers.settle(round.boots())
-                && let Some(image) = self.copy(&round, choice, forced).await?
+                && let Some(image) = self.copy(round, choice, forced).await?
             {
-                tracing::info!(
-                    source = choice.source,
-                    index = choice.last.index,
-                    "recovered"
-                );
-                self.peers.set_cluster(image.name());
+                let (source, index) = (choice.source, choice.last.index);
+                tracing::info!(source, index, %cluster, "recovered");
                 self.peers.set_era(image.ballot.era(), false);
-                return self.log.adopt(image).await;
+                return self.log.adopt(Image { cluster, ..image }).await;
             }
             drop(turn);
             if Instant::now() >= next_report {
                 next_report += REPORT_EVERY;
-                self.report_wait(&round);
+                match round {
+                    Ok(round) => self.report_wait(&round),
+                    Err(unsure) => self.report_unsure(&census, unsure),
+                }
             }
             sleep(RETRY).await;
         }
@@ -286,9 +253,7 @@ impl Recovery {
             // The history that it replaces may have begun an era since `restore` was run.
             Some(choice) if choice.is_restored() => choice,
             None if forced => {
-                let best = round
-                    .best_so_far()
-                    .filter(|&it| round.doubt_despite_override(it).is_none())?;
+                let best = round.best_so_far()?;
                 tracing::warn!(
                     "joining on an administrator's override: whatever only the silent replicas hold is lost"
                 );
@@ -303,68 +268,45 @@ impl Recovery {
     /// A lone founder's disk may be from before the cluster grew. If its landmark went back with
     /// it, only its config can show that.
     fn safe_choice(&self, round: &Round) -> Option<Choice> {
-        let has_heard_all = || self.peers.listed().all(|id| round.has_heard(id));
+        let listed = || self.peers.listed().into_keys();
+        let has_heard_all = || listed().all(|id| round.has_heard(id));
         let is_founder = |choice| round.is_lone_voter(choice) && self.log.image().is_as_founded();
-        let fits = |&choice: &Choice| self.fits_config(round, choice);
+        let fits = |&choice: &Choice| round.fits_config(choice, listed());
         (round.safe_choice().filter(fits)).filter(|&choice| !is_founder(choice) || has_heard_all())
     }
 
-    /// A config that still lists the founders shows which cluster it means, though they have all left.
-    fn fits_config(&self, round: &Round, choice: Choice) -> bool {
-        round.fits_config(choice, self.peers.listed())
-            || (self.peers.name_by_config()).is_some_and(|name| round.refills_from(choice, name))
-    }
-
     /// Asks the other replicas until the answers are enough, or all have answered or failed.
-    async fn ask_around(&self) -> Round {
+    ///
+    /// Unless the choice is plain, it first hears all that have just answered the census.
+    async fn ask_around(&self, census: &Census) -> Round {
         loop {
             let boots = self.peers.fingerprint();
-            let own = self.own_answer(false);
-            let is_named = own.given_name().is_some();
-            let mut round = Round::new(self.id, boots, own);
+            let mut round = Round::new(self.id, boots, self.belonging.answer());
             let mut asked = BTreeSet::new();
+            let mut awaited = BTreeSet::from_iter(census.cards.keys().copied());
+            awaited.remove(&self.id);
             let mut calls = FuturesUnordered::new();
-            let is_enough = |round: &Round| {
-                self.safe_choice(round)
-                    .is_some_and(|it| !round.may_be_foreign(it))
-            };
-            while !is_enough(&round) && self.peers.fingerprint() == boots {
-                for id in self
-                    .peers
-                    .others()
-                    .into_iter()
-                    .filter(|&id| asked.insert(id))
-                {
-                    calls.push(async move { (id, self.ask(boots, id, is_named).await) });
-                }
-                match calls.next().await {
-                    Some((id, Some(theirs))) => {
-                        self.log_bytes
-                            .fetch_max(theirs.log_bytes, Ordering::Relaxed);
-                        round.record(id, boots, theirs.answer);
-                        if round.has_heard(id) {
-                            self.peers.learn_addresses(theirs.addresses);
-                        }
+            let ask = async |id| (id, self.peers.call_under(boots, id, Recover).await);
+            while self.peers.fingerprint() == boots
+                && !(self.safe_choice(&round))
+                    .is_some_and(|it| round.is_plain(it) || awaited.is_empty())
+            {
+                let others = self.peers.others().into_iter();
+                calls.extend(others.filter(|&id| asked.insert(id)).map(&ask));
+                let Some((id, answer)) = calls.next().await else {
+                    break;
+                };
+                awaited.remove(&id);
+                if let Ok(theirs) = answer {
+                    (self.log_bytes).fetch_max(theirs.log_bytes, Ordering::Relaxed);
+                    round.record(id, boots, theirs.answer);
+                    if round.has_heard(id) {
+                        self.peers.learn_addresses(theirs.addresses);
                     }
-                    Some(_) => {}
-                    None => break,
                 }
             }
             if self.peers.fingerprint() == boots {
                 return round;
-            }
-        }
-    }
-
-    /// A replica with no name shares boots with one cluster at a time, but must hear of any other.
-    /// Such an answer never helps it to join: it waits while it hears two, and else turns to that one.
-    async fn ask(&self, boots: Fingerprint, id: ReplicaId, is_named: bool) -> Option<Holdings> {
-        match self.peers.call_under(boots, id, Recover).await {
-            Ok(theirs) => Some(theirs),
-            Err(error) if is_named || !OtherCluster::is_cause_of(&error) => None,
-            Err(_) => {
-                let theirs = self.peers.call_any_cluster(id, Recover).await.ok()?;
-                (self.peers.is_other_cluster(theirs.answer.given_name())).then_some(theirs)
             }
         }
     }
@@ -378,7 +320,6 @@ impl Recovery {
             return Ok(None);
         };
         image.ballot = image.ballot.max(choice.ballot);
-        image.cluster = image.name().unwrap_or_default();
         if image.snapshot.is_some() {
             let held = image.replay()?.held()?;
             if let Err(error) = self.fetcher.fetch_archive(&held, &image.voters()).await {
@@ -412,27 +353,51 @@ impl Recovery {
 
     /// The revocations of the log that an override would start from.
     pub async fn learn_revocations(&self) -> anyhow::Result<Revoked> {
-        let round = self.ask_around().await;
-        let choice = round.best_so_far();
-        let choice = choice.context("no replica that answers has a log to start from")?;
-        if let Some(doubt) = round.doubt_despite_override(choice) {
-            bail!("{doubt}, so an override could follow the wrong one: stop that trial first");
-        }
-        let image = self.chosen_log(&round, choice).await;
-        let image = image.ok_or_else(|| Unavailable::because("the best log is out of reach"))?;
+        let census = self.belonging.census(|_| false).await;
+        let cluster = match census.verdict(true) {
+            Ok(Verdict::Enter(cluster) | Verdict::GiveWay(cluster)) => cluster,
+            Err(unsure) => bail!("an override has no log to start from, since {unsure}"),
+        };
+        let choice = census.preview(Some(cluster)).best_so_far();
+        let source = choice
+            .context("an override has no log to start from")?
+            .source;
+        let image = match source == self.id {
+            true => self.log.image(),
+            false => (self.log_of(source).await)
+                .map_err(|_| Unavailable::because("the best log is out of reach"))?,
+        };
         let (ledger, all) = (image.replay()?.state.ledger, Revoked::default());
         self.revoked.suspect(&ledger);
         all.learn(&ledger);
         Ok(all)
     }
 
-    fn silent_in(&self, round: &Round) -> Vec<ReplicaId> {
+    async fn log_of(&self, source: ReplicaId) -> io::Result<Image> {
+        let bytes = self
+            .peers
+            .call_any_cluster(source, Recover)
+            .await?
+            .log_bytes;
+        self.peers.call_any_cluster(source, CopyLog(bytes)).await
+    }
+
+    fn silent(&self, has_heard: impl Fn(ReplicaId) -> bool) -> Vec<ReplicaId> {
         let others = self.peers.others().into_iter();
-        others.filter(|&id| !round.has_heard(id)).collect()
+        others.filter(|&id| !has_heard(id)).collect()
+    }
+
+    fn report_unsure(&self, census: &Census, unsure: Unsure) {
+        if self.peers.others().is_empty() {
+            tracing::warn!("waiting to be formed: `replicas` in the config lists no other to ask");
+        } else {
+            let silent = self.silent(|id| census.cards.contains_key(&id));
+            tracing::warn!(?silent, "waiting, since {unsure}");
+        }
     }
 
     fn report_wait(&self, round: &Round) {
-        let silent = self.silent_in(round);
+        let silent = self.silent(|id| round.has_heard(id));
         let foreign = self.peers.foreign();
         if !foreign.is_empty() {
             tracing::warn!(
@@ -440,27 +405,22 @@ impl Recovery {
                 "waiting: replicas {foreign:?} hold another cluster's history than this one does. Empty the state folder of any that is from a trial"
             );
         } else if let Some(doubt) = round.best_so_far().and_then(|best| round.doubt(best)) {
-            let last_resort = match doubt {
-                Doubt::TwoClusters(..) => "",
-                _ => ": if no other replica can start, see `admin force-join`",
-            };
-            tracing::warn!(?silent, "waiting, since {doubt}{last_resort}");
-        } else if (round.safe_choice()).is_some_and(|it| !self.fits_config(round, it)) {
             tracing::warn!(
                 ?silent,
-                "waiting to be added, or for the others: the cluster that answers lacks replicas in this config, and may be a trial. If those have left, or are spares, take them out of `replicas`"
+                "waiting, since {doubt}: if no other replica can start, see `admin force-join`"
+            );
+        } else if let Some(choice) = round.safe_choice()
+            && !round.fits_config(choice, self.peers.listed().into_keys())
+        {
+            tracing::warn!(
+                ?silent,
+                "waiting, since {}",
+                Unsure::Unlisted(choice.source)
             );
         } else if let Some(id) = round.forgetful().next() {
             tracing::warn!(
                 ?silent,
                 "waiting for replica {id} to save word of this start: is its disk full or stuck?"
-            );
-        } else if self.peers.others().is_empty() {
-            tracing::warn!("waiting to be formed: `replicas` in the config lists no other to ask");
-        } else if round.best_so_far().is_none() {
-            tracing::warn!(
-                ?silent,
-                "no replica that answers has a log: is the cluster formed?"
             );
         } else {
             tracing::warn!(

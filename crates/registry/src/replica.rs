@@ -16,6 +16,7 @@ use protocol::{Health, Revoked};
 use summary::Digest;
 use tokio::time::timeout;
 
+use crate::belonging::Belonging;
 use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Node};
 use crate::containment::Containment;
@@ -115,9 +116,11 @@ impl Replica {
         peers.learn_addresses(log.addresses());
         let own = peers.clone();
         writers.spawn(async move { own.keep_saving_boots().await });
-        peers.set_cluster(log.image().given_name());
         let replayed = log.image().replay()?;
         revoked.suspect(&replayed.state.ledger);
+        if let Some(cycle) = replayed.state.ledger.cycle() {
+            clock.last_logged.get_or_init(|| cycle.opened_at);
+        }
         // Another replica's snapshot may link to these, and hold the only copy of one, damaged.
         for page in replayed.into_new_pages(tuning.page_bytes)? {
             store.keep_page(page);
@@ -135,15 +138,26 @@ impl Replica {
         let fetcher = Arc::new(Fetcher::new(id, store.clone(), vault, peers.clone(), log));
         let spreader = Spreader::new(id, store.clone(), peers.clone(), tuning.spreading_bytes);
         let stocktake = Arc::new(Stocktake::new(fetcher.clone(), spreader.clone()));
-        let landmark = Arc::new(Landmark::new(world.keys, landmark, machine.clone()));
+        let landmark = Arc::new(Landmark::new(
+            world.keys,
+            landmark,
+            node.log.clone(),
+            machine.clone(),
+        ));
         let repair = Arc::new(Repair::new(fetcher.clone(), stocktake.clone(), machine));
+        let belonging = Belonging {
+            node: node.clone(),
+            peers: peers.clone(),
+            landmark: landmark.clone(),
+            clock: clock.own.clone(),
+            disk,
+        };
         let recovery = Arc::new(Recovery::new(
             &node,
             &peers,
             &fetcher,
             &stocktake,
-            &landmark,
-            &clock.own,
+            belonging,
             revoked.clone(),
         ));
         let keeper = Arc::new(Keeper {
@@ -192,7 +206,7 @@ impl Replica {
                 Err(error) = own.run(boot as u64, &tuning) => error,
             };
             if !own.has_joined() {
-                tokio::time::sleep(LAST_ANSWERS).await;
+                _ = timeout(LAST_ANSWERS, own.recovery.belonging.keep_answering()).await;
             }
             error
         };
@@ -210,10 +224,14 @@ impl Replica {
         let own = self.clone();
         workers.spawn(async move {
             let is_only_voter = || own.is_only_voter();
-            own.clock.keep_comparing(&own.peers, is_only_voter).await
+            own.clock
+                .keep_comparing(&own.peers, is_only_voter, || !own.has_joined())
+                .await
         });
         self.recovery.recover().await?;
-        self.clock.compare(&self.peers, self.is_only_voter()).await;
+        self.clock
+            .compare(&self.peers, self.is_only_voter(), false)
+            .await;
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
         workers.spawn(async move { leader.run(&own).await });
@@ -246,6 +264,7 @@ impl Replica {
             biased;
             stopped = consensus::supervise(&self.node, raft, seed) => Err(stopped),
             crash = workers.crash() => Err(crash),
+            replaced = self.recovery.belonging.replaced() => Err(replaced),
         }
     }
 

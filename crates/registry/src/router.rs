@@ -7,7 +7,8 @@ use jiff::Timestamp;
 use protocol::{Admission, Caller, Error, Handler, Membership, Role};
 
 use crate::Replica;
-use crate::clock::Time;
+use crate::belonging::Introduce;
+use crate::clock::{FirstTime, Time};
 use crate::consensus::{Append, Ask, Beat, HandOver, Install, Probe, Sound, State};
 use crate::containment::Check;
 use crate::horizon::Witness;
@@ -99,6 +100,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
             own.fetcher.fetch_archive(&held, voters).await?;
             own.node.install(call).await?
         },
+        _call: Introduce => own.recovery.belonging.card(),
         _call: Recover => own.recovery.answer().await?,
         _call: CopyLog => own.node.log.image(),
         _call: Override => own.recovery.force(),
@@ -111,5 +113,6 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: Witness => own.fetcher.vault.stores.witness(Some(call.0)).await?,
         call: Collect => own.leader.roll.take_notes(call),
         _call: Time => (own.clock.own)(),
+        _call: FirstTime => (own.clock.own)(),
     }
 }

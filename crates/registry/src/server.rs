@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use disk::RealDisk;
+use jiff::Timestamp;
 use protocol::{Revoked, Trunk};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -43,14 +44,15 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let retention = retention.transpose().context("history")?;
     let revoked = Revoked::default();
     let clock = Arc::new(OnceLock::<Arc<Clock>>::new());
-    let lane = |silence| {
+    let lane = |silence, date: fn(&Clock) -> Option<Timestamp>| {
         let (trunk, clock) = (Trunk::new(&config.identity, silence)?, clock.clone());
-        let trunk = trunk.dating_by(move || clock.get()?.confirmed());
+        let trunk = trunk.dating_by(move || date(clock.get()?));
         anyhow::Ok(trunk.refusing(revoked.clone()))
     };
     let lanes = Lanes {
-        control: Arc::new(lane(CONTROL_SILENCE)?),
-        bulk: Arc::new(lane(BULK_SILENCE)?),
+        control: Arc::new(lane(CONTROL_SILENCE, Clock::confirmed)?),
+        bulk: Arc::new(lane(BULK_SILENCE, Clock::confirmed)?),
+        dating: Arc::new(lane(CONTROL_SILENCE, |it| it.last_logged.get().copied())?),
     };
     let disk = Arc::new(RealDisk::open(&config.state)?);
     let in_use = || format!("another replica is using {}", config.state.display());

@@ -570,7 +570,8 @@ impl World {
             keys: keys.as_ref().unwrap_or(disk).clone(),
             lanes: Lanes {
                 control: socket.clone(),
-                bulk: socket,
+                bulk: socket.clone(),
+                dating: socket,
             },
             clock: Box::new(move || {
                 let skew = *skew.lock().expect("a simulated task panicked");

@@ -1,6 +1,6 @@
 //! `flexgate status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
@@ -123,6 +123,16 @@ impl Display for Status<'_> {
         let healths = || self.replicas.iter().filter_map(|replica| replica.health);
         if let Some(lost @ 1..) = healths().map(|health| health.payloads_lost).max() {
             writeln!(f, "ALARM: No replica has {lost} of the history's payloads")?;
+        }
+        let clusters = healths().map(|it| &*it.cluster).filter(|it| !it.is_empty());
+        match Vec::from_iter(BTreeSet::from_iter(clusters))[..] {
+            [] => {}
+            [only] => writeln!(f, "Cluster {only}")?,
+            ref all => writeln!(
+                f,
+                "ALARM: These replicas are of several clusters: {}",
+                all.join(", ")
+            )?,
         }
         writeln!(f, "Replicas:")?;
         for replica in &self.replicas {

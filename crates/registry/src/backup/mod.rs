@@ -19,6 +19,7 @@ use summary::Digest;
 use crate::archive::{self, Page};
 use crate::consensus::{Image, LOG_FILE, addresses_of, position_of, read_committed};
 use crate::peers::BOOTS_FILE;
+use crate::rule::ClusterId;
 use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
 use checked::Checked;
 use copier::{Copier, Lacking};
@@ -50,6 +51,11 @@ pub fn back_up(from: &Path, to: &Path) -> Result<Backup> {
 /// Fills the state folder `to` with all that is sound in the backup `from`.
 pub fn restore(from: &Path, to: &Path) -> Result<Backup> {
     between(from, to, restore_state)
+}
+
+/// [`restore`], as another cluster. The live one and its disks have no dealings with it.
+pub fn rehearse(from: &Path, to: &Path) -> Result<Backup> {
+    between(from, to, rehearse_state)
 }
 
 fn between(
@@ -124,6 +130,21 @@ fn copy_once(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
 
 /// [`restore`], between any two disks.
 pub fn restore_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
+    restore_as(source, target, |image| image.cluster)
+}
+
+/// [`rehearse`], between any two disks.
+pub fn rehearse_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
+    restore_as(source, target, |it| {
+        it.identity().unwrap_or_default().of_a_rehearsal()
+    })
+}
+
+fn restore_as(
+    source: &dyn Disk,
+    target: &dyn Disk,
+    cluster: fn(&Image) -> ClusterId,
+) -> Result<Backup> {
     for log in every_log() {
         ensure!(
             !target.exists(log)?,
@@ -140,7 +161,7 @@ pub fn restore_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     let restored = outcome(&image, copier);
     // The first start begins another era, by the replicas' clocks. This machine's may be wrong.
     image.ballot = image.ballot.in_a_new_era(0);
-    image.restored_at = image.last();
+    (image.cluster, image.restored_at) = (cluster(&image), image.last());
     image.save(target)?;
     Ok(restored)
 }
@@ -195,7 +216,7 @@ fn lacks_last_event(later: Folder, earlier: Folder) -> Result<bool> {
         return Ok(false);
     };
     // Its page is then in the stores alone. A history that forked would be of another era.
-    let line = |(_, log): Folder| (log.name(), log.last().map(|it| it.written_under.era()));
+    let line = |(_, log): Folder| (log.identity(), log.last().map(|it| it.written_under.era()));
     let due = later.1.replay()?.state.ledger.horizon().extent.due;
     let may_have_moved = last.cycle < due && line(later) == line(earlier);
     let ends_search = |it: &Event| *it == last || it.revision < last.revision;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, LOG_FILE, LogId, Membership, State, Types, addresses_of, position_of};
 use crate::archive::Held;
-use crate::rule::{Ballot, Name, Position, ReplicaId};
+use crate::rule::{Ballot, ClusterId, Name, Position, ReplicaId};
 
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
@@ -40,7 +40,8 @@ impl From<Snapshot> for SnapshotOf<Types, Bytes> {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
-    pub cluster: Name,
+    /// The default while it is empty, or as 0.2.0 or earlier left it.
+    pub cluster: ClusterId,
     /// Where it ended when it was last restored.
     pub restored_at: Option<Position>,
     /// The version of the file that it was read from, if an earlier release wrote that.
@@ -55,14 +56,18 @@ pub struct Image {
 /// One record of the log file. The first is always an image.
 #[derive(Serialize, Deserialize)]
 pub enum Change {
-    /// An image as earlier releases wrote it.
-    Unnamed(Box<(Ballot, Option<Snapshot>, Vec<Entry>)>),
+    /// An image as 0.2.0 and earlier wrote it.
+    Unnamed(Box<Contents>),
     Ballot(Ballot),
     Append(Vec<Entry>),
     /// Drops the entries from this index on.
     Truncate(u64),
+    /// An image as 0.3.0 wrote it.
+    Named(Box<(Name, Option<Position>, Contents)>),
     Image(Box<Image>),
 }
+
+type Contents = (Ballot, Option<Snapshot>, Vec<Entry>);
 
 /// What a log comes to. The archive is still the snapshot's, without the later records.
 pub struct Replayed {
@@ -86,7 +91,7 @@ impl Replayed {
 }
 
 impl Image {
-    /// The log of a newly formed cluster.
+    /// The log of a newly formed cluster, whose identity has yet to be minted.
     pub fn founding(replicas: BTreeMap<ReplicaId, String>) -> io::Result<Self> {
         let (cluster, voters) = (Name::of(&replicas), replicas.keys().copied().collect());
         let nodes = replicas
@@ -98,7 +103,7 @@ impl Image {
             payload: EntryPayload::Membership(membership.map_err(io::Error::other)?),
         };
         Ok(Self {
-            cluster,
+            cluster: cluster.into(),
             entries: vec![entry],
             ..Self::default()
         })
@@ -147,6 +152,10 @@ impl Image {
         for change in changes {
             match change {
                 Change::Unnamed(whole) => (image.ballot, image.snapshot, image.entries) = *whole,
+                Change::Named(whole) => {
+                    (image.cluster, image.restored_at) = (whole.0.into(), whole.1);
+                    (image.ballot, image.snapshot, image.entries) = whole.2;
+                }
                 Change::Image(whole) => image = *whole,
                 Change::Ballot(ballot) => image.ballot = ballot,
                 Change::Append(entries) => image.entries.extend(entries),
@@ -182,14 +191,10 @@ impl Image {
         self.last_log_id().map(position_of)
     }
 
-    /// `None` while it is empty, or as an earlier release left it.
-    pub fn given_name(&self) -> Option<Name> {
-        Some(self.cluster).filter(|&it| it != Name::default())
-    }
-
-    /// The name that it has, or else is to be given. `None` while it is empty.
-    pub fn name(&self) -> Option<Name> {
-        (self.given_name()).or_else(|| Some(Name::of(&addresses_of(self.membership()?))))
+    /// The identity that it has, or else is to be given. `None` while it is empty.
+    pub fn identity(&self) -> Option<ClusterId> {
+        let given = Some(self.cluster).filter(|&it| it != ClusterId::default());
+        given.or_else(|| Some(Name::of(&addresses_of(self.membership()?)).into()))
     }
 
     /// Applies all its entries, committed or not.
@@ -213,10 +218,14 @@ impl Image {
 
     /// Whether the members have never been changed.
     pub fn is_as_founded(&self) -> bool {
+        self.members_set_by().is_none_or(|entry| entry.index == 0)
+    }
+
+    /// The entry of the latest membership.
+    pub fn members_set_by(&self) -> Option<LogId> {
         let is_change = |it: &&Entry| matches!(it.payload, EntryPayload::Membership(_));
         let logged = self.entries.iter().rfind(is_change).map(|it| it.log_id);
-        let set_by = logged.or_else(|| *self.snapshot.as_ref()?.meta.last_membership.log_id());
-        set_by.is_none_or(|entry| entry.index == 0)
+        logged.or_else(|| *self.snapshot.as_ref()?.meta.last_membership.log_id())
     }
 
     /// The latest membership, committed or not.

@@ -123,6 +123,11 @@ impl LogStore {
         self.memory().compact()
     }
 
+    /// Unlike [`Self::image`], this may still have entries that its snapshot covers or contradicts.
+    pub fn look<T>(&self, look: impl FnOnce(&Image) -> T) -> T {
+        look(&self.memory().image)
+    }
+
     pub fn snapshot(&self) -> Option<Snapshot> {
         self.memory().image.snapshot.clone()
     }

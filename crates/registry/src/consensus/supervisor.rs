@@ -122,10 +122,13 @@ async fn failure(raft: &Raft, peers: &Peers) -> Fatal<Types> {
         let state = server.borrow_watched().clone();
         let members = addresses_of(state.membership_config.membership());
         let set_by = state.membership_config.log_id().map(position_of);
-        peers.set_members(members.keys().copied().collect(), set_by);
-        peers.learn_addresses(members);
         let now = state.current_leader;
-        peers.set_era(ballot_of(&state.vote).era(), now.is_some());
+        // Raft's first report is blank, and the start has found out better.
+        if set_by.is_some() {
+            peers.set_members(members.keys().copied().collect(), set_by);
+            peers.set_era(ballot_of(&state.vote).era(), now.is_some());
+        }
+        peers.learn_addresses(members);
         if now.is_some() && now != leader {
             leader = now;
             tracing::info!(leader, "a new leader");

@@ -148,6 +148,7 @@ impl Vitals {
         let mut health = Health {
             era,
             members_since: since,
+            cluster: (self.peers.cluster()).map_or_else(String::new, |it| it.to_string()),
             id: self.node.id,
             payloads_missing: shortfall.wanted + shortfall.lost,
             payloads_lost: shortfall.lost,

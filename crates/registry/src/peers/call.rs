@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::rule::{Boots, Fingerprint, Name, Position, ReplicaId};
+use crate::rule::{Boots, ClusterId, Fingerprint, Position, ReplicaId};
 
 /// Starts the name of every call. The version of the messages follows it.
 pub const PREFIX: &str = "/flexgate.peer.";
@@ -16,6 +16,8 @@ pub const PREFIX: &str = "/flexgate.peer.";
 pub enum Lane {
     Control,
     Bulk,
+    /// It judges certificates by the log's time, and so carries only a question about the time.
+    Dating,
 }
 
 pub trait Call: Serialize + DeserializeOwned + Send + Sync {
@@ -54,8 +56,8 @@ pub(crate) use call;
 pub struct Envelope<C> {
     /// Guards against a wrong address, through which one replica could be counted as two.
     pub to: ReplicaId,
-    /// The cluster whose boots the sender has. One that has none yet deals with any.
-    pub cluster: Option<Name>,
+    /// The sender's cluster. Without one, the call is for a replica of any.
+    pub cluster: Option<ClusterId>,
     /// If given, the request is served only under exactly these boots.
     pub under: Option<Fingerprint>,
     /// For a receiver that lacks some of the sender's boots.
@@ -66,8 +68,8 @@ pub struct Envelope<C> {
 #[derive(Serialize, Deserialize)]
 pub struct News {
     pub from: ReplicaId,
-    /// The cluster that these boots are of.
-    pub cluster: Option<Name>,
+    /// The cluster that these boots are of. No one takes those of a replica that has entered none.
+    pub cluster: Option<ClusterId>,
     /// The entry that sets the members in the sender's log.
     pub members_set_by: Option<Position>,
     pub era: Option<Era>,

@@ -19,7 +19,9 @@ pub(crate) use call::call;
 pub use call::{Call, Lane, PREFIX};
 pub use former::{BOOTS_FILE, Former};
 
-use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Name, Position, ReplicaId};
+use crate::rule::{
+    Ballot, Boot, Boots, Campaign, Card, ClusterId, Fingerprint, Life, Position, ReplicaId,
+};
 use call::{Envelope, Era, News, Response};
 
 /// A call's timeout allows for a link as slow as this. A connection notices by itself when its far
@@ -31,20 +33,11 @@ const VOID_EVERY: Duration = Duration::from_millis(100);
 const SAVED_WITHIN: Duration = Duration::from_millis(300);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
-#[derive(Debug, thiserror::Error)]
-#[error("it holds the history of another cluster")]
-pub struct OtherCluster;
-
-impl OtherCluster {
-    pub fn is_cause_of(error: &io::Error) -> bool {
-        error.get_ref().is_some_and(|it| it.is::<Self>())
-    }
-}
-
 /// A transport for each [`Lane`].
 pub struct Lanes {
     pub control: Arc<dyn Transport>,
     pub bulk: Arc<dyn Transport>,
+    pub dating: Arc<dyn Transport>,
 }
 
 pub struct Peers {
@@ -62,8 +55,8 @@ pub struct Peers {
 }
 
 struct Known {
-    /// That of its log. If that has no name, the one whose boots it has taken in.
-    cluster: Option<Name>,
+    /// `None` until it has entered one.
+    cluster: Option<ClusterId>,
     /// The replicas that were of another cluster when they last answered.
     foreign: BTreeSet<ReplicaId>,
     era: Option<Era>,
@@ -72,7 +65,7 @@ struct Known {
     addresses: BTreeMap<ReplicaId, String>,
     /// The addresses as the cluster holds them, whatever the config says.
     members: BTreeMap<ReplicaId, String>,
-    /// The members according to the running Raft, and the entry that set them.
+    /// The latest members that it knows of, and the entry that set them.
     present: (BTreeSet<ReplicaId>, Option<Position>),
     /// The starts under this replica's number that have ousted it.
     rivals: Vec<Boot>,
@@ -125,18 +118,11 @@ impl Peers {
             .collect()
     }
 
-    /// The replicas that the config lists.
-    pub fn listed(&self) -> impl Iterator<Item = ReplicaId> {
-        self.listed.iter().copied()
-    }
-
-    /// The name of a cluster that this replica founded with just those that its config lists.
-    pub fn name_by_config(&self) -> Option<Name> {
-        let known = self.known();
-        let mut founders = known.addresses.clone();
-        founders.retain(|id, _| self.listed.contains(id));
-        founders.insert(self.me, known.members.get(&self.me)?.clone());
-        Some(Name::of(&founders))
+    /// The other replicas that the config lists.
+    pub fn listed(&self) -> BTreeMap<ReplicaId, String> {
+        let mut addresses = self.known().addresses.clone();
+        addresses.retain(|id, _| *id != self.me && self.listed.contains(id));
+        addresses
     }
 
     /// Takes addresses from the cluster's membership, for replicas that the config doesn't list.
@@ -154,27 +140,29 @@ impl Peers {
         self.known().present = (members, set_by);
     }
 
-    /// From now on, the replicas of any other cluster are as good as cut off.
-    pub fn set_cluster(&self, cluster: Option<Name>) {
-        self.known().cluster = cluster;
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.known().cluster
     }
 
-    pub fn is_other_cluster(&self, cluster: Option<Name>) -> bool {
-        self.known().is_other_cluster(cluster)
-    }
-
-    /// If it has the boots of another cluster than this, it drops them and says so. They would oust
-    /// this one's replicas. It then needs a new boot, as after a restart, so call it before it settles.
-    pub async fn turn_to(&self, cluster: Name) -> bool {
-        if !self.is_other_cluster(Some(cluster)) {
-            return false;
+    /// From now on it deals with this cluster alone, whose members are those of that card.
+    ///
+    /// Another's boots would oust this one's replicas. So to change over it needs a new life, as after
+    /// a restart, and must not have settled.
+    pub async fn enter(&self, cluster: ClusterId, best: Option<&Card>) {
+        let (mut former, mut life) = (None, None);
+        if self.cluster().is_some_and(|it| it != cluster) {
+            let former = former.insert(self.former.lock().await);
+            life = Some((former.begin_life(self.me, self.own_boot().next_process())).await);
         }
-        let former = self.former.lock().await;
-        let life = (former.begin_life(self.me, self.own_boot().next_process())).await;
         let mut known = self.known();
-        (known.life, known.cluster) = (life, Some(cluster));
-        known.foreign.clear();
-        true
+        if let Some(life) = life {
+            known.life = life;
+            known.foreign.clear();
+        }
+        known.cluster = Some(cluster);
+        if let Some(card) = best {
+            known.present = (card.answer.members.clone(), card.members_set_by);
+        }
     }
 
     pub fn foreign(&self) -> BTreeSet<ReplicaId> {
@@ -281,26 +269,27 @@ impl Peers {
 
     /// A call that is no part of any quorum of Raft's or of recovery's.
     pub async fn call<C: Call>(&self, to: ReplicaId, call: C) -> io::Result<C::Reply> {
-        self.call_at(&self.address(to)?, to, call).await
+        self.exchange(&self.address(to)?, self.envelope(None, to, call))
+            .await
     }
 
     /// The same, to a replica of whichever cluster.
     pub async fn call_any_cluster<C: Call>(&self, to: ReplicaId, call: C) -> io::Result<C::Reply> {
-        let envelope = Envelope {
-            cluster: None,
-            ..self.envelope(None, to, call)
-        };
-        self.exchange(&self.address(to)?, envelope).await
+        self.call_at(&self.address(to)?, to, call).await
     }
 
-    /// [`Self::call`], to a replica whose address is not to be kept.
+    /// [`Self::call_any_cluster`], to a replica whose address is not to be kept.
     pub async fn call_at<C: Call>(
         &self,
         address: &str,
         to: ReplicaId,
         call: C,
     ) -> io::Result<C::Reply> {
-        self.exchange(address, self.envelope(None, to, call)).await
+        let envelope = Envelope {
+            cluster: None,
+            ..self.envelope(None, to, call)
+        };
+        self.exchange(address, envelope).await
     }
 
     /// A call that counts only if both sides know exactly these boots.
@@ -340,12 +329,13 @@ impl Peers {
             let response = postcard::from_bytes(&answer).map_err(io::Error::other)?;
             match response {
                 Response::OtherCluster => self.known().foreign.insert(to),
-                _ => self.known().foreign.remove(&to),
+                _ => envelope.cluster.is_some() && self.known().foreign.remove(&to),
             };
             match response {
                 Response::Reply(reply) => return Ok(reply),
                 Response::Failed(reason) => return Err(io::Error::other(reason)),
-                Response::OtherCluster => return Err(io::Error::other(OtherCluster)),
+                Response::OtherCluster => return Err(io::Error::other("it is of another cluster")),
+                Response::OtherBoots(theirs) if self.is_hearsay(&theirs) => {}
                 Response::OtherBoots(theirs) => self.hear(&theirs),
             }
             let ours = self.known().news();
@@ -362,6 +352,7 @@ impl Peers {
         let lane = match C::LANE {
             Lane::Control => &self.lanes.control,
             Lane::Bulk => &self.lanes.bulk,
+            Lane::Dating => &self.lanes.dating,
         };
         let body = encode(envelope).map_err(io::Error::other)?;
         let load = Load::add(
@@ -401,11 +392,11 @@ impl Peers {
         let envelope: Envelope<C> = postcard::from_bytes(&body).map_err(Error::invalid)?;
         drop(body);
         let (me, to, under) = (self.me, envelope.to, envelope.under);
-        let cluster = (envelope.news.as_ref()).map_or(envelope.cluster, |it| it.cluster);
-        if self.is_other_cluster(cluster) {
+        let cluster = self.cluster();
+        if matches!(cluster.zip(envelope.cluster), Some((own, theirs)) if own != theirs) {
             return encode(&Response::<()>::OtherCluster).map_err(Error::invalid);
         }
-        // Before any word of boots: a rehearsal has this cluster's name, and its starts would oust ours.
+        // Before any word of boots: a restore elsewhere has this identity, and its starts would oust ours.
         if to != me {
             let wrong = Response::<()>::Failed(format!("this is replica {me}, not replica {to}"));
             return encode(&wrong).map_err(Error::invalid);
@@ -424,6 +415,10 @@ impl Peers {
         };
         if let Some(refusal) = refusal() {
             return encode(&refusal).map_err(Error::invalid);
+        }
+        if cluster.is_none() && envelope.cluster.is_some() {
+            let early = Response::<()>::Failed("it has entered no cluster yet".into());
+            return encode(&early).map_err(Error::invalid);
         }
         let response = match respond(envelope.call).await {
             Ok(reply) => Response::Reply(reply),
@@ -444,17 +439,16 @@ impl Peers {
         } = &*self.known();
         !members.contains(&news.from)
             && news.members_set_by.is_some()
-            && news.members_set_by < *set_by
+            && news.members_set_by <= *set_by
             && life.boots().lacks_any_but(news.from, &news.boots)
     }
 
     /// So does one that ran on through a restore, but it is a member. It starts again, and so forgets.
     fn hear(&self, theirs: &News) {
         let known = &mut *self.known();
-        if known.is_other_cluster(theirs.cluster) {
+        if known.cluster.is_none() || known.cluster != theirs.cluster {
             return;
         }
-        known.cluster = known.cluster.or(theirs.cluster);
         let ours = known.news();
         if !ours.is_left_behind_by(theirs) {
             if !theirs.is_left_behind_by(&ours) {
@@ -490,10 +484,6 @@ impl Peers {
 }
 
 impl Known {
-    fn is_other_cluster(&self, cluster: Option<Name>) -> bool {
-        matches!(self.cluster.zip(cluster), Some((own, theirs)) if own != theirs)
-    }
-
     fn news(&self) -> News {
         News {
             from: self.life.own().replica,

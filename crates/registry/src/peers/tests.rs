@@ -42,9 +42,13 @@ fn former(folders: &[Arc<dyn disk::Disk>; 2]) -> Former {
 
 fn peers(life: Life, former: Former) -> Peers {
     let link = Arc::new(SlowLink::default());
-    let (control, bulk) = (link.clone(), link);
+    let lanes = Lanes {
+        control: link.clone(),
+        bulk: link.clone(),
+        dating: link,
+    };
     let addresses = [(2, String::new())].into();
-    Peers::new(life, former, addresses, Lanes { control, bulk })
+    Peers::new(life, former, addresses, lanes)
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,17 +14,9 @@ pub enum Doubt {
     #[error("most replicas have lost all that they knew, and the rest may have been removed")]
     MostAreBlank,
     #[error(
-        "replica {0} has a history from a restore, an override or a forming that most replicas never saw (stop it, empty its state folder, and delete `landmark` in its identity folder, if that was a rehearsal or a trial)"
+        "replica {0} has a history from a restore or an override that most replicas never saw (stop it, empty its state folder, and delete `landmark` in its identity folder, if that was a rehearsal)"
     )]
     LaterEra(ReplicaId),
-    #[error(
-        "replicas {0} and {1} hold the histories of two clusters (empty the state folder of any that is from a trial)"
-    )]
-    TwoClusters(ReplicaId, ReplicaId),
-    #[error(
-        "replica {0} has the best log, and none that this one knew has heard of it (empty its state folder if that is from a trial, or this one's if the others were replaced while it was away)"
-    )]
-    Stranger(ReplicaId),
 }
 
 impl Answer {
@@ -33,8 +25,8 @@ impl Answer {
         self.era().is_some_and(|era| era < self.ballot.era())
     }
 
-    fn knows(&self, id: ReplicaId) -> bool {
-        self.members.contains(&id) || self.landmark_members.contains(&id)
+    fn has_foreign_landmark(&self) -> bool {
+        self.has_landmark_of_another(self.cluster)
     }
 
     /// Whether it took part in an earlier era, and shows no sign of this one.
@@ -48,12 +40,6 @@ impl Answer {
 
 impl Round {
     pub fn doubt(&self, choice: Choice) -> Option<Doubt> {
-        if let Some(doubt) = self.two_clusters(choice) {
-            return Some(doubt);
-        }
-        if self.is_from_a_stranger(choice) {
-            return Some(Doubt::Stranger(choice.source));
-        }
         let source = &self.answers[&choice.source];
         let voters = &source.voters;
         if let Some(id) = self.outdated_by(choice) {
@@ -75,39 +61,12 @@ impl Round {
         {
             return Some(Doubt::LaterEra(choice.source));
         }
-        let is_blank = |id| self.says(id, |it| it.last.is_none() && it.landmark.is_none());
+        let has_no_landmark = |it: &Answer| it.landmark.is_none() || it.has_foreign_landmark();
+        let is_blank = |id| self.says(id, |it| it.last.is_none() && has_no_landmark(it));
         let most_are_blank = voters.chunks(1).any(|set| is_majority(set, is_blank));
         // A newly formed cluster has one entry, which only one replica holds at first.
         let is_seed = choice.last.index == 0 || source.is_restored;
         (most_are_blank && !is_seed).then_some(Doubt::MostAreBlank)
-    }
-
-    /// An override says to stop waiting, but not which of two clusters is meant.
-    pub fn doubt_despite_override(&self, choice: Choice) -> Option<Doubt> {
-        let name = self.answers[&choice.source].cluster;
-        let rival = self.claims.iter().find(|&(_, &it)| Some(it) != name);
-        (self.two_clusters(choice)).or_else(|| Some(Doubt::TwoClusters(choice.source, *rival?.0)))
-    }
-
-    /// Only a replica that has no name yet hears from two.
-    fn two_clusters(&self, choice: Choice) -> Option<Doubt> {
-        let name = self.answers[&choice.source].cluster;
-        // At an upgrade, one that missed a change of members must hear the rest, and they it.
-        let is_upgrading = self.answers[&self.me].is_unnamed;
-        let is_other = |it: &Answer| {
-            it.cluster.is_some() && it.cluster != name && !(is_upgrading && it.is_unnamed)
-        };
-        let (&other, _) = self.answers.iter().find(|(_, it)| is_other(it))?;
-        Some(Doubt::TwoClusters(choice.source, other))
-    }
-
-    /// An unnamed log has only its members to tell a later log of its cluster from a trial's.
-    fn is_from_a_stranger(&self, choice: Choice) -> bool {
-        let own = &self.answers[&self.me];
-        let vouches = |(&id, it): (&ReplicaId, &Answer)| own.knows(id) && it.knows(choice.source);
-        own.is_unnamed
-            && own.cluster != self.answers[&choice.source].cluster
-            && !self.answers.iter().any(vouches)
     }
 
     /// A replica whose landmark is of a history that may go on beyond the chosen log.
@@ -152,8 +111,8 @@ impl Round {
         marks.filter(move |(_, it)| *it > choice.last)
     }
 
-    /// Whether a landmark's own members show that it is of no history to wait for. Were it of the
-    /// true one, most of them would have lost their disks.
+    /// Whether a landmark is seen to be of no history to wait for. Were it of the true one, most
+    /// replicas would have lost their disks.
     fn is_void(&self, holder: ReplicaId, mark: Position, voters: &[BTreeSet<ReplicaId>]) -> bool {
         let members = std::slice::from_ref(&self.answers[&holder].landmark_members);
         let all = BTreeSet::from_iter(voters.iter().flatten().copied());
@@ -166,6 +125,10 @@ impl Round {
         let was_taken_back = all.iter().any(|&id| self.says(id, is_old))
             && (all.iter()).all(|&id| self.says(id, |it| is_old(it) || it.has_begun_anew()))
             && is_majority(members, |id| all.contains(&id));
-        is_from_elsewhere || was_taken_back
+        // Were most landmarks another cluster's, it would be the logs that are from elsewhere.
+        let is_at_home = |id| self.says(id, |it| it.last.is_some() && !it.has_foreign_landmark());
+        let is_foreign =
+            self.answers[&holder].has_foreign_landmark() && is_majority(voters, is_at_home);
+        is_foreign || is_from_elsewhere || was_taken_back
     }
 }

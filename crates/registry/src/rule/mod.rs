@@ -1,5 +1,7 @@
 //! When a starting replica may join, and with whose log. There is no I/O here.
 //!
+//! It first finds which cluster it is of ([`Census`]), and then deals with that one alone.
+//!
 //! A replica can't tell from its own disk that it was rolled back, so every start counts as a
 //! possible loss of everything that it voted for or acknowledged. Three rules make that safe.
 //!
@@ -19,7 +21,11 @@
 //! lost disks can name former ones, and [`Round::doubt`] looks for the signs of that.
 
 mod boots;
+mod census;
+#[cfg(test)]
+mod census_tests;
 mod doubt;
+mod identity;
 #[cfg(test)]
 mod members_model;
 #[cfg(test)]
@@ -30,31 +36,16 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use summary::Digest;
 
 pub use boots::{Boot, Boots, Fingerprint, Life};
-pub use doubt::Doubt;
+pub use census::{Card, Census, Unsure, Verdict};
+pub use identity::{ClusterId, Name};
 
 /// A replica's number, from 1.
 pub type ReplicaId = u64;
 
 /// An era has 2 to this power terms, far more than a cluster's elections use.
 const ERA_BITS: u32 = 20;
-
-/// Tells clusters apart, whatever numbers they share. It comes from the founders' numbers and
-/// addresses, and a restore keeps it. One that an earlier release formed is named after the members
-/// that it has when it is upgraded, and has the default until then.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Name(u128);
-
-impl Name {
-    /// Not random, since an order to form may be repeated at another replica.
-    pub fn of(founders: &BTreeMap<ReplicaId, String>) -> Self {
-        let each = founders.iter().map(|(id, at)| format!("{id} {at}\n"));
-        let hash = Digest::of(String::from_iter(each).as_bytes()).0;
-        Self(u128::from_le_bytes(std::array::from_fn(|at| hash[at])))
-    }
-}
 
 /// A candidate and its term. Ballots are totally ordered, and a replica only ever moves up.
 #[derive(
@@ -125,6 +116,8 @@ impl Position {
 /// What one replica tells a starting one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
+    /// The one that it has entered, which is the same for all in a round.
+    pub cluster: ClusterId,
     /// Whether it has finished its own recovery.
     pub running: bool,
     /// Whether it has yet to save the boots under which it answers.
@@ -132,11 +125,6 @@ pub struct Answer {
     pub ballot: Ballot,
     /// `None` for an empty log.
     pub last: Option<Position>,
-    /// The cluster that its log is of, unless that is empty.
-    pub cluster: Option<Name>,
-    /// Whether that is only the name that its log would be given. A log of the same cluster that
-    /// has seen other members would get another.
-    pub is_unnamed: bool,
     /// Whether a release from before eras, 0.2.0 at the latest, wrote its log.
     pub is_of_earlier_release: bool,
     /// Whether its log is as a restore left it.
@@ -149,6 +137,8 @@ pub struct Answer {
     pub landmark: Option<Position>,
     /// The members at that position.
     pub landmark_members: BTreeSet<ReplicaId>,
+    /// The cluster that its landmark is of, unless 0.3.0 wrote that.
+    pub landmark_cluster: Option<ClusterId>,
     /// Its own time of day, in seconds.
     pub time: u64,
 }
@@ -162,8 +152,12 @@ impl Answer {
         self.voters.iter().any(|set| set.contains(&id))
     }
 
-    pub fn given_name(&self) -> Option<Name> {
-        self.cluster.filter(|_| !self.is_unnamed)
+    fn knows(&self, id: ReplicaId) -> bool {
+        self.members.contains(&id) || self.landmark_members.contains(&id)
+    }
+
+    fn has_landmark_of_another(&self, cluster: ClusterId) -> bool {
+        (self.landmark_cluster).is_some_and(|it| it.surely_differs(cluster))
     }
 }
 
@@ -189,8 +183,6 @@ pub struct Round {
     me: ReplicaId,
     boots: Fingerprint,
     answers: BTreeMap<ReplicaId, Answer>,
-    /// The clusters of those that take it for a voter, whether or not their answers count.
-    claims: BTreeMap<ReplicaId, Name>,
 }
 
 impl Round {
@@ -199,7 +191,6 @@ impl Round {
             me,
             boots,
             answers: BTreeMap::from([(me, own)]),
-            claims: BTreeMap::new(),
         }
     }
 
@@ -210,23 +201,14 @@ impl Round {
     /// Counts an answer, if it was given under this round's boots.
     pub fn record(&mut self, from: ReplicaId, boots: Fingerprint, answer: Answer) {
         if boots == self.boots {
-            let claim = answer.given_name().filter(|_| answer.has_voter(self.me));
-            self.claims.extend(claim.map(|name| (from, name)));
             self.answers.insert(from, answer);
-            self.drop_other_clusters();
+            self.drop_other_eras();
         }
     }
 
-    /// A replica that is listed, or being added, may have formed a cluster of its own. It then
-    /// counts as silent, which is always safe.
-    fn drop_other_clusters(&mut self) {
-        if let Some(own) = self.answers[&self.me].given_name() {
-            (self.answers).retain(|_, it| it.cluster.is_none_or(|name| name == own));
-        }
-        let voters = |it: &Answer| BTreeSet::from_iter(it.voters.iter().flatten().copied());
-        let all = self.answers.values().map(voters);
-        let ours = Vec::from_iter(all.filter(|it| it.contains(&self.me)));
-        // One that shares a number shows by a later era, of which this replica is no part.
+    /// A restore on other machines has this cluster's identity, and a later era. Its replicas count as
+    /// silent, which is always safe, if this one is no part of it.
+    fn drop_other_eras(&mut self) {
         let with_me = self.answers.values().filter(|it| it.has_voter(self.me));
         if let Some(era) = with_me.map(Answer::era).max() {
             self.answers.retain(|&id, it| {
@@ -236,11 +218,6 @@ impl Round {
                     || it.members.contains(&self.me)
             });
         }
-        self.answers.retain(|&id, it| {
-            let is_other =
-                |ours: &BTreeSet<_>| ours.is_disjoint(&it.members) && !ours.contains(&id);
-            id == self.me || it.members.is_empty() || ours.is_empty() || !ours.iter().all(is_other)
-        });
         // A spare may start on a rehearsal's disk. For a voter that does, see `is_stray`.
         if let Some(live) = self.live().filter(|it| it.has_voter(self.me)).cloned() {
             (self.answers)
@@ -248,64 +225,20 @@ impl Round {
         }
     }
 
-    /// Whether the chosen log could be another cluster's, which further answers would show.
-    pub fn may_be_foreign(&self, choice: Choice) -> bool {
-        let source = &self.answers[&choice.source];
-        let is_empty = self.answers[&self.me].last.is_none();
-        !source.members.contains(&self.me) || is_empty
+    /// Whether the chosen log names this replica, and is no worse than a log of its own.
+    pub fn is_plain(&self, choice: Choice) -> bool {
+        self.answers[&choice.source].members.contains(&self.me)
+            && (self.answers[&self.me].last).is_some_and(|last| last <= choice.last)
     }
 
-    /// A spare may run a trial, even one that had this replica's number. So a log must name most of the
-    /// others that the config lists, unless it is plainly this replica's own cluster's.
+    /// Any other could be of a restore on other machines. To replace a log, it must name most of these.
     pub fn fits_config(&self, choice: Choice, listed: impl Iterator<Item = ReplicaId>) -> bool {
-        let (own, members) = (
-            &self.answers[&self.me],
-            &self.answers[&choice.source].members,
-        );
         let others = BTreeSet::from_iter(listed.filter(|&id| id != self.me));
-        // An empty replica has no name to go by, only those that it knew.
-        let has_mark = own.landmark_members.iter().any(|&id| id != self.me);
-        let fellows = if has_mark {
-            &own.landmark_members
-        } else {
-            &others
-        };
-        let vouches =
-            |&id: &ReplicaId| id != self.me && members.contains(&id) && self.has_heard(id);
-        let is_plain = match own.last {
-            Some(last) => last <= choice.last,
-            None => fellows.iter().any(vouches),
-        };
-        let may_be_new = own.last.is_none() && !(has_mark && is_plain);
-        if may_be_new && self.may_belong_to_the_silent(choice, &others) {
-            return false;
-        }
-        (members.contains(&self.me) && is_plain)
+        let members = &self.answers[&choice.source].members;
+        self.is_plain(choice)
+            || self.answers[&self.me].last.is_none()
             || others.is_empty()
             || is_majority(&[others], |id| members.contains(&id))
-    }
-
-    /// Whether the silent among these could be this replica's cluster, and the chosen log a trial's.
-    /// It takes two, since a cluster of two that has lost this replica's disk has lost half.
-    fn may_belong_to_the_silent(&self, choice: Choice, listed: &BTreeSet<ReplicaId>) -> bool {
-        let source = &self.answers[&choice.source];
-        let is_being_added = source.members.contains(&self.me) && !source.has_voter(self.me);
-        let silent = BTreeSet::from_iter(listed.iter().copied().filter(|&id| !self.has_heard(id)));
-        !is_being_added && silent.len() >= 2 && !silent.is_subset(&source.members)
-    }
-
-    /// The cluster of all that have answered with a name, if they agree.
-    pub fn only_name(&self) -> Option<Name> {
-        let mut names = self.answers.values().filter_map(Answer::given_name);
-        names.next().filter(|&first| names.all(|it| it == first))
-    }
-
-    /// Whether this replica is empty, and the chosen log names it and is of that cluster.
-    pub fn refills_from(&self, choice: Choice, name: Name) -> bool {
-        let source = &self.answers[&choice.source];
-        self.answers[&self.me].last.is_none()
-            && source.members.contains(&self.me)
-            && source.cluster == Some(name)
     }
 
     pub fn has_heard(&self, replica: ReplicaId) -> bool {

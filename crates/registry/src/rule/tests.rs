@@ -1,10 +1,10 @@
 //! Rounds in which a spare brings a log or a landmark from elsewhere.
 
 use super::doubt::Doubt;
-use super::{Answer, Ballot, ERA_BITS, Fingerprint, Name, Position, ReplicaId, Round};
+use super::{Answer, Ballot, ClusterId, ERA_BITS, Fingerprint, Name, Position, ReplicaId, Round};
 
-const LIVE: u64 = 10;
-const LATER: u64 = 20;
+pub const LIVE: u64 = 10;
+pub const LATER: u64 = 20;
 
 fn end_in(era: u64) -> Position {
     Position {
@@ -16,7 +16,7 @@ fn end_in(era: u64) -> Position {
     }
 }
 
-fn served(era: u64, voters: &[ReplicaId], running: bool) -> Answer {
+pub fn served(era: u64, voters: &[ReplicaId], running: bool) -> Answer {
     Answer {
         running,
         ballot: end_in(era).written_under,
@@ -31,14 +31,6 @@ fn served(era: u64, voters: &[ReplicaId], running: bool) -> Answer {
 
 fn live(running: bool) -> Answer {
     served(LIVE, &[1, 2, 3], running)
-}
-
-fn named(answer: Answer) -> Answer {
-    let founders = answer.members.iter().map(|&id| (id, String::new()));
-    Answer {
-        cluster: Some(Name::of(&founders.collect())),
-        ..answer
-    }
 }
 
 fn with_later_landmark(answer: Answer) -> Answer {
@@ -126,19 +118,6 @@ fn an_upgrade_that_was_taken_back_leaves_no_landmark_to_wait_for() {
 }
 
 #[test]
-fn an_empty_replica_that_hears_two_clusters_follows_only_a_running_majority_of_its_own() {
-    let trial = named(served(LATER, &[3, 4, 5], false));
-    for (me, running) in [(3, true), (3, false), (4, true), (4, false)] {
-        let mut answers = vec![named(live(running)); 3];
-        answers.extend([trial.clone(), trial.clone()]);
-        answers[me as usize - 1] = Answer::default();
-        let choice = round(me, &answers).safe_choice();
-        let is_plain = me == 3 && running;
-        assert_eq!(choice.map(|it| it.last), is_plain.then_some(end_in(LIVE)));
-    }
-}
-
-#[test]
 fn a_landmark_shows_that_a_rolled_back_replica_saw_an_override() {
     let overridden = served(LATER, &[1, 2, 3], false);
     let answers = [overridden, with_later_landmark(live(false)), live(false)];
@@ -218,73 +197,33 @@ fn an_older_trial_that_runs_replaces_no_log() {
     assert!(!fits(&round));
 }
 
-#[test]
-fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
-    let of_era_0 = |voters: &[ReplicaId], is_unnamed| Answer {
-        is_unnamed,
-        landmark: None,
-        landmark_members: [].into(),
-        ..named(served(0, voters, !is_unnamed))
-    };
-    let trials = [&[3, 4, 5][..], &[2, 3, 4], &[1, 2, 3, 4, 5]];
-    for (voters, unnamed) in trials.iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
-        let [own, fellow] = [1, 2].map(|bit| of_era_0(&[1, 2, 3], unnamed & bit > 0));
-        let mut trial = of_era_0(voters, unnamed & 4 > 0);
-        trial.last.as_mut().unwrap().index += 1;
-        let mut round = round(3, &[fellow.clone(), fellow, own, trial.clone(), trial]);
-        for silent in [0, 1, 2] {
-            round.answers.remove(&silent);
-            let choice = round.safe_choice();
-            assert!(choice.is_none_or(|it| it.source <= 3), "{voters:?}");
-        }
-    }
-}
-
-/// The trial was of 3, 4 and 5. A fix must tell this from `a_landmark_that_names_silent_replicas_is_waited_for`.
-#[test]
-#[should_panic = "outsiders-landmark-blocks-power-up"]
-fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
-    let spare = Answer {
+fn with_a_trials_landmark(answer: Answer) -> Answer {
+    Answer {
         landmark_members: [3, 4, 5].into(),
-        ..with_later_landmark(Answer::default())
-    };
-    let choice = round(1, &[live(false), live(false), spare]).safe_choice();
-    assert!(choice.is_some(), "outsiders-landmark-blocks-power-up");
+        landmark_cluster: Some(ClusterId::minted(Name::default(), 7)),
+        ..with_later_landmark(answer)
+    }
 }
 
-/// The trial was of 3, 4 and 5. Replicas 1 and 2 are silent.
+/// Only its identity tells this from `a_landmark_that_names_silent_replicas_is_waited_for`.
 #[test]
-fn a_wiped_replica_joins_no_trial_that_had_its_number() {
-    let wiped = Answer {
-        landmark: live(false).landmark,
-        landmark_members: [1, 2, 3].into(),
-        ..Answer::default()
-    };
-    for (own, listed) in [
-        (&wiped, 1..=3),
-        (&wiped, 1..=5),
-        (&Answer::default(), 1..=3),
-    ] {
-        for era in [LIVE - 1, LATER] {
-            let trial = served(era, &[3, 4, 5], true);
-            let mut round = Round::new(3, Fingerprint::default(), own.clone());
-            (4..=5).for_each(|id| round.record(id, round.boots(), trial.clone()));
-            let choice = round.safe_choice().unwrap();
-            assert!(!round.fits_config(choice, listed.clone()));
-            // Had 4 and 5 replaced them, an up-to-date config would say so.
-            assert!(round.fits_config(choice, 3..=5));
+fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
+    for spare in [Answer::default(), live(false)].map(with_a_trials_landmark) {
+        for me in 1..=3 {
+            let choice = round(me, &[live(false), live(false), spare.clone()]).safe_choice();
+            assert_eq!(choice.unwrap().last, end_in(LIVE));
         }
-        let round = round(3, &[live(true), live(true), own.clone()]);
-        assert!(round.fits_config(round.safe_choice().unwrap(), listed));
     }
 }
 
 #[test]
-fn a_new_machine_joins_no_trial_whose_spares_its_config_lists() {
-    let mut round = Round::new(3, Fingerprint::default(), Answer::default());
-    (4..=5).for_each(|id| round.record(id, round.boots(), served(LATER, &[3, 4, 5], true)));
-    let choice = (round.safe_choice()).filter(|&it| round.fits_config(it, 1..=5));
-    assert!(choice.is_none());
+fn logs_that_most_landmarks_are_not_of_are_not_joined() {
+    for disk in [live(false), Answer::default()].map(with_a_trials_landmark) {
+        assert_eq!(
+            round(1, &[live(false), disk.clone(), disk]).safe_choice(),
+            None
+        );
+    }
 }
 
 #[test]

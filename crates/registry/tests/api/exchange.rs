@@ -47,7 +47,8 @@ impl Exchange {
             keys: Arc::new(SimulatedDisk::new(2)),
             lanes: Lanes {
                 control: lane.clone(),
-                bulk: lane,
+                bulk: lane.clone(),
+                dating: lane,
             },
             clock: Box::new(Timestamp::now),
             revoked: Default::default(),

@@ -78,7 +78,7 @@ fn the_last_replica_starts_without_those_that_were_removed() {
 }
 
 /// The others forget the first start of 1 in a power cut, and one hears of it from 3 as it starts again.
-fn let_a_starting_member_hear_a_removed_one(mut world: World) {
+fn let_a_starting_member_hear_a_removed_one(mut world: World, loss: Loss) {
     add_replica(&mut world, 4).unwrap();
     remove_replica(&mut world, 3).unwrap();
     world.set_cut(REPLICAS[2], true);
@@ -89,26 +89,34 @@ fn let_a_starting_member_hear_a_removed_one(mut world: World) {
     world.run_for(LONG);
 
     world.set_cut(REPLICAS[2], false);
-    restart(&mut world, &REPLICAS[1..2], Loss::Unsynced);
+    restart(&mut world, &REPLICAS[1..2], loss);
     let has_stopped = |world: &World| {
         let is_up = world.replica(REPLICAS[0]).is_some_and(|it| it.has_joined());
         (!is_up).then_some(())
     };
-    assert_eq!(world.run_until(LONG, has_stopped), None, "it has exited");
+    assert_eq!(
+        world.run_until(LONG, has_stopped),
+        None,
+        "it has exited: {loss:?}"
+    );
     world.kill(REPLICAS[2], Loss::Wipe);
     assert_clean(world);
 }
 
 #[test]
 fn a_starting_member_passes_on_no_word_that_stops_a_wiped_one() {
-    let_a_starting_member_hear_a_removed_one(world_with_keys_apart(75, 3));
+    let_a_starting_member_hear_a_removed_one(world_with_keys_apart(75, 3), Loss::Unsynced);
 }
 
-/// The bug `new-machine-exits-once`.
 #[test]
-#[should_panic = "it has exited"]
 fn a_starting_member_passes_on_no_word_that_stops_one_on_a_new_machine() {
-    let_a_starting_member_hear_a_removed_one(world(75, 3));
+    for loss in [Loss::Unsynced, Loss::Wipe, Loss::Rollback] {
+        let mut world = world(75, 3);
+        if loss == Loss::Rollback {
+            world.back_up(REPLICAS[1]);
+        }
+        let_a_starting_member_hear_a_removed_one(world, loss);
+    }
 }
 
 /// Replica 3 is cut off and replaced, and so is 2. Only 3 then remembers the first start of 1.

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use disk::Disk;
 use flexgate_simulation::{Loss, World};
 use protocol::Member;
 use protocol::calls::{AddReplica, ForceJoin, Form};
+use registry::{Image, rehearse_state};
 
 use crate::backups::{backup_of, cycles, force_join, restore};
 use crate::members::add_replica;
@@ -231,11 +233,12 @@ pub fn list_spares(live: &mut World, name: &str) {
     live.config(name).extend(spares);
 }
 
-/// The spares run the trial, since an empty replica 3 has answered them. It hears both clusters.
+/// The spares run the trial. An empty replica 3 hears both clusters.
 fn live_beside_a_running_trial() -> World {
     let mut live = live_beside_spares();
     list_spares(&mut live, REPLICAS[2]);
     restart_while_only_spares_answer(&mut live, Loss::Wipe);
+    force_join(&mut live, REPLICAS[3]);
     assert!(serves_within(&mut live, REPLICAS[3], LONG));
     live
 }
@@ -274,4 +277,83 @@ fn an_empty_replica_that_hears_two_clusters_refuses_an_override() {
         live.replica(REPLICAS[2]).unwrap().voters(),
         [[1, 2, 3].into()]
     );
+}
+
+#[test]
+fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
+    for loss in [Loss::Unsynced, Loss::Wipe] {
+        let (mut live, trial) = (world(84, 3), trial_after(4 * LONG));
+        let published = cycles(&mut live);
+        let landmark = trial.keys(REPLICAS[2]).read("landmark").unwrap().unwrap();
+        live.kill(REPLICAS[2], loss);
+        disk::replace(live.keys(REPLICAS[2]), "landmark", &landmark).unwrap();
+        restart(&mut live, &REPLICAS[..3], Loss::Unsynced);
+        assert!(serves_within(&mut live, REPLICAS[2], LONG));
+        assert_eq!(cycles(&mut live), published);
+        assert_clean(live);
+    }
+}
+
+#[test]
+fn an_order_to_form_that_reaches_every_replica_at_once_forms_one_cluster() {
+    for (seed, count) in (0..12).zip([3, 5].into_iter().cycle()) {
+        let (mut world, names) = (World::new(seed, count), &REPLICAS[..count as usize]);
+        names.iter().for_each(|name| world.start(name));
+        world.run_for(Duration::from_secs(1));
+        for &name in names {
+            let members = (1..).zip(names).map(|(id, &at)| Member {
+                id,
+                address: at.into(),
+            });
+            let (admin, members) = (world.admin(), members.collect());
+            world.spawn(async move { admin.call_at(name, Form { members }).await });
+        }
+        assert!(
+            names.iter().all(|it| serves_within(&mut world, it, LONG)),
+            "seed {seed}"
+        );
+        world.begin().unwrap();
+        assert_clean(world);
+    }
+}
+
+#[test]
+fn a_replica_that_gives_way_keeps_its_log() {
+    let (mut live, spare) = live_and_spare(false);
+    live.swap_disk(REPLICAS[2], spare.disk(REPLICAS[2]));
+    let before = Image::load(live.disk(REPLICAS[2])).unwrap();
+    live.start(REPLICAS[2]);
+    assert!(serves_within(&mut live, REPLICAS[2], LONG));
+    let file = format!("left-{}.log", before.cluster);
+    let kept = Image::load_from(live.disk(REPLICAS[2]), &file).unwrap();
+    assert_eq!(kept.last(), before.last());
+}
+
+/// A plain restore would take its place, as it is meant to.
+#[test]
+fn a_rehearsal_within_reach_takes_over_no_live_replica() {
+    let mut world = world(89, 3);
+    let backup = backup_of(&mut world);
+    world.run_cycle().unwrap();
+    world.run_for(Duration::from_secs(2));
+    let last_ended = |it: &World| {
+        it.replica(REPLICAS[2])
+            .unwrap()
+            .peek(|it| it.last_ended().cloned())
+    };
+    let (published, ended) = (cycles(&mut world), last_ended(&world));
+    for name in &REPLICAS[..2] {
+        world.kill(name, Loss::Wipe);
+        rehearse_state(&backup, world.disk(name)).unwrap();
+        world.start(name);
+    }
+    force_join(&mut world, REPLICAS[0]);
+    world.run_for(LONG);
+    assert_eq!(last_ended(&world), ended);
+    restart(&mut world, &REPLICAS[2..3], Loss::Unsynced);
+    assert!(!serves_within(&mut world, REPLICAS[2], LONG));
+
+    restart(&mut world, &REPLICAS[..2], Loss::Wipe);
+    force_join(&mut world, REPLICAS[2]);
+    assert_eq!(cycles(&mut world), published);
 }

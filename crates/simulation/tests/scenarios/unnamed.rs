@@ -83,7 +83,7 @@ fn a_replica_that_slept_through_a_replacement_is_upgraded_with_the_rest() {
 }
 
 /// Whether a replica that was away catches up, once a backup from before the upgrade is restored.
-fn outlasts_a_restore(is_grown_after_the_backup: bool) -> bool {
+fn outlasts_a_restore(is_grown_after_the_backup: bool, runs_on: bool) -> bool {
     let mut world = world(88, 3);
     world.run_cycle().unwrap();
     unname(&mut world, &REPLICAS[..3]);
@@ -99,21 +99,32 @@ fn outlasts_a_restore(is_grown_after_the_backup: bool) -> bool {
         assert!(serves_within(&mut world, REPLICAS[2], LONG));
         world.kill(REPLICAS[3], Loss::Wipe);
     }
-    world.kill(REPLICAS[2], Loss::Unsynced);
+    match runs_on {
+        true => world.set_cut(REPLICAS[2], true),
+        false => world.kill(REPLICAS[2], Loss::Unsynced),
+    }
     restore(&mut world, &backup, &REPLICAS[..2]);
     force_join(&mut world, REPLICAS[0]);
     assert!(serves_within(&mut world, REPLICAS[1], LONG));
+    if runs_on {
+        world.mend_links();
+        world.run_for(LONG);
+    }
     world.start(REPLICAS[2]);
     serves_within(&mut world, REPLICAS[2], LONG)
 }
 
 #[test]
 fn a_backup_from_before_the_upgrade_is_restored_under_the_same_name() {
-    assert!(outlasts_a_restore(false));
+    assert!(outlasts_a_restore(false, false));
 }
 
 #[test]
-#[should_panic = "old-backup-renames-cluster"]
-fn a_backup_from_before_the_upgrade_with_other_members_still_shuts_out_a_replica() {
-    assert!(outlasts_a_restore(true), "old-backup-renames-cluster");
+fn a_backup_from_before_the_upgrade_with_other_members_shuts_out_no_replica() {
+    assert!(outlasts_a_restore(true, false));
+}
+
+#[test]
+fn a_replica_that_runs_on_through_such_a_restore_exits_and_then_catches_up() {
+    assert!(outlasts_a_restore(true, true));
 }

@@ -56,6 +56,9 @@ pub enum Command {
         backup: PathBuf,
         /// The replica's state folder
         state: PathBuf,
+        /// Restore it as another cluster, which can never be taken for the live one
+        #[arg(long)]
+        rehearsal: bool,
     },
 }
 
@@ -103,8 +106,15 @@ impl Command {
                 println!("the replica at {address} has joined");
             }
             Self::BackUp { state, backup } => report(&registry::back_up(&state, &backup)?),
-            Self::Restore { backup, state } => {
-                let restored = registry::restore(&backup, &state)?;
+            Self::Restore {
+                backup,
+                state,
+                rehearsal,
+            } => {
+                let restored = match rehearsal {
+                    true => registry::rehearse(&backup, &state)?,
+                    false => registry::restore(&backup, &state)?,
+                };
                 report(&restored);
                 let members = restored.members.iter();
                 let members = members.map(|it| format!("{} at {}", it.id, it.address));
