@@ -4,6 +4,7 @@
 
 use std::ops::RangeInclusive;
 
+use bytes::BytesMut;
 use ledger::Record;
 use serde::{Deserialize, Serialize};
 use summary::{Digest, ScheduleId};
@@ -12,17 +13,18 @@ use summary::{Digest, ScheduleId};
 pub struct Schedules {
     /// The cycle of the first tag. An earlier release ended those before it.
     first: u64,
-    tags: Vec<[u8; 3]>,
+    /// End to end, so that a snapshot copies them in one piece.
+    tags: BytesMut,
 }
 
 impl Schedules {
     pub fn add(&mut self, record: &Record) {
         let Record::Ended(ended) = record else { return };
-        if ended.cycle.number != self.first + self.tags.len() as u64 {
-            (self.first, self.tags) = (ended.cycle.number, Vec::new());
+        if ended.cycle.number != self.first + self.tags.len() as u64 / 3 {
+            (self.first, self.tags) = (ended.cycle.number, BytesMut::new());
         }
         let schedule = ended.schedule.as_ref();
-        self.tags.push(schedule.map_or([0; 3], |it| tag(it.id)));
+        self.tags.extend(schedule.map_or([0; 3], |it| tag(it.id)));
     }
 
     /// The cycles that may have published it.
@@ -31,7 +33,9 @@ impl Schedules {
             true => 0..=u64::MAX,
             false => 0..=self.first.saturating_sub(1),
         };
-        let alike = (self.first..).zip(&self.tags).filter(|it| *it.1 == tag(id));
+        let alike = (self.first..)
+            .zip(self.tags.chunks(3))
+            .filter(|it| it.1 == tag(id));
         let alike = alike.map(|(cycle, _)| cycle..=cycle);
         [untagged].into_iter().chain(alike).collect()
     }
