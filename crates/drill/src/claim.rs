@@ -27,7 +27,7 @@ const NAMES: [&str; 9] = [
     "report.json",
 ];
 /// What the folder of a process or of the administrator may hold.
-const IN_PROCESS: [&str; 12] = [
+const IN_PROCESS: [&str; 13] = [
     "authority",
     "clock",
     "config.toml",
@@ -36,6 +36,7 @@ const IN_PROCESS: [&str; 12] = [
     "input",
     "keys",
     "log",
+    "mount",
     "outputs",
     "slow",
     "state",
@@ -124,7 +125,7 @@ fn find_other(root: &Path, name: &str) -> Result<Option<PathBuf>> {
 
 fn is_process(name: &str) -> bool {
     match name.split_once('-') {
-        Some(("registry" | "scheduler", number)) => number.parse::<u8>().is_ok(),
+        Some(("registry" | "scheduler" | "store", number)) => number.parse::<u8>().is_ok(),
         Some((role, _)) => role == "area",
         None => ["admin", "drill"].contains(&name),
     }

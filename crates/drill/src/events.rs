@@ -9,6 +9,7 @@ use grid::table::Row;
 use crate::fleet::{Fleet, SCHEDULERS};
 use crate::plant::Flaw;
 use crate::rogue::Rogue;
+use crate::stores::{self, Harm};
 
 /// No time in a drill is longer, which also keeps sums of times far from overflow.
 const LONGEST_S: f64 = 7.0 * 24.0 * 3600.0;
@@ -153,10 +154,14 @@ pub enum Action {
         target: Target,
         blow: Blow,
     },
+    /// Strikes one of the two stores of old history.
+    Harm(usize, Harm),
     Gate(Awaited),
     Wait(Milestone),
     /// Waits until every area has a full summary, and each of its copies has the proof.
     AwaitShipped,
+    /// Waits until old history has moved, and each store has it whole.
+    AwaitMoved,
     /// Ends every fault now.
     Heal,
 }
@@ -201,6 +206,13 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
         let area = fleet.area_in(row, "target")?;
         Ok(Action::Change { area, change })
     };
+    let harm = |harm| match stores::NAMES
+        .iter()
+        .position(|&it| it == row.text("target"))
+    {
+        Some(store) => Ok(Action::Harm(store, harm)),
+        None => Err(row.bad_cell("target", "but must be store-1 or store-2")),
+    };
     match (row.text("event"), value) {
         ("weather", _) => change(Change::Forecast(file()?)),
         ("network", _) => change(Change::Network(file()?)),
@@ -217,10 +229,14 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
         ("wait", "results") => Ok(Action::Wait(Milestone::Results)),
         ("wait", "healed") => Ok(Action::Wait(Milestone::Healed)),
         ("wait", "shipped") => Ok(Action::AwaitShipped),
+        ("wait", "moved") => Ok(Action::AwaitMoved),
         ("wait", _) => Err(row.bad_cell(
             "value",
-            "but a wait's is published, results or healed, or else shipped",
+            "but a wait's is published, results or healed, or else shipped or moved",
         )),
+        ("store-down", _) => harm(Harm::Down(seconds(row, "value")?)),
+        ("store-loses", _) => harm(Harm::Loses(number(row, "value", 0.0, 1.0)?)),
+        ("store-damages", _) => harm(Harm::Damages(number(row, "value", 0.0, 1.0)?)),
         ("heal", _) => Ok(Action::Heal),
         _ => strike(row, fleet),
     }

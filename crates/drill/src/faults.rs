@@ -16,6 +16,7 @@ use crate::layout::CLOCK;
 use crate::links::{Flow, Links};
 use crate::plant::Plant;
 use crate::probes::Probes;
+use crate::stores::Stores;
 use crate::{POLL, files};
 
 /// How long `leader` or `active-scheduler` waits for there to be one, before it takes the first.
@@ -28,6 +29,7 @@ pub struct Faults {
     pub replicas: Vec<String>,
     pub links: Links,
     pub probes: Probes,
+    pub stores: Arc<Stores>,
 }
 
 /// A fault that is in force.

@@ -150,7 +150,8 @@ impl Layout {
             let replicas = addresses.replicas(Some(node));
             let (role, config) = match node {
                 Node::Replica(index) => {
-                    let config = replica(index, addresses.listen(index), replicas);
+                    let mut config = replica(index, addresses.listen(index), replicas);
+                    config.history = crate::stores::history(&self.fleet);
                     (Role::Replica, toml::to_string(&config)?)
                 }
                 Node::Scheduler(_) => {

@@ -31,6 +31,7 @@ mod report;
 mod rogue;
 mod slow;
 mod spread;
+mod stores;
 mod supplies;
 mod takeovers;
 mod timing;

@@ -19,13 +19,14 @@ use crate::Options;
 use crate::control::Control;
 use crate::deliveries::Deliveries;
 use crate::events::{Action, Awaited, Blow, Event, Milestone, Switch};
-use crate::faults::Faults;
+use crate::faults::{Faults, Strike};
 use crate::host::Host;
 use crate::links::Links;
 use crate::patience::Patience;
 use crate::plant::{self, Plant};
 use crate::probes::Probes;
 use crate::replay::Replay;
+use crate::stores::Stores;
 
 /// How long past its time a switch or an immediate gate holds back the rows after it. That keeps
 /// rows with equal times in order, without stopping the drill when the registry is down.
@@ -66,6 +67,7 @@ impl Stage {
             replay: Replay::new(fleet, start).into(),
             control: Control::connect(host.clone(), plant.clone(), replicas.clone())?,
             faults: Faults {
+                stores: Stores::create(host.layout.clone())?,
                 host,
                 plant,
                 replicas,
@@ -129,7 +131,7 @@ impl Player {
         let [name, target, value] = &event.cells;
         let line = json!({"op": "event", "event": name, "target": target, "value": value});
         let call = self.history.begin(line)?;
-        let mut answer = json!({});
+        let (mut answer, mut strike) = (json!({}), None);
         match event.action {
             Action::Gate(awaited) => self.gate(awaited, due).await,
             Action::Switch(switch) => self.switch(switch, due).await,
@@ -147,6 +149,16 @@ impl Player {
                     .wait("the standbys' proofs", crate::takeovers::shipped(control))
                     .await?;
                 self.origin += due.elapsed();
+            }
+            Action::AwaitMoved => {
+                self.gate.1.clone().await;
+                let moved = self.stage.faults.stores.moved(self.gate.0 + 1);
+                let what = "both stores to hold the old history";
+                self.stage.patience.wait(what, moved).await?;
+                self.origin += due.elapsed();
+            }
+            Action::Harm(store, harm) => {
+                strike = Some(self.stage.faults.stores.strike(store, harm)?)
             }
             Action::Heal => {
                 self.heal_now.send_replace(());
@@ -172,18 +184,20 @@ impl Player {
                 if let Blow::Flaw(area, ..) | Blow::Rogue(area, ..) = blow {
                     self.stage.replay.lock().await.note_bad_input(area);
                 }
-                let strike = self.stage.faults.strike(target, blow).await?;
-                tracing::info!("{name} {} {value}", strike.hit);
-                answer["hit"] = strike.hit.into();
-                if let Some((lasts, heal)) = strike.heal {
-                    self.stage.patience.excuse_until(Instant::now() + lasts);
-                    let mut heal_now = self.heal_now.subscribe();
-                    let healed = self.spawn(async move {
-                        timeout(lasts, heal_now.changed()).await.ok();
-                        heal.await
-                    });
-                    self.heals.push((due + lasts, healed));
-                }
+                strike = Some(self.stage.faults.strike(target, blow).await?);
+            }
+        }
+        if let Some(strike) = strike {
+            tracing::info!("{name} {} {value}", strike.hit);
+            answer["hit"] = strike.hit.into();
+            if let Some((lasts, heal)) = strike.heal {
+                self.stage.patience.excuse_until(Instant::now() + lasts);
+                let mut heal_now = self.heal_now.subscribe();
+                let healed = self.spawn(async move {
+                    timeout(lasts, heal_now.changed()).await.ok();
+                    heal.await
+                });
+                self.heals.push((due + lasts, healed));
             }
         }
         self.history.end(call, "ok", answer);

@@ -107,7 +107,11 @@ impl Spread {
             ensure!(
                 !matches!(
                     event.action,
-                    Action::Strike { .. } | Action::Wait(_) | Action::AwaitShipped
+                    Action::Strike { .. }
+                        | Action::Wait(_)
+                        | Action::AwaitShipped
+                        | Action::Harm(..)
+                        | Action::AwaitMoved
                 ) && event.cells[0] != "report",
                 "events.csv has a {} event, which only a drill on one machine can play",
                 event.cells[0]

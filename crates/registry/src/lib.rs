@@ -38,6 +38,7 @@ pub use backup::{Backup, back_up, copy_state, rehearse, rehearse_state, restore,
 pub use clock::WallClock;
 pub use config::{Config, History, Peer, Retention, Tuning};
 pub use consensus::{Image, LOG_FILE, State};
+pub use objects::Config as StoreConfig;
 pub use payloads::Missing;
 pub use peers::Lanes;
 pub use replica::{Replica, Surroundings};
@@ -46,3 +47,4 @@ pub use rule::ReplicaId;
 pub use server::run;
 pub use store::{Holding, INDEX_FOLDER, PAYLOAD_FOLDER, Packs, Payload, Source};
 pub use unavailable::Unavailable;
+pub use vault::{has_move, horizon_in};

@@ -16,3 +16,4 @@ mod rig;
 mod secure;
 mod spread;
 mod standby;
+mod stores;

@@ -11,6 +11,7 @@
 //! never trusted, and two leaders, or a restored cluster and its former self, can share one.
 
 mod index;
+mod inspection;
 mod manifest;
 mod shipment;
 mod stores;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use ledger::Horizon;
 use summary::Digest;
 
+pub use inspection::{has_move, horizon_in};
 pub use manifest::Manifest;
 pub use shipment::Shipment;
 pub use stores::{Object, Stores};

@@ -35,12 +35,12 @@ pub enum Object {
 }
 
 impl Object {
-    fn digest(self) -> Digest {
+    pub(super) fn digest(self) -> Digest {
         let (Self::Bundle(digest) | Self::Manifest(digest) | Self::Node(digest)) = self;
         digest
     }
 
-    fn key(self) -> String {
+    pub(super) fn key(self) -> String {
         match self {
             Self::Bundle(digest) => format!("bundles/{digest:.2}/{digest}"),
             Self::Manifest(digest) => format!("manifests/{digest:.2}/{digest}"),
