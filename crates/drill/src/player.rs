@@ -19,7 +19,7 @@ use crate::Options;
 use crate::control::Control;
 use crate::deliveries::Deliveries;
 use crate::events::{Action, Awaited, Blow, Event, Milestone, Switch};
-use crate::faults::{Faults, Strike};
+use crate::faults::Faults;
 use crate::host::Host;
 use crate::links::Links;
 use crate::patience::Patience;

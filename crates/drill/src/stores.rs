@@ -1,6 +1,5 @@
 //! The two folders that old history moves to, in a drill whose events name them.
 
-use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};

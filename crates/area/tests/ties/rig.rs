@@ -180,7 +180,8 @@ impl Rig {
             keys: Arc::new(SimulatedDisk::new(2)),
             lanes: Lanes {
                 control: line.clone(),
-                bulk: line,
+                bulk: line.clone(),
+                dating: line,
             },
             clock: Box::new(move || Timestamp::now() - lag),
             revoked: Default::default(),

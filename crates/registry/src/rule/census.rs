@@ -124,7 +124,17 @@ impl Census {
     }
 
     fn for_an_empty_disk(&self, forced: bool) -> Result<ClusterId, Unsure> {
-        let claims = Vec::from_iter(self.claims());
+        let all = self.claims();
+        // At an upgrade, one that missed a change of members will go with the rest.
+        let lags = |id: &ReplicaId, other: &ReplicaId| {
+            let (own, other) = (&self.cards[id], &self.cards[other]);
+            own.is_unnamed
+                && other.is_unnamed
+                && own.answer.last < other.answer.last
+                && other.answer.members.contains(id)
+        };
+        let mut claims = Vec::from_iter(all.clone());
+        claims.retain(|(_, id)| !all.values().any(|other| lags(id, other)));
         let is_meant = |&&claim: &&_| self.is_pinned(claim) || self.is_listed(claim);
         let meant = Vec::from_iter(claims.iter().filter(is_meant));
         match (&meant[..], &claims[..]) {
