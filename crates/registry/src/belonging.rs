@@ -1,6 +1,6 @@
 //! Finds out which cluster this replica is of, and tells others what they need for the same.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,9 +20,9 @@ use crate::rule::{Answer, Card, Census, ClusterId, ReplicaId, Unsure, Verdict};
 const RETRY: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Asks a replica, of whichever cluster, for its card.
+/// Asks a replica, of whichever cluster, for its card. It gives the members in the asker's log.
 #[derive(Serialize, Deserialize)]
-pub struct Introduce;
+pub struct Introduce(BTreeMap<ReplicaId, String>);
 call!(Introduce -> Card, Control, 1);
 
 pub struct Belonging {
@@ -34,8 +34,17 @@ pub struct Belonging {
 }
 
 impl Belonging {
+    /// A replica with no identity may list none of its cluster's present members, and so learns them here.
+    pub fn introduce(&self, Introduce(members): Introduce) -> Card {
+        let card = self.card();
+        if (card.cluster.is_none() || card.is_unnamed) && members.contains_key(&self.node.id) {
+            self.peers.hear_of_addresses(members);
+        }
+        card
+    }
+
     /// It copies no entries, since a replica that waits to be added may ask for days.
-    pub fn card(&self) -> Card {
+    fn card(&self) -> Card {
         self.node.log.look(self.describer())
     }
 
@@ -84,7 +93,15 @@ impl Belonging {
             listed: self.peers.listed(),
             cards: [(self.node.id, self.card())].into(),
         };
-        let ask = async |id| Some((id, self.peers.call_any_cluster(id, Introduce).await.ok()?));
+        let ask = async |id| {
+            Some((
+                id,
+                self.peers
+                    .call_any_cluster(id, Introduce(self.node.log.addresses()))
+                    .await
+                    .ok()?,
+            ))
+        };
         let mut calls = FuturesUnordered::from_iter(self.peers.others().into_iter().map(ask));
         while !is_enough(&census)
             && let Some(card) = calls.next().await
@@ -164,7 +181,7 @@ impl Belonging {
 
     /// Whether the replica at this address holds the log of another cluster, or of a restore elsewhere.
     pub async fn is_of_another_cluster(&self, id: ReplicaId, address: &str) -> bool {
-        let Ok(theirs) = self.peers.call_at(address, id, Introduce).await else {
+        let Ok(theirs) = self.peers.call_at(address, id, Introduce([].into())).await else {
             return false;
         };
         let ours = self.card();

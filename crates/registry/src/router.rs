@@ -100,7 +100,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
             own.fetcher.fetch_archive(&held, voters).await?;
             own.node.install(call).await?
         },
-        _call: Introduce => own.recovery.belonging.card(),
+        call: Introduce => own.recovery.belonging.introduce(call),
         _call: Recover => own.recovery.answer().await?,
         _call: CopyLog => own.node.log.image(),
         _call: Override => own.recovery.force(),

@@ -7,7 +7,7 @@ fn cycles(count: usize) -> Vec<&'static str> {
 }
 
 fn playing(rows: &[&[&str]]) -> Rig {
-    let rig = Rig::with_buses(20, "--areas 2 --seed 2 --cycles 9");
+    let rig = Rig::new("--areas 2 --seed 2 --cycles 9");
     rig.write_events(&rows.concat());
     rig
 }

@@ -136,6 +136,14 @@ impl Peers {
         }
     }
 
+    /// Takes another's word on addresses, for replicas that it has none for.
+    pub fn hear_of_addresses(&self, addresses: BTreeMap<ReplicaId, String>) {
+        let known = &mut self.known().addresses;
+        for (id, address) in addresses {
+            known.entry(id).or_insert(address);
+        }
+    }
+
     pub fn set_members(&self, members: BTreeSet<ReplicaId>, set_by: Option<Position>) {
         self.known().present = (members, set_by);
     }
@@ -403,10 +411,7 @@ impl Peers {
         }
         if let Some(news) = envelope.news.filter(|it| !self.is_hearsay(it)) {
             self.hear(&news);
-            let known = &mut self.known().addresses;
-            for (id, address) in news.addresses {
-                known.entry(id).or_insert(address);
-            }
+            self.hear_of_addresses(news.addresses);
         }
         let refusal = || {
             let known = self.known();
