@@ -36,6 +36,7 @@ use polygon::{Curve, Side};
 use problem::Problem;
 
 use ceilings::totals::Rooted;
+use search::care::{Care, Progress};
 use search::refine::Refiner;
 use search::{Search, aims};
 
@@ -43,41 +44,11 @@ const LANES: usize = F32s::LANES;
 /// The laterals' share of the losses. It adds 0.01% of the diameter to an ordinary error. Twice the share
 /// would save a fifth of the first pass's time, but add up to 0.3% after the careful pass.
 const LATERAL_SHARE: f64 = 0.05;
-/// Ceilings that cost more than this share of the polygon's diameter call for the careful pass.
-/// They cost 0.1 to 0.4% on ordinary networks, and 1 to 13% on strained ones.
-const MOST_SLACK: f64 = 0.006;
 /// The careful pass needs this many only where the hints leave out a whole side of the region.
 const MOST_STAGES: usize = 10;
-/// Prices that start far off take up to this many to move a wide gap at all, which is to below this share of itself.
-const WAITING_STAGES: usize = 6;
-const UNMOVED: f64 = 0.9;
-/// One of over this share of the diameter counts as unmoved too.
-const HUGE_GAP: f64 = 0.085;
 /// Across a wider band a hint's own end may reach well beyond what the other does, which hides a gap.
 /// So it always gets the careful pass.
 const WIDE_BAND: f64 = 0.045;
-
-/// How readily the careful pass runs. It takes several times as long as the first.
-#[derive(Clone, Copy, Debug)]
-struct Care {
-    /// It starts only if the polygon reaches this share of its diameter beyond the hints.
-    gap: f64,
-    /// A wide band gets this many stages, whatever they gain.
-    wide_stages: usize,
-    /// Whether it goes on as if its aims were far from every hint.
-    is_patient: bool,
-}
-
-const USUAL: Care = Care {
-    gap: 0.03,
-    wide_stages: 3,
-    is_patient: false,
-};
-const PATIENT: Care = Care {
-    gap: 0.0,
-    wide_stages: 5,
-    is_patient: true,
-};
 
 /// Spare lanes repeat the last hint.
 #[inline(always)]
@@ -134,7 +105,10 @@ impl Bounds for Bounder<'_> {
 
 impl<'a> Bounder<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        Self::with_laterals(day, LATERAL_SHARE).map(|it| Self { care: USUAL, ..it })
+        Self::with_laterals(day, LATERAL_SHARE).map(|it| Self {
+            care: Care::Usual,
+            ..it
+        })
     }
 
     /// One whose careful pass starts sooner and goes on longer, as it did up to 0.3.0.
@@ -151,7 +125,7 @@ impl<'a> Bounder<'a> {
         Ok(Self {
             day,
             lines: Lines::new(day, share)?,
-            care: PATIENT,
+            care: Care::Patient,
             level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),
@@ -195,30 +169,20 @@ impl<'a> Bounder<'a> {
 
         let is_wide = self.day.band[1] - self.day.band[0] > WIDE_BAND;
         let outline = Polygon(exchanges);
-        let (care, diameter) = (self.care, hull.diameter());
-        let is_loose =
-            slack > MOST_SLACK * diameter && aims::gap(&hull, &outline) >= care.gap * diameter;
+        let is_loose = self.care.starts(slack, &hull, &outline);
         for pass in 0..if is_wide { 2 } else { usize::from(is_loose) } {
             let mut aims = aims::widest(hints, &outline.0, &hull);
             // Far from any hint, the other end of the band may be the one that binds.
-            let is_far = care.is_patient || aims::any_is_far(&aims, hints);
+            let is_far = self.care == Care::Patient || aims::any_is_far(&aims, hints);
             if pass == 1 && !is_far {
                 break;
             }
             aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            let mut is_slow = false;
-            let (mut stages, first_gap) = (0, aims::gap(&hull, &outline));
+            let mut progress = Progress::new(self.care, is_wide, &hull, &outline);
             self.refine(&problem, &aims, |curves| {
-                let cut = polygon::cut(hull.clone(), curves);
-                let before = std::mem::replace(&mut hull, cut);
-                stages += 1;
-                let is_unmoved =
-                    aims::gap(&hull, &outline) > (UNMOVED * first_gap).min(HUGE_GAP * diameter);
-                is_slow |= is_unmoved;
-                let is_waiting = is_slow && !(is_unmoved && stages >= WAITING_STAGES);
-                (is_wide && stages < care.wide_stages)
-                    || aims::is_worth_more([&before, &hull], &outline, is_far || is_waiting)
+                hull = polygon::cut(hull.clone(), curves);
+                progress.goes_on(curves, &hull)
             });
         }
         for pass in (0..=usize::from(is_wide)).filter(|_| !disputed.is_empty()) {
@@ -277,7 +241,10 @@ impl<'a> Bounder<'a> {
             }
         };
         let with_refiner = |search: &mut Search| {
-            (self.refiners).lend(|| Refiner::new(&self.lines), |refiner| run(search, refiner))
+            (self.refiners).lend(
+                || Refiner::new(&self.lines, self.care),
+                |refiner| run(search, refiner),
+            )
         };
         self.searches
             .lend(|| Search::new(&self.lines), with_refiner)

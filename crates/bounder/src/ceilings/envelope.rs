@@ -6,6 +6,7 @@ use std::iter::zip;
 
 use certificate::exact::{along, dot, fused};
 use certificate::physics::disc::abs;
+use grid::lanes::fearless_simd::mask32x16;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Complex, narrow, widen};
 use num_complex::Complex32;
@@ -46,10 +47,54 @@ struct Corner {
     loss: f32,
 }
 
+impl Corner {
+    /// How far it is above a plane with no slope in w. `slope` is minus that in S.
+    #[inline(always)]
+    fn above<S: Simd>(&self, slope: C32<S>) -> F32<S> {
+        along(slope, self.power) + self.loss
+    }
+}
+
+/// The corner that is highest above a cap, in each lane.
+struct Highest<S: Simd> {
+    excess: F32<S>,
+    power: C32<S>,
+    square: F32<S>,
+}
+
+impl<S: Simd> Highest<S> {
+    /// Of corners that all have one `square`. With it comes the most of [`Corner::above`].
+    #[inline(always)]
+    fn level(corners: &[Corner], square: f32, slope: C32<S>, voltage: F32<S>) -> (Self, F32<S>) {
+        let mut most = F32::splat(voltage.simd, f32::NEG_INFINITY);
+        let mut highest = Self {
+            excess: most,
+            power: C32::zero(voltage.simd),
+            square: F32::splat(voltage.simd, square),
+        };
+        for corner in corners {
+            let own = corner.above(slope);
+            let excess = fused(voltage, -square, own);
+            highest.take_power(excess.simd_gt(highest.excess), corner);
+            (highest.excess, most) = (highest.excess.max(excess), most.max(own));
+        }
+        (highest, most)
+    }
+
+    #[inline(always)]
+    fn take_power(&mut self, lanes: mask32x16<S>, corner: &Corner) {
+        let own = C32::splat(self.excess.simd, corner.power);
+        self.power.re = lanes.select(own.re, self.power.re);
+        self.power.im = lanes.select(own.im, self.power.im);
+    }
+}
+
 /// Points whose convex hull holds a line's S and w, but for rounding.
 #[derive(Clone, Debug, Default)]
 pub struct Envelope {
+    /// Those at the least w, those between, and those at the greatest. The last two start at `levels`.
     corners: Vec<Corner>,
+    levels: [usize; 2],
     /// At least `|S|`, and the length of each corner's.
     pub power: f32,
     /// The least and greatest w of a corner.
@@ -70,15 +115,16 @@ impl Envelope {
         corridors: Option<&[Corridors; 2]>,
     ) {
         let mut points = Vec::from_iter((0..LANES).map(|lane| widen(points.lane(lane))));
+        points.dedup();
         self.corners.clear();
         (self.power, self.squares) = (power, bus.squares);
         let Some((unit, Polygon(voltages))) =
             corridors.and_then(|it| within(simd, &points, bus, it))
         else {
-            for point in points {
-                self.push(point, bus.squares[0].into());
-                self.push(point, bus.squares[1].into());
+            for square in bus.squares {
+                points.iter().for_each(|&it| self.push(it, square.into()));
             }
+            self.levels = [points.len(); 2];
             return;
         };
         for point in &mut points {
@@ -96,6 +142,12 @@ impl Envelope {
             }
         }
         self.squares = ends(voltages.iter().map(|it| it.im)).map(|it| it as f32);
+        let [low, high] = self.squares;
+        let level = |it: &Corner| {
+            u8::from(it.square != low) + u8::from(it.square != low && it.square == high)
+        };
+        self.corners.sort_by_key(level);
+        self.levels = [1, 2].map(|first| self.corners.partition_point(|it| level(it) < first));
     }
 
     /// About the `S / w` in the middle of it.
@@ -143,47 +195,40 @@ impl Envelope {
         let (slope, voltage) = (cap.centre.load(simd) * -2.0, cap.voltage.load(simd));
         let margin = 0.05 * (high - low);
         let square = square.max(low + margin).min(high - margin);
-        let (zero, none) = (F32::splat(simd, 0.0), F32::splat(simd, f32::NEG_INFINITY));
-        // On each side of that w, the corner that is highest above the cap: its excess, P, Q and w.
-        let mut highest = [
-            [none, zero, zero, zero + low],
-            [none, zero, zero, zero + high],
-        ];
-        for corner in &self.corners {
-            let excess = fused(
-                voltage,
-                -corner.square,
-                along(slope, corner.power) + corner.loss,
-            );
+        let [first, last] = self.levels;
+        let between = &self.corners[first..last];
+        // On each side of that w, the corner that is highest above the cap.
+        let (mut below, at_low) = Highest::level(&self.corners[..first], low, slope, voltage);
+        let (mut above, at_high) = Highest::level(&self.corners[last..], high, slope, voltage);
+        for corner in between {
+            let excess = fused(voltage, -corner.square, corner.above(slope));
             let is_below = square.simd_gt(corner.square);
-            for (highest, is_own) in zip(&mut highest, [is_below, !is_below]) {
-                let is_most = is_own & excess.simd_gt(highest[0]);
-                highest[0] = is_most.select(excess, highest[0]);
-                highest[1] = is_most.select(zero + corner.power.re, highest[1]);
-                highest[2] = is_most.select(zero + corner.power.im, highest[2]);
-                highest[3] = is_most.select(zero + corner.square, highest[3]);
+            for (highest, is_own) in [(&mut below, is_below), (&mut above, !is_below)] {
+                let is_most = is_own & excess.simd_gt(highest.excess);
+                highest.take_power(is_most, corner);
+                highest.excess = is_most.select(excess, highest.excess);
+                highest.square = is_most.select(F32::splat(simd, corner.square), highest.square);
             }
         }
-        let [below, above] = highest;
-        let per_width = (above[3] - below[3]).max(4.0 * margin).recip();
-        let voltage = fused(above[0] - below[0], per_width, voltage);
+        let width = above.square - below.square;
+        let voltage = fused(
+            above.excess - below.excess,
+            width.max(4.0 * margin).recip(),
+            voltage,
+        );
 
-        let mut bound = none;
-        for corner in &self.corners {
-            bound = bound.max(fused(
-                voltage,
-                -corner.square,
-                along(slope, corner.power) + corner.loss,
-            ));
+        let mut bound = fused(voltage, -low, at_low).max(fused(voltage, -high, at_high));
+        for corner in between {
+            bound = bound.max(fused(voltage, -corner.square, corner.above(slope)));
         }
         let size = (slope.re.abs() + slope.im.abs() + self.power / low) * self.power
             + voltage.abs() * high;
         cap.voltage.store(voltage);
         cap.bound.store(fused(size, 4.0 * line.rounding, bound));
-        let share = (square - below[3]) / (above[3] - below[3]);
+        let (share, way) = ((square - below.square) / width, above.power - below.power);
         C32::new(
-            fused(above[1] - below[1], share, below[1]),
-            fused(above[2] - below[2], share, below[2]),
+            fused(way.re, share, below.power.re),
+            fused(way.im, share, below.power.im),
         )
     }
 }

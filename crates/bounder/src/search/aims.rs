@@ -1,4 +1,4 @@
-//! Chooses the careful pass's directions, and when it stops. Safety doesn't depend on anything here.
+//! Chooses the careful pass's directions. Safety doesn't depend on anything here.
 
 use certificate::physics::disc::abs;
 use grid::{Complex, narrow};
@@ -10,11 +10,6 @@ use crate::{Hint, Hinted, LANES};
 /// Two directions with a greater cosine than this would prove much the same, at one end of the band.
 const ALIKE: f64 = 0.9999;
 
-/// A stage pays if it takes this share off the hull's area.
-const LEAST_AREA: f64 = 0.01;
-/// While the hull is this share of its diameter beyond the hints' outline, so does one that takes the second share off that gap.
-const WIDE_GAP: f64 = 0.04;
-const LEAST_OF_GAP: f64 = 0.025;
 /// An aim starts far off if its cosine with every hint is below this. Its prices take several stages to gain anything.
 const NEAR: f64 = 0.7;
 
@@ -75,19 +70,11 @@ pub fn towards<'a>(
     aims
 }
 
-/// Whether a further stage is worth its time, when the last has cut one hull down to another.
-/// The `outline` has the hints' exchanges.
-pub fn is_worth_more([before, after]: [&Polygon; 2], outline: &Polygon, is_far: bool) -> bool {
-    let left = gap(after, outline);
-    after.area() < (1.0 - LEAST_AREA) * before.area()
-        || left > WIDE_GAP * after.diameter()
-            && (is_far || left < (1.0 - LEAST_OF_GAP) * gap(before, outline))
-}
-
-/// How far a hull reaches beyond the hints' `outline`.
-pub fn gap(Polygon(corners): &Polygon, outline: &Polygon) -> f64 {
-    let ways = corners.iter().filter_map(|&it| outwards(&outline.0, it));
-    ways.map(abs).fold(0.0, f64::max)
+/// How far a hull reaches beyond the hints' `outline`, and the corner that does.
+pub fn gap(Polygon(corners): &Polygon, outline: &Polygon) -> (f64, Complex) {
+    let beyond = |&corner: &Complex| Some((abs(outwards(&outline.0, corner)?), corner));
+    let widest = (corners.iter().filter_map(beyond)).max_by(|one, other| one.0.total_cmp(&other.0));
+    widest.unwrap_or_default()
 }
 
 /// Whether some aim has no hint that faces about its way.

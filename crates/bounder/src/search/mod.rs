@@ -5,6 +5,7 @@
 //! towards the interface, as currents do, and those of power follow outwards, as voltages do.
 
 pub mod aims;
+pub mod care;
 pub mod refine;
 mod state;
 mod steps;

@@ -10,6 +10,7 @@ use std::iter::zip;
 use certificate::exact::{self, along, conj_over, fused};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
+use super::care::Care;
 use super::steps::{DEVICE_PACE, Steps};
 use super::{Search, terms};
 use crate::bound::sum::Sum;
@@ -22,10 +23,11 @@ use crate::{Hinted, LANES, Problem};
 
 /// The rounds between two bounds. After fewer, the prices are often no better than at the start.
 const ROUNDS: usize = 6;
-/// The caps cost most to move, and matter least, so they move once in this many rounds.
+/// The caps cost most to move, and matter least, so they move only after this many rounds of a stage.
+/// A patient pass moves them half as far, and at the start of a stage too.
 const CAP_ROUNDS: usize = 3;
 /// A cap's centre and the totals' prices first move by these shares of their way, and then by less.
-const CAP_STRIDE: f32 = 0.02;
+const CAP_STRIDE: f32 = 0.04;
 const TOTAL_STRIDE: f32 = 0.06;
 const DECAY: f32 = 0.95;
 /// Power is dearer within the network than at the interface, and so are its losses.
@@ -34,6 +36,7 @@ const FIRST_TOTAL_PRICE: f32 = 1.1;
 /// Working space, with one direction in each lane.
 #[derive(Clone, Debug)]
 pub struct Refiner {
+    care: Care,
     steps: Steps,
     direction: C32s,
     round: usize,
@@ -50,8 +53,9 @@ pub struct Refiner {
 }
 
 impl Refiner {
-    pub fn new(lines: &Lines) -> Self {
+    pub fn new(lines: &Lines, care: Care) -> Self {
         Self {
+            care,
             steps: Steps::new(lines),
             direction: C32s::ZERO,
             round: 0,
@@ -78,8 +82,12 @@ impl Refiner {
                 self.move_devices(simd, search, problem);
                 self.move_limits(simd, search, problem);
                 self.move_totals(simd, search, (problem, totals), TOTAL_STRIDE * self.decay);
-                if self.round.is_multiple_of(CAP_ROUNDS) {
-                    self.move_caps(simd, search, problem.lines, CAP_STRIDE * self.decay);
+                let (is_due, stride) = match self.care {
+                    Care::Usual => (self.round % ROUNDS == CAP_ROUNDS, CAP_STRIDE),
+                    Care::Patient => (self.round.is_multiple_of(CAP_ROUNDS), 0.5 * CAP_STRIDE),
+                };
+                if is_due {
+                    self.move_caps(simd, search, problem.lines, stride * self.decay);
                 }
                 self.decay *= DECAY;
             }

@@ -11,9 +11,9 @@ use rand_chacha::ChaCha8Rng;
 use summary::polygon::{Polygon, dot};
 
 use super::{SEEDS, Sample, confine, strained};
-use crate::aims::is_worth_more;
 use crate::bound::prices::Prices;
 use crate::polygon::{Curve, cut};
+use crate::search::care::{Care, Progress};
 use crate::{Bounder, Hint, Hinted, LANES, Lines, Loops, MOST_STAGES, Problem};
 
 #[test]
@@ -152,7 +152,7 @@ pub fn random_prices(random: &mut impl Rng) -> Vec<(Limit, f32)> {
 }
 
 #[test]
-fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_aims_started_far_off() {
+fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() {
     let spiked = |tip: f64| {
         let corners = [
             (0.0, 0.0),
@@ -165,12 +165,29 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_aims_started_far_off(
         ];
         Polygon(corners.map(|(p, q)| Complex::new(p, q)).into())
     };
-    let goes_on =
-        |tips: [f64; 2], is_far| is_worth_more(tips.map(spiked).each_ref(), &spiked(0.0), is_far);
-    assert!(
-        goes_on([0.2, 0.2], true) && goes_on([0.07, 0.07], true) && !goes_on([0.05, 0.04], true)
+    // Each stage leaves a tip, and its bound passes some way beyond that.
+    let goes_on = |care, stages: &[(f64, f64)]| {
+        let outline = spiked(0.0);
+        let mut progress = Progress::new(care, false, &spiked(0.2), &outline);
+        let stage = |&(tip, room): &(f64, f64)| {
+            let curve = Curve {
+                direction: Complex::I,
+                curvature: 0.0,
+                origin: Complex::ZERO,
+                bound: 1.0 + tip + room,
+            };
+            progress.goes_on(&[curve], &spiked(tip))
+        };
+        Vec::from_iter(stages.iter().map(stage))
+    };
+    let stalled = [(0.2, 0.0), (0.07, 0.0), (0.07, 0.0), (0.04, 0.0)];
+    assert_eq!(goes_on(Care::Patient, &stalled), [true, true, true, false]);
+    assert_eq!(
+        goes_on(Care::Usual, &[(0.19, 0.0), (0.189, 0.0)]),
+        [true, false]
     );
-    assert!(goes_on([0.2, 0.19], false) && !goes_on([0.2, 0.199], false));
+    let nearing = [(0.2, 0.1), (0.2, 0.15), (0.2, 0.02), (0.2, 0.02)];
+    assert_eq!(goes_on(Care::Usual, &nearing), [true, true, true, false]);
 }
 
 /// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.

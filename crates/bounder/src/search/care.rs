@@ -1,0 +1,97 @@
+//! When the careful pass starts and stops. Safety doesn't depend on anything here.
+//!
+//! The *gap* is how far the hull reaches beyond the hints' exchanges. Lengths are shares of the hull's diameter.
+
+use certificate::physics::disc::abs;
+use summary::polygon::Polygon;
+
+use super::aims::gap;
+use crate::polygon::Curve;
+
+/// Ceilings that cost more than this call for the pass. They cost 0.1 to 0.4% on ordinary networks, and 1 to 13% on strained ones.
+const MOST_SLACK: f64 = 0.006;
+/// The least gap that is worth one stage, and more.
+const LEAST_GAPS: [f64; 2] = [0.02, 0.03];
+/// A stage pays if it takes this share off the hull's area, or this much off the gap.
+const LEAST_AREA: f64 = 0.01;
+const LEAST_GAIN: f64 = 0.0015;
+/// Prices have not settled while all their bounds pass this far beyond the gap's corner.
+const UNSETTLED: f64 = 0.003;
+/// For this many stages, such prices may even stray further.
+const ERRATIC_STAGES: usize = 2;
+
+/// A patient pass goes on while the gap is over this, and on a wide band for this many stages anyway.
+const WIDE_GAP: f64 = 0.04;
+const WIDE_STAGES: usize = 5;
+
+/// How readily the careful pass runs. It takes several times as long as the first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Care {
+    Usual,
+    /// As up to 0.3.0, whose bounds `check` must find again.
+    Patient,
+}
+
+impl Care {
+    /// `slack` is about the most that the ceilings add to a hint's bound.
+    pub fn starts(self, slack: f64, hull: &Polygon, outline: &Polygon) -> bool {
+        let diameter = hull.diameter();
+        slack > MOST_SLACK * diameter
+            && (self == Self::Patient || gap(hull, outline).0 >= LEAST_GAPS[0] * diameter)
+    }
+}
+
+/// What the stages of one pass have done.
+pub struct Progress<'a> {
+    care: Care,
+    is_wide: bool,
+    outline: &'a Polygon,
+    stages: usize,
+    /// After the last stage: the hull's area, its gap, and that stage's bounds.
+    area: f64,
+    gap: f64,
+    curves: Vec<Curve>,
+}
+
+impl<'a> Progress<'a> {
+    pub fn new(care: Care, is_wide: bool, hull: &Polygon, outline: &'a Polygon) -> Self {
+        Self {
+            care,
+            is_wide,
+            outline,
+            stages: 0,
+            area: hull.area(),
+            gap: gap(hull, outline).0,
+            curves: Vec::new(),
+        }
+    }
+
+    /// Takes a stage's bounds and what they left of the hull, and says whether another is worth its time.
+    ///
+    /// A gap that stays may be the set's own, as under forecast error. The bounds then touch its corner.
+    pub fn goes_on(&mut self, curves: &[Curve], hull: &Polygon) -> bool {
+        let ((left, corner), diameter) = (gap(hull, self.outline), hull.diameter());
+        let [room, last_room] = [curves, &self.curves].map(|curves| {
+            let rooms = curves
+                .iter()
+                .map(|it| -it.excess(corner) / abs(it.direction));
+            rooms.fold(f64::MAX, f64::min)
+        });
+        self.stages += 1;
+        let is_settling =
+            room > UNSETTLED * diameter && (room < last_room || self.stages <= ERRATIC_STAGES);
+        let may_close = match self.care {
+            Care::Patient => {
+                left > WIDE_GAP * diameter || self.is_wide && self.stages < WIDE_STAGES
+            }
+            Care::Usual => {
+                let is_closing = self.gap - left > LEAST_GAIN * diameter;
+                left > LEAST_GAPS[1] * diameter && (is_closing || is_settling)
+                    || self.is_wide && self.stages < ERRATIC_STAGES
+            }
+        };
+        let has_shrunk = hull.area() < (1.0 - LEAST_AREA) * self.area;
+        (self.area, self.gap, self.curves) = (hull.area(), left, curves.to_vec());
+        has_shrunk || may_close
+    }
+}
