@@ -3,13 +3,7 @@
 const ONES: u64 = 0x0101_0101_0101_0101;
 const TOPS: u64 = ONES << 7;
 
-/// A position as two bytes. The first is in the positions' order, and the second is under 8 for a multiple of 32.
-#[inline(always)]
-pub fn split(position: i16) -> u16 {
-    let bits = position as u16 ^ 0x8000;
-    bits & 0xff00 | (bits & 0xe0) >> 5 | (bits & 0x1f) << 3
-}
-
+/// A position from its two bytes. The first is in the positions' order, and the second is under 8 for a multiple of 32.
 #[inline(always)]
 pub fn joined(high: u8, low: u8) -> i16 {
     i16::from_be_bytes([high ^ 0x80, low.rotate_left(5)])

@@ -1,20 +1,22 @@
 //! Packs some dispatches. Any choice that is made here reads back the same.
 
-use std::array::from_fn;
+use grid::lanes::fearless_simd::{i16x32, u8x64, u32x16};
+use grid::lanes::{F32, Simd, dispatch, prelude::*, transposed};
 
-use grid::lanes::fearless_simd::{u8x64, u16x32};
-use grid::lanes::{Simd, dispatch, prelude::*};
-
-use super::bytes::{planes, split};
+use super::bytes::planes;
 use super::{BUNDLE, Index, MOST_BACK};
 use crate::physics::prefetch;
 
-/// The columns in one vector of each dispatch.
+/// The positions in one vector of a dispatch.
 const TILE: usize = 32;
-/// A column is padded to whole blocks of this many bundles.
-const BLOCK: usize = 4;
+/// A column is padded to whole blocks of this many dispatches. Its last bundle repeats the last dispatch.
+const BLOCK: usize = 64;
 
-type Block = [u8; BLOCK * BUNDLE];
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Block([u8; BLOCK]);
+
+const ZEROS: Block = Block([0; BLOCK]);
 
 /// The index and the bundles. Every dispatch must have the same length.
 pub fn pack(ends: &[&[i16]]) -> (Index, Vec<Vec<u8>>) {
@@ -22,55 +24,79 @@ pub fn pack(ends: &[&[i16]]) -> (Index, Vec<Vec<u8>>) {
     if bundles == 0 {
         return Default::default();
     }
-    // The tiles read all of them at once, which is too many for the processor to foresee.
-    ends.iter().for_each(|end| prefetch(end));
     let columns = dispatch!(simd => Columns::new(simd, ends));
     let (index, distinct) = dispatch!(_simd => columns.index());
     let bundles = dispatch!(_simd => columns.bundles(bundles, &distinct, &index.backs));
     (index, bundles)
 }
 
-/// The high bytes of each position in turn, then the low bytes of the `wide` ones, and last a column of zeros.
+/// The distinct columns, in the order that they came. The first is of zeros.
 struct Columns {
-    positions: usize,
-    wide: Vec<u32>,
     height: usize,
     blocks: Vec<Block>,
+    /// By a hash of its bytes, a column that came earlier.
+    seen: Vec<u32>,
+    /// In these numbers, and with no `backs`.
+    index: Index,
 }
 
 impl Columns {
     #[inline(always)]
     fn new<S: Simd>(simd: S, ends: &[&[i16]]) -> Self {
-        let (positions, height) = (ends[0].len(), ends.len().div_ceil(BLOCK * BUNDLE));
-        let mut blocks = Vec::with_capacity((positions + positions / 4 + 1) * height);
-        let (mut wide, mut lows) = (Vec::new(), Vec::new());
-        let mut tile = vec![Block::default(); 2 * TILE * height];
-        for first in (0..positions).step_by(TILE) {
-            let words = tile.as_flattened_mut().as_chunks_mut::<BUNDLE>().0;
-            for (bundle, ends) in ends.chunks(BUNDLE).enumerate() {
-                // A short bundle repeats its ends.
-                let turned = turn(simd, from_fn(|it| ends[it.min(ends.len() - 1)]), first);
-                for (column, word) in turned.as_flattened().as_chunks().0.iter().enumerate() {
-                    words[(column % 2 * TILE + column / 2) * height * BLOCK + bundle] = *word;
-                }
-            }
-            let ((low, high), count) = (tile.split_at(TILE * height), TILE.min(positions - first));
-            blocks.extend_from_slice(&high[..count * height]);
-            for (column, position) in low.chunks_exact(height).zip(first..first + count) {
-                if column.iter().any(|it| *it != Block::default()) {
-                    wide.push(position as u32);
-                    lows.extend_from_slice(column);
-                }
-            }
-        }
-        blocks.extend(lows);
-        blocks.resize(blocks.len() + height, Block::default());
-        Self {
-            positions,
-            wide,
+        let (positions, height) = (ends[0].len(), ends.len().div_ceil(BLOCK));
+        let mut columns = Self {
             height,
-            blocks,
+            blocks: Vec::with_capacity((positions + 1) * height),
+            seen: vec![u32::MAX; (4 * positions + 2).next_power_of_two()],
+            index: Index::default(),
+        };
+        columns.index.highs.reserve_exact(positions);
+        let mut tile = vec![ZEROS; TILE * height];
+        columns.enter(&tile[..height]);
+        for first in (0..positions).step_by(TILE) {
+            let (all, places) = (
+                turn::<S, false>(simd, ends, first, &mut tile),
+                first..positions,
+            );
+            for (column, _) in tile.chunks_exact(height).zip(places.clone()) {
+                let number = columns.enter(column);
+                columns.index.highs.push(number);
+            }
+            if all.iter().fold(0, |any, it| any | it) & 0xff != 0 {
+                turn::<S, true>(simd, ends, first, &mut tile);
+                for ((column, position), all) in tile.chunks_exact(height).zip(places).zip(all) {
+                    if all & 0xff != 0 {
+                        let number = columns.enter(column);
+                        columns.index.lows.push((position as u32, number));
+                    }
+                }
+            }
         }
+        columns
+    }
+
+    /// A column's number, which is new unless it repeats another.
+    #[inline(always)]
+    fn enter(&mut self, column: &[Block]) -> u32 {
+        let mut place = hash(column);
+        loop {
+            place &= self.seen.len() - 1;
+            match self.seen[place] {
+                u32::MAX => break,
+                number if is_same(self.of(number), column) => return number,
+                _ => place += 1,
+            }
+        }
+        self.seen[place] = self.count();
+        for block in column {
+            self.blocks.push(*block);
+        }
+        self.seen[place]
+    }
+
+    #[inline(always)]
+    fn count(&self) -> u32 {
+        self.blocks.len() as u32 / self.height as u32
     }
 
     #[inline(always)]
@@ -78,34 +104,34 @@ impl Columns {
         &self.blocks[column as usize * self.height..][..self.height]
     }
 
-    /// Also gives the distinct columns, after the one of zeros.
+    /// Also gives the columns in the index's order.
     #[inline(always)]
     fn index(&self) -> (Index, Vec<u32>) {
-        let zeros = (self.positions + self.wide.len()) as u32;
-        let mut order = Vec::with_capacity(zeros as usize);
-        for column in 0..zeros {
-            order.push(u64::from(key(self.of(column))) << 32 | u64::from(column));
+        // Like columns have like sums. Their first blocks are enough to tell.
+        let mut order = Vec::with_capacity(self.count() as usize);
+        for column in 0..self.count() {
+            order.push(u64::from(distance(&self.of(column)[0], &ZEROS)) << 32 | u64::from(column));
         }
         order.sort_unstable();
-        let (mut places, mut distinct, mut backs) = (vec![0; order.len()], vec![zeros], Vec::new());
-        for column in order.into_iter().map(|it| it as u32) {
-            let (own, mut best) = (self.of(column), u32::MAX);
-            for (&other, back) in distinct.iter().rev().zip(0..MOST_BACK) {
-                best = best.min(distance(own, self.of(other)) * MOST_BACK + back);
-                if best == 0 {
-                    break;
-                }
+        let distinct = Vec::from_iter(order.iter().map(|&it| it as u32));
+        let (mut places, mut backs) = (vec![0; distinct.len()], Vec::with_capacity(distinct.len()));
+        let mut recent = [ZEROS; MOST_BACK as usize];
+        for (&column, place) in distinct[1..].iter().zip(1_u32..) {
+            let (own, mut best) = (self.of(column)[0], u32::MAX);
+            for back in 0..place.min(MOST_BACK) {
+                let other = &recent[((place - 1 - back) % MOST_BACK) as usize];
+                best = best.min(distance(&own, other) * MOST_BACK + back);
             }
-            if best > 0 {
-                distinct.push(column);
-                backs.push((best % MOST_BACK) as u8);
-            }
-            places[column as usize] = distinct.len() as u32 - 1;
+            backs.push((best % MOST_BACK) as u8);
+            (
+                recent[(place % MOST_BACK) as usize],
+                places[column as usize],
+            ) = (own, place);
         }
-        let lows = places.split_off(self.positions);
+        let (highs, lows) = (self.index.highs.iter(), self.index.lows.iter());
         let index = Index {
-            highs: places,
-            lows: self.wide.iter().copied().zip(lows).collect(),
+            highs: highs.map(|&it| places[it as usize]).collect(),
+            lows: lows.map(|it| (it.0, places[it.1 as usize])).collect(),
             backs: backs.into(),
         };
         (index, distinct)
@@ -113,85 +139,136 @@ impl Columns {
 
     #[inline(always)]
     fn bundles(&self, count: usize, distinct: &[u32], backs: &[u8]) -> Vec<Vec<u8>> {
-        let (widths, mut found) = (backs.len().div_ceil(2), vec![[0; BLOCK]; self.height]);
-        let room = widths + BUNDLE * backs.len();
-        let mut bytes = vec![0; count * room];
-        let mut ends = Vec::from_iter((0..count).map(|bundle| bundle * room + widths));
-        for (place, &back) in backs.iter().enumerate() {
-            let (from, to) = (
-                self.of(distinct[place - usize::from(back)]),
-                self.of(distinct[place + 1]),
-            );
-            for (found, (from, to)) in found.iter_mut().zip(from.iter().zip(to)) {
-                let words = from.as_chunks().0.iter().zip(to.as_chunks().0);
-                for (found, (&from, &to)) in found.iter_mut().zip(words) {
-                    *found = planes(u64::from_le_bytes(from), u64::from_le_bytes(to));
+        let (widths, mut bundles) = (backs.len().div_ceil(2), Vec::with_capacity(count));
+        let mut found = vec![[0; BLOCK / BUNDLE]; 2 * widths];
+        let mut bytes = vec![0; widths + BUNDLE * found.len()];
+        for block in 0..self.height {
+            for (place, (&back, found)) in backs.iter().zip(&mut found).enumerate() {
+                let from = self.of(distinct[place - usize::from(back)])[block].words();
+                let to = self.of(distinct[place + 1])[block].words();
+                for (found, (from, to)) in found.iter_mut().zip(from.into_iter().zip(to)) {
+                    *found = planes(from, to);
                 }
             }
-            for (bundle, (end, planes)) in ends.iter_mut().zip(found.as_flattened()).enumerate() {
-                let width = BUNDLE - planes.leading_zeros() as usize / 8;
-                bytes[bundle * room + place / 2] |= (width as u8) << (place % 2 * 4);
-                bytes[*end..][..BUNDLE].copy_from_slice(&planes.to_le_bytes());
-                *end += width;
+            for bundle in 0..(count - bundles.len()).min(BLOCK / BUNDLE) {
+                let mut end = widths;
+                for (place, pair) in found.as_chunks::<2>().0.iter().enumerate() {
+                    let mut both = 0;
+                    for (own, shift) in pair.iter().zip([0, 4]) {
+                        let width = BUNDLE - own[bundle].leading_zeros() as usize / 8;
+                        bytes[end..end + BUNDLE].copy_from_slice(&own[bundle].to_le_bytes());
+                        (end, both) = (end + width, both | width << shift);
+                    }
+                    bytes[place] = both as u8;
+                }
+                bundles.push(bytes[..end].to_vec());
             }
         }
-        let bundle = |(bundle, end): (usize, usize)| bytes[bundle * room..end].to_vec();
-        ends.into_iter().enumerate().map(bundle).collect()
+        bundles
     }
 }
 
-/// Sorts like columns near each other, and equal ones together.
+impl Block {
+    #[inline(always)]
+    fn words(&self) -> [u64; BLOCK / BUNDLE] {
+        let mut words = [0; BLOCK / BUNDLE];
+        for (word, bytes) in words.iter_mut().zip(self.0.as_chunks().0) {
+            *word = u64::from_le_bytes(*bytes);
+        }
+        words
+    }
+}
+
 #[inline(always)]
-fn key(column: &[Block]) -> u32 {
-    let (mut sum, mut hash) = (0, 0_u64);
+fn hash(column: &[Block]) -> usize {
+    let mut hash = 0_u64;
     for block in column {
-        sum += block.iter().map(|&it| u32::from(it)).sum::<u32>();
-        for &word in block.as_chunks().0 {
-            hash = hash.rotate_left(11) ^ u64::from_le_bytes(word);
+        for (word, turn) in block.words().into_iter().zip(0..) {
+            hash = hash.wrapping_add(word.rotate_left(7 * turn));
+        }
+        hash = (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+    (hash >> 32) as usize
+}
+
+/// With no call and no branch.
+#[inline(always)]
+fn is_same(one: &[Block], other: &[Block]) -> bool {
+    let mut unlike = 0;
+    for (one, other) in one.iter().zip(other) {
+        for (one, other) in one.words().into_iter().zip(other.words()) {
+            unlike |= one ^ other;
         }
     }
-    sum << 14 | (hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 50) as u32
+    unlike == 0
 }
 
 #[inline(always)]
-fn distance(one: &[Block], other: &[Block]) -> u32 {
+fn distance(one: &Block, other: &Block) -> u32 {
     let mut sum = 0;
-    for (one, other) in one.iter().zip(other) {
-        for (&one, &other) in one.iter().zip(other) {
-            sum += (i32::from(one) - i32::from(other)).unsigned_abs();
-        }
+    for (&one, &other) in one.0.iter().zip(&other.0) {
+        sum += (i32::from(one) - i32::from(other)).unsigned_abs();
     }
     sum
 }
 
-/// The next [`TILE`] columns, each as its low bytes and then its high bytes.
+/// Fills a tile with the columns of the next positions' high bytes, or their low ones, as
+/// [`joined`](super::bytes::joined) reads them. Returns the bits that each position has in any dispatch.
 #[inline(always)]
-fn turn<S: Simd>(simd: S, ends: [&[i16]; BUNDLE], first: usize) -> [[u8; 2 * TILE]; BUNDLE] {
-    let mut rows = [u8x64::splat(simd, 0); BUNDLE];
-    for (row, end) in rows.iter_mut().zip(ends) {
-        let mut both = [0; TILE];
-        match end[first..].first_chunk::<TILE>() {
-            Some(whole) => split_all(whole, &mut both),
-            None => split_all(&end[first..], &mut both),
+fn turn<S: Simd, const IS_LOW: bool>(
+    simd: S,
+    ends: &[&[i16]],
+    first: usize,
+    tile: &mut [Block],
+) -> [i16; TILE] {
+    let (height, mut all) = (tile.len() / TILE, u32x16::splat(simd, 0));
+    for block in 0..height {
+        // Four dispatches' bytes cross the transposition in one number's bits.
+        let [mut even, mut odd] = [[F32::splat(simd, 0.0); BLOCK / 4]; 2];
+        for (line, (even, odd)) in even.iter_mut().zip(&mut odd).enumerate() {
+            let start = block * BLOCK + 4 * line;
+            if start >= ends.len().next_multiple_of(BUNDLE) {
+                break;
+            }
+            let mut rows = [all; 4];
+            for (row, place) in rows.iter_mut().zip(start..) {
+                *row = load(simd, &ends[place.min(ends.len() - 1)][first..]);
+                all |= *row;
+                *row = match IS_LOW {
+                    true => (*row & 0x00e0_00e0) << 3 | (*row & 0x001f_001f) << 11,
+                    false => *row & 0xff00_ff00,
+                };
+            }
+            let signs = if IS_LOW { 0 } else { 0x8080_8080 };
+            let (one, other) = (
+                (rows[0] >> 8 | rows[1]) ^ signs,
+                (rows[2] >> 8 | rows[3]) ^ signs,
+            );
+            *even = F32::from_bits(one & 0xffff | other << 16);
+            *odd = F32::from_bits(one >> 16 | other & !0xffff);
         }
-        *row = u16x32::load_array_ref(simd, &both).bitcast();
-    }
-    // Each perfect shuffle moves one bit of a byte's row to the end of its place.
-    for _ in 0..BUNDLE.ilog2() {
-        let old = rows;
-        for row in 0..BUNDLE / 2 {
-            (rows[2 * row], rows[2 * row + 1]) = old[row].interleave(old[row + BUNDLE / 2]);
+        for (parity, lines) in [even, odd].into_iter().enumerate() {
+            for (pair, column) in transposed(lines).into_iter().enumerate() {
+                let own = &mut tile[(2 * pair + parity) * height + block];
+                column.bitcast::<u8x64<S>>().store_array(&mut own.0);
+            }
         }
     }
-    let mut tile = [[0; 2 * TILE]; BUNDLE];
-    for (bytes, row) in tile.iter_mut().zip(rows) {
-        row.store_array(bytes);
-    }
-    tile
+    all.bitcast::<i16x32<S>>().to_array()
 }
+
+/// The first positions, with zeros for any that are missing.
 #[inline(always)]
-fn split_all(positions: &[i16], both: &mut [u16; TILE]) {
-    for (both, &position) in both.iter_mut().zip(positions) {
-        *both = split(position);
+fn load<S: Simd>(simd: S, positions: &[i16]) -> u32x16<S> {
+    // A tile reads every dispatch at once, which is too many for the processor to foresee.
+    prefetch(positions.get(2 * TILE..2 * TILE + 1).unwrap_or_default());
+    match positions.first_chunk() {
+        Some(whole) => i16x32::load_array_ref(simd, whole).bitcast(),
+        None => i16x32::load_array_ref(simd, &padded(positions)).bitcast(),
     }
+}
+
+#[cold]
+fn padded(positions: &[i16]) -> [i16; TILE] {
+    std::array::from_fn(|it| positions.get(it).copied().unwrap_or(0))
 }
