@@ -49,6 +49,7 @@ impl Frame {
     }
 
     /// The energy that each store is to gain at a pole.
+    #[inline(always)]
     fn cycled(&self, rates: Rates) -> Vec<f64> {
         let mut energies = vec![0.0; self.baseline.len()];
         for (pattern, rate) in self.patterns.iter().zip(rates).filter(|it| it.1 != 0.0) {
@@ -61,9 +62,12 @@ impl Frame {
 
     pub fn leeway(&self, day: &Day, period: &Period) -> Leeway<'_> {
         let own = |store: &Store| power_range(day, period, store.device);
+        let slopes = |store: &Store| {
+            [store.efficiency, store.efficiency.recip()].map(|it| PERIOD_HOURS * it)
+        };
         Leeway {
             frame: self,
-            efficiencies: day.stores.iter().map(|store| store.efficiency).collect(),
+            slopes: day.stores.iter().map(slopes).collect(),
             own: day.stores.iter().map(own).collect(),
         }
     }
@@ -74,10 +78,13 @@ impl Frame {
     }
 }
 
+/// Those of [`Store::drain`], while it charges and while it gives.
+type Slopes = [f64; 2];
+
 /// A frame, with the stores' efficiencies and their own ranges of power in its period.
 pub struct Leeway<'a> {
     frame: &'a Frame,
-    efficiencies: Vec<f64>,
+    slopes: Vec<Slopes>,
     own: Vec<[f64; 2]>,
 }
 
@@ -100,21 +107,21 @@ impl Leeway<'_> {
             ..
         } = self.frame;
         let mut powers = self.own.clone();
-        let stores = (powers.iter_mut()).zip(baseline.iter().zip(&self.efficiencies));
+        let stores = (powers.iter_mut()).zip(baseline.iter().zip(&self.slopes));
         let times = |share: f32, energy: f32| f64::from(share) * f64::from(energy);
         let within = |[low, high]: [f64; 2], power: f64| power.max(low).min(high);
         dispatch!(_simd => match role {
             Role::Share(share) => {
-                for (index, ((own, (&baseline, &efficiency)), (&up, &down))) in stores.zip(up.iter().zip(&**down)).enumerate() {
+                for (index, ((own, (&baseline, &slopes)), (&up, &down))) in stores.zip(up.iter().zip(&**down)).enumerate() {
                     let play = play.get(index).map_or(0.0, |&it| f64::from(it));
-                    let low = baseline - (times(share, down) + play) / slope(efficiency, baseline);
-                    let high = after(efficiency, baseline, times(share, up) + play);
+                    let low = baseline - (times(share, down) + play) / slope(slopes, baseline);
+                    let high = after(slopes, baseline, times(share, up) + play);
                     *own = [within(*own, low), within(*own, high)];
                 }
             }
             Role::Pole(rates) => {
-                for ((own, (&baseline, &efficiency)), gain) in stores.zip(self.frame.cycled(rates)) {
-                    *own = [within(*own, after(efficiency, baseline, -gain)); 2];
+                for ((own, (&baseline, &slopes)), gain) in stores.zip(self.frame.cycled(rates)) {
+                    *own = [within(*own, after(slopes, baseline, -gain)); 2];
                 }
             }
         });
@@ -123,16 +130,27 @@ impl Leeway<'_> {
 
     /// How many times a pole's rates every store could follow: from its baseline, and from standing idle.
     pub fn paces(&self, rates: Rates) -> [f64; 2] {
-        let mut paces = [f64::INFINITY; 2];
-        for (index, gain) in self.frame.cycled(rates).into_iter().enumerate() {
-            if gain != 0.0 {
-                let drain = |output: f64| slope(self.efficiencies[index], output) * output;
-                let limit = drain(self.own[index][usize::from(gain < 0.0)]);
-                paces[0] = paces[0].min((drain(self.frame.baseline[index]) - limit) / gain);
-                paces[1] = paces[1].min(-limit / gain);
+        // Several minima at once, since one would be a chain that can't vectorise.
+        let mut least = [[f64::INFINITY; 8]; 2];
+        dispatch!(_simd => {
+            let mut first = self.frame.cycled(rates);
+            let mut second = first.clone();
+            let stores = self.own.iter().zip(&self.slopes).zip(&*self.frame.baseline);
+            for ((first, second), ((&[low, high], &slopes), &baseline)) in first.iter_mut().zip(&mut second).zip(stores) {
+                let (gain, drain) = (*first, |output: f64| slope(slopes, output) * output);
+                let limit = drain(if gain < 0.0 { high } else { low });
+                let pace = |energy: f64| if gain == 0.0 { f64::INFINITY } else { energy / gain };
+                (*first, *second) = (pace(drain(baseline) - limit), pace(-limit));
             }
-        }
-        paces
+            for (least, paces) in least.iter_mut().zip([first, second]) {
+                for paces in paces.chunks(least.len()) {
+                    for (least, &pace) in least.iter_mut().zip(paces) {
+                        *least = if pace < *least { pace } else { *least };
+                    }
+                }
+            }
+        });
+        least.map(|it| it.into_iter().fold(f64::INFINITY, f64::min))
     }
 
     /// What a pole adds to every store's stock and room, under any blending.
@@ -146,11 +164,11 @@ impl Leeway<'_> {
         let (asked, count) = (self.frame.cycled(rates), powers.len());
         let (mut multiples, mut gains) = ([vec![0.0; count], vec![0.0; count]], Gains::default());
         dispatch!(_simd => {
-            let (baseline, asked, efficiencies) = (&baseline[..count], &asked[..count], &self.efficiencies[..count]);
+            let (baseline, asked, slopes) = (&baseline[..count], &asked[..count], &self.slopes[..count]);
             let [of_stock, of_room] = multiples.each_mut().map(|it| &mut it[..count]);
             for (index, &[power, _]) in powers.iter().enumerate() {
                 let (baseline, asked) = (baseline[index], asked[index]);
-                let (at_baseline, at_pole) = (slope(efficiencies[index], baseline), slope(efficiencies[index], power));
+                let (at_baseline, at_pole) = (slope(slopes[index], baseline), slope(slopes[index], power));
                 let (stock, room) = (at_baseline * baseline - at_pole * power, at_baseline * (power - baseline));
                 of_stock[index] = if asked == 0.0 { 1.0 } else { stock / asked };
                 of_room[index] = if asked == 0.0 { -1.0 } else { room / asked };
@@ -188,21 +206,15 @@ fn least_gain(rate: f64, multiples: &[f64], pattern: &[f32]) -> f64 {
 
 /// The output that drains a store by `drained` more than its baseline does.
 #[inline(always)]
-fn after(efficiency: f64, baseline: f64, drained: f64) -> f64 {
-    let energy = slope(efficiency, baseline) * baseline + drained;
+fn after(slopes: Slopes, baseline: f64, drained: f64) -> f64 {
+    let energy = slope(slopes, baseline) * baseline + drained;
     match drained {
         0.0 => baseline,
-        _ => energy / slope(efficiency, energy),
+        _ => energy / slope(slopes, energy),
     }
 }
 
-/// The slope of [`Store::drain`] at an output.
 #[inline(always)]
-fn slope(efficiency: f64, output: f64) -> f64 {
-    PERIOD_HOURS
-        * if output > 0.0 {
-            efficiency.recip()
-        } else {
-            efficiency
-        }
+fn slope([charging, giving]: Slopes, output: f64) -> f64 {
+    if output > 0.0 { giving } else { charging }
 }

@@ -119,31 +119,28 @@ pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
 impl Ranges {
     /// The devices' own limits, before a role narrows the stores'.
     pub(crate) fn own(day: &Day, period: &Period) -> Self {
-        let devices = || day.devices.iter();
-        let (mut p_min, mut p_max) = (vec![0.0; day.devices.len()], vec![0.0; day.devices.len()]);
-        for (index, (low, high)) in p_min.iter_mut().zip(&mut p_max).enumerate() {
-            [*low, *high] = power_range(day, period, index).map(|power| power as f32);
-        }
+        let mut lists = [(); 5].map(|()| Vec::with_capacity(day.devices.len()));
         let mut slants = Vec::new();
-        for (device, (own, &most)) in devices().zip(&period.p_max).enumerate() {
+        for (device, (own, &most)) in day.devices.iter().zip(&period.p_max).enumerate() {
+            let [mut low, high] = power_range(day, period, device);
             if let Some(curve) = own.curve_during(most) {
-                p_min[device] = own.least_offered(period.p_min[device], most) as f32;
+                low = own.least_offered(period.p_min[device], most);
                 let (top, slope) = (Complex::new(most, curve.at(most)), curve.slope_below(most));
                 slants.push(Slant { device, top, slope });
             }
+            let [q_min, q_max] = own.q_range(most);
+            let limits = [low, high, q_min, q_max, (own.s_max * CIRCLE_SHARE).powi(2)];
+            for (list, limit) in lists.iter_mut().zip(limits) {
+                list.push(limit as f32);
+            }
         }
-        let in_q = |end: usize| {
-            devices()
-                .zip(&period.p_max)
-                .map(move |(it, &most)| it.q_range(most)[end] as f32)
-        };
-        let s_squared = devices().map(|it| (it.s_max * CIRCLE_SHARE).powi(2) as f32);
+        let [p_min, p_max, q_min, q_max, s_squared] = lists;
         Self {
             p_min,
             p_max,
-            q_min: in_q(0).collect(),
-            q_max: in_q(1).collect(),
-            s_squared: s_squared.collect(),
+            q_min: q_min.into(),
+            q_max: q_max.into(),
+            s_squared: s_squared.into(),
             slants: slants.into(),
         }
     }

@@ -182,10 +182,23 @@ impl Day {
     /// False where every limit on the exchange is far beyond all that the area has, as the 9,999 MW
     /// of many files is. It only spares estimates of the room to leave there.
     pub fn may_near_exchange_limit(&self, period: usize) -> bool {
+        self.may_near_exchange_limit_at(&self.profiles[period])
+    }
+
+    /// The same for any period, in the time of one.
+    pub fn may_ever_near_exchange_limit(&self) -> bool {
+        let mut peaks = vec![0.0; self.profiles.first().map_or(0, Vec::len)];
+        for (column, own) in self.profiles.iter().flat_map(|row| row.iter().enumerate()) {
+            peaks[column] = own.abs().max(peaks[column]);
+        }
+        self.periods > 0 && self.may_near_exchange_limit_at(&peaks)
+    }
+
+    fn may_near_exchange_limit_at(&self, profiles: &[f64]) -> bool {
         let Some(nearest) = self.exchange.sides().map(|it| it.1).reduce(f64::min) else {
             return false;
         };
-        let (network, profiles) = (&self.network, &self.profiles[period]);
+        let network = &self.network;
         let loads = self.loads.iter().map(|it| it.injection(profiles));
         let devices = self.devices.iter().map(|it| {
             let (least, most) = it.range(profiles);

@@ -289,21 +289,23 @@ impl Day {
 
     /// Works out one period, in time proportional to the number of devices.
     pub fn period(&self, period: usize) -> Period {
-        let (mut own, profiles) = (self.period_on_forecast(period), &self.profiles[period][..]);
-        let (buses, error) = (own.fixed.len(), self.forecast_error);
-        if error.load != 0.0 {
-            let mut radii = vec![0.0; buses];
-            for load in &self.loads {
-                radii[load.bus] += error.load * load.injection(profiles).norm_sqr().sqrt();
+        let error = self.forecast_error;
+        let (buses, mut lacks) = (self.network.buses.len(), Vec::new());
+        let mut radii = vec![0.0; if error.load == 0.0 { 0 } else { buses }];
+        let mut own = self.period_showing(period, |load, given| {
+            if let Some(radius) = radii.get_mut(load.bus) {
+                *radius += error.load * given.norm_sqr().sqrt();
             }
-            own.uncertainty = radii;
-        }
+            if load.may_fall_short {
+                lacks.push((load.bus, error.solar * given.re.max(0.0)));
+            }
+        });
+        own.uncertainty = radii;
         for (bus, swing) in self.swings(period) {
             own.uncertainty.resize(buses, 0.0);
             own.uncertainty[bus] += swing;
         }
-        let mut infirm = self.loads.iter().filter(|it| it.may_fall_short).peekable();
-        if error.solar == 0.0 || self.is_held_firm && infirm.peek().is_none() {
+        if error.solar == 0.0 || self.is_held_firm && lacks.is_empty() {
             return own;
         }
         let (mut whole, mut left, mut caps) =
@@ -316,10 +318,9 @@ impl Day {
                 left[device.bus] += *cap - firm;
             }
         }
-        for load in infirm {
-            let lack = error.solar * load.injection(profiles).re.max(0.0);
-            whole[load.bus] += lack;
-            left[load.bus] += lack;
+        for (bus, lack) in lacks {
+            whole[bus] += lack;
+            left[bus] += lack;
         }
         (own.shortfall, own.firm_shortfall, own.firm_cap) = (whole, left, caps);
         own
@@ -345,10 +346,18 @@ impl Day {
 
     /// [`Self::period`] in half the time, as if the area stated no forecast error.
     pub fn period_on_forecast(&self, period: usize) -> Period {
+        self.period_showing(period, |_, _| ())
+    }
+
+    /// The same, and it shows `visit` each load's injection.
+    #[inline(always)]
+    fn period_showing(&self, period: usize, mut visit: impl FnMut(&Load, Complex)) -> Period {
         let profiles = &self.profiles[period][..];
         let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
         for load in &self.loads {
-            fixed[load.bus] += load.injection(profiles);
+            let given = load.injection(profiles);
+            fixed[load.bus] += given;
+            visit(load, given);
         }
         for (bus, power, _) in self.network.regulated_powers() {
             fixed[bus] += power;

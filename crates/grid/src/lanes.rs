@@ -41,6 +41,7 @@ pub type F32<S> = fearless_simd::f32x16<S>;
 pub type F64<S> = fearless_simd::f64x8<S>;
 
 /// The best instruction set of this CPU. `FLEXGATE_SIMD=avx2` or `baseline` asks for a lower one.
+#[inline]
 pub fn level() -> Level {
     static LEVEL: LazyLock<Level> = LazyLock::new(|| {
         let best = Level::new();

@@ -53,7 +53,7 @@ impl<'a> Interface<'a> {
 
     /// About the room that forecast error takes at each limit.
     fn room(&self, period: usize) -> [[f64; 2]; 2] {
-        if !self.day.may_near_exchange_limit(period) {
+        if !self.checker.may_near_exchange_limit(period) {
             return [[0.0; 2]; 2];
         }
         let reserves = Reserves::new(self.checker, period);

@@ -13,7 +13,15 @@ const ROUNDING: f64 = 1e-6;
 impl Checker<'_> {
     /// What a period's set leaves free at each limit on the exchange, for the band's sake.
     pub fn band_room(&self, period: usize) -> [[f64; 2]; 2] {
-        *self.band_rooms[period].get_or_init(|| self.day.band_room(period))
+        let known = self.band_rooms.get(period);
+        known.map_or_else(Default::default, |it| {
+            *it.get_or_init(|| self.day.band_room(period))
+        })
+    }
+
+    /// [`grid::Day::may_near_exchange_limit`], at no cost on a day that never does.
+    pub fn may_near_exchange_limit(&self, period: usize) -> bool {
+        !self.band_rooms.is_empty() && self.day.may_near_exchange_limit(period)
     }
 
     /// Some facets, and those that keep them within the limits on the exchange under forecast error.

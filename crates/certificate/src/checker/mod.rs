@@ -61,6 +61,7 @@ pub struct Checker<'a> {
     /// By period.
     curbed: Vec<Vec<Curbed>>,
     plans: Vec<Planned>,
+    /// Empty if no limit on the exchange is ever within reach.
     band_rooms: Vec<OnceLock<[[f64; 2]; 2]>>,
     /// For each period, a hash of all that its proof depends on.
     inputs: Vec<Digest>,
@@ -86,7 +87,10 @@ impl<'a> Checker<'a> {
             bounder: Box::new(bounder),
             curbed: curbed(day, CHARGE_NOISE),
             plans: plans(day),
-            band_rooms: vec![OnceLock::new(); day.periods],
+            band_rooms: vec![
+                OnceLock::new();
+                day.periods * usize::from(day.may_ever_near_exchange_limit())
+            ],
             inputs: day.period_digests().into_iter().map(input).collect(),
             firm: vec![false; day.periods],
             spool: Spool::default(),

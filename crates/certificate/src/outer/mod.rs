@@ -59,13 +59,18 @@ impl StoredHint {
                 Limit::HighVoltage(bus) => 3 * bus + 1,
                 Limit::Current(branch) => 3 * branch + 2,
             };
-            (code, halved(price))
+            (code as u64) << 16 | u64::from(u16::from_le_bytes(halved(price)))
         };
-        let mut prices = Vec::from_iter(hint.prices.iter().map(coded));
-        prices.sort_by_key(|it| it.0);
-        for place in (1..prices.len()).rev() {
-            prices[place].0 -= prices[place - 1].0;
-        }
+        let (mut sorted, mut last) = (Vec::from_iter(hint.prices.iter().map(coded)), 0);
+        sorted.sort_unstable();
+        let step = |&coded: &u64| {
+            let code = (coded >> 16) as usize;
+            (
+                code - std::mem::replace(&mut last, code),
+                (coded as u16).to_le_bytes(),
+            )
+        };
+        let prices = sorted.iter().map(step).collect();
         Self(hint.direction, hint.end, prices)
     }
 
@@ -73,8 +78,13 @@ impl StoredHint {
         let (Self(direction, end, prices), mut code) = (self, 0_usize);
         let price = |(step, price)| {
             code = code.wrapping_add(step);
-            let limit = [Limit::LowVoltage, Limit::HighVoltage, Limit::Current][code % 3];
-            (limit(code / 3), whole(price))
+            let at = code / 3;
+            let limits = [
+                Limit::LowVoltage(at),
+                Limit::HighVoltage(at),
+                Limit::Current(at),
+            ];
+            (limits[code % 3], whole(price))
         };
         let prices = prices.into_iter().map(price).collect();
         Hint {

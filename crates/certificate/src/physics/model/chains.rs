@@ -44,7 +44,7 @@ impl Lateral {
     }
 }
 
-/// What the witnesses' sweeps need of a lateral's row. Its rows count from 1, and 0 is its parent.
+/// What the sweeps need of a lateral's row. Its rows count from 1, and 0 is its parent.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Line {
     pub bus: u32,
@@ -52,6 +52,10 @@ pub struct Line {
     pub branch: Branch,
     pub size: f32,
     pub limits: [f32; 2],
+    /// Its [`Row`]'s, and a bound on its r.
+    pub slack: f32,
+    pub screen: [f32; 2],
+    pub resistance: f32,
     /// The most that any w in the lateral rises if its l falls by 1.
     pub rise: f32,
     /// The size of the devices below it, scaled so that the sum of |z| times its square is 1.
@@ -86,6 +90,9 @@ pub fn lay_out(
             branch: row.branch(),
             size: row.z.size,
             limits: row.limits,
+            slack: row.slack,
+            screen: row.screen,
+            resistance: row.z.parts[0],
             rise: row.z.size * (depths[index + 1] + depths[parent]),
             parent: parent as u8,
             ..Line::default()

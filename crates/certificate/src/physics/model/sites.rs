@@ -27,6 +27,7 @@ pub struct Source {
 pub struct DeviceSource {
     pub site: u32,
     pub joins: u32,
+    pub bus: u32,
     pub twist: Complex32,
     pub size: f32,
 }
@@ -79,10 +80,8 @@ impl Tables {
         }
         // A lateral's sums take one rounding for each row, and its weights another. Its feed's follow.
         let tallest = members.iter().map(Vec::len).max().unwrap_or(0);
-        let slack = members
-            .iter()
-            .map(|buses| of_buses[buses[0]].slack)
-            .fold(0.0, f32::max);
+        let tops = self.lines.iter().filter(|it| it.parent == 0);
+        let slack = tops.map(|it| it.slack).fold(0.0, f32::max);
         self.rounding += 4.0 * tallest as f32 * UNIT as f32 + 2.0 * slack;
     }
 
@@ -127,6 +126,7 @@ impl Tables {
             self.device_sources.push(DeviceSource {
                 site,
                 joins: if is_first { 0 } else { site },
+                bus: device.bus as u32,
                 twist: twist.value,
                 size: twist.size,
             });

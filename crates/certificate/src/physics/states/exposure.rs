@@ -3,10 +3,13 @@
 //! A plant can lack only what it is asked beyond its firm power. A witness's *exposure* is a share θ
 //! such that no bus can lack more than its firm shortfall, plus θ of the rest of its shortfall.
 
+use std::hint::select_unpredictable;
+
+use grid::Period;
 use grid::lanes::{F32, Simd, prelude::*};
-use grid::{Day, Period};
 
 use crate::physics::lanes::FORMULA_ROUNDING;
+use crate::physics::model::Model;
 
 /// For each device. It is empty if none can lack anything.
 #[derive(Clone, Debug, Default)]
@@ -20,32 +23,27 @@ struct Plant {
 }
 
 impl Plants {
-    pub fn new(day: &Day, period: &Period) -> Self {
-        let beyond = |(device, cap): (usize, &f64)| (device, period.p_max[device] - cap);
-        let devices = || period.firm_cap.iter().enumerate().map(beyond);
-        let plants = || devices().filter(|it| it.1 > 0.0);
-        if plants().next().is_none() {
-            return Self::default();
+    pub fn new(model: &Model, period: &Period) -> Self {
+        let (mut sums, mut plants) = (vec![0.0; period.firm_shortfall.len()], Vec::new());
+        let devices = model.device_sources.iter().zip(&period.p_max);
+        let devices = (devices.zip(&period.firm_cap))
+            .map(|((it, most), &cap)| (it.bus as usize, cap, most - cap));
+        if !devices.clone().any(|it| it.2 > 0.0) {
+            return Self(plants);
         }
-        let mut sums = vec![0.0; period.firm_shortfall.len()];
-        plants().for_each(|(device, beyond)| sums[day.devices[device].bus] += beyond);
-        let plant = |(device, beyond): (usize, f64)| {
-            let bus = day.devices[device].bus;
+        devices
+            .clone()
+            .for_each(|(bus, _, beyond)| sums[bus] += beyond.max(0.0));
+        // Plants and stores come in no order, so this doesn't branch.
+        plants.extend(devices.map(|(bus, cap, beyond)| {
             let rest = (period.shortfall[bus] - period.firm_shortfall[bus]).max(0.0);
             let per_power = (sums[bus] / (rest * beyond)) as f32 * (1.0 + FORMULA_ROUNDING);
             Plant {
-                cap: (period.firm_cap[device] as f32).next_down(),
-                per_power: per_power.min(f32::MAX),
+                cap: (cap as f32).next_down(),
+                per_power: select_unpredictable(beyond > 0.0, per_power.min(f32::MAX), 0.0),
             }
-        };
-        let any = |it: (usize, f64)| {
-            if it.1 > 0.0 {
-                plant(it)
-            } else {
-                Plant::default()
-            }
-        };
-        Self(devices().map(any).collect())
+        }));
+        Self(plants)
     }
 
     /// Raises some witnesses' exposures to what a device's active `power` calls for.

@@ -29,7 +29,6 @@ impl Witnesses {
             prefetch(&model.lines[next.rows.clone()]);
             prefetch(&self.loads.rows[next.rows.clone()]);
         }
-        prefetch(&model.lateral_rows[lateral.rows.clone()]);
         if index == bundle.laterals.start {
             self.means.begin(bundle, batches);
         }

@@ -84,7 +84,7 @@ impl Witnesses {
         refill(&mut self.scratch.sums, model.slots);
         self.injections.begin(model, period, batches);
         self.loads.find(model, &self.injections);
-        let plants = Plants::new(model.day, period);
+        let plants = Plants::new(model, period);
         for batch in 0..batches {
             self.batches[batch].exposures = dispatch!(simd => self.injections.take(simd, (model, &plants), batch, (count, &mut *outputs)));
             self.clear_feeds(model, batch);

@@ -1,11 +1,13 @@
 //! The tube in a lateral. Its gains are magnitudes, and serve between any two states.
 
-use grid::lanes::dispatch;
+use std::array::from_fn;
+
+use grid::lanes::Simd;
 
 use super::gain::{Bounds, TREE_RISE};
 use super::steady::{Doubt, Doubts, Scene, WHOLE};
 use super::watch::{Inside, Place, Relief, Watched, Watchlist};
-use crate::physics::lanes::{UNIT, greater, refill};
+use crate::physics::lanes::{self, UNIT, greater, refill};
 use crate::physics::model::{Lateral, Line, places};
 use crate::physics::terms::per_loss;
 
@@ -27,142 +29,185 @@ pub struct LateralGain {
     pub stray: f32,
 }
 
-/// A row's own bus's noise and doubts, and then what its children bring.
+/// What a row's children bring. Its parts are laid out to share vectors.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Below {
-    noise: f32,
-    own: Doubts,
-    stray: f32,
+struct Below {
+    /// Their stray, and the sums of |z| times the greatest l of a witness, and times η.
+    sums: [f32; 3],
     /// The greatest sum of |z γ| on the way up.
     feedback: f32,
-    /// The sums of |z| times the greatest l of a witness, and times η.
-    losses: [f32; 2],
     doubts: Doubts,
     doubt_steps: [[f32; 2]; 2],
-    /// The part of the first of those steps that is its own branch's. In the end it has all above it too.
+}
+
+impl Below {
+    #[inline(always)]
+    fn join(&mut self, other: &Self) {
+        self.sums = from_fn(|it| self.sums[it] + other.sums[it]);
+        self.feedback = greater(self.feedback, other.feedback);
+        self.doubt(other.doubts);
+        let steps = self.doubt_steps.as_flattened_mut();
+        for (most, &own) in steps.iter_mut().zip(other.doubt_steps.as_flattened()) {
+            *most = greater(*most, own);
+        }
+    }
+
+    #[inline(always)]
+    fn doubt(&mut self, doubts: Doubts) {
+        for (sum, doubt) in self.doubts.iter_mut().zip(doubts) {
+            sum.shortfall += doubt.shortfall;
+            sum.radius += doubt.radius;
+        }
+    }
+}
+
+/// A row's own bus's noise and doubts.
+#[derive(Clone, Copy, Debug, Default)]
+struct Own {
+    noise: f32,
+    doubts: Doubts,
+    /// How far forecast error lowers its w across its own branch. In the end it has all above it too.
     falls: [f32; 2],
 }
 
+/// Working space.
+#[derive(Clone, Debug, Default)]
+pub struct Space {
+    /// For the bus above, and each row.
+    rows: Vec<Own>,
+    /// The slots of the chains' running sums.
+    slots: Vec<Below>,
+}
+
 /// Finds the gains of the lateral that the witnesses have just solved, and watches its ratings.
-#[inline(never)]
-pub fn fit(
+#[inline(always)]
+pub fn fit<S: Simd>(
+    simd: S,
     (scene, fall): (Scene, f32),
     index: usize,
-    below: &mut Vec<Below>,
+    Space { rows, slots }: &mut Space,
     watchlist: &mut Watchlist,
 ) -> LateralGain {
     let (model, round_up, range) = (scene.model, scene.model.round_up(), &scene.witnesses.range);
     let (lateral, mut gain) = (&model.laterals[index], LateralGain::default());
+    let lines = &model.lines[lateral.rows.clone()];
     let idle = Bounds::new(range.squares, fall, round_up);
     // |u|² is l/w.
     let per_current = range.squares[0].sqrt().recip();
     // Its buses are far apart in memory. With nothing between, the reads overlap.
-    let own = |line: &Line| Below {
+    let own = |line: &Line| Own {
         noise: scene.noise(line.bus as usize),
-        own: scene.doubts(line.bus as usize),
-        ..Below::default()
+        doubts: scene.doubts(line.bus as usize),
+        falls: [0.0; 2],
     };
-    refill(below, 1);
-    below.extend(model.lines[lateral.rows.clone()].iter().map(own));
-    let first = watchlist.len();
-    let rows = model.lateral_rows[lateral.rows.clone()].iter();
-    for (place, (row, line)) in rows
-        .zip(&model.lines[lateral.rows.clone()])
-        .enumerate()
-        .rev()
-    {
-        let (current, mut own) = (range.currents[place], below[1 + place]);
+    refill(rows, 1);
+    rows.extend(lines.iter().map(own));
+    lanes::fit(slots, 1 + lines.len());
+    let (first, mut below) = (watchlist.len(), Below::default());
+    let given = lines
+        .iter()
+        .zip(&mut rows[1..])
+        .zip(&range.currents[..lines.len()]);
+    for (place, ((line, own), &current)) in given.enumerate().rev() {
+        below.join(&slots[usize::from(line.from)]);
+        below.doubt(own.doubts);
         let bounds = idle.with_flow(current * per_current, current);
-        let noise = scene.row_noise(row, bounds, own.noise);
-        let doubts = own.own;
-        for (sum, doubt) in own.doubts.iter_mut().zip(doubts) {
-            sum.shortfall += doubt.shortfall;
-            sum.radius += doubt.radius;
-        }
-        let stray = own.stray + noise + doubts[WHOLE].most();
+        let noise = scene.row_noise([line.size, line.slack], bounds, own.noise);
+        let [stray, most_loss, per_square] = below.sums;
+        let stray = stray + (noise + own.doubts[WHOLE].most());
         let (ratio, loss) = (bounds.most_ratio(stray), bounds.most_current(stray).powi(2));
-
-        if bounds.could_bind(row.screen, stray) {
-            for &rating in &model.ratings[places(&row.ratings)] {
-                let watched = Watched {
-                    rating,
-                    place: Place::Lateral(Inside {
-                        row: 1 + place,
-                        most_loss: own.losses[0]
-                            * round_up
-                            * dispatch!(simd => per_loss(simd, range)),
-                        per_square: own.losses[1] * round_up,
-                        doubts: own.doubts,
-                    }),
-                    node: model.rows.len() + index,
-                    bounds,
-                    stray: stray * round_up,
-                    relief: Relief {
-                        shortfalls: own.doubts.map(|it| it.shortfall),
-                        resistance: row.resistance,
-                        spared: [0.0; 2],
-                    },
-                };
-                let batches = 0..scene.witnesses.batches();
-                watchlist.push(
-                    watched,
-                    batches.map(|it| scene.witnesses.lateral.state(place, it)),
-                );
-            }
+        if bounds.could_bind(line.screen, stray) {
+            let inside = Inside {
+                row: 1 + place,
+                most_loss: most_loss * round_up * per_loss(simd, range),
+                per_square: per_square * round_up,
+                doubts: below.doubts,
+            };
+            watch(
+                scene,
+                (index, inside),
+                (bounds, stray * round_up),
+                watchlist,
+            );
         }
 
-        for (sum, weight) in gain
-            .per_square
-            .iter_mut()
-            .zip([line.z().re, line.z().im, line.rise])
-        {
+        let weights = [line.z().re, line.z().im, line.rise];
+        for (sum, weight) in gain.per_square.iter_mut().zip(weights) {
             *sum += weight * ratio * ratio;
         }
-        gain.noise[0] += noise + row.z.size * bounds.loss_noise();
-        let above = &mut below[usize::from(line.parent)];
-        above.stray += stray + row.z.size * loss;
-        above.losses[0] += own.losses[0] + row.z.size * bounds.loss();
-        above.losses[1] += own.losses[1] + row.z.size * ratio * ratio;
-        above.feedback = greater(above.feedback, own.feedback + 2.0 * ratio * row.z.size);
-        if scene.has_doubt() {
-            for (kind, doubt) in own.doubts.into_iter().enumerate() {
-                let lost = 2.0 * ratio * doubt.most() * row.z.size;
-                let rise = row.z.size * (2.0 * doubt.radius + lost);
-                let steps = [rise + 2.0 * row.z.parts[0] * doubt.shortfall, rise];
-                let (most, below) = (&mut above.doubt_steps[kind], own.doubt_steps[kind]);
-                *most = [0, 1].map(|way| greater(most[way], below[way] + steps[way]));
-                above.doubts[kind].shortfall += doubt.shortfall;
-                above.doubts[kind].radius += doubt.radius + lost;
-                own.falls[kind] = steps[0];
-            }
-            below[1 + place].falls = own.falls;
+        gain.noise[0] += noise + line.size * bounds.loss_noise();
+        below.sums = [
+            stray + line.size * loss,
+            most_loss + line.size * bounds.loss(),
+            per_square + line.size * ratio * ratio,
+        ];
+        below.feedback += 2.0 * ratio * line.size;
+        for kind in 0..2 {
+            let (doubt, steps) = (&mut below.doubts[kind], &mut below.doubt_steps[kind]);
+            let lost = 2.0 * ratio * line.size * doubt.most();
+            let rise = line.size * (2.0 * doubt.radius + lost);
+            own.falls[kind] = rise + 2.0 * line.resistance * doubt.shortfall;
+            *steps = [steps[0] + own.falls[kind], steps[1] + rise];
+            doubt.radius += lost;
+        }
+        if let Some([onto, joins]) = line.outlet {
+            below.join(&slots[usize::from(joins)]);
+            slots[usize::from(onto)] = std::mem::take(&mut below);
         }
     }
     if scene.has_doubt() && first < watchlist.len() {
-        let lines = &model.lines[lateral.rows.clone()];
-        spare(lines, below, &mut watchlist.ratings[first..]);
+        let most = below.doubt_steps.map(|it| it[0]);
+        spare((lines, most), rows, &mut watchlist.ratings[first..]);
     }
     // No V is above the blend of the states' w |u - c|², so an idle lateral needs no terms.
     if lateral.is_idle() {
         gain.noise[0] += range.scatter * range.squares[1];
     }
-    gain.finish(lateral, below[0], range.squares[1], round_up);
+    gain.finish(lateral, below, range.squares[1], round_up);
     gain
 }
 
-/// A lateral's node has the fall of its worst bus, which may be far beyond a rating's own.
-fn spare(lines: &[Line], below: &mut [Below], ratings: &mut [Watched]) {
+/// Watches the ratings of a lateral's row, whose F has these bounds and this stray.
+#[inline(never)]
+fn watch(
+    Scene {
+        model, witnesses, ..
+    }: Scene,
+    (lateral, inside): (usize, Inside),
+    (bounds, stray): (Bounds, f32),
+    watchlist: &mut Watchlist,
+) {
+    let row = &model.lateral_rows[model.laterals[lateral].rows.start + inside.row - 1];
+    for &rating in &model.ratings[places(&row.ratings)] {
+        let watched = Watched {
+            rating,
+            place: Place::Lateral(inside),
+            node: model.rows.len() + lateral,
+            bounds,
+            stray,
+            relief: Relief {
+                shortfalls: inside.doubts.map(|it| it.shortfall),
+                resistance: row.resistance,
+                spared: [0.0; 2],
+            },
+        };
+        let state = |batch| witnesses.lateral.state(inside.row - 1, batch);
+        watchlist.push(watched, (0..witnesses.batches()).map(state));
+    }
+}
+
+/// A lateral's node has the `most` that any of its buses falls, which may be far beyond a rating's own.
+fn spare((lines, most): (&[Line], [f32; 2]), rows: &mut [Own], ratings: &mut [Watched]) {
     for (place, line) in lines.iter().enumerate() {
         let (above, own) = (
-            below[usize::from(line.parent)].falls,
-            &mut below[1 + place].falls,
+            rows[usize::from(line.parent)].falls,
+            &mut rows[1 + place].falls,
         );
         *own = [own[0] + above[0], own[1] + above[1]];
     }
     for watched in ratings {
         if let Place::Lateral(Inside { row, .. }) = watched.place {
-            let spared =
-                |kind: usize| below[0].doubt_steps[kind][0] - 1.001 * below[row].falls[kind];
+            let spared = |kind: usize| most[kind] - 1.001 * rows[row].falls[kind];
             watched.relief.spared = [spared(0).max(0.0), spared(1).max(0.0)];
         }
     }
@@ -185,6 +230,6 @@ impl LateralGain {
             ..doubt
         });
         self.doubt_steps = (top.doubt_steps).map(|steps| steps.map(|step| step * round_up));
-        self.stray = top.stray * round_up;
+        self.stray = top.sums[0] * round_up;
     }
 }

@@ -16,7 +16,7 @@ mod widths;
 
 use std::ops::Range;
 
-use grid::lanes::F32s;
+use grid::lanes::{F32s, dispatch};
 
 use super::lanes::{UNIT, refill};
 use super::model::{Part, Ring, places};
@@ -24,8 +24,8 @@ use super::terms::{self, Terms};
 pub use clusters::Clusters;
 use gain::Bounds;
 pub use gain::{Gain, TREE_RISE, most_rise};
-use laterals::Below;
 pub use laterals::LateralGain;
+use laterals::Space;
 pub use mesh::{BusGain, MeshGain};
 pub use ring::RingGain;
 use steady::WHOLE;
@@ -67,7 +67,7 @@ pub struct Tube {
     strays: Vec<f32>,
     /// For each row, the shortfalls that reach it through branches alone.
     shortfalls: Vec<[f32; 2]>,
-    below: Vec<Below>,
+    below: Space,
     slots: Vec<F32s>,
 }
 
@@ -79,12 +79,8 @@ impl Tube {
 
     /// Takes the lateral that the witnesses have just solved.
     pub fn fit_lateral(&mut self, scene: Scene, index: usize, widths: &Widths) {
-        let gain = laterals::fit(
-            (scene, widths.fall),
-            index,
-            &mut self.below,
-            &mut self.watchlist,
-        );
+        let (given, space) = ((scene, widths.fall), &mut self.below);
+        let gain = dispatch!(simd => laterals::fit(simd, given, index, space, &mut self.watchlist));
         self.laterals.push(gain);
     }
 
@@ -139,7 +135,11 @@ impl Tube {
         (index, bounds): (usize, Bounds),
     ) -> Option<()> {
         let (model, row) = (scene.model, &scene.model.rows[index]);
-        let noise = scene.row_noise(row, bounds, scene.noise(row.bus as usize));
+        let noise = scene.row_noise(
+            [row.z.size, row.slack],
+            bounds,
+            scene.noise(row.bus as usize),
+        );
         let doubts = scene.doubts(row.bus as usize);
         let stray = model.joined(self.strays[index], [noise, doubts[WHOLE].most()]);
         // Its l is never negative, so it strays by no more than its greatest value.

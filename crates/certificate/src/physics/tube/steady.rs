@@ -5,7 +5,7 @@ use num_complex::Complex32;
 
 use super::gain::Bounds;
 use crate::physics::lanes::UNIT;
-use crate::physics::model::{Model, Row};
+use crate::physics::model::Model;
 use crate::physics::states::Witnesses;
 
 /// All that the tube is fitted round.
@@ -45,11 +45,11 @@ impl Scene<'_> {
         self.witnesses.injections.rounding[bus]
     }
 
-    /// The same for all that a branch's row adds, given its bus's.
+    /// The same for all that a branch's row adds, given its |z|, its slack and its bus's own.
     #[inline(always)]
-    pub fn row_noise(self, row: &Row, bounds: Bounds, own: f32) -> f32 {
-        let (flow, lost) = (bounds.most_flow(), row.z.size * bounds.loss());
-        let rounded = row.slack * (flow + lost) + 8.0 * UNIT as f32 * lost;
+    pub fn row_noise(self, [size, slack]: [f32; 2], bounds: Bounds, own: f32) -> f32 {
+        let (flow, lost) = (bounds.most_flow(), size * bounds.loss());
+        let rounded = slack * (flow + lost) + 8.0 * UNIT as f32 * lost;
         (own + rounded) * self.model.round_up()
     }
 
