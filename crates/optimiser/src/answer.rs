@@ -10,7 +10,7 @@ use crate::network::Model;
 use crate::search::Found;
 use crate::secure::report;
 use crate::standing::SAVINGS_LEFT;
-use crate::{Area, Ending, Hurry, Outcome, Violations};
+use crate::{Area, Ending, Outcome, Violations};
 
 pub struct Answer {
     found: Found,
@@ -23,10 +23,10 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub fn new(found: Found, cost_on_plan: f64) -> Self {
+    pub fn new(found: Found) -> Self {
         Self {
+            cost_on_plan: found.cost_on_plan,
             found,
-            cost_on_plan,
             is_violation_proven: false,
             strict_solves: 0,
             is_strict: false,
@@ -66,6 +66,10 @@ impl Answer {
         (self.is_strict, self.is_violation_proven) = (true, is_proven);
     }
 
+    pub fn savings(&self) -> f64 {
+        (self.cost_on_plan - self.found.best.cost).max(0.0)
+    }
+
     pub fn is_strict(&self) -> bool {
         self.is_strict
     }
@@ -75,7 +79,7 @@ impl Answer {
         self.cost_on_plan = self.cost_on_plan.max(strict_plans.cost);
     }
 
-    pub fn into_outcome(self, day: &Day, areas: &[Area], haste: Hurry) -> Outcome {
+    pub fn into_outcome(self, day: &Day, areas: &[Area]) -> Outcome {
         let (found, to_money) = (self.found, PERIOD_HOURS * day.model.money);
         let best = found.best;
         // A strict solve measures its savings at its own penalties, which make them look larger.
@@ -87,7 +91,7 @@ impl Answer {
             Ending::Optimal if !(self.is_strict && is_loose) => Ending::Optimal,
             _ => Ending::Stopped,
         };
-        let security = report(day, &best, haste);
+        let security = report(day, &best);
         let insecurity = best.periods.iter().map(|it| it.insecurity);
         let insecurity = security
             .unsecured()
@@ -102,7 +106,7 @@ impl Answer {
             self.cost_on_plan.max(cost)
         };
         let setpoints = day.setpoints(areas, &best.moved);
-        let mut periods = best.into_states();
+        let mut periods = Vec::from_iter(best.periods.into_iter().map(|it| it.state));
         for (period, (outlook, state)) in day.outlooks.iter().zip(&mut periods).enumerate() {
             let exchanges = areas.iter().zip(&setpoints).map(|(area, setpoints)| {
                 let point = &setpoints[period];

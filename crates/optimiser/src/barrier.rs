@@ -146,6 +146,11 @@ impl<S: Simd> Tally<S> {
         self.limits += 1;
     }
 
+    /// Where some products aim at a multiple of the target, they count as so many more in each lane.
+    pub fn count_more(&mut self, limits: usize) {
+        self.limits += limits;
+    }
+
     /// Shortens the primal step, given what share of an allowed change a full one would make.
     #[inline(always)]
     pub fn restrict(&mut self, share: F64<S>) {

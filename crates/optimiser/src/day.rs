@@ -8,10 +8,11 @@ use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::joint::Joint;
 use crate::network::{CLEAR_SHARE, Dispatch, Model, Site, weighed};
-use crate::ramp::{Chain, Slopes, Warm};
-use crate::secure::dispatch_securely;
+use crate::ramp::{Slopes, Warm, join, join_afresh};
+use crate::secure::{dispatch_securely, dispatch_somehow, scout_plans};
+
 use crate::transmission::Conditions;
-use crate::{Area, Bus, GridState, Haste, Hurry, Offer, Rules, Transmission, Violations};
+use crate::{Area, Bus, Haste, Hurry, Offer, Rules, Transmission, Violations};
 
 /// No bound for the whole day can speak for a period with less than this share of its penalty.
 const SLIGHT_SHARE: f64 = 1e-3;
@@ -76,6 +77,22 @@ impl Candidate {
         }
     }
 
+    /// Worse than any other.
+    pub fn none() -> Self {
+        Self {
+            is_balanced: false,
+            ..Self::new(Vec::new(), f64::INFINITY)
+        }
+    }
+
+    /// By period and site.
+    pub fn prices(&self) -> Vec<Vec<Complex>> {
+        self.periods
+            .iter()
+            .map(|it| it.site_prices.clone())
+            .collect()
+    }
+
     /// The same setpoints, carried by these dispatches.
     pub fn with_periods(&self, periods: Vec<Dispatch>) -> Self {
         Self {
@@ -101,7 +118,7 @@ impl Candidate {
 
     /// Whether it balances with no violation.
     pub fn is_lawful(&self) -> bool {
-        self.periods.iter().all(Dispatch::is_lawful)
+        self.is_balanced && self.periods.iter().all(Dispatch::is_lawful)
     }
 
     /// One period's avoidable violation counts, however large another's unavoidable one is.
@@ -144,11 +161,6 @@ impl Candidate {
             spent: unit * self.spent,
             ..Self::new(periods.collect(), unit * self.of_areas)
         }
-    }
-
-    pub fn into_states(self) -> Vec<GridState> {
-        let periods = self.periods.into_iter();
-        periods.map(|period| period.state).collect()
     }
 }
 
@@ -240,6 +252,12 @@ impl<'a> Day<'a> {
         !self.model.rules.contingencies.is_empty()
     }
 
+    /// Whether it has guards already, from the last cycle or an earlier solve.
+    pub fn is_taught(&self) -> bool {
+        let mut watches = self.outlooks.iter().flat_map(|it| &it.watch);
+        watches.any(|it| !it.guards().is_empty())
+    }
+
     /// Each site's exchange in one period, from the fixed areas and these.
     pub fn exchanges<'p>(
         &self,
@@ -266,20 +284,37 @@ impl<'a> Day<'a> {
             })
     }
 
-    /// Every area as near its plan as its set allows. Also returns a warm start for each period.
-    pub fn on_plan(&self, haste: Hurry) -> (Candidate, Warm<'_>) {
-        let warmth = Joint::warmth(self);
-        let solved = dispatch_securely(self, self.exchanges_with(&[]), warmth, haste);
-        let (periods, starts) = solved.into_iter().unzip();
+    /// Whether its periods are solved as one even with the areas held, or checked against contingencies.
+    pub fn is_intricate(&self) -> bool {
+        self.is_guarded() || self.slopes.can_bind
+    }
+
+    /// What the flexible areas cost as near their plans as their sets allow, with no grid yet.
+    pub fn plans(&self) -> Candidate {
         let costs = self
             .crew
             .map(&self.flexible, |it| it.cost(it.set.nearest()));
-        Chain::join(
-            self,
-            Candidate::new(periods, costs.iter().sum()),
-            starts,
-            haste,
-        )
+        Candidate::new(Vec::new(), costs.iter().sum())
+    }
+
+    /// The schedule that holds them there, and a warm start.
+    pub fn on_plan(&self, haste: Hurry) -> (Candidate, Warm<'_>) {
+        let (held, exchanges) = (self.plans(), self.exchanges_with(&[]));
+        if self.is_guarded() && self.slopes.can_bind {
+            scout_plans(self, exchanges, 0.0, haste);
+            return join_afresh(self, &held, &|| self.plans_apart(haste), haste);
+        }
+        let solved = dispatch_securely(self, exchanges, Joint::warmth(self), haste);
+        let (periods, starts) = solved.into_iter().unzip();
+        join(self, held.with_periods(periods), starts, haste)
+    }
+
+    /// The quickest that balances: each period on plan and on its own, with its guards as they are.
+    pub fn plans_apart(&self, haste: Hurry) -> Vec<Dispatch> {
+        let problems = self.outlooks.iter().zip(self.exchanges_with(&[]));
+        self.crew.map(problems, |(outlook, exchanges)| {
+            dispatch_somehow(&self.model, outlook, &exchanges, haste)
+        })
     }
 
     /// Solves again each period in which the plans break a limit, if there is time.

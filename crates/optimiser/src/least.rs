@@ -5,6 +5,8 @@
 //! no real price counts beside a violation, so its barrier settles the violation first and the cost
 //! after. Whichever solve finds a schedule, its cost is stated at the ordinary penalties.
 
+use grid::Complex;
+
 use crate::answer::Answer;
 use crate::area::grouped;
 use crate::crew::Crew;
@@ -12,9 +14,11 @@ use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::network::{CLEAR_SHARE, reference_prices, weighed};
 use crate::search::search;
-use crate::secure::{audit, concede, set_watches};
+use crate::secure::{audit, concede, forget_concessions, set_watches};
 use crate::standing::Standing;
 use crate::starts::Starts;
+use crate::straight;
+
 use crate::transmission::Conditions;
 use crate::{Area, Ending, Haste, Hurry, Leads, Offer, Outcome, Outlook, Rules, Transmission};
 
@@ -63,40 +67,56 @@ pub fn optimise_from(
     haste: Hurry,
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
+        let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
+        let lost = set_watches(crew, grid, rules, &mut outlooks);
         let once = |outlooks: &[Conditions]| {
             let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
-            let (on_plan, starts) = day.on_plan(haste);
-            let first = search(
-                &day,
-                &on_plan,
-                Standing::new(on_plan.clone()),
-                starts,
-                haste,
-            );
-            let mut answer = Answer::new(first, on_plan.cost);
+            outlooks
+                .iter()
+                .flat_map(|it| &it.watch)
+                .for_each(|it| it.set_restless(false));
+            let mut on_plan = None;
+            let (first, prices) = straight::solve(&day, haste).unwrap_or_else(|| {
+                let (plans, warm) = day.on_plan(haste);
+                let prices = on_plan.insert(plans.clone()).prices();
+                (
+                    search(&day, &prices, Standing::new(plans), warm, haste),
+                    prices,
+                )
+            });
+            let mut answer = Answer::new(first);
             if !answer.schedule().is_lawful() {
-                lessen_violation(&day, areas, &on_plan, &mut answer, leads, haste);
+                lessen_violation(&day, areas, (on_plan, prices), &mut answer, leads, haste);
             }
             audit(&day, answer.schedule_mut(), haste);
+
             let has_conceded = concede(&day, answer.schedule());
-            (answer.into_outcome(&day, areas, haste), has_conceded)
+            (answer.into_outcome(&day, areas), has_conceded)
         };
         let solve = |outlooks: &[Conditions]| {
             let (mut best, mut has_conceded) = once(outlooks);
+            // A large grid leaves that to the next cycle, unless the last one secured more.
+            has_conceded &= !grid.is_large()
+                || best
+                    .security
+                    .unsecured()
+                    .any(|it| !lost.contains(&it.contingency));
             for _ in 0..MOST_CONCESSIONS {
                 if !has_conceded || haste() > Haste::None {
                     break;
                 }
                 let (next, more) = once(outlooks);
-                has_conceded = more;
+                let [before, after] = [&best, &next].map(|it| it.security.unsecured().count());
+                has_conceded = more && (after < before || !grid.is_large());
                 if is_more_secure(&next, &best) {
                     best = next;
+                } else {
+                    forget_concessions(grid, rules, &mut best.security.carried);
                 }
             }
             best
         };
-        let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
-        set_watches(crew, grid, rules, &mut outlooks);
+
         let either_way = solve(&outlooks);
         if !hold_to_one_way(grid, &mut outlooks, &either_way.periods) {
             return either_way;
@@ -123,7 +143,7 @@ fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
 fn lessen_violation(
     day: &Day,
     areas: &[Area],
-    on_plan: &Candidate,
+    (on_plan, mut site_prices): (Option<Candidate>, Vec<Vec<Complex>>),
     answer: &mut Answer,
     leads: &Leads,
     haste: Hurry,
@@ -153,12 +173,18 @@ fn lessen_violation(
     };
     let has_followed = starts.follow_leads(leads, haste);
     starts.try_others(haste);
-    let on_plan = raised(on_plan);
+    let (on_plan, unit) = (
+        on_plan.as_ref().map(raised),
+        ordinary.money / strict.model.money,
+    );
+    site_prices.iter_mut().flatten().for_each(|it| *it *= unit);
+    let unplanned = || raised(answer.schedule()).cost + unit * answer.savings();
+    let cost_on_plan = on_plan.as_ref().map_or_else(unplanned, |it| it.cost);
     for round in 0..=DISTANT_ROUNDS {
         let (held, iterates) = starts.schedule(haste);
-        let standing = Standing::strict(held, on_plan.cost, raised(answer.schedule()), strictness);
+        let standing = Standing::strict(held, cost_on_plan, raised(answer.schedule()), strictness);
         answer.consider(
-            search(&strict, &on_plan, standing, iterates, haste),
+            search(&strict, &site_prices, standing, iterates, haste),
             &strict.model,
             ordinary,
         );
@@ -171,7 +197,7 @@ fn lessen_violation(
     if has_followed {
         starts.leave_in(leads);
     }
-    if answer.is_strict()
+    if let Some(on_plan) = on_plan.filter(|_| answer.is_strict())
         && let Some(plans) = strict.on_plan_again(on_plan, haste)
     {
         answer.compare_with(&plans.repriced(&strict.model, ordinary));

@@ -6,13 +6,14 @@
 //!
 //! From the top down: `least` puts violation before cost, `search` decides when to stop, the `roster` puts the areas in teams,
 //! `joint` takes a step of the whole `day`, and `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
-//! `secure` guards the day against contingencies, whose power flows `outage` solves.
+//! `straight` skips the plans on a large grid, and `ramp` joins the periods' generators. `secure` guards the day against contingencies, whose power flows `outage` solves.
 
 mod answer;
 mod area;
 mod barrier;
 mod crew;
 mod day;
+mod dense;
 mod direction;
 mod distant;
 mod joint;
@@ -30,6 +31,8 @@ mod secure;
 mod sparse;
 mod standing;
 mod starts;
+mod straight;
+
 mod transmission;
 
 pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};

@@ -133,7 +133,26 @@ pub struct Soft {
     pub value: F64s,
 }
 
+/// The slack and the multiplier on each side of a [`Soft`] limit, which is all that lasts from step to step.
+pub type Stance = [[F64s; 2]; 2];
+
 impl Soft {
+    pub fn stance(&self) -> Stance {
+        [&self.under, &self.over].map(|it| [it.slack, it.dual])
+    }
+
+    /// It is yet to be measured.
+    pub fn at(stance: &Stance) -> Self {
+        let (d_slack, d_dual, value) = (F64s::ZERO, F64s::ZERO, F64s::splat(-1.0));
+        let [under, over] = stance.map(|[slack, dual]| Hard {
+            slack,
+            dual,
+            d_slack,
+            d_dual,
+        });
+        Self { under, over, value }
+    }
+
     /// Starts at least `room` from the limit, wherever `value` is.
     pub fn new(value: F64s, room: f64, penalty: f64, barrier: f64) -> Self {
         let slack = |lane: usize| (-value.0[lane]).max(room).max(2.0 * barrier / penalty);

@@ -69,6 +69,8 @@ pub enum Haste {
     Utmost,
     /// The best balanced schedule so far stands.
     Spent,
+    /// It checks no more contingencies, and names those that are left.
+    Overdue,
     /// The answer is no longer wanted.
     Cancelled,
 }
@@ -77,6 +79,7 @@ impl Haste {
     /// It grows with each `time` that is taken.
     pub fn after(taken: Duration, time: Duration) -> Self {
         match taken {
+            _ if 2 * taken >= 7 * time => Self::Overdue,
             _ if taken >= 3 * time => Self::Spent,
             _ if taken >= 2 * time => Self::Utmost,
             _ if taken >= time => Self::Some,

@@ -3,7 +3,7 @@
 use grid::{Complex, PERIOD_HOURS};
 
 use crate::area::{AreaSet, Group, Tariff, grouped};
-use crate::day::{Candidate, Day, Flexible};
+use crate::day::{Day, Flexible};
 use crate::lanes::*;
 
 /// A cheap period and a dear one are this share of the way from each end of the day's prices.
@@ -41,7 +41,8 @@ impl<'a> Team<'a> {
 }
 
 impl<'a> Roster<'a> {
-    pub fn new(day: &'a Day<'a>, on_plan: &Candidate) -> Self {
+    /// Takes the prices, by period and site, that set what stored energy is worth.
+    pub fn new(day: &'a Day<'a>, prices: &[Vec<Complex>]) -> Self {
         let sites = day.model.sites.len();
         let ordinary = day.model.grid.ordinary_mwh() / day.model.money;
         let dearest = if ordinary > 0.0 {
@@ -50,7 +51,7 @@ impl<'a> Roster<'a> {
             day.model.dearest_mwh
         };
         let worths = day.crew.map(0..sites, |site| {
-            let prices = on_plan.periods.iter().map(|it| it.site_prices[site].re);
+            let prices = prices.iter().map(|it| it[site].re);
             worth(prices.collect(), dearest)
         });
         let mut areas = day.flexible.clone();

@@ -1,5 +1,7 @@
 //! The optimiser's main loop: step until a schedule and a lower bound are close enough.
 
+use grid::Complex;
+
 use crate::day::{Candidate, Day};
 use crate::joint::{Bound, Joint};
 use crate::network::PENALTY_LEFT;
@@ -28,7 +30,9 @@ const GAP_MULTIPLES: [f64; 2] = [1.5, 0.7];
 const REVIEW_FALL: f64 = 0.1;
 /// Within this share of the cost, two reviews should be enough.
 const LATE_GAP: f64 = 1e-3;
-/// Within this one, the flows have all but stopped moving.
+/// Guards that an earlier schedule left wait for this share of the cost, or this multiple of the wanted gap.
+const TAUGHT_GAP: [f64; 2] = [1e-4, 30.0];
+/// Within this share, the flows have all but stopped moving.
 const CALM_GAP: f64 = 3e-5;
 /// The most times that they may put off a proof, and that a whole check may put off the end.
 const MOST_REVIEWS: usize = 8;
@@ -41,27 +45,32 @@ pub struct Found {
     pub ending: Ending,
     pub best: Candidate,
     pub bound: Bound,
+    pub cost_on_plan: f64,
     /// Of stored energy, by place among all areas.
     pub worths: Vec<(usize, f64)>,
     pub doubtful_areas: Vec<usize>,
+
     pub steps: usize,
     pub rounds: usize,
 }
 
-/// Tries to better what is standing, from a warm start for each period.
+/// Tries to better what is standing, from a warm start for each period. The prices set what stored energy is worth.
 pub fn search(
     day: &Day,
-    on_plan: &Candidate,
+    prices: &[Vec<Complex>],
     mut standing: Standing,
     starts: Warm,
     haste: Hurry,
 ) -> Found {
-    let roster = Roster::new(day, on_plan);
+    let roster = Roster::new(day, prices);
+    let is_taught = starts.is_taught;
     let mut joint = Joint::new(&roster, starts);
+    if standing.is_empty() {
+        joint.do_without_plans();
+    }
     standing.bound_by(|best| joint.first_bound(best));
-    // Guards are fitted far less exactly than a closer proof would need.
     if day.is_guarded() {
-        standing.ask_for_less();
+        standing.allow_for_guards();
     }
     let mut search = Search {
         standing,
@@ -69,6 +78,7 @@ pub fn search(
         areas: day.flexible.len(),
         haste: Haste::None,
         reviewed_gap: day.is_guarded().then_some(0.0),
+        is_taught,
         is_calm: false,
         late_reviews: 0,
         reviews: 0,
@@ -76,6 +86,7 @@ pub fn search(
         audited: None,
     };
     search.run(day, &mut joint, haste);
+    let cost_on_plan = search.standing.cost_on_plan;
     let (ending, best, bound) = search.standing.finish();
     Found {
         ending,
@@ -86,6 +97,8 @@ pub fn search(
             .map(|it| (it.index, it.tariff.stored))
             .collect(),
         doubtful_areas: joint.doubtful_areas(),
+
+        cost_on_plan,
         steps: joint.steps,
         rounds: joint.rounds,
     }
@@ -99,6 +112,7 @@ struct Search {
     haste: Haste,
     /// If there are contingencies, the gap when the guards were last reviewed.
     reviewed_gap: Option<f64>,
+    is_taught: bool,
     is_calm: bool,
     late_reviews: usize,
     reviews: usize,
@@ -118,14 +132,32 @@ enum Halt {
 impl Search {
     fn run(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
-        self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
+        if !self.standing.is_empty() {
+            self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
+        }
         let mut failures = 0;
+        // Settling ramps and checking contingencies take as long as many steps, and must be left that time.
+        let pressed: Hurry = &|| match haste() {
+            Haste::Some if day.is_guarded() => Haste::None,
+            Haste::Utmost if day.is_intricate() => Haste::Spent,
+            Haste::Spent if day.is_intricate() => Haste::Overdue,
+            other => other,
+        };
         while let Some(&fewest_steps) = STEPS_BEFORE_PROOFS.get(failures) {
-            let halt = self.step_to_proof(joint, fewest_steps, multiple, haste);
+            let halt = self.step_to_proof(joint, fewest_steps, multiple, pressed);
             if halt == Halt::Abandoned {
                 break;
             }
-            let (found, allowance) = (joint.settle(), self.standing.allowance(joint.cost));
+            if self.standing.is_empty() && self.haste >= Haste::Spent {
+                *self.standing.best_mut() = day
+                    .plans()
+                    .with_periods(day.slopes.charge(&day.model, day.plans_apart(haste)));
+            }
+            let has_time = || !self.standing.is_balanced() || pressed() < Haste::Overdue;
+            let Some(found) = joint.settle(&has_time) else {
+                break;
+            };
+            let allowance = self.standing.allowance(joint.cost);
             let bound = joint.lower_bound(allowance);
             let is_done = self.standing.update(found, bound);
             let is_enough = self.haste > Haste::None && self.standing.is_solved();
@@ -176,6 +208,13 @@ impl Search {
             return true;
         };
         *last = last.max(gap);
+
+        if self.is_taught
+            && !wants_proof
+            && gap > (TAUGHT_GAP[0] * joint.cost.abs()).max(TAUGHT_GAP[1] * self.wanted_gap)
+        {
+            return true;
+        }
         // So near the end, a calm review stays true. The audit would show if it hadn't.
         let is_known = self.is_calm && *last <= CALM_GAP * joint.cost.abs();
         if !wants_proof && gap > REVIEW_FALL * *last || is_known || self.reviews == MOST_REVIEWS {
@@ -210,8 +249,13 @@ impl Search {
             if steps >= LATE_STEPS && steps * self.areas >= LATE_AREA_STEPS {
                 self.standing.ask_for_less();
             }
+            joint
+                .cost_on_plan()
+                .inspect(|it| self.standing.cost_on_plan = *it);
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
-            let is_ready = gap <= self.wanted_gap && taken >= fewest_steps;
+            let is_ready = gap <= self.wanted_gap
+                && taken >= fewest_steps
+                && joint.unresolved() <= 0.5 * self.wanted_gap;
             let is_due = steps >= PATIENT_STEPS
                 || self.haste > Haste::None && gap <= HASTY_GAP * joint.penalty();
             let wants_proof = is_ready || (is_due && taken >= STEPS_A_LATE_PROOF);
@@ -233,14 +277,15 @@ impl Search {
         if haste == Haste::Cancelled {
             return Some(Halt::Abandoned);
         }
-        if haste == Haste::Spent && self.standing.is_balanced() {
+        if haste >= Haste::Spent && (self.standing.is_balanced() || self.standing.is_empty()) {
             return Some(if joint.steps > 0 {
                 Halt::LastProof
             } else {
                 Halt::Abandoned
             });
         }
-        let has_one = self.standing.is_solved() || joint.steps > 0 && joint.settle().is_lawful();
+        let has_one = self.standing.is_solved()
+            || joint.steps > 0 && joint.settle(&|| true).is_some_and(|it| it.is_lawful());
         has_one.then_some(Halt::LastProof)
     }
 }

@@ -64,6 +64,15 @@ impl Pattern {
         self.starts[index] as usize..self.starts[index + 1] as usize
     }
 
+    #[inline(always)]
+    fn columns(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = std::ops::Range<usize>> + ExactSizeIterator {
+        self.starts
+            .windows(2)
+            .map(|ends| ends[0] as usize..ends[1] as usize)
+    }
+
     /// The first place from `from` on that holds `row`. Fill guarantees that the column has it.
     #[inline(always)]
     pub fn seek(&self, from: usize, row: u32) -> usize {
@@ -158,53 +167,35 @@ impl<E: Operator> Matrix<E> {
         }
     }
 
-    /// The first half of a solve, for an `x` that is zero off the path from `first` to the root of the
-    /// elimination tree. It leaves `x` all zero, and gives each unknown on the path, its `L⁻¹x` and its `D⁻¹L⁻¹x`.
-    #[inline(always)]
-    pub fn climb<S: Simd>(
-        &self,
-        simd: S,
-        pattern: &Pattern,
-        mut first: Option<usize>,
-        x: &mut [E::Vector],
-    ) -> Vec<(usize, E::Vector, E::Vector)>
-    where
-        E::Vector: Default,
-    {
-        let ((diagonal, lower), mut path) = (self.entries.split_at(pattern.size()), Vec::new());
-        while let Some(index) = first {
-            let (known, column) = (std::mem::take(&mut x[index]), pattern.column(index));
-            for (entry, &row) in lower[column.clone()]
-                .iter()
-                .zip(&pattern.rows[column.clone()])
-            {
-                entry.subtract_product(simd, &known, &mut x[row as usize]);
-            }
-            path.push((index, known, diagonal[index].apply(simd, &known)));
-            first = pattern.rows[column].first().map(|&row| row as usize);
-        }
-        path
-    }
-
     /// Solves in place, once factored.
     #[inline(always)]
     pub fn solve<S: Simd>(&self, simd: S, pattern: &Pattern, x: &mut [E::Vector]) {
+        self.forwards(simd, pattern, x);
+        self.backwards(simd, pattern, x);
+    }
+
+    /// The first half of that, which leaves `D⁻¹L⁻¹x`.
+    #[inline(always)]
+    pub fn forwards<S: Simd>(&self, simd: S, pattern: &Pattern, x: &mut [E::Vector]) {
         let (diagonal, lower) = self.entries.split_at(pattern.size());
-        let columns = || {
-            pattern
-                .starts
-                .windows(2)
-                .map(|ends| ends[0] as usize..ends[1] as usize)
-        };
         let (rows, lower) = (&pattern.rows[..], &lower[..pattern.rows.len()]);
-        for (index, column) in columns().enumerate() {
+        for (index, column) in pattern.columns().enumerate() {
             let known = x[index];
             for (entry, &row) in lower[column.clone()].iter().zip(&rows[column]) {
                 entry.subtract_product(simd, &known, &mut x[row as usize]);
             }
+            x[index] = diagonal[index].apply(simd, &known);
         }
-        for (index, column) in columns().enumerate().rev() {
-            let mut sum = diagonal[index].apply(simd, &x[index]);
+    }
+
+    #[inline(always)]
+    pub fn backwards<S: Simd>(&self, simd: S, pattern: &Pattern, x: &mut [E::Vector]) {
+        let (rows, lower) = (
+            &pattern.rows[..],
+            &self.entries[pattern.size()..][..pattern.rows.len()],
+        );
+        for (index, column) in pattern.columns().enumerate().rev() {
+            let mut sum = x[index];
             // The nearest row's value is the last to be known.
             for (entry, &row) in lower[column.clone()].iter().zip(&rows[column]).rev() {
                 entry.subtract_transposed(simd, &x[row as usize], &mut sum);

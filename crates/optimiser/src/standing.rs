@@ -27,6 +27,7 @@ pub struct Standing {
     /// In a strict solve, the schedule that stands unless this finds clearly less violation.
     incumbent: Option<Candidate>,
     strictness: f64,
+    is_guarded: bool,
 }
 
 impl Standing {
@@ -40,6 +41,7 @@ impl Standing {
             savings_left: SAVINGS_LEFT[0],
             incumbent: None,
             strictness: 1.0,
+            is_guarded: false,
         }
     }
 
@@ -66,6 +68,12 @@ impl Standing {
         &mut self.best
     }
 
+    /// Guards are fitted far less exactly than a closer proof would need.
+    pub fn allow_for_guards(&mut self) {
+        self.is_guarded = true;
+        self.ask_for_less();
+    }
+
     pub fn ask_for_less(&mut self) {
         self.savings_left = SAVINGS_LEFT[1];
     }
@@ -73,10 +81,15 @@ impl Standing {
     /// Returns whether the search may end.
     pub fn update(&mut self, mut other: Candidate, bound: Bound) -> bool {
         let mut progress = (bound.trusting - self.bound.trusting).max(0.0);
+        self.cost_on_plan = bound.on_plan.unwrap_or(self.cost_on_plan);
         let was_solved = self.is_solved();
+        // Only a schedule that breaks guards which came after it can cost less than the bound.
+        let is_outdated = self.is_guarded && other.is_lawful() && self.best.cost < bound.trusting;
         // Each bound is for its own linearisation, so a better schedule brings its own. A worse one
         // comes from an iterate that has strayed, and must not undo a proof.
-        if (!other.is_balanced, other.cost) < (!self.best.is_balanced, self.best.cost) {
+        if is_outdated
+            || (!other.is_balanced, other.cost) < (!self.best.is_balanced, self.best.cost)
+        {
             progress += (self.best.cost - other.cost).abs();
             std::mem::swap(&mut self.best, &mut other);
             let last = std::mem::replace(&mut self.bound, bound);
@@ -137,6 +150,11 @@ impl Standing {
     pub fn is_solved(&self) -> bool {
         let (best, gap) = (&self.best, self.best.cost - self.bound.trusting);
         best.is_lawful() || best.is_balanced && gap <= PENALTY_LEFT * best.penalty()
+    }
+
+    /// Whether it has no schedule at all.
+    pub fn is_empty(&self) -> bool {
+        self.best.periods.is_empty()
     }
 
     pub fn is_balanced(&self) -> bool {

@@ -8,7 +8,7 @@ use crate::distant::distant_dispatches;
 use crate::joint::Joint;
 use crate::leads::Ends;
 use crate::network::{Saved, Solved, keep_better};
-use crate::ramp::{Chain, Warm};
+use crate::ramp::{Warm, join};
 use crate::{Haste, Hurry, Leads};
 
 /// The first barrier of a new start, in MW at the dearest price.
@@ -26,7 +26,7 @@ pub struct Starts<'a> {
 
 enum Start<'a> {
     /// The period kept its limits at the ordinary penalties, and starts where it did then.
-    Lawful(Saved),
+    Lawful(Box<Saved>),
     /// The best end so far.
     Searched(Box<Solved<'a>>),
 }
@@ -41,7 +41,7 @@ impl<'a> Starts<'a> {
             let (outlook, now) = (&day.outlooks[period], &held.periods[period]);
             let mild = |exchanges| ordinary.model.dispatch(outlook, exchanges, warmth).1.save();
             if now.is_lawful() {
-                return Start::Lawful(mild(&planned[period]));
+                return Start::Lawful(mild(&planned[period]).into());
             }
             let exchanges = &exchanges[period];
             let mut best = day.model.dispatch(outlook, exchanges, warmth);
@@ -135,7 +135,7 @@ impl<'a> Starts<'a> {
                 }
             });
         let (periods, iterates) = periods.into_iter().unzip();
-        Chain::join(day, held.with_periods(periods), iterates, haste)
+        join(day, held.with_periods(periods), iterates, haste)
     }
 
     pub fn leave_in(self, leads: &Leads) {

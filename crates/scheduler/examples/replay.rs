@@ -12,7 +12,8 @@ use optimiser::{Area, AreaSet, Haste, Leads, Offer, Outcome, Prices, optimise_fr
 use rayon::prelude::*;
 use summary::{Basis, Digest, Header, Part, Quality, Schedule, Summary};
 
-/// With contingencies, each repeat starts from the last one's guards, with loads that differ by up to this share.
+/// With ramps or contingencies, each repeat is the next cycle: it starts a period later, from the last one's
+/// outputs, and its forecast of load differs by up to this share. The areas' sets don't move on, so they all differ too.
 const FORECAST_CHANGE: f64 = 0.01;
 
 #[derive(Parser)]
@@ -88,9 +89,15 @@ fn main() -> anyhow::Result<()> {
             &haste,
         );
         seconds.push(started.elapsed().as_secs_f64());
-        if !rules.contingencies.is_empty() {
+        if !rules.contingencies.is_empty() || !rules.ramps.is_empty() {
             println!("{outcome}\n{}", outcome.security.studied());
-            rules.carried = Some((outcome.security.carried.clone(), 0));
+            rules.carried = Some((outcome.security.carried.clone(), 1));
+
+            for ramp in &mut rules.ramps {
+                ramp.before_mw = Some(outcome.periods[0].generation[ramp.generator].re);
+            }
+            outlooks.push(outlooks[outlooks.len() - 1].clone());
+            outlooks.remove(0);
             for (period, outlook) in outlooks.iter_mut().enumerate() {
                 outlook.load *= 1.0
                     + FORECAST_CHANGE * (0.37 * period as f64 + 2.0 * seconds.len() as f64).sin();

@@ -19,6 +19,7 @@ mod memory;
 mod metrics;
 mod outputs;
 mod plan;
+mod reactive;
 mod sets;
 mod solver;
 pub mod study;
@@ -112,7 +113,16 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     });
     let (latest, ended) = watch::channel(Default::default());
     if let Some(folder) = config.outputs {
-        tokio::spawn(outputs::keep(folder, client.clone(), ended, alarms.clone()));
+        tokio::spawn(
+            outputs::Keeper {
+                folder,
+                client: client.clone(),
+                deliveries: deliveries.clone(),
+                alarms: alarms.clone(),
+                threads,
+            }
+            .run(ended),
+        );
     }
     let gate = Gate {
         client,

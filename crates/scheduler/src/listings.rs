@@ -3,6 +3,7 @@
 //! They are published with it, since a second solve may find other outputs and prices, and its
 //! inputs may have changed.
 
+use grid::Complex;
 use grid::matpower::Case;
 use optimiser::GridState;
 use serde::{Deserialize, Serialize};
@@ -138,6 +139,35 @@ pub struct Listed {
 }
 
 impl Listed {
+    /// Each period's voltages, outputs and DC flows, if they are for this case.
+    pub fn states(&self, case: &Case) -> Option<Vec<GridState>> {
+        let fits = |(listing, list): (&Listing, &Vec<Element>)| {
+            list.iter()
+                .map(|it| &it.labels)
+                .eq(&(listing.elements)(case))
+        };
+        LISTINGS.iter().zip(&self.lists).all(fits).then_some(())?;
+        let [generators, _, dc_lines, buses] = &self.lists;
+        let [generators, dc_lines, buses] = [generators, dc_lines, buses]
+            .map(|list| Vec::from_iter(list.iter().map(Element::series)));
+        let state = |at: usize| {
+            let power = |it: &[Vec<f64>]| Complex::new(it[0][at], it[1][at]);
+            GridState {
+                voltages: buses
+                    .iter()
+                    .map(|it| Complex::from_polar(it[0][at], it[1][at].to_radians()))
+                    .collect(),
+                generation: generators.iter().map(|it| power(it)).collect(),
+                dc_flows: dc_lines
+                    .iter()
+                    .map(|it| [power(it), power(&it[2..])])
+                    .collect(),
+                ..GridState::default()
+            }
+        };
+        Some((0..buses.first()?.first()?.len()).map(state).collect())
+    }
+
     /// For each generator, its bus's number and its P.
     pub fn outputs_mw(&self) -> impl Iterator<Item = (u64, Vec<f64>)> {
         let output = |it: &Element| Some((*it.labels.get(1)?, it.series().into_iter().next()?));

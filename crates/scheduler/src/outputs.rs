@@ -11,19 +11,23 @@ use axum::{Router, extract, routing::get};
 use disk::{Disk, RealDisk};
 use grid::PERIOD;
 use grid::table::{Cell, Writer};
-use protocol::Client;
+use optimiser::Haste;
+use protocol::{Client, Span};
 use serde_json::{Map, Value, json};
 use summary::{Header, Schedule, ScheduleId, Security, Violation};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::alarms::Alarms;
+use crate::alarms::{Alarm, Alarms};
+use crate::deliveries::Deliveries;
 use crate::listings::{self, LISTINGS, Listed};
+use crate::reactive;
 
 const JSON: &str = "schedule.json";
 const VIOLATIONS: &str = "violations.csv";
 const SECURITY: &str = "security.csv";
+pub const REACTIVE: &str = "reactive.csv";
 const JSON_FORMAT: u32 = 1;
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(2);
 
@@ -37,45 +41,98 @@ pub struct Latest {
     pub made: Option<Arc<Schedule>>,
 }
 
-/// Whenever a cycle ends, replaces the files with its schedule's, or removes them if it has none.
-pub async fn keep(
-    folder: PathBuf,
-    client: Client,
-    mut latest: watch::Receiver<Latest>,
-    alarms: Alarms,
-) {
-    while latest.changed().await.is_ok() {
-        let wanted = latest.borrow_and_update().clone();
-        if let Err(error) = bring_up_to_date(&folder, &client, &wanted).await {
-            alarms.fail("outputs", format!("can't write the outputs: {error:#}"));
-            // An earlier cycle's must not pass for this one's meanwhile.
-            let stale = folder.clone();
-            _ = spawn_blocking(move || remove_unless_of(&stale, wanted.id)).await;
-            sleep(PAUSE_AFTER_FAILING).await;
-            latest.mark_changed();
-        } else {
-            alarms.clear("outputs");
+pub struct Keeper {
+    pub folder: PathBuf,
+    pub client: Client,
+    pub deliveries: Arc<Deliveries>,
+    pub alarms: Alarms,
+    pub threads: usize,
+}
+
+impl Keeper {
+    /// Whenever a cycle ends, replaces the files with its schedule's, or removes them if it has none.
+    pub async fn run(self, mut latest: watch::Receiver<Latest>) {
+        while latest.changed().await.is_ok() {
+            let wanted = latest.borrow_and_update().clone();
+            self.alarms.clear(REACTIVE);
+            if let Err(error) = self.bring_up_to_date(&wanted, latest.clone()).await {
+                self.alarms
+                    .fail("outputs", format!("can't write the outputs: {error:#}"));
+                // An earlier cycle's must not pass for this one's meanwhile.
+                let stale = self.folder.clone();
+                _ = spawn_blocking(move || remove_unless_of(&stale, wanted.id)).await;
+                sleep(PAUSE_AFTER_FAILING).await;
+                latest.mark_changed();
+            } else {
+                self.alarms.clear("outputs");
+            }
         }
+    }
+
+    async fn bring_up_to_date(
+        &self,
+        latest: &Latest,
+        next: watch::Receiver<Latest>,
+    ) -> anyhow::Result<()> {
+        let schedule = match (&latest.made, latest.id) {
+            (Some(made), _) => Some(made.clone()),
+            (None, Some(_)) => Some(self.client.schedule(latest.cycle).await?.into()),
+            (None, None) => None,
+        };
+        let schedule = schedule.filter(|it| it.grid().is_some());
+        let (folder, id, whole) = (self.folder.clone(), latest.id, schedule.clone());
+        let work = move || match whole {
+            Some(schedule) => write(&folder, &schedule),
+            None => Ok(remove_unless_of(&folder, id)?),
+        };
+        spawn_blocking(work).await??;
+        match schedule.filter(|it| {
+            it.findings()
+                .is_some_and(|it| it.security.contingencies > 0)
+        }) {
+            Some(schedule) => self.study(schedule, next).await,
+            None => Ok(()),
+        }
+    }
+
+    /// It may take minutes, so it stops when the next cycle ends.
+    async fn study(
+        &self,
+        schedule: Arc<Schedule>,
+        next: watch::Receiver<Latest>,
+    ) -> anyhow::Result<()> {
+        let cycle = schedule.header().cycle;
+        let ended = self.client.cycles(Span::cycles(cycle, cycle)).await?.pop();
+        let Some(version) = ended.and_then(|it| it.schedule?.inputs) else {
+            return Ok(());
+        };
+        let inputs = self.deliveries.at(version).await?.inputs()?;
+        let (folder, threads) = (self.folder.clone(), self.threads);
+        let haste = move || match next.has_changed() {
+            Ok(false) => Haste::None,
+            _ => Haste::Cancelled,
+        };
+        let work = move || reactive::write(&folder, &inputs, &schedule, threads, &haste);
+        if let Some(warning) = spawn_blocking(|| in_spare_time(work)).await?? {
+            self.alarms.raise(Alarm::notice(REACTIVE, warning));
+        }
+        Ok(())
     }
 }
 
-async fn bring_up_to_date(folder: &Path, client: &Client, latest: &Latest) -> anyhow::Result<()> {
-    let schedule = match (&latest.made, latest.id) {
-        (Some(made), _) => Some(made.clone()),
-        (None, Some(_)) => Some(client.schedule(latest.cycle).await?.into()),
-        (None, None) => None,
+/// On a thread of its own, since it can't have its priority back. Threads that it starts have the same.
+fn in_spare_time<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let humbly = || {
+        _ = rustix::process::nice(19);
+        work()
     };
-    let (folder, id) = (folder.to_owned(), latest.id);
-    let work = move || match schedule.filter(|it| it.grid().is_some()) {
-        Some(schedule) => write(&folder, &schedule),
-        None => Ok(remove_unless_of(&folder, id)?),
-    };
-    spawn_blocking(work).await?
+    std::thread::scope(|scope| scope.spawn(humbly).join())
+        .unwrap_or_else(|it| std::panic::resume_unwind(it))
 }
 
 pub fn names() -> impl Iterator<Item = String> {
     let tables = LISTINGS.iter().map(|it| format!("{}.csv", it.name));
-    [JSON, VIOLATIONS, SECURITY]
+    [JSON, VIOLATIONS, SECURITY, REACTIVE]
         .map(String::from)
         .into_iter()
         .chain(tables)
@@ -100,6 +157,7 @@ pub fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
         security,
     } = lists.context("the schedule's generation and flows can't be read")?;
     let (disk, header) = (RealDisk::open(folder)?, schedule.header());
+    disk.remove(REACTIVE)?;
     let mut whole = json!({
         "format": JSON_FORMAT,
         "schedule_id": schedule.id(),
@@ -148,7 +206,7 @@ pub fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
 }
 
 /// The cells that every row starts with.
-fn when<'a>(header: &Header, period: usize) -> impl Iterator<Item = Cell<'a>> {
+pub fn when<'a>(header: &Header, period: usize) -> impl Iterator<Item = Cell<'a>> {
     let time = header.start + PERIOD * period as i32;
     [Cell::Number(header.cycle as f64), Cell::Time(time)].into_iter()
 }

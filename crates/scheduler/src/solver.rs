@@ -251,9 +251,9 @@ mod tests {
 
     #[test]
     fn only_a_hurried_violation_is_searched_on_after_its_answer_and_until_the_next_solve() {
-        use Haste::{Cancelled, None, Spent};
-        assert_eq!(hastes(true, Duration::ZERO), [Spent, None, Cancelled]);
-        assert_eq!(hastes(false, Duration::ZERO), [Spent]);
+        use Haste::{Cancelled, None, Overdue};
+        assert_eq!(hastes(true, Duration::ZERO), [Overdue, None, Cancelled]);
+        assert_eq!(hastes(false, Duration::ZERO), [Overdue]);
         assert_eq!(hastes(true, Duration::from_secs(3600)), [None]);
     }
 }

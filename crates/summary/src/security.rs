@@ -62,12 +62,15 @@ pub enum Trouble {
         generator: u32,
         excess_mw: f64,
     },
+    /// The time ran out, so it counts as not secured.
+    Unchecked,
 }
 
 impl fmt::Display for Trouble {
     /// It goes on from the contingency's name.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Unchecked => write!(f, "could not be checked in time"),
             Self::NoPowerFlow => write!(f, "leaves no power flow"),
             Self::Loading {
                 branch,

@@ -14,6 +14,7 @@ mod proof;
 mod review;
 mod surplus;
 mod team;
+mod unplanned;
 
 use coupling::{Changes, reconcile};
 use pace::Pace;
@@ -21,6 +22,7 @@ use period::Period;
 use periods::Periods;
 pub use proof::Bound;
 use team::TeamIterate;
+use unplanned::Unplanned;
 
 use crate::barrier::{Aim, Gap, Reach};
 use crate::day::Day;
@@ -36,7 +38,8 @@ const WARMTH_MW: f64 = 0.015;
 const APART_WARMTH_MW: f64 = 0.3;
 /// With guards, the periods and the areas start at these. Prices may then have to go all the way
 /// from a guard's penalty, in a pocket too small to show in the mean.
-const GUARDED_MW: [f64; 2] = [1.0, 0.1];
+const GUARDED_MW: [f64; 2] = [1.0, 0.02];
+
 /// About the share to which a step brings the barrier, by which teams aim before it is known.
 const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;
@@ -54,8 +57,12 @@ pub struct Joint<'a> {
     barrier: f64,
     grid_weight: f64,
     pace: Pace,
+    /// Only if the plans have not been solved.
+    unplanned: Option<Unplanned>,
     /// The cost of an hour of each period, as if the grid were in balance.
     pub cost: f64,
+    /// The areas' part of that.
+    of_areas: f64,
     /// How many Newton steps, and conjugate-gradient rounds, have run.
     pub steps: usize,
     pub rounds: usize,
@@ -102,7 +109,9 @@ impl<'a> Joint<'a> {
             reached: barrier,
             grid_weight: grid_weight(day),
             pace,
+            unplanned: None,
             cost: f64::INFINITY,
+            of_areas: 0.0,
             steps: 0,
             rounds: 0,
         }
@@ -128,6 +137,7 @@ impl<'a> Joint<'a> {
         self.reached = self.barrier;
         let least_gap: f64 = self.periods.iter().map(|it| it.surplus.least_gap()).sum();
         self.barrier = (predicted.starting_at(gap)).bold_target(wanted_gap.max(least_gap));
+
         self.pace.approach(gap / wanted_gap);
         gap
     }
@@ -136,6 +146,16 @@ impl<'a> Joint<'a> {
     pub fn penalty(&self) -> f64 {
         let own = self.periods.iter().map(|it| it.grid.penalty());
         own.sum::<f64>() + self.periods.ramp_penalty()
+    }
+
+    /// What a proof would lack besides the gap, where trying one is dear: broken guards that the steps have yet to take in, and gradients.
+    pub fn unresolved(&self) -> f64 {
+        let day = self.roster.day;
+        let periods = self.periods.iter().filter(|_| day.is_intricate());
+        day.crew
+            .map(periods, |it| it.grid.unpaid_insecurity() + it.grid.doubt())
+            .iter()
+            .sum()
     }
 
     /// Puts more into balance, since where only areas can restore it, settling is dear.
@@ -148,6 +168,7 @@ impl<'a> Joint<'a> {
     fn advance(&mut self) -> f64 {
         let crew = self.roster.day.crew;
         let (periods, prices): (Vec<_>, Vec<_>) = self.periods.advance().into_iter().unzip();
+
         let rises = self.periods.rises();
         let dampings = self.periods.iter().map(|it| it.surplus.area_damping());
         let damping = dampings.fold(self.pace.damping, f64::max);
@@ -156,6 +177,7 @@ impl<'a> Joint<'a> {
         let areas = crew.map(teams, |(team, drifts)| {
             team.advance(&rises, &prices, next, drifts)
         });
+        self.of_areas = areas.iter().flatten().map(|it| it.1).sum();
         let (reaches, costs): (Vec<_>, Vec<f64>) =
             areas.into_iter().flatten().chain(periods).unzip();
         self.cost = costs.iter().sum::<f64>() + self.periods.ramp_penalty();

@@ -43,7 +43,9 @@ pub struct Period<'a> {
     /// The search direction as a change in `extras`, and the change in `residuals` that it makes.
     heading: Vec<[Complex; 2]>,
     /// Whether the grid's direction takes in all of `extras`.
-    is_steered: bool,
+    pub is_steered: bool,
+    /// Whether ramps finish its steering, and make its probes.
+    has_ramps: bool,
 }
 
 impl<'a> crate::ramp::Period<'a> for Period<'a> {
@@ -53,8 +55,9 @@ impl<'a> crate::ramp::Period<'a> for Period<'a> {
 }
 
 impl<'a> Period<'a> {
-    pub fn new(index: usize, grid: GridIterate<'a>, sites: usize) -> Self {
+    pub fn new(index: usize, grid: GridIterate<'a>, sites: usize, has_ramps: bool) -> Self {
         Self {
+            has_ramps,
             index,
             grid,
             surplus: Surplus::new(),
@@ -92,7 +95,9 @@ impl<'a> Period<'a> {
         }
         self.surplus.steady(grid);
         grid.factor();
-        grid.ready_probes();
+        if !self.has_ramps {
+            grid.ready_probes();
+        }
         self.extras.fill(Complex::ZERO);
     }
 
@@ -174,8 +179,13 @@ impl<'a> Period<'a> {
 
     fn steer(&mut self) {
         let changes = self.drifts.iter().zip(&self.extras);
-        self.grid.steer(changes.map(|(drift, extra)| drift + extra));
-        self.grid.read_rises(&mut self.rises);
+        let changes = changes.map(|(drift, extra)| drift + extra);
+        if self.has_ramps {
+            self.grid.steer_halfway(changes);
+        } else {
+            self.grid.steer(changes);
+            self.grid.read_rises(&mut self.rises);
+        }
         self.is_steered = true;
     }
 }

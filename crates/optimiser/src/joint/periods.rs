@@ -18,8 +18,9 @@ pub struct Periods<'a> {
 }
 
 impl<'a> Periods<'a> {
-    pub fn new(day: &'a Day, Warm { periods, ramps }: Warm<'a>) -> Self {
-        let period = |(index, grid)| Period::new(index, grid, day.model.sites.len());
+    pub fn new(day: &'a Day, Warm { periods, ramps, .. }: Warm<'a>) -> Self {
+        let period =
+            |(index, grid)| Period::new(index, grid, day.model.sites.len(), ramps.is_some());
         let (crew, all) = (
             day.crew,
             periods.into_iter().enumerate().map(period).collect(),
@@ -102,8 +103,11 @@ impl<'a> Periods<'a> {
 
     /// Sets the rises to the direction's change in prices.
     pub fn end_search(&mut self) {
+        let has_moved = self.iter().any(|it| !it.is_steered);
         self.crew.map(&mut self.all, Period::end_search);
-        self.keep_ramps();
+        if has_moved {
+            self.keep_ramps();
+        }
     }
 
     /// Steps along the corrector, as [`Period::advance`] does.

@@ -22,6 +22,8 @@ pub struct Bound {
     /// What it would be if each area whose own part won't tighten were taken at its word,
     /// and losses were linear. No further steps would mend either.
     pub trusting: f64,
+    /// The same with every area on plan, if the plans have not been solved.
+    pub on_plan: Option<f64>,
     /// For each period, where the AC equations were linearised.
     pub voltages: Vec<Vec<Complex>>,
 }
@@ -30,6 +32,7 @@ impl Bound {
     pub const NONE: Self = Self {
         cost: f64::NEG_INFINITY,
         trusting: f64::NEG_INFINITY,
+        on_plan: None,
         voltages: Vec::new(),
     };
 }
@@ -47,7 +50,8 @@ impl Joint<'_> {
     }
 
     /// Nudges the areas towards balance, holds them there, and balances the grid around them.
-    pub fn settle(&mut self) -> Candidate {
+    /// If ramps join the periods, it goes on with that only while it has time.
+    pub fn settle(&mut self, has_time: &dyn Fn() -> bool) -> Option<Candidate> {
         self.seek_balance();
         let (roster, day, rises) = (self.roster, self.roster.day, self.periods.rises());
         let teams = day.crew.map(&self.teams, |team| {
@@ -64,22 +68,30 @@ impl Joint<'_> {
         let exchanges = day.crew.map(0..day.outlooks.len(), |period| {
             day.exchanges(period, roster.members().map(|it| it.site).zip(&points))
         });
-        let periods = self.carry(&exchanges);
+        let periods = self.carry(&exchanges, has_time)?;
         let mut found = Candidate::new(periods, costs.iter().sum());
         for (area, point) in roster.members().zip(points) {
             found.spent += area.worth_on_plan() - area.tariff.stored * area.set.stored_mwh(&point);
             found.moved.push((area.index, point));
         }
-        found
+        Some(found)
     }
 
     /// Balances each period around its exchanges.
-    fn carry(&self, exchanges: &[Vec<Complex>]) -> Vec<Dispatch> {
+    fn carry(
+        &mut self,
+        exchanges: &[Vec<Complex>],
+        has_time: &dyn Fn() -> bool,
+    ) -> Option<Vec<Dispatch>> {
         let (day, barrier) = (self.roster.day, self.grid_weight * self.reached);
-        let together = self.periods.ramps.clone().and_then(|ramps| {
-            let periods = day.crew.map(self.periods.iter(), |it| it.grid.clone());
-            Chain { periods, ramps }.settle(exchanges, barrier)
-        });
+        let mut together = None;
+        if let Some(ramps) = &mut self.periods.ramps {
+            together =
+                Chain::new(&mut self.periods.all, ramps).settle(exchanges, barrier, has_time);
+            if together.is_none() && !has_time() {
+                return None;
+            }
+        }
         let alone = |(Period { index, grid, .. }, exchanges): (&Period, &Vec<_>)| {
             let afresh = || day.model.dispatch(&day.outlooks[*index], exchanges, 0.0).0;
             grid.settle(exchanges, barrier).unwrap_or_else(afresh)
@@ -93,7 +105,7 @@ impl Joint<'_> {
                 dispatch.state.prices = period.grid.prices();
             },
         );
-        day.slopes.charge(&day.model, periods)
+        Some(day.slopes.charge(&day.model, periods))
     }
 
     /// The places among all areas of those whose own part of the bound was ever loose.
@@ -131,6 +143,9 @@ impl Joint<'_> {
         Bound {
             cost: floor.cost.max(cost - gain),
             trusting: floor.cost.max(trusting),
+            on_plan: self
+                .bill_on_plan(|period| day.fixed[period].clone())
+                .map(|bill| others + bill),
             ..floor
         }
     }
@@ -140,12 +155,17 @@ impl Joint<'_> {
         let (floor, periods) = (self.floor(), &on_plan.periods);
         let trusting: f64 = periods.iter().map(|it| it.lower_bound).sum();
         let gain: f64 = periods.iter().map(|it| it.gain_from_losses).sum();
-        if !self.teams.is_empty() || trusting.is_nan() || trusting < floor.cost {
+        if !self.teams.is_empty()
+            || periods.is_empty()
+            || trusting.is_nan()
+            || trusting < floor.cost
+        {
             return floor;
         }
         Bound {
             cost: floor.cost.max(trusting - gain),
             trusting,
+            on_plan: None,
             voltages: periods.iter().map(|it| it.state.voltages.clone()).collect(),
         }
     }
@@ -162,6 +182,7 @@ impl Joint<'_> {
         Bound {
             cost,
             trusting: cost,
+            on_plan: None,
             voltages,
         }
     }

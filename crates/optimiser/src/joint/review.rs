@@ -1,18 +1,27 @@
 //! Brings the day's iterate up to date with what [contingencies](crate::secure) would do to it.
 
+use std::collections::BTreeSet;
+
 use super::Joint;
 use crate::Hurry;
 
 impl Joint<'_> {
-    /// Returns whether the guards changed enough to move the optimum.
+    /// Returns whether the guards changed enough to move the optimum. Until they are restless, each period also checks what any other guards against.
     pub fn review(&mut self, is_restless: bool, haste: Hurry) -> bool {
         let day = self.roster.day;
         let watches = day.outlooks.iter().flat_map(|it| &it.watch);
+        let others = BTreeSet::from_iter(
+            watches
+                .clone()
+                .filter(|_| !is_restless)
+                .flat_map(|it| it.guarded()),
+        );
+        let others = Vec::from_iter(others);
         watches.for_each(|it| it.set_restless(is_restless));
         let periods = self.periods.all.iter_mut().zip(day.outlooks);
-        let changes = day
-            .crew
-            .map(periods, |(it, outlook)| it.grid.review(outlook, &[], haste));
+        let changes = day.crew.map(periods, |(it, outlook)| {
+            it.grid.review(outlook, &others, haste)
+        });
         changes.contains(&true)
     }
 

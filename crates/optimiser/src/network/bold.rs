@@ -5,6 +5,7 @@ use grid::Complex;
 use super::dispatch::{AFRESH_MW, Solved, Warm, keep_better};
 use super::{GridIterate, Model};
 use crate::transmission::Conditions;
+use crate::{Haste, Hurry};
 
 const MOST_STEPS: usize = 100;
 /// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
@@ -103,12 +104,33 @@ impl<'a, 'o> Bold<'a, 'o> {
         false
     }
 
-    /// Goes on by checked steps, unless it has a lawful dispatch or a proof.
-    pub fn finish(self) -> Solved<'a> {
-        let (model, warmth) = (self.period.model, self.warm.mw);
-        let mut warm = self.warm.kept.unwrap_or_else(|| self.period.clone());
+    /// Finishes, but does without its guards if they keep it from balancing in time.
+    pub fn finish_somehow(mut self, haste: Hurry) -> Solved<'a> {
+        let (model, outlook, exchanges) = (
+            self.period.model,
+            self.outlook,
+            self.period.exchanges.clone(),
+        );
+        let (found, warm) = match haste() < Haste::Utmost {
+            true => self.finish(),
+            false => self.so_far(),
+        };
+        match found.is_balanced {
+            true => (found, warm),
+            false => (model.dispatch(&outlook.owned(), &exchanges, 0.0).0, warm),
+        }
+    }
+
+    fn so_far(&mut self) -> Solved<'a> {
+        let mut warm = self.warm.kept.take().unwrap_or_else(|| self.period.clone());
         warm.take_guards(self.outlook, 0.0);
-        let mut best = (self.period.dispatch(), warm);
+        (self.period.dispatch(), warm)
+    }
+
+    /// Goes on by checked steps, unless it has a lawful dispatch or a proof.
+    pub fn finish(mut self) -> Solved<'a> {
+        let (model, warmth) = (self.period.model, self.warm.mw);
+        let mut best = self.so_far();
         if !best.0.is_solved() {
             keep_better(&mut best, self.period.resume(warmth));
         }

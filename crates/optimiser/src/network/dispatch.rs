@@ -45,8 +45,8 @@ pub struct Dispatch {
     pub gain_from_losses: f64,
     pub is_balanced: bool,
     pub site_prices: Vec<Complex>,
-    /// What every contingency would do to it, if that is known.
-    pub checked: Option<Arc<Checked>>,
+    /// What every contingency would do to each island, if that is known.
+    pub checked: Option<Arc<[Checked]>>,
 }
 
 impl Dispatch {

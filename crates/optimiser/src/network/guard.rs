@@ -26,6 +26,9 @@ const FIRST_ROOM: f64 = 1.0;
 const FIRST_SHARE: f64 = 0.03;
 /// A guard has more margin than this.
 const ROUNDING_MW: f64 = 0.015;
+/// The barrier of one contingency's guard, as a multiple of the period's. Its price often has to go all the way
+/// to its penalty or back, and at the period's own barrier that turn is too sharp to step round.
+const SOFTNESS: f64 = 10.0;
 /// Holds a reserve that no guard reads.
 const LEAST_CURVATURE: f64 = 1e-9;
 
@@ -66,27 +69,31 @@ struct Layout {
     nodes: Vec<Vec<usize>>,
     /// For each guard and each of its nodes, the blocks with those up to itself.
     spots: Vec<Spot>,
-    wide: Wide,
+    wide: Arc<Wide>,
 }
 
 impl Layout {
-    fn new(grid: &Transmission, nodes: Vec<Vec<usize>>) -> Self {
+    /// It keeps the `last` matrix if that has room for them, since finding an order takes as long as a step.
+    fn new(grid: &Transmission, nodes: Vec<Vec<usize>>, last: Option<&Arc<Wide>>) -> Self {
         let mut pairs = Vec::new();
         for nodes in &nodes {
             for (at, &row) in nodes.iter().enumerate() {
                 pairs.extend(nodes[..=at].iter().map(|&column| (row, column)));
             }
         }
-        let of_guards = pairs.len();
-        let mut own: Vec<_> = grid.branches.iter().map(|it| it.buses.into()).collect();
-        for supply in &grid.supplies {
-            own.extend(supply.buses_joined());
-            if let Some(port) = grid.port(supply.owner) {
-                pairs.extend(supply.feeds.iter().map(|feed| (port, feed.bus)));
+        let last = last.filter(|wide| pairs.iter().all(|it| wide.joins(it.0, it.1)));
+        let wide = last.cloned().unwrap_or_else(|| {
+            let mut own: Vec<_> = grid.branches.iter().map(|it| it.buses.into()).collect();
+            let mut more = pairs.clone();
+            for supply in &grid.supplies {
+                own.extend(supply.buses_joined());
+                if let Some(port) = grid.port(supply.owner) {
+                    more.extend(supply.feeds.iter().map(|feed| (port, feed.bus)));
+                }
             }
-        }
-        let wide = Wide::new(&grid.pattern, &own, grid.all_nodes(), &pairs);
-        let spots = pairs[..of_guards].iter().map(|it| wide.spot(it.0, it.1));
+            Wide::new(&grid.pattern, &own, grid.all_nodes(), &more).into()
+        });
+        let spots = pairs.iter().map(|it| wide.spot(it.0, it.1));
         Self {
             nodes,
             spots: spots.collect(),
@@ -111,7 +118,9 @@ pub struct Guards {
     pub rows: Arc<[Guard]>,
     layout: Arc<Layout>,
     pub limits: Vec<Soft>,
-    reserve: Complex,
+    /// Each one's barrier, as a multiple of the period's.
+    softness: Vec<F64s>,
+    pub reserve: Complex,
     measured: Vec<Measured>,
     /// Of each guard's sum, in each of its nodes' first two unknowns.
     slopes: Vec<Pair>,
@@ -128,10 +137,23 @@ impl Guards {
         let same = last.map(|it| &it.layout).filter(|it| it.nodes == nodes);
         let idle = Soft::new(F64s::splat(-1.0), 0.0, 1.0, 1.0);
         Self {
-            layout: same
-                .cloned()
-                .unwrap_or_else(|| Layout::new(model.grid, nodes).into()),
+            layout: same.cloned().unwrap_or_else(|| {
+                Layout::new(model.grid, nodes, last.map(|it| &it.layout.wide)).into()
+            }),
             limits: vec![idle; rows.len().div_ceil(LANES)],
+            softness: rows
+                .chunks(LANES)
+                .map(|rows| {
+                    by_lane(|lane| {
+                        rows.get(lane).map_or(
+                            1.0,
+                            |it| {
+                                if it.is_for_one() { SOFTNESS } else { 1.0 }
+                            },
+                        )
+                    })
+                })
+                .collect(),
             reserve: last.map_or(Complex::ZERO, |it| it.reserve),
             measured: Vec::new(),
             slopes: Vec::new(),
@@ -139,14 +161,34 @@ impl Guards {
         }
     }
 
+    /// A copy to start from.
+    pub fn unmeasured(&self) -> Self {
+        Self {
+            rows: self.rows.clone(),
+            layout: self.layout.clone(),
+            limits: self.limits.clone(),
+            softness: self.softness.clone(),
+            reserve: self.reserve,
+            measured: Vec::new(),
+            slopes: Vec::new(),
+        }
+    }
+
     /// Once they are measured.
     pub fn start(&mut self, model: &Model, barrier: f64, last: Option<&Self>) {
-        for (limit, rows) in self.limits.iter_mut().zip(self.rows.chunks(LANES)) {
+        for ((limit, rows), softness) in self
+            .limits
+            .iter_mut()
+            .zip(self.rows.chunks(LANES))
+            .zip(&self.softness)
+        {
+            let barrier = F64s(softness.0.map(|it| it * barrier));
             let weight = |lane: usize| rows.get(lane).map_or(1.0, |it| it.weight);
             let penalty = by_lane(|lane| model.penalties.insecure_per_mva * weight(lane));
             let dual = by_lane(|lane| {
                 let (value, penalty) = (limit.value.0[lane], penalty.0[lane]);
-                let least = (barrier / value.abs().max(FIRST_ROOM)).min(FIRST_SHARE * penalty);
+                let least =
+                    (barrier.0[lane] / value.abs().max(FIRST_ROOM)).min(FIRST_SHARE * penalty);
                 match value > 0.0 && weight(lane) < 1.0 {
                     // Those with a lower penalty mostly stay broken.
                     true => penalty - least,
@@ -218,6 +260,13 @@ impl Guards {
         }
     }
 
+    fn aim(&self, group: usize, aim: Aim) -> Aim<F64s> {
+        Aim {
+            target: F64s(self.softness[group].0.map(|it| it * aim.target)),
+            correction: F64s::splat(aim.correction),
+        }
+    }
+
     /// A guard's nodes, each with its limit's slopes there.
     fn rises(&self, at: usize) -> impl Iterator<Item = (usize, [f64; 2])> {
         let Measured {
@@ -270,7 +319,9 @@ impl Guards {
     pub fn pull<S: Simd>(&self, simd: S, hub: usize, aim: Option<Aim>, pull: &mut [Vector]) {
         pull[hub..].fill([0.0; 4]);
         for (group, limit) in self.limits.iter().enumerate() {
-            let shifts = limit.shift(simd, aim).to_array();
+            let shifts = limit
+                .shift(simd, aim.map(|it| self.aim(group, it)))
+                .to_array();
             for (at, shift) in (group * LANES..self.rows.len()).zip(shifts) {
                 for (node, rises) in self.rises(at) {
                     let force = shift + f64::from(node == hub) * limit.lane_dual(at % LANES);
@@ -290,7 +341,9 @@ impl Guards {
                     *change += rises[0] * direction[node][0] + rises[1] * direction[node][1];
                 }
             }
+            let aim = self.aim(group, aim);
             self.limits[group].respond(changes.load(tally.simd), aim, tally);
+            tally.count_more(2 * (self.softness[group].0.iter().sum::<f64>() as usize / LANES - 1));
         }
     }
 
@@ -306,6 +359,18 @@ impl Guards {
     pub fn are_paid_for(&self) -> bool {
         let unpaid = |limit: &Soft| dispatch!(simd => limit.unpaid(simd).reduce_max());
         self.limits.iter().all(|it| unpaid(it) <= ROUNDING_MW)
+    }
+
+    /// The MVA by which they are passed beyond what is paid for, at the full penalty.
+    pub fn unpaid(&self) -> f64 {
+        let unpaid = self
+            .limits
+            .iter()
+            .flat_map(|it| dispatch!(simd => it.unpaid(simd).to_array()));
+        unpaid
+            .zip(&*self.rows)
+            .map(|(mva, row)| row.weight * (mva - ROUNDING_MW).max(0.0))
+            .sum()
     }
 
     /// The MVA that are paid for, at the full penalty.

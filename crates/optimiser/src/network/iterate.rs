@@ -52,7 +52,7 @@ pub struct GridIterate<'a> {
     /// For each bus, copied from its node.
     pub(super) prices: Vec<Complex>,
     /// For each site.
-    pub(super) exchanges: Vec<Complex>,
+    pub exchanges: Vec<Complex>,
     pub elasticities: Vec<Elasticity>,
     pub(super) matrix: Matrix<Block>,
     /// The same factor in half the bytes, for probes.
@@ -151,10 +151,20 @@ impl<'a> GridIterate<'a> {
 
     /// Finds the direction if each site's exchange changes by this much, besides its elasticity.
     pub fn steer(&mut self, changes: impl Iterator<Item = Complex>) {
+        self.steer_halfway(changes);
+        self.finish_steering();
+    }
+
+    /// Ramps may then change their tolls, before they finish it.
+    pub fn steer_halfway(&mut self, changes: impl Iterator<Item = Complex>) {
         let mut direction = std::mem::take(&mut self.direction);
         direction.copy_from_slice(&self.pull);
-        self.solve(&self.matrix, &mut direction, changes);
-        self.direction = direction;
+        self.direction = self.forwards(&self.matrix, direction, changes);
+    }
+
+    pub(super) fn finish_steering(&mut self) {
+        let halfway = std::mem::take(&mut self.direction);
+        self.direction = self.backwards(&self.matrix, halfway);
     }
 
     /// Sets `rises` to the direction's change in each site's prices.
@@ -169,33 +179,40 @@ impl<'a> GridIterate<'a> {
 
     /// Sets `rises` to about the effect of those changes alone.
     pub fn probe(&self, changes: &[Complex], rises: &mut [Complex]) {
-        let mut effect = vec![[0.0; 4]; self.pull.len()];
-        self.solve(&self.rough, &mut effect, changes.iter().copied());
-        self.read_prices(&effect, rises);
+        let halfway = self.forwards(
+            &self.rough,
+            vec![[0.0; 4]; self.pull.len()],
+            changes.iter().copied(),
+        );
+        self.read_prices(&self.backwards(&self.rough, halfway), rises);
     }
 
     /// Completes the direction after `steer`.
     pub fn respond(&mut self) -> Reach {
         let (aim, direction) = (self.aim, &self.direction);
         dispatch!(simd => {
-            let mut tally = Tally::new(simd);
-            for outputs in &mut self.outputs {
-                let rise = |bus: usize| Complex::new(direction[bus][PRICE], direction[bus][PRICE + 1]);
-                let rise = by_lane(|lane| outputs.supplies[lane].worth(rise));
-                let price = outputs.price(simd, &self.prices) + rise.load(simd);
-                outputs.respond(price, aim, &mut tally);
-            }
-            for (nodes, changes) in self.nodes.iter_mut().zip(direction.as_chunks().0) {
-                nodes.respond(changes, aim, &mut tally);
-            }
-            for flows in &mut self.flows {
-                flows.respond(direction, aim, &mut tally);
-            }
-            if let Some(guards) = &mut self.guards {
-                guards.respond(direction, aim, &mut tally);
-            }
-            tally.reach()
-        })
+                    let mut tally = Tally::new(simd);
+                    for outputs in &mut self.outputs {
+                        let rise = |bus: usize| Complex::new(direction[bus][PRICE], direction[bus][PRICE + 1]);
+                        let rise = by_lane(|lane| outputs.supplies[lane].worth(rise));
+                        let price = outputs.price(simd, &self.prices) + rise.load(simd);
+                        outputs.respond(price, aim, &mut tally);
+                    }
+
+        for (nodes, changes) in self.nodes.iter_mut().zip(direction.as_chunks().0) {
+                        nodes.respond(changes, aim, &mut tally);
+                    }
+
+        for flows in &mut self.flows {
+                        flows.respond(direction, aim, &mut tally);
+                    }
+
+        if let Some(guards) = &mut self.guards {
+                        guards.respond(direction, aim, &mut tally);
+                    }
+
+                    tally.reach()
+                })
     }
 
     /// Sets `pull` to minus the Lagrangian's gradient in angles and voltages. With an aim, the
@@ -291,20 +308,33 @@ impl<'a> GridIterate<'a> {
         wide.map_or(&self.model.grid.pattern, |it| &it.pattern)
     }
 
-    pub(super) fn solve(
+    /// The first half of a solve. Its result is in the order of elimination.
+    pub(super) fn forwards(
         &self,
         matrix: &Matrix<impl Operator<Vector = Vector>>,
-        x: &mut [Vector],
+        mut x: Vec<Vector>,
         changes: impl Iterator<Item = Complex>,
-    ) {
+    ) -> Vec<Vector> {
         for (site, change) in self.model.sites.iter().zip(changes) {
             x[site.bus][PRICE] -= change.re;
             x[site.bus][PRICE + 1] -= change.im;
         }
-        let solve = |x: &mut [Vector]| dispatch!(simd => matrix.solve(simd, self.pattern(), x));
+        if let Some(guards) = &self.guards {
+            x = guards.wide().ranked(&x);
+        }
+        dispatch!(simd => matrix.forwards(simd, self.pattern(), &mut x));
+        x
+    }
+
+    pub(super) fn backwards(
+        &self,
+        matrix: &Matrix<impl Operator<Vector = Vector>>,
+        mut x: Vec<Vector>,
+    ) -> Vec<Vector> {
+        dispatch!(simd => matrix.backwards(simd, self.pattern(), &mut x));
         match &self.guards {
-            Some(guards) => guards.wide().in_order(x, solve),
-            None => solve(x),
+            Some(guards) => guards.wide().unranked(&x),
+            None => x,
         }
     }
 
@@ -325,7 +355,7 @@ impl<'a> GridIterate<'a> {
     }
 
     /// Takes one step on its own, towards the point where every product is `target`.
-    pub(super) fn centre(&mut self, target: f64) -> Step {
+    pub fn centre(&mut self, target: f64) -> Step {
         self.factor();
         let step = self.direction(Aim::centre(target)).step();
         self.advance(step);

@@ -11,6 +11,7 @@ mod guard;
 mod iterate;
 mod node;
 mod output;
+mod paths;
 mod review;
 mod saved;
 mod state;
@@ -24,7 +25,7 @@ pub(crate) use iterate::GridIterate;
 pub(crate) use saved::Saved;
 pub(crate) use state::weighed;
 pub use state::{Breach, GridState};
-pub(crate) use tolls::{Tap, Tolled};
+pub(crate) use tolls::{Taps, Tolled};
 
 use crate::lanes::LANES;
 use crate::{Rules, Transmission};

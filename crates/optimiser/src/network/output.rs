@@ -82,6 +82,11 @@ impl<'a> Outputs<'a> {
             by_lane(|lane| self.value.0[lane] - own[0].slack.0[lane] + self.low.slack.0[lane]);
     }
 
+    /// Exactly as it was, whatever has become of it since.
+    pub fn go_back(&mut self, value: F64s, limits: &Levels) {
+        (self.value, [self.low, self.high]) = (value, *limits);
+    }
+
     /// Sets each supply's price to its own, and this much more.
     pub fn tilt(&mut self, money: f64, mut extra: impl FnMut() -> f64) {
         self.cost[1] = F64s(self.supplies.map(|it| it.cost[1] / money + extra()));

@@ -3,18 +3,23 @@
 use grid::Complex;
 
 use super::flow::Flows;
-use super::output::{Levels, Outputs};
+use super::guard::Guards;
+use super::output::Levels;
 use super::{GridIterate, Model, Penalties};
 use crate::lanes::F64s;
-use crate::limit::Soft;
+use crate::limit::{Soft, Stance};
 use crate::transmission::Conditions;
 
 pub struct Saved {
     /// Angles and voltages.
     phasors: Vec<[F64s; 2]>,
-    balances: Vec<Soft>,
-    limits: Vec<Soft>,
-    outputs: Vec<Levels>,
+    balances: Vec<Stance>,
+    limits: Vec<Stance>,
+    outputs: Vec<(F64s, Levels)>,
+    guards: Option<Guards>,
+    exchanges: Vec<Complex>,
+    /// The damping, the least of it, and the least barrier.
+    restraints: [f64; 3],
     penalties: Penalties,
     money: f64,
 }
@@ -23,11 +28,52 @@ impl GridIterate<'_> {
     pub fn save(&self) -> Saved {
         Saved {
             phasors: self.nodes.iter().map(|it| [it.angle, it.voltage]).collect(),
-            balances: self.balances().copied().collect(),
-            limits: self.limits().copied().collect(),
-            outputs: self.outputs.iter().map(Outputs::levels).collect(),
+            balances: self.balances().map(Soft::stance).collect(),
+            limits: self.own_limits().map(Soft::stance).collect(),
+            guards: self.guards.as_ref().map(Guards::unmeasured),
+            exchanges: self.exchanges.clone(),
+            restraints: [self.damping, self.least_damping, self.least_barrier],
+            outputs: self
+                .outputs
+                .iter()
+                .map(|it| (it.value, it.levels()))
+                .collect(),
             penalties: self.model.penalties,
             money: self.model.money,
+        }
+    }
+
+    /// Goes back to where it was, but keeps its exchanges and any new guards.
+    pub fn load(&mut self, saved: &Saved) {
+        self.stand_as(saved, 1.0, 1.0);
+        for (outputs, (value, levels)) in self.outputs.iter_mut().zip(&saved.outputs) {
+            outputs.go_back(*value, levels);
+        }
+        [self.damping, self.least_damping, self.least_barrier] = saved.restraints;
+        if let Some((own, last)) = self.guards.as_mut().zip(saved.guards.as_ref()) {
+            own.reserve = last.reserve;
+        }
+        self.measure();
+        self.start_guards(self.barrier(), saved.guards.as_ref());
+    }
+
+    /// The same, with the exchanges that it had then.
+    pub fn go_back(&mut self, saved: &Saved) {
+        self.exchanges.clone_from(&saved.exchanges);
+        self.load(saved);
+    }
+
+    fn stand_as(&mut self, saved: &Saved, scale: f64, rise: f64) {
+        let balances = saved.balances.as_chunks().0;
+        for ((nodes, phasors), balances) in self.nodes.iter_mut().zip(&saved.phasors).zip(balances)
+        {
+            [nodes.angle, nodes.voltage] = *phasors;
+            nodes.balance = balances.map(|it| Soft::at(&it).repriced(scale, rise, 0.5));
+        }
+        let voltages = self.nodes.iter_mut().flat_map(|nodes| &mut nodes.limits);
+        let limits = voltages.chain(self.flows.iter_mut().flat_map(Flows::all_limits_mut));
+        for (limit, saved) in limits.zip(&saved.limits) {
+            *limit = Soft::at(saved).repriced(scale, rise, 0.0);
         }
     }
 }
@@ -49,17 +95,8 @@ impl Model<'_> {
             saved.money / self.money
         };
         let mut it = GridIterate::new(self, outlook, exchanges, 1.0);
-        let balances = saved.balances.as_chunks().0;
-        for ((nodes, phasors), balances) in it.nodes.iter_mut().zip(&saved.phasors).zip(balances) {
-            [nodes.angle, nodes.voltage] = *phasors;
-            nodes.balance = balances.map(|it| it.repriced(scale, rise, 0.5));
-        }
-        let voltages = it.nodes.iter_mut().flat_map(|nodes| &mut nodes.limits);
-        let limits = voltages.chain(it.flows.iter_mut().flat_map(Flows::all_limits_mut));
-        for (limit, saved) in limits.zip(&saved.limits) {
-            *limit = saved.repriced(scale, rise, 0.0);
-        }
-        for (outputs, levels) in it.outputs.iter_mut().zip(&saved.outputs) {
+        it.stand_as(saved, scale, rise);
+        for (outputs, (_, levels)) in it.outputs.iter_mut().zip(&saved.outputs) {
             outputs.set_levels(levels, scale);
         }
         it.measure();

@@ -111,6 +111,11 @@ impl GridIterate<'_> {
         self.guards.as_ref().map_or(0.0, mva) * self.model.penalties.insecure_per_mva
     }
 
+    /// What that leaves out, since steps have yet to take in broken guards.
+    pub fn unpaid_insecurity(&self) -> f64 {
+        self.guards.as_ref().map_or(0.0, Guards::unpaid) * self.model.penalties.insecure_per_mva
+    }
+
     pub(super) fn generation_cost(&self) -> f64 {
         dispatch!(simd => {
             let mut cost = zero(simd);
@@ -170,7 +175,7 @@ impl GridIterate<'_> {
         self.nodes.iter().flat_map(|nodes| &nodes.balance)
     }
 
-    fn own_limits(&self) -> impl Iterator<Item = &Soft> {
+    pub(super) fn own_limits(&self) -> impl Iterator<Item = &Soft> {
         let voltages = self.nodes.iter().flat_map(|nodes| &nodes.limits);
         voltages.chain(self.flows.iter().flat_map(Flows::all_limits))
     }

@@ -5,6 +5,8 @@ use grid::Complex;
 use super::GridIterate;
 use super::block::{PRICE, Vector};
 use super::output::Outputs;
+use super::paths::Paths;
+use crate::dense::Dense;
 use crate::lanes::*;
 use crate::transmission::{Owner, Supply};
 
@@ -25,17 +27,20 @@ pub struct Tap<'a> {
     pub elasticity: f64,
 }
 
-impl Tap<'_> {
-    /// Adds the output that a rise in its toll calls for to a right-hand side.
-    fn pull(&self, rise: f64, pull: &mut [Vector]) {
-        self.pull_at(|bus| bus, rise, pull);
-    }
+/// Some units' taps, once the period is factored.
+#[derive(Default)]
+pub struct Taps<'a> {
+    pub all: Vec<Tap<'a>>,
+    paths: Paths,
+}
 
-    fn pull_at(&self, place: impl Fn(usize) -> usize, rise: f64, pull: &mut [Vector]) {
-        for feed in &self.supply.feeds {
-            pull[place(feed.bus)][PRICE] += feed.power.re * self.elasticity * rise;
-            pull[place(feed.bus)][PRICE + 1] += feed.power.im * self.elasticity * rise;
-        }
+impl Tap<'_> {
+    /// What it gives to each bus for a unit rise in its toll.
+    fn pulls(&self) -> impl Iterator<Item = (usize, Complex)> {
+        self.supply
+            .feeds
+            .iter()
+            .map(|it| (it.bus, it.power * self.elasticity))
     }
 }
 
@@ -99,74 +104,63 @@ impl<'a> Tolled<'_, 'a> {
         self.change(|it| &mut it.toll_rise, |unit, _| rise(unit));
     }
 
-    /// Adds to that change after steering, and steers accordingly.
-    pub fn raise_tolls(&mut self, taps: &[Tap], rises: &[f64]) {
-        let (mut by_unit, mut effect) = (vec![0.0; self.count], self.nothing());
-        for (tap, &rise) in taps.iter().zip(rises) {
+    /// The change in each tap's output, once the period is steered halfway.
+    pub fn changes_at(&self, taps: &Taps) -> Vec<f64> {
+        let grid = &*self.grid;
+        let own = self.sums(|outputs| dispatch!(simd => outputs.change_at(outputs.price(simd, &grid.prices), grid.aim).into()));
+        let changes = taps.all.iter().zip(taps.paths.read(&grid.direction));
+        changes
+            .map(|(tap, by_prices)| own[tap.unit] + by_prices)
+            .collect()
+    }
+
+    /// Adds to the tolls' change, and finishes steering.
+    pub fn raise_tolls(&mut self, taps: &Taps, rises: &[f64]) {
+        let mut by_unit = vec![0.0; self.count];
+        for (tap, &rise) in taps.all.iter().zip(rises) {
             by_unit[tap.unit] = rise;
-            tap.pull(rise, &mut self.grid.pull);
-            tap.pull(rise, &mut effect);
+            for (bus, power) in tap.pulls() {
+                self.grid.pull[bus][PRICE] += power.re * rise;
+                self.grid.pull[bus][PRICE + 1] += power.im * rise;
+            }
         }
         self.change(|it| &mut it.toll_rise, |unit, old| old + by_unit[unit]);
-        self.grid
-            .solve(&self.grid.matrix, &mut effect, std::iter::empty());
-        let direction = self.grid.direction.as_flattened_mut();
-        for (sum, more) in direction.iter_mut().zip(effect.as_flattened()) {
-            *sum += more;
-        }
+        taps.paths
+            .add(&self.grid.matrix, rises, &mut self.grid.direction);
+        self.grid.finish_steering();
     }
 
-    /// The effect of changes in the sites' exchanges and the taps' tolls, and of nothing else. Sets
-    /// `site_rises`, and returns what the change in prices adds to each tap's output.
+    /// Begins to find the effect of changes in the sites' exchanges, and of nothing else. Also returns what they add to each tap's output.
     ///
     /// A tap can magnify a price's rounding a million times, so this is in double precision.
-    pub fn probe(
-        &self,
-        changes: &[Complex],
-        (taps, rises): (&[Tap], &[f64]),
-        site_rises: &mut [Complex],
-    ) -> Vec<f64> {
-        let (grid, mut effect) = (&*self.grid, self.nothing());
-        for (tap, &rise) in taps.iter().zip(rises) {
-            tap.pull(rise, &mut effect);
-        }
-        grid.solve(&grid.matrix, &mut effect, changes.iter().copied());
-        grid.read_prices(&effect, site_rises);
-        let change = |tap: &Tap| tap.elasticity * rise(tap.supply, &effect);
-        taps.iter().map(change).collect()
+    pub fn begin_probe(&self, changes: &[Complex], taps: &Taps) -> (Vec<Vector>, Vec<f64>) {
+        let (grid, nothing) = (&*self.grid, vec![[0.0; 4]; self.grid.pull.len()]);
+        let halfway = grid.forwards(&grid.matrix, nothing, changes.iter().copied());
+        let outputs = taps.paths.read(&halfway);
+        (halfway, outputs)
     }
 
-    /// How much each tap's output rises with each one's toll, once the grid has answered.
-    ///
-    /// A tap pulls at few buses, so half a solve follows just one path to the root of the elimination
-    /// tree, and two taps meet only where their paths do.
-    pub fn responses(&self, taps: &[Tap]) -> Vec<Vec<f64>> {
-        let (grid, mut pull) = (&*self.grid, self.nothing());
+    /// The rise in each site's prices, with that of the taps' tolls.
+    pub fn end_probe(&self, mut halfway: Vec<Vector>, taps: &Taps, rises: &[f64]) -> Vec<Complex> {
+        let (grid, mut prices) = (&*self.grid, self.grid.exchanges.clone());
+        taps.paths.add(&grid.matrix, rises, &mut halfway);
+        grid.read_prices(&grid.backwards(&grid.matrix, halfway), &mut prices);
+        prices
+    }
+
+    /// These units' taps, and the upper triangle of how much the grid's answer to each one's toll adds to each one's output.
+    pub fn responses(&self, is_held: impl Fn(usize) -> bool) -> (Taps<'a>, Dense) {
+        let (grid, mut all) = (&*self.grid, self.taps());
         let rank = |bus: usize| grid.guards.as_ref().map_or(bus, |it| it.wide().rank(bus));
-        let path = |tap: &Tap| {
-            tap.pull_at(rank, 1.0, &mut pull);
-            let first = tap.supply.feeds.iter().map(|it| rank(it.bus)).min();
-            dispatch!(simd => grid.matrix.climb(simd, grid.pattern(), first, &mut pull))
-        };
-        let paths: Vec<_> = taps.iter().map(path).collect();
-        let mut responses = vec![vec![0.0; taps.len()]; taps.len()];
-        for (a, own) in paths.iter().enumerate() {
-            for (b, other) in paths[..=a].iter().enumerate() {
-                let mut sums = [0.0; 4];
-                let both = own.iter().rev().zip(other.iter().rev());
-                for (own, other) in both.take_while(|it| it.0.0 == it.1.0) {
-                    sums = std::array::from_fn(|at| sums[at] + own.1[at] * other.2[at]);
-                }
-                responses[a][b] = sums.iter().sum();
-                responses[b][a] = responses[a][b];
-            }
-            responses[a][a] += taps[a].elasticity;
-        }
-        responses
-    }
-
-    fn nothing(&self) -> Vec<Vector> {
-        vec![[0.0; 4]; self.grid.pull.len()]
+        all.retain(|it| is_held(it.unit));
+        all.sort_by_cached_key(|it| it.pulls().map(|it| rank(it.0)).min());
+        let pulls = |tap: &Tap| tap.pulls().map(|(bus, power)| (rank(bus), power)).collect();
+        let (paths, responses) = Paths::new(
+            &grid.matrix,
+            grid.pattern(),
+            &Vec::from_iter(all.iter().map(pulls)),
+        );
+        (Taps { all, paths }, responses)
     }
 
     fn sums(&self, value: impl Fn(&Outputs) -> F64s) -> Vec<f64> {

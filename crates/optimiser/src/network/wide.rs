@@ -74,6 +74,12 @@ impl Wide {
         self.ranks[node] as usize
     }
 
+    pub fn joins(&self, a: usize, b: usize) -> bool {
+        let (a, b) = (self.ranks[a], self.ranks[b]);
+        let column = &self.pattern.rows()[self.pattern.column(a.min(b) as usize)];
+        a == b || column.binary_search(&a.max(b)).is_ok()
+    }
+
     /// Of the block whose rows are the first's.
     pub fn spot(&self, row: usize, column: usize) -> Spot {
         let (row, column) = (self.ranks[row] as usize, self.ranks[column] as usize);
@@ -93,15 +99,15 @@ impl Wide {
         }
     }
 
-    /// Runs `solve` on `x` in this order.
-    pub fn in_order(&self, x: &mut [Vector], solve: impl FnOnce(&mut [Vector])) {
+    pub fn ranked(&self, x: &[Vector]) -> Vec<Vector> {
         let mut ranked = vec![[0.0; 4]; x.len()];
         for (value, rank) in x.iter().zip(&self.ranks) {
             ranked[*rank as usize] = *value;
         }
-        solve(&mut ranked);
-        for (value, rank) in x.iter_mut().zip(&self.ranks) {
-            *value = ranked[*rank as usize];
-        }
+        ranked
+    }
+
+    pub fn unranked(&self, x: &[Vector]) -> Vec<Vector> {
+        self.ranks.iter().map(|rank| x[*rank as usize]).collect()
     }
 }

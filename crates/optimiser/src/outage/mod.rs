@@ -1,6 +1,6 @@
 //! The AC power flow after each contingency, as a change from one period's dispatch.
 //!
-//! Only the part with the most buses stays live. Loads, areas and DC lines keep their power, a bus
+//! Of each island, only the part with the most buses stays live. Loads, areas and DC lines keep their power, a bus
 //! keeps its voltage while a generator can hold it, and each generator gives its weight times one
 //! *response*, which takes the place of a slack bus.
 //!

@@ -1,4 +1,4 @@
-//! One period's dispatch as a contingency finds it, and what one changes.
+//! One period's dispatch on one island as a contingency finds it, and what one changes.
 
 use grid::Complex;
 
@@ -13,7 +13,7 @@ pub struct Point<'a> {
     pub grid: &'a Transmission,
     pub topology: &'a Topology,
     pub state: &'a GridState,
-    /// By row, those that run in the main part.
+    /// By row, those that run on this island.
     pub units: Vec<Option<Unit>>,
     pub voltages: Vec<Complex>,
     pub(super) equations: Equations,

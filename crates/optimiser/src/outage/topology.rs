@@ -1,17 +1,21 @@
-//! The grid's main part with some branches out, and what each contingency takes from it.
+//! Each live island of the grid with some branches out, and what each contingency takes from it.
 
 use std::cmp::Reverse;
 
 use crate::{Contingency, Transmission};
 
-/// Buses are by their numbers, and branches by their places in the grid's list.
+/// One island. Buses are by their numbers, and branches by their places in the grid's list.
 pub struct Topology {
+    /// Whether it is the largest.
+    pub is_main: bool,
     pub is_live: Vec<bool>,
     pub is_closed: Vec<bool>,
     /// For each bus, the branches that aren't out, and which of their ends it is.
     pub ends: Vec<Vec<(usize, usize)>>,
     /// For each contingency.
     pub outages: Vec<Outage>,
+    /// Those that are studied here: on the largest island all, and on another those that touch it.
+    pub studied: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -32,7 +36,13 @@ impl Outage {
 }
 
 impl Topology {
-    pub fn new(grid: &Transmission, rows_out: &[usize], contingencies: &[Contingency]) -> Self {
+    /// From the largest. `is_fed` says which buses have a voltage.
+    pub fn of_islands(
+        grid: &Transmission,
+        rows_out: &[usize],
+        is_fed: &[bool],
+        contingencies: &[Contingency],
+    ) -> Vec<Self> {
         let (case, size) = (grid.case(), grid.pattern.size());
         let (mut ends, mut places) = (vec![Vec::new(); size], vec![None; case.branches.len()]);
         for (place, branch) in grid.branches.iter().enumerate() {
@@ -49,40 +59,72 @@ impl Topology {
             marks: vec![0; size],
             mark: 0,
         };
-        let mut is_live = vec![false; size];
-        for bus in walk.parts(|_| true, &[]).swap_remove(0) {
-            is_live[bus] = true;
-        }
-        let branches = grid.branches.iter();
-        let is_closed = branches.map(|it| places[it.row].is_some() && is_live[it.buses[0]]);
         let mut units = vec![Vec::new(); size];
         for (row, unit) in case.generators.iter().enumerate() {
             grid.numbers[unit.bus].inspect(|bus| units[*bus].push(row));
         }
-        let outage = |it: &Contingency| {
-            let mut branches = distinct(it.branches.iter().filter_map(|row| places[*row]));
-            branches.retain(|place| is_live[grid.branches[*place].buses[0]]);
-            let lost = distinct(walk.cut_off(&is_live, &branches).into_iter());
-            let stays = |bus: usize| is_live[bus] && lost.binary_search(&bus).is_err();
-            branches.retain(|place| grid.branches[*place].buses.into_iter().any(stays));
-            let stranded = (0..case.dc_lines.len()).filter(|row| {
-                let mut buses = case.dc_lines[*row].buses.iter();
-                !buses.all(|bus| grid.numbers[*bus].is_some_and(stays))
-            });
-            let cut_off = lost.iter().flat_map(|bus| &units[*bus]);
-            Outage {
-                branches,
-                generators: distinct(it.generators.iter().chain(cut_off).copied()),
-                dc_lines: distinct(it.dc_lines.iter().copied().chain(stranded)),
-                lost,
+        let parts = walk.parts(|bus| is_fed[bus], &[]);
+        let island = |(rank, buses): (usize, Vec<usize>)| {
+            let mut is_live = vec![false; size];
+            buses.into_iter().for_each(|bus| is_live[bus] = true);
+            let branches = grid.branches.iter();
+            let is_closed = branches.map(|it| places[it.row].is_some() && is_live[it.buses[0]]);
+            let outage = |it: &Contingency| {
+                let mut branches = distinct(it.branches.iter().filter_map(|row| places[*row]));
+                branches.retain(|place| is_live[grid.branches[*place].buses[0]]);
+                let lost = distinct(walk.cut_off(&is_live, &branches).into_iter());
+                let stays = |bus: usize| lost.binary_search(&bus).is_err();
+                branches.retain(|place| grid.branches[*place].buses.into_iter().any(stays));
+                let is_here = |row: &&usize| {
+                    grid.numbers[case.generators[**row].bus].is_some_and(|bus| is_live[bus])
+                };
+                let cut_off = lost.iter().flat_map(|bus| &units[*bus]);
+                Outage {
+                    branches,
+                    generators: distinct(
+                        it.generators.iter().filter(is_here).chain(cut_off).copied(),
+                    ),
+                    dc_lines: Vec::new(),
+                    lost,
+                }
+            };
+            Self {
+                is_main: rank == 0,
+                outages: contingencies.iter().map(outage).collect(),
+                studied: Vec::new(),
+                is_closed: is_closed.collect(),
+                is_live,
+                ends: ends.clone(),
             }
         };
-        Self {
-            outages: contingencies.iter().map(outage).collect(),
-            is_closed: is_closed.collect(),
-            is_live,
-            ends,
+        let mut islands = Vec::from_iter(parts.into_iter().enumerate().map(island));
+        for (index, contingency) in contingencies.iter().enumerate() {
+            // A DC line that loses one end stops at the other too, which may be on another island.
+            let stays = |bus: usize| {
+                islands
+                    .iter()
+                    .any(|it| it.is_live[bus] && !it.outages[index].loses(bus))
+            };
+            let buses = |row: usize| {
+                case.dc_lines[row]
+                    .buses
+                    .map(|bus| grid.numbers[bus])
+                    .into_iter()
+            };
+            let stranded = (0..case.dc_lines.len())
+                .filter(|row| !buses(*row).all(|bus| bus.is_some_and(stays)));
+            let stopped = distinct(contingency.dc_lines.iter().copied().chain(stranded));
+            for it in &mut islands {
+                let is_here = |row: &usize| buses(*row).flatten().any(|bus| it.is_live[bus]);
+                let outage = &mut it.outages[index];
+                outage.dc_lines = stopped.iter().copied().filter(is_here).collect();
+                let lists = [&outage.branches, &outage.generators, &outage.dc_lines];
+                if it.is_main || lists.iter().any(|list| !list.is_empty()) {
+                    it.studied.push(index);
+                }
+            }
         }
+        islands
     }
 }
 
@@ -102,7 +144,7 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    /// The buses that leave the main part when these branches open.
+    /// The buses that leave an island when these branches open.
     fn cut_off(&mut self, is_live: &[bool], opened: &[usize]) -> Vec<usize> {
         let nearby = match opened {
             [] => Some(Vec::new()),

@@ -1,102 +1,114 @@
-//! Dense LDLᵀ of a positive definite matrix whose blocks each meet only the next.
+//! Factors a positive definite matrix whose blocks each meet only the next, by cyclic reduction.
+//!
+//! Each level eliminates every other block that is left. That is nearly three times the work of going along the band, but all cores share it.
 
+use crate::crew::Crew;
+use crate::dense::{Cholesky, Dense};
 use crate::lanes::*;
 
-/// One block's rows: its own columns, and then the next block's. Each part fills whole lanes.
-pub struct Rows {
-    size: usize,
-    /// In lanes.
-    width: usize,
-    entries: Vec<F64s>,
-    /// What each pivot is known to be at least. Factoring replaces that with the pivot's reciprocal.
-    pivots: Vec<f64>,
+pub struct Block {
+    pub own: Dense,
+    /// What each pivot is known to be at least.
+    pub least_pivots: Vec<f64>,
+    /// Its columns are the next block's.
+    pub onward: Dense,
 }
 
-impl Rows {
-    pub fn new(
-        least_pivots: Vec<f64>,
-        own: impl Fn(usize, usize) -> f64,
-        (next_size, next): (usize, impl Fn(usize, usize) -> f64),
-    ) -> Self {
-        let (size, mut entries) = (least_pivots.len(), Vec::new());
-        for row in 0..size {
-            entries.extend(in_lanes(size, |column| own(row, column)));
-            entries.extend(in_lanes(next_size, |column| next(row, column)));
-        }
-        Self {
-            size,
-            width: size.div_ceil(LANES) + next_size.div_ceil(LANES),
-            entries,
-            pivots: least_pivots,
-        }
-    }
-
-    fn own_width(&self) -> usize {
-        self.size.div_ceil(LANES)
-    }
-
-    fn row(&self, row: usize) -> &[F64s] {
-        &self.entries[row * self.width..][..self.width]
-    }
+struct Eliminated {
+    factor: Cholesky,
+    /// Where it meets the block before and the one after, divided by that.
+    sides: [Dense; 2],
 }
 
-/// The factor.
+/// For each level, its blocks at even places.
 #[derive(Default)]
-pub struct Band(Vec<Rows>);
+pub struct Band(Vec<Vec<Eliminated>>);
 
 impl Band {
-    pub fn factor(mut blocks: Vec<Rows>) -> Self {
-        let mut shares = Vec::new();
-        dispatch!(simd => {
-            let mut before: Option<&Rows> = None;
-            for block in &mut blocks {
-                let (own_width, width) = (block.own_width(), block.width);
-                for index in 0..block.size {
-                    let (above, rest) = block.entries.split_at_mut(index * width);
-                    let (first, row) = (index / LANES, &mut rest[..width]);
-                    if let Some(it) = before {
-                        let (rows, column) = ((&it.entries[..], it.width), it.own_width() * LANES + index);
-                        eliminate(simd, &mut row[first..own_width], rows, &it.pivots, column, &mut shares);
-                    }
-                    eliminate(simd, &mut row[first..], (above, width), &block.pivots, index, &mut shares);
-                    block.pivots[index] = row[first].0[index % LANES].max(block.pivots[index]).recip();
-                    row[first].0[..=index % LANES].fill(0.0);
+    pub fn factor(crew: &Crew, mut blocks: Vec<Block>) -> Self {
+        let mut levels = Vec::new();
+        while !blocks.is_empty() {
+            let [even, mut odd] = by_turns(blocks);
+            let level = crew.map(even.into_iter().enumerate(), |(at, block)| {
+                let before = at.checked_sub(1).map(|at| odd[at].onward.transposed());
+                let mut sides = [before.unwrap_or_default(), block.onward];
+                let factor = Cholesky::new(block.own, &block.least_pivots);
+                sides.iter_mut().for_each(|it| factor.divide(it));
+                Eliminated { factor, sides }
+            });
+            let parts = odd.iter_mut().flat_map(|it| [&mut it.own, &mut it.onward]);
+            crew.map(parts.enumerate(), |(index, part)| {
+                let (before, after) = (
+                    &level[index / 2].sides[1],
+                    level.get(index / 2 + 1).map(|it| &it.sides),
+                );
+                if index % 2 == 0 {
+                    [before]
+                        .into_iter()
+                        .chain(after.map(|it| &it[0]))
+                        .for_each(|it| part.subtract(it, it));
+                } else if let Some([near, far]) = after {
+                    *part = Dense::zero(near.panels(), far.panels());
+                    part.subtract(near, far);
                 }
-                before = Some(block);
-            }
-        });
-        Self(blocks)
+            });
+            levels.push(level);
+            blocks = odd;
+        }
+        Self(levels)
     }
 
-    /// Solves in place. There is a list for each block.
-    pub fn solve(&self, lists: &mut [Vec<f64>]) {
-        let lanes = lists.iter().flat_map(|it| in_lanes(it.len(), |at| it[at]));
-        let (mut x, mut start) = (Vec::from_iter(lanes), 0);
-        dispatch!(simd => {
-            for block in &self.0 {
-                for (index, pivot) in block.pivots.iter().enumerate() {
-                    let (x, row) = (&mut x[start + index / LANES..], &block.row(index)[index / LANES..]);
-                    let share = -x[0].0[index % LANES] * pivot;
-                    for (x, entry) in x.iter_mut().zip(row) {
-                        x.accumulate(entry.load(simd) * share);
+    /// There is a list for each block.
+    pub fn solve(&self, crew: &Crew, mut lists: Vec<Vec<F64s>>) -> Vec<Vec<F64s>> {
+        let mut halfway = Vec::new();
+        for level in &self.0 {
+            let [mut even, mut odd] = by_turns(lists);
+            let pushes = crew.map(level.iter().zip(&mut even), |(block, x)| {
+                block.factor.forwards(x);
+                block.sides.each_ref().map(|side| {
+                    let mut sums = vec![F64s::ZERO; side.panels()];
+                    side.push(x, &mut sums);
+                    sums
+                })
+            });
+            for (sums, pushes) in odd.iter_mut().zip(pushes.as_flattened()[1..].chunks(2)) {
+                for push in pushes {
+                    for (sum, more) in sums.iter_mut().zip(push) {
+                        *sum = by_lane(|lane| sum.0[lane] + more.0[lane]);
                     }
                 }
-                start += block.own_width();
             }
-            for (block, list) in self.0.iter().zip(lists).rev() {
-                start -= block.own_width();
-                for (index, pivot) in block.pivots.iter().enumerate().rev() {
-                    let (x, row) = (&mut x[start + index / LANES..], &block.row(index)[index / LANES..]);
-                    let mut known = zero(simd);
-                    for (x, entry) in x.iter().zip(row) {
-                        known = entry.load(simd).mul_add(x.load(simd), known);
+            halfway.push(even);
+            lists = odd;
+        }
+        for (level, mut even) in self.0.iter().zip(halfway).rev() {
+            crew.map(
+                level.iter().zip(&mut even).enumerate(),
+                |(at, (block, x))| {
+                    for (side, beside) in block.sides.iter().zip([at.wrapping_sub(1), at]) {
+                        lists.get(beside).inspect(|known| side.pull(known, x));
                     }
-                    list[index] = (x[0].0[index % LANES] - known.reduce_sum()) * pivot;
-                    x[0].0[index % LANES] = list[index];
-                }
-            }
-        });
+                    block.factor.backwards(x);
+                },
+            );
+            let mut odd = lists.into_iter();
+            lists = even
+                .into_iter()
+                .flat_map(|it| [Some(it), odd.next()])
+                .flatten()
+                .collect();
+        }
+        lists
     }
+}
+
+/// Those at even places, and the others.
+fn by_turns<T>(all: Vec<T>) -> [Vec<T>; 2] {
+    let mut halves = [Vec::new(), Vec::new()];
+    for (at, item) in all.into_iter().enumerate() {
+        halves[at % 2].push(item);
+    }
+    halves
 }
 
 /// With zero in the spare lanes.
@@ -105,55 +117,6 @@ pub fn in_lanes(size: usize, value: impl Fn(usize) -> f64) -> impl Iterator<Item
     (0..size)
         .step_by(LANES)
         .map(move |first| by_lane(|at| lane(first + at)))
-}
-
-/// Subtracts from `target` what finished rows of this width add to it. It starts in `column`'s lanes.
-#[inline(always)]
-fn eliminate<S: Simd>(
-    simd: S,
-    target: &mut [F64s],
-    (entries, width): (&[F64s], usize),
-    pivots: &[f64],
-    column: usize,
-    shares: &mut Vec<f64>,
-) {
-    let mut first = column / LANES;
-    shares.clear();
-    for (row, pivot) in entries.chunks_exact(width).zip(pivots) {
-        shares.push(-row[first].0[column % LANES] * pivot);
-    }
-    // Four sums at once hide each other's latency.
-    let (fours, rest) = target.as_chunks_mut::<4>();
-    for part in fours {
-        add_rows(simd, part, (entries, width), shares, &mut first);
-    }
-    let (twos, rest) = rest.as_chunks_mut::<2>();
-    for part in twos {
-        add_rows(simd, part, (entries, width), shares, &mut first);
-    }
-    for part in rest.as_chunks_mut::<1>().0 {
-        add_rows(simd, part, (entries, width), shares, &mut first);
-    }
-}
-
-#[inline(always)]
-fn add_rows<S: Simd, const N: usize>(
-    simd: S,
-    target: &mut [F64s; N],
-    (entries, width): (&[F64s], usize),
-    shares: &[f64],
-    first: &mut usize,
-) {
-    let mut sums = widen_all(simd, target);
-    for (row, &share) in entries.chunks_exact(width).zip(shares) {
-        for (sum, entry) in sums.iter_mut().zip(&row[*first..][..N]) {
-            *sum = entry.load(simd).mul_add(share, *sum);
-        }
-    }
-    for (target, sum) in target.iter_mut().zip(sums) {
-        target.store(sum);
-    }
-    *first += N;
 }
 
 #[cfg(test)]
@@ -168,19 +131,23 @@ mod tests {
             false => ((block + a * b + a + b) as f64).sin(),
         };
         let next = |block: usize, a: usize, b: usize| ((block + 3 * a + b * b) as f64).cos();
-        let rows = (0..)
+        let blocks = (0..)
             .zip(sizes.array_windows())
-            .map(|(at, &[size, next_size])| {
-                Rows::new(
-                    vec![1e-9; size],
-                    |a, b| own(at, a, b),
-                    (next_size, |a, b| next(at, a, b)),
-                )
+            .map(|(at, &[size, next_size])| Block {
+                own: Dense::from_fn(size, size, |a, b| own(at, a, b)),
+                least_pivots: vec![1e-9; size],
+                onward: Dense::from_fn(size, next_size, |a, b| next(at, a, b)),
             });
-        let mut x = sizes.map(|size| vec![1.0; size]);
-        Band::factor(rows.collect()).solve(&mut x[..sizes.len() - 1]);
+        let ones = sizes[..sizes.len() - 1]
+            .iter()
+            .map(|size| in_lanes(*size, |_| 1.0).collect());
+        let x = Crew::with(2, |crew| {
+            Band::factor(crew, blocks.collect()).solve(crew, ones.collect())
+        });
         let times = |at: usize, entry: &dyn Fn(usize) -> f64| {
-            (0..sizes[at]).map(|b| entry(b) * x[at][b]).sum::<f64>()
+            (0..sizes[at])
+                .map(|b| entry(b) * x[at][b / LANES].0[b % LANES])
+                .sum::<f64>()
         };
         for (at, a) in (0..sizes.len()).flat_map(|at| (0..sizes[at]).map(move |a| (at, a))) {
             let before = (at.checked_sub(1)).map_or(0.0, |at| times(at, &|b| next(at, b, a)));

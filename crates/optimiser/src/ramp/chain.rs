@@ -2,9 +2,9 @@
 
 use grid::Complex;
 
-use super::{Ramps, together};
+use super::{Foothold, Footing, Period, Ramps, together};
 use crate::barrier::{Aim, Gap, Reach};
-use crate::day::{Candidate, Day};
+
 use crate::joint::{Joint, corrector};
 use crate::network::{Dispatch, GridIterate};
 use crate::{Haste, Hurry};
@@ -15,10 +15,6 @@ const BOUNDARY_SHARE: f64 = 0.99;
 const TOLERANCE: f64 = 2e-3;
 /// It has jammed after this many steps in a row in which some period goes less than this share of the way.
 const JAM: (usize, f64) = (5, 0.05);
-/// It then starts flat, with a barrier of so many MW at the dearest price, times the strictness.
-const AFRESH_MW: f64 = 1e4;
-/// With guards it starts flat at once, at this one first.
-const GUARDED_MW: f64 = 3e4;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const SETTLING: (usize, f64) = (6, 0.2);
 /// It then starts again at this multiple of the barrier, and goes on to this share of it.
@@ -26,103 +22,67 @@ const LOOSENING: f64 = 1000.0;
 const SETTLED_GAP: f64 = 1.0;
 const MOST_LOOSENED_STEPS: usize = 40;
 
-/// Where a solve of the whole day starts.
-pub struct Warm<'a> {
-    pub periods: Vec<GridIterate<'a>>,
-    /// If any can bind.
-    pub ramps: Option<Ramps<'a>>,
+pub struct Chain<'c, 'a> {
+    periods: Vec<&'c mut GridIterate<'a>>,
+    ramps: &'c mut Ramps<'a>,
 }
 
-#[derive(Clone)]
-pub struct Chain<'a> {
-    pub periods: Vec<GridIterate<'a>>,
-    pub ramps: Ramps<'a>,
-}
-
-impl<'a> Chain<'a> {
-    /// Brings a schedule within the ramps, from starts whose periods were each solved alone.
-    pub fn join(
-        day: &'a Day<'a>,
-        apart: Candidate,
-        periods: Vec<GridIterate<'a>>,
-        haste: Hurry,
-    ) -> (Candidate, Warm<'a>) {
-        if !day.slopes.can_bind {
-            return (
-                apart,
-                Warm {
-                    periods,
-                    ramps: None,
-                },
-            );
-        }
-        let charged = |periods| apart.with_periods(day.slopes.charge(&day.model, periods));
-        let mut best = charged(apart.periods.clone());
-        let mut keep = |chain: &Self| {
-            let found = charged(chain.dispatches());
-            let is_better = found.cost.is_finite()
-                && (!found.is_balanced, found.cost) < (!best.is_balanced, best.cost);
-            is_better.then(|| best = found).is_some()
-        };
-        let flat = |mw: f64| {
-            let barrier = mw * day.model.strictness * day.model.dearest_mwh;
-            let problems = day.outlooks.iter().zip(day.exchanges_with(&apart.moved));
-            day.crew.map(problems, |(outlook, exchanges)| {
-                GridIterate::new(&day.model, outlook, exchanges, barrier)
-            })
-        };
-        // Guards leave the generators too little room to get from there to within their ramps.
-        let is_guarded = day.is_guarded();
-        let periods = Some(periods).filter(|_| !is_guarded);
-        let mut chain = Self::new(day, periods.unwrap_or_else(|| flat(GUARDED_MW)));
-        let (is_solved, mut warm) = chain.solve(!is_guarded, haste);
-        keep(&chain);
-        if !is_solved {
-            chain = Self::new(day, flat(AFRESH_MW));
-            let (is_solved, other) = chain.solve(false, haste);
-            if keep(&chain) || is_solved {
-                warm = other;
-            }
-        }
-        let (periods, ramps) = (warm.periods, Some(warm.ramps));
-        (best, Warm { periods, ramps })
-    }
-
-    fn new(day: &'a Day<'a>, mut periods: Vec<GridIterate<'a>>) -> Self {
-        let ramps = Ramps::new(day, &mut periods);
+impl<'c, 'a> Chain<'c, 'a> {
+    pub fn new(periods: &'c mut [impl Period<'a>], ramps: &'c mut Ramps<'a>) -> Self {
+        let periods = periods.iter_mut().map(Period::grid).collect();
         Self { periods, ramps }
     }
 
-    /// Returns whether it converged, and an iterate from part of the way.
-    fn solve(&mut self, may_give_up: bool, haste: Hurry) -> (bool, Self) {
-        let (day, first) = (self.ramps.day, self.clone());
-        let (warmth, mut warm, mut short_steps) = (Joint::own_warmth(day), None, 0);
-        for _ in (0..MOST_STEPS).take_while(|_| haste() < Haste::Cancelled) {
-            let wanted_gap = self.periods.iter().map(GridIterate::wanted_gap).sum();
+    fn each<R: Send>(&mut self, work: impl Fn(&mut GridIterate<'a>) -> R + Sync) -> Vec<R> {
+        self.ramps.day.crew.map(&mut self.periods, |it| work(it))
+    }
+
+    fn footing(&mut self) -> Footing {
+        Foothold::of_each(self.ramps.day.crew, &mut self.periods, Some(self.ramps))
+    }
+
+    /// Returns whether it converged, and a footing from part of the way.
+    pub fn solve(
+        &mut self,
+        may_give_up: bool,
+        mut has_time: impl FnMut() -> bool,
+    ) -> (bool, Footing) {
+        let (day, mut warm, mut is_warm) = (self.ramps.day, self.footing(), false);
+        let (warmth, mut short_steps) = (Joint::own_warmth(day), 0);
+        for _ in (0..MOST_STEPS).take_while(|_| has_time()) {
+            let wanted_gap: f64 = self.each(|it| it.wanted_gap()).iter().sum();
             let (gap, step) = self.improve(self.still_to_go().max(wanted_gap));
             if gap.after <= wanted_gap && self.is_balanced() {
-                return (true, warm.unwrap_or(first));
+                return (true, warm);
             }
             if gap.after <= wanted_gap {
-                day.crew.map(&mut self.periods, GridIterate::hold_still);
+                self.each(GridIterate::hold_still);
             }
             short_steps = if step < JAM.1 { short_steps + 1 } else { 0 };
             if !gap.after.is_finite() || may_give_up && short_steps >= JAM.0 {
                 break;
             }
-            let warmed = self
-                .periods
-                .iter()
-                .filter(|it| it.is_warm(warmth, gap.mean()));
+            let states = self.each(|it| (it.cost().abs(), it.is_warm(warmth, gap.mean())));
+            let cost: f64 = states.iter().map(|it| it.0).sum();
+
             // Prices follow a barrier that is still far too high, and would make that look low.
-            let is_low = || {
-                !day.is_guarded() || gap.after < self.periods.iter().map(|it| it.cost().abs()).sum()
-            };
-            if warm.is_none() && 2 * warmed.count() > self.periods.len() && is_low() {
-                warm = Some(self.clone());
+            let is_low = !day.is_guarded() || gap.after < cost;
+            if !is_warm && is_low && 2 * states.iter().filter(|it| it.1).count() > states.len() {
+                (is_warm, warm) = (true, self.footing());
             }
         }
-        (false, warm.unwrap_or(first))
+        (false, warm)
+    }
+
+    /// Steps until the gap is within this share of the cost.
+    pub fn approach(&mut self, share: f64, haste: Hurry) {
+        for _ in (0..MOST_STEPS).take_while(|_| haste() < Haste::Utmost) {
+            let gap = self.improve(self.still_to_go()).0.after;
+            if !gap.is_finite() || gap < share * self.each(|it| it.cost().abs()).iter().sum::<f64>()
+            {
+                break;
+            }
+        }
     }
 
     /// Damped steps close the gap without nearing the optimum, so it must wait for them.
@@ -134,25 +94,49 @@ impl<'a> Chain<'a> {
         self.ramps
             .day
             .crew
-            .map(damped, GridIterate::doubt)
+            .map(damped, |it| it.doubt())
             .iter()
             .sum()
     }
 
-    /// Balances a nearly finished iterate around these exchanges, if that can be done from there.
-    pub fn settle(mut self, exchanges: &[Vec<Complex>], barrier: f64) -> Option<Vec<Dispatch>> {
+    /// Balances a nearly finished iterate around these exchanges, if that can be done from there in time. It is left as it was.
+    pub fn settle(
+        mut self,
+        exchanges: &[Vec<Complex>],
+        barrier: f64,
+        has_time: &dyn Fn() -> bool,
+    ) -> Option<Vec<Dispatch>> {
+        let footing = self.footing();
+        let found = self
+            .balance(exchanges, barrier, has_time)
+            .then(|| self.dispatches());
+        let each = self.periods.iter_mut().zip(&footing);
+        self.ramps
+            .day
+            .crew
+            .map(each, |(period, foothold)| period.go_back(&foothold.grid));
+        self.ramps.load(&mut self.periods, &footing);
+        found
+    }
+
+    fn balance(
+        &mut self,
+        exchanges: &[Vec<Complex>],
+        barrier: f64,
+        has_time: &dyn Fn() -> bool,
+    ) -> bool {
         let day = self.ramps.day;
         for (period, exchanges) in self.periods.iter_mut().zip(exchanges) {
             period.elasticities.fill([0.0; 3]);
             period.set_exchanges(exchanges.clone());
             period.hold_still();
         }
-        for _ in 0..SETTLING.0 {
+        for _ in (0..SETTLING.0).take_while(|_| has_time()) {
             let step = self.centre(barrier);
             if self.is_balanced() {
-                return Some(self.dispatches());
+                return true;
             }
-            day.crew.map(&mut self.periods, GridIterate::hold_still);
+            self.each(GridIterate::hold_still);
             if step < SETTLING.1 {
                 break;
             }
@@ -163,12 +147,12 @@ impl<'a> Chain<'a> {
         let is_settled = |_| {
             let is_near = self.improve(wanted_gap).0.after <= wanted_gap;
             let near = self.periods.iter_mut().filter(|_| is_near);
-            day.crew.map(near, GridIterate::hold_still);
+            day.crew.map(near, |it| it.hold_still());
             is_near && self.is_balanced()
         };
         (0..MOST_LOOSENED_STEPS)
+            .take_while(|_| has_time())
             .any(is_settled)
-            .then(|| self.dispatches())
     }
 
     /// Takes a predictor-corrector step. Returns the gap, and the shortest share that any period took.
@@ -189,10 +173,7 @@ impl<'a> Chain<'a> {
 
     fn factor(&mut self) {
         self.ramps.choose(&mut self.periods);
-        self.ramps
-            .day
-            .crew
-            .map(&mut self.periods, GridIterate::factor);
+        self.each(GridIterate::factor);
         self.ramps.factor(&mut self.periods);
     }
 
@@ -201,7 +182,7 @@ impl<'a> Chain<'a> {
         self.ramps.take_aim(periods, aims);
         crew.map(periods.iter_mut().zip(aims), |(period, &aim)| {
             period.take_aim(aim);
-            period.steer(std::iter::empty());
+            period.steer_halfway(std::iter::empty());
         });
         self.ramps.steer(periods);
         let of_ramps = self.ramps.respond(periods);
@@ -220,6 +201,7 @@ impl<'a> Chain<'a> {
             .map(each, |(period, reach)| period.advance(reach.step()));
         self.ramps.advance(&mut self.periods, &reaches);
         let steps = reaches.iter().map(|it| it.step().shorter());
+
         (Gap::of_all(&reaches), steps.fold(1.0, f64::min))
     }
 
@@ -228,7 +210,7 @@ impl<'a> Chain<'a> {
             .ramps
             .day
             .crew
-            .map(&self.periods, GridIterate::is_balanced);
+            .map(&self.periods, |it| it.is_balanced());
         !periods.contains(&false)
             && self
                 .ramps
@@ -238,7 +220,7 @@ impl<'a> Chain<'a> {
     }
 
     /// Only the sum of their bounds holds.
-    fn dispatches(&self) -> Vec<Dispatch> {
+    pub fn dispatches(&self) -> Vec<Dispatch> {
         let each = self.periods.iter().zip(self.ramps.accounts());
         self.ramps.day.crew.map(each, |(period, ramps)| {
             let mut dispatch = period.dispatch();

@@ -9,10 +9,9 @@ use crate::limit::Soft;
 /// A limit starts at least this far from being met, in MW, if its ramp is no more.
 const FIRST_ROOM: f64 = 1.0;
 
-#[derive(Clone)]
 pub struct Link<'a> {
     allowed: &'a [[f64; 2]],
-    limits: Vec<[Soft; 2]>,
+    pub limits: Vec<[Soft; 2]>,
 }
 
 impl<'a> Link<'a> {

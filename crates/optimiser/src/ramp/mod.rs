@@ -14,19 +14,24 @@
 
 mod band;
 mod chain;
+mod footing;
+mod join;
 mod link;
 mod slopes;
 
 use grid::Complex;
 
-use band::{Band, Rows};
-pub use chain::{Chain, Warm};
+use band::{Band, Block, in_lanes};
+pub use chain::Chain;
+use footing::{Foothold, Footing};
+pub use join::{Warm, join, join_afresh};
 use link::{Account, Link};
 pub use slopes::Slopes;
 
 use crate::barrier::{Aim, Reach};
 use crate::day::Day;
-use crate::network::{GridIterate, Tap, Tolled};
+use crate::dense::Dense;
+use crate::network::{GridIterate, Taps, Tolled};
 
 /// A ramp's *grip* is its weight times its unit's elasticities. With less than this it isn't held.
 const LEAST_GRIP: f64 = 1.0;
@@ -52,17 +57,11 @@ struct Stage<'a> {
     strains: Vec<f64>,
     /// Units, in order.
     held: Vec<usize>,
-    /// For the units of those and of the next period's, in order.
-    taps: Vec<Tap<'a>>,
+    /// For the units of those and of the next period's.
+    taps: Taps<'a>,
     /// By unit, its place among the taps.
     places: Vec<usize>,
     aim: Aim,
-}
-
-impl Clone for Ramps<'_> {
-    fn clone(&self) -> Self {
-        Self::of(self.day, self.links.clone())
-    }
 }
 
 impl<'a> Ramps<'a> {
@@ -125,25 +124,26 @@ impl<'a> Ramps<'a> {
     /// Call it once the periods are factored.
     pub fn factor(&mut self, periods: &mut [impl Period<'a>]) {
         let found = self.each(periods, |at, period| {
-            let (mut taps, both) = (period.taps(), self.stages[at..].iter().take(2));
-            taps.retain(|tap| {
-                both.clone()
-                    .any(|it| it.held.binary_search(&tap.unit).is_ok())
-            });
-            (period.responses(&taps), taps)
+            period.responses(|unit| {
+                self.stages[at..]
+                    .iter()
+                    .take(2)
+                    .any(|it| it.held.binary_search(&unit).is_ok())
+            })
         });
         let mut responses = Vec::new();
-        for (stage, (of_taps, taps)) in self.stages.iter_mut().zip(found) {
+        for (stage, (taps, of_taps)) in self.stages.iter_mut().zip(found) {
             stage.places = vec![usize::MAX; stage.weights.len()];
-            for (place, tap) in taps.iter().enumerate() {
+            for (place, tap) in taps.all.iter().enumerate() {
                 stage.places[tap.unit] = place;
             }
             stage.taps = taps;
             responses.push(of_taps);
         }
         let response = |at: usize, a: usize, b: usize| {
-            let places = &self.stages[at].places;
-            responses[at][places[a]][places[b]]
+            let Stage { places, taps, .. } = &self.stages[at];
+            let (a, b) = (places[a], places[b]);
+            responses[at].at(a.min(b), a.max(b)) + if a == b { taps.all[a].elasticity } else { 0.0 }
         };
         let blocks = self
             .day
@@ -159,13 +159,13 @@ impl<'a> Ramps<'a> {
                     both.sum::<f64>() + if a == b { compliance(a) } else { 0.0 }
                 };
                 let onward = |a: usize, b: usize| -response(at, held[a], next[b]);
-                Rows::new(
-                    (0..held.len()).map(compliance).collect(),
-                    own,
-                    (next.len(), onward),
-                )
+                Block {
+                    own: Dense::from_fn(held.len(), held.len(), own),
+                    least_pivots: (0..held.len()).map(compliance).collect(),
+                    onward: Dense::from_fn(held.len(), next.len(), onward),
+                }
             });
-        self.band = Band::factor(blocks);
+        self.band = Band::factor(self.day.crew, blocks);
     }
 
     /// Call it before the periods take the same aims.
@@ -185,11 +185,14 @@ impl<'a> Ramps<'a> {
         });
     }
 
-    /// Makes the periods' directions keep the held ramps. Call it whenever they have been steered.
+    /// Finishes the periods' directions so that they keep the held ramps. Call it once they are steered halfway.
     pub fn steer(&mut self, periods: &mut [impl Period<'a>]) {
-        let rises = self.rises(periods, |it| it.changes_mw());
+        let outputs = self.each(periods, |at, period| {
+            period.changes_at(&self.stages[at].taps)
+        });
         let steps = self.solve(|at, unit| {
-            rises[at][unit] - self.stages[at].strains[unit] / self.stages[at].weights[unit]
+            self.rise(&outputs, at, unit)
+                - self.stages[at].strains[unit] / self.stages[at].weights[unit]
         });
         for (stage, steps) in self.stages.iter_mut().zip(&steps) {
             for (&unit, step) in stage.held.iter().zip(steps) {
@@ -207,18 +210,27 @@ impl<'a> Ramps<'a> {
         periods: &mut [impl Period<'a>],
         changes: &[Vec<Complex>],
     ) -> Vec<Vec<Complex>> {
-        let outputs = self.each(periods, |at, period| {
-            period.probe(&changes[at], (&self.stages[at].taps, &[]), &mut [])
+        let begun = self.each(periods, |at, period| {
+            period.begin_probe(&changes[at], &self.stages[at].taps)
         });
-        let output = |at: usize, unit: usize| outputs[at][self.stages[at].places[unit]];
-        let steps = self.solve(|at, unit| {
-            output(at, unit) - at.checked_sub(1).map_or(0.0, |at| output(at, unit))
-        });
-        self.each(periods, |at, period| {
-            let (tolls, mut rises) = (self.toll_rises(&steps, at), changes[at].clone());
-            period.probe(&changes[at], (&self.stages[at].taps, &tolls), &mut rises);
-            rises
-        })
+        let (halfway, outputs): (Vec<_>, Vec<_>) = begun.into_iter().unzip();
+        let steps = self.solve(|at, unit| self.rise(&outputs, at, unit));
+        self.day.crew.map(
+            periods.iter_mut().zip(halfway).enumerate(),
+            |(at, (period, halfway))| {
+                self.tolled(period).end_probe(
+                    halfway,
+                    &self.stages[at].taps,
+                    &self.toll_rises(&steps, at),
+                )
+            },
+        )
+    }
+
+    /// Of a held unit since the period before, given a value for each period's taps.
+    fn rise(&self, values: &[Vec<f64>], at: usize, unit: usize) -> f64 {
+        let value = |at: usize| values[at][self.stages[at].places[unit]];
+        value(at) - at.checked_sub(1).map_or(0.0, value)
     }
 
     /// Completes the direction, before the periods do. Returns the reach of the ramps into each.
@@ -269,16 +281,22 @@ impl<'a> Ramps<'a> {
 
     /// The step in each held ramp's price, given the right-hand side by period and unit.
     fn solve(&self, side: impl Fn(usize, usize) -> f64) -> Vec<Vec<f64>> {
-        let list =
-            |(at, stage): (usize, &Stage)| stage.held.iter().map(|&unit| side(at, unit)).collect();
-        let mut steps: Vec<Vec<f64>> = self.stages.iter().enumerate().map(list).collect();
-        self.band.solve(&mut steps);
+        let list = |(at, stage): (usize, &Stage)| {
+            in_lanes(stage.held.len(), |row| side(at, stage.held[row])).collect()
+        };
+        let steps = self.band.solve(
+            self.day.crew,
+            self.stages.iter().enumerate().map(list).collect(),
+        );
         steps
+            .iter()
+            .map(|it| it.iter().flat_map(|it| it.0).collect())
+            .collect()
     }
 
     /// What those steps add to the toll of each of one period's taps.
     fn toll_rises(&self, steps: &[Vec<f64>], at: usize) -> Vec<f64> {
-        let mut rises = vec![0.0; self.stages[at].taps.len()];
+        let mut rises = vec![0.0; self.stages[at].taps.all.len()];
         for ((stage, steps), sign) in self.stages[at..].iter().zip(&steps[at..]).zip([-1.0, 1.0]) {
             for (&unit, step) in stage.held.iter().zip(steps) {
                 rises[self.stages[at].places[unit]] += sign * step;
@@ -308,18 +326,31 @@ impl<'a> Ramps<'a> {
         periods: &mut [impl Period<'a>],
         work: impl Fn(usize, Tolled<'_, 'a>) -> R + Sync,
     ) -> Vec<R> {
-        let (units, count) = (&self.day.slopes.units[..], self.day.slopes.ramps.len());
         self.day
             .crew
             .map(periods.iter_mut().enumerate(), |(at, period)| {
-                let grid = period.grid();
-                work(at, Tolled { grid, units, count })
+                work(at, self.tolled(period))
             })
+    }
+
+    fn tolled<'g>(&self, period: &'g mut impl Period<'a>) -> Tolled<'g, 'a> {
+        let (units, count, grid) = (
+            &self.day.slopes.units[..],
+            self.day.slopes.ramps.len(),
+            period.grid(),
+        );
+        Tolled { grid, units, count }
     }
 }
 
 pub trait Period<'a>: Send {
     fn grid(&mut self) -> &mut GridIterate<'a>;
+}
+
+impl<'a> Period<'a> for &mut GridIterate<'a> {
+    fn grid(&mut self) -> &mut GridIterate<'a> {
+        self
+    }
 }
 
 impl<'a> Period<'a> for GridIterate<'a> {

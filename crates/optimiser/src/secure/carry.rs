@@ -2,11 +2,13 @@
 //!
 //! They are only a start: each is checked and fitted again, so a stale one costs steps and nothing else.
 
+use std::collections::BTreeSet;
+
 use grid::Complex;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use super::check::{AIMED, NOTED, rating};
+use super::check::{AIMED, Checked, NOTED, rating};
 use super::guard::{Fit, Guard, Key, Source, Subject};
 use super::watch::Learnt;
 use crate::outage::Point;
@@ -14,6 +16,14 @@ use crate::{Rules, Transmission};
 
 /// A limit on a transfer is eased by this factor each cycle, since no check shows it to be too low.
 const LOOSENING: f64 = 1.005;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Legacy {
+    /// By period and island.
+    pub periods: Vec<Vec<Carried>>,
+    /// The names of those that were not secured.
+    pub unsecured: BTreeSet<String>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Carried {
@@ -28,6 +38,8 @@ struct Packed {
     offset: [f32; 2],
     radius: Option<f32>,
     least_share: f32,
+    /// If it is conceded.
+    weight: Option<f64>,
 }
 
 /// Of this form, and of all that its places and rows refer to.
@@ -37,30 +49,51 @@ fn fingerprint(grid: &Transmission, rules: &Rules) -> Digest {
     let contingencies =
         Vec::from_iter(contingencies.map(|it| (&it.branches, &it.generators, &it.dc_lines)));
     let counts = [grid.case().generators.len(), grid.case().dc_lines.len()];
-    Digest::of(&to_bytes(&("guards 1", branches, contingencies, counts)))
+    Digest::of(&to_bytes(&("guards 2", branches, contingencies, counts)))
 }
 
 fn to_bytes(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("numbers always encode")
 }
 
-pub fn encode(grid: &Transmission, rules: &Rules, periods: &[Carried]) -> Vec<u8> {
-    to_bytes(&(fingerprint(grid, rules), periods))
+pub fn encode(grid: &Transmission, rules: &Rules, legacy: &Legacy) -> Vec<u8> {
+    to_bytes(&(fingerprint(grid, rules), legacy))
 }
 
-/// By the last schedule's periods. There are none if the grid or the list has changed.
-pub fn decode(grid: &Transmission, rules: &Rules, bytes: &[u8]) -> Vec<Carried> {
+/// It is empty if the grid or the list has changed.
+pub fn decode(grid: &Transmission, rules: &Rules, bytes: &[u8]) -> Legacy {
     match postcard::take_from_bytes::<Digest>(bytes) {
         Ok((digest, rest)) if digest == fingerprint(grid, rules) => {
             postcard::from_bytes(rest).unwrap_or_default()
         }
-        _ => Vec::new(),
+        _ => Legacy::default(),
     }
+}
+
+/// For when they turned out to be no help.
+pub fn forget_concessions(grid: &Transmission, rules: &Rules, bytes: &mut Vec<u8>) {
+    let mut legacy = decode(grid, rules, bytes);
+    for fit in legacy
+        .periods
+        .iter_mut()
+        .flatten()
+        .flat_map(|it| &mut it.fits)
+    {
+        fit.weight = None;
+    }
+    *bytes = encode(grid, rules, &legacy);
 }
 
 impl Carried {
     /// Guards that are far from binding are dropped, so that they don't gather from cycle to cycle.
-    pub fn new(learnt: &Learnt, point: &Point) -> Self {
+    pub fn new(learnt: &Learnt, point: &Point, checked: &Checked, keeps_concessions: bool) -> Self {
+        let is_lost = |it: &Guard| {
+            it.share(point) > 1.0
+                || checked
+                    .responses
+                    .iter()
+                    .any(|short| short.contingency == it.key.0)
+        };
         let single = |it: Complex| [it.re as f32, it.im as f32];
         let matters = |it: &&Guard| match it.key.1 {
             Subject::Transfer(_) => it.share(point) > NOTED,
@@ -79,6 +112,7 @@ impl Carried {
             offset: single(it.fit.offset),
             radius: it.radius.map(|it| it as f32),
             least_share: it.least_share as f32,
+            weight: (keeps_concessions && it.is_conceded() && is_lost(it)).then_some(it.weight),
         });
         Self {
             suspects: learnt.suspects.iter().copied().collect(),
@@ -87,25 +121,27 @@ impl Carried {
     }
 
     pub fn teach(&self, learnt: &mut Learnt, point: &Point) {
-        let (grid, count) = (point.grid, point.topology.outages.len());
+        let grid = point.grid;
+        let is_studied = |it: &usize| point.topology.studied.binary_search(it).is_ok();
         let exists = |source: Source| match source {
             Source::End(place, end) => {
                 end < 2 && point.topology.is_closed.get(place) == Some(&true)
             }
-            Source::Generator(row) => row < point.units.len(),
+            Source::Generator(row) => point.units.get(row).is_some_and(Option::is_some),
             Source::DcLine(row) => row < grid.case().dc_lines.len(),
             Source::Reserve => false,
         };
         let double = |[re, im]: [f32; 2]| Complex::new(re.into(), im.into());
         learnt
             .suspects
-            .extend(self.suspects.iter().filter(|it| **it < count));
+            .extend(self.suspects.iter().filter(|it| is_studied(it)));
         for Packed {
             key,
             terms,
             offset,
             radius,
             least_share,
+            weight,
         } in &self.fits
         {
             let radius = match key.1 {
@@ -120,16 +156,15 @@ impl Carried {
                 terms: terms.iter().map(|it| (it.0, it.1.map(double))).collect(),
                 offset: double(*offset),
             };
-            let is_whole = key.0 < count && terms.iter().all(|it| exists(it.0));
+            let is_whole = is_studied(&key.0) && terms.iter().all(|it| exists(it.0));
             if is_whole && radius.is_none_or(f64::is_finite) && fit.at(point).is_finite() {
-                let least_share = f64::from(*least_share);
-                learnt.fitted.insert(
-                    *key,
-                    Guard {
-                        least_share,
-                        ..Guard::new(*key, fit, radius)
-                    },
-                );
+                let mut guard = Guard::new(*key, fit, radius);
+                guard.least_share = f64::from(*least_share);
+                guard.weight = weight
+                    .filter(|it| *it > 0.0)
+                    .unwrap_or(1.0)
+                    .min(guard.weight);
+                learnt.fitted.insert(*key, guard);
             }
         }
         learnt.post_guards(point);

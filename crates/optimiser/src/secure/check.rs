@@ -57,6 +57,8 @@ pub struct Checked {
     pub unsolved: Vec<usize>,
     /// The same, and those that are near it.
     pub hard: Vec<usize>,
+    /// Those that there was no time for.
+    pub unchecked: Vec<usize>,
     /// The true values of the subjects that were asked for.
     pub values: BTreeMap<Key, Complex>,
 }
@@ -70,7 +72,7 @@ pub fn value(sweep: &Sweep, lane: usize, subject: Subject) -> Option<Complex> {
     }
 }
 
-/// `asked` is in order. Once the time is spent, a contingency that is hard to solve counts as having no power flow.
+/// `asked` is in order.
 pub fn check(
     point: &Point,
     sweep: &mut Sweep,
@@ -98,11 +100,11 @@ pub fn check(
         .collect();
     let room = Room::new(point);
     for (contingencies, trials) in contingencies.chunks(TRIALS).zip(trials.chunks(TRIALS)) {
-        match haste() {
-            Haste::Cancelled => break,
-            Haste::Spent => sweep.solve_easy(trials),
-            _ => sweep.solve(trials),
+        if haste() >= Haste::Overdue {
+            found.unchecked.extend(contingencies);
+            continue;
         }
+        sweep.solve(trials);
         sweep.scan(trials, &marks, |lane, place, mva| {
             found.hits.push(Hit {
                 contingency: contingencies[lane] as u32,

@@ -8,6 +8,9 @@ use crate::outage::{Pair, Point, apply};
 /// A limit on a transfer is rough, and often can't be kept, so it has this share of the penalty.
 const TRANSFER_WEIGHT: f64 = 0.3;
 
+/// A [conceded](super::concede) guard has this share, or less.
+pub const CONCEDED_WEIGHT: f64 = 0.05;
+
 /// A power in the intact grid. Branches are by their places in the grid's list, and the rest by row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
@@ -82,6 +85,8 @@ pub enum Subject {
 
 /// A contingency's place in the list, and a subject.
 pub type Key = (usize, Subject);
+/// In the keys of guards that are for no one contingency.
+pub const ANY: usize = usize::MAX;
 
 #[derive(Clone, Debug)]
 pub struct Guard {
@@ -108,6 +113,14 @@ impl Guard {
             },
             least_share: f64::INFINITY,
         }
+    }
+
+    pub fn is_for_one(&self) -> bool {
+        self.key.0 != ANY
+    }
+
+    pub fn is_conceded(&self) -> bool {
+        self.weight <= CONCEDED_WEIGHT
     }
 
     /// Of its radius, or 0 if it has none.

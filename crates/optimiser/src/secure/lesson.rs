@@ -19,9 +19,12 @@ const FORESEEN: usize = 3;
 const MOST_GUARDED: usize = 24;
 /// A guard that binds may be out by this share of its rating, and this share of any excess.
 const DRIFT: [f64; 2] = [1e-3, 0.05];
+/// A guard is clearly broken at this share of its limit.
+const CLEARLY_BROKEN: f64 = 1.01;
 /// After so many times that, its slopes are fitted again too.
 const FAR_DRIFTS: f64 = 10.0;
-/// Once a solve is restless, an error is corrected by this multiple, and only if it was unsafe.
+/// Once a solve is restless, an error is corrected only if it is so many times that and unsafe, and by this multiple.
+const RESTLESS_DRIFTS: f64 = 1.8;
 const OVERSHOOT: f64 = 1.5;
 /// The most contingencies with no power flow that get guards at once.
 const MOST_TRANSFERS: usize = 16;
@@ -50,7 +53,13 @@ pub fn suspects(
 
 pub fn learn(learnt: &mut Learnt, point: &Point, sweep: &mut Sweep, found: &Checked) -> News {
     learnt.suspects.extend(found.hard.iter().take(MOST_HARD));
+    let lost = learnt
+        .fitted
+        .values()
+        .filter(|it| it.share(point) > CLEARLY_BROKEN);
+    let lost = lost.map(|it| it.key.0).collect();
     let mut lesson = Lesson {
+        lost,
         learnt,
         point,
         room: Room::new(point),
@@ -70,6 +79,8 @@ struct Lesson<'a> {
     point: &'a Point<'a>,
     room: Room<'a>,
     news: News,
+    /// The contingencies that the guards knew to be unsecured, so that nothing they do is a surprise.
+    lost: BTreeSet<usize>,
     /// What is to be fitted.
     wanted: BTreeSet<Key>,
 }
@@ -108,7 +119,17 @@ impl Lesson<'_> {
             };
             // Among many equal optima each new fit moves the dispatch again. So in the end it errs on the safe side.
             let is_restless = self.learnt.is_restless;
-            let is_out = error > drift || !is_restless && error < -drift;
+            let is_lost = self.lost.contains(&key.0);
+            let (matters, is_broken) =
+                (matters && !(is_lost && error > 0.0), is_broken && !is_lost);
+            if is_lost && error > 0.0 && guard.share(self.point) <= CLEARLY_BROKEN {
+                continue;
+            }
+            let is_out = if is_restless {
+                error > RESTLESS_DRIFTS * drift || is_broken && error > 0.0
+            } else {
+                error.abs() > drift
+            };
             if is_out {
                 guard.fit.offset += (truth - fitted) * if is_restless { OVERSHOOT } else { 1.0 };
                 self.news.is_changed |= matters;
@@ -130,7 +151,8 @@ impl Lesson<'_> {
     ) {
         let mut places = has.max(FORESEEN).min(MOST_GUARDED.saturating_sub(has));
         for (rank, (contingency, is_near, excess)) in worst.enumerate() {
-            let is_new = !self.learnt.fitted.contains_key(&(contingency, subjects[0]));
+            let is_new = !self.learnt.fitted.contains_key(&(contingency, subjects[0]))
+                && !self.lost.contains(&contingency);
             if rank < has + SUSPECTS.saturating_sub(has.min(FORESEEN)) {
                 self.learnt.suspects.insert(contingency);
             } else if places == 0 {

@@ -17,10 +17,11 @@ mod reserve;
 mod rounds;
 mod watch;
 
+pub use carry::forget_concessions;
 pub use check::Checked;
 pub use concede::concede;
 pub use guard::{Guard, Source};
 pub use reactive::{Harm, ReactiveBreach, reactive_study};
 pub use report::report;
-pub use rounds::{audit, dispatch_securely, set_watches};
+pub use rounds::{audit, dispatch_securely, dispatch_somehow, scout_plans, set_watches};
 pub use watch::{Review, Watch};

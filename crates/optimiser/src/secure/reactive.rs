@@ -28,7 +28,7 @@ pub enum Harm {
     HighVoltage,
 }
 
-/// The worst of one kind of harm, after one contingency in one period.
+/// The worst of one kind of harm, after one contingency, in one period and on one island.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ReactiveBreach {
     pub period: u32,
@@ -60,9 +60,11 @@ pub fn reactive_study(
             (0..).zip(outlooks.iter().zip(periods)),
             |(period, (outlook, state))| {
                 outlook.watch.as_ref().map_or(Some(Vec::new()), |watch| {
-                    let point =
-                        Point::new((grid, &watch.topology), outlook, &rules.responses, state);
-                    Study::new(&point).run(period, haste)
+                    let study = |_, point: &Point, _: &mut _| Study::new(point).run(period, haste);
+                    let islands = watch.each((grid, rules), outlook, state, study);
+                    let mut all = islands.into_iter().collect::<Option<Vec<_>>>()?.concat();
+                    all.sort_by_key(|it| (it.contingency, it.harm));
+                    Some(all)
                 })
             },
         )
@@ -119,7 +121,7 @@ impl<'a> Study<'a> {
     }
 
     fn run(mut self, period: u32, haste: Hurry) -> Option<Vec<ReactiveBreach>> {
-        let all = 0..self.point.topology.outages.len();
+        let all = self.point.topology.studied.iter().copied();
         let (mut open, mut breaches) = (
             Vec::from_iter(all.map(|it| (it, Limited::new()))),
             Vec::new(),
@@ -164,7 +166,7 @@ impl<'a> Study<'a> {
                 }
             }
         }
-        breaches.sort_by_key(|it| (it.contingency, it.harm));
+
         Some(breaches)
     }
 

@@ -1,17 +1,20 @@
 //! What is published of the contingencies: each one checked in each period of the schedule as it stands.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use summary::{Loading, Security, Split, Trouble, Verdict};
 
-use super::carry::{self, Carried};
-use super::check::{AS_IT_WAS, Checked, Hit, LISTED, MOST_LISTED, SECURE, check, loading, rating};
-use crate::Hurry;
-use crate::day::{Candidate, Day};
-use crate::outage::{Point, Sweep};
+use super::carry::{self, Carried, Legacy};
+use super::check::{AS_IT_WAS, Checked, Hit, LISTED, MOST_LISTED, SECURE, loading, rating};
 
-/// One period's part.
+use crate::day::{Candidate, Day};
+use crate::outage::Point;
+
+/// A large grid keeps its concessions from cycle to cycle, but each period's are decided afresh once it is this near.
+const RETRIED_PERIOD: u32 = 8;
+
+/// One period's part, or one of its islands'.
+#[derive(Default)]
 struct Findings {
     loadings: Vec<Loading>,
     is_abridged: bool,
@@ -25,6 +28,7 @@ struct Findings {
 fn gravity(trouble: &Trouble) -> f64 {
     match *trouble {
         Trouble::NoPowerFlow => f64::INFINITY,
+        Trouble::Unchecked => SECURE.next_up(),
         Trouble::Loading {
             loading_mva,
             rating_mva,
@@ -34,7 +38,8 @@ fn gravity(trouble: &Trouble) -> f64 {
     }
 }
 
-pub fn report(day: &Day, schedule: &Candidate, haste: Hurry) -> Security {
+/// Takes a schedule that has been [audited](super::audit).
+pub fn report(day: &Day, schedule: &Candidate) -> Security {
     let (model, contingencies) = (&day.model, &day.model.rules.contingencies);
     if contingencies.is_empty() || !schedule.is_balanced {
         return Security::default();
@@ -42,32 +47,41 @@ pub fn report(day: &Day, schedule: &Candidate, haste: Hurry) -> Security {
     let periods = (0..).zip(day.outlooks.iter().zip(&schedule.periods));
     let periods = day.crew.map(periods, |(period, (outlook, dispatch))| {
         let watch = outlook.watch.as_ref().expect("each period has one");
-        let point = watch.point(model, outlook, &dispatch.state);
-        let all = || {
-            check(
-                &point,
-                &mut Sweep::new(&point),
-                0..contingencies.len(),
-                &[],
-                haste,
+        let given = (model.grid, model.rules);
+        let islands = watch.each(given, outlook, &dispatch.state, |rank, point, learnt| {
+            let checked = dispatch.checked.as_ref().expect("it has been audited");
+            (
+                Findings::new(period, point, &checked[rank]),
+                Carried::new(
+                    learnt,
+                    point,
+                    &checked[rank],
+                    model.grid.is_large() && period != RETRIED_PERIOD,
+                ),
             )
-        };
-        let checked = dispatch.checked.clone().unwrap_or_else(|| Arc::new(all()));
-        (
-            Findings::new(period, &point, &checked),
-            Carried::new(&watch.learnt(), &point),
-        )
+        });
+        islands.into_iter().unzip()
     });
-    let (periods, carried): (Vec<_>, Vec<_>) = periods.into_iter().unzip();
+    let (findings, carried): (Vec<Vec<_>>, Vec<Vec<_>>) = periods.into_iter().unzip();
+    let periods = Vec::from_iter(findings.into_iter().map(Findings::of_all));
     let names = Vec::from_iter(contingencies.iter().map(|it| it.name.clone()));
-    Security {
+    let mut security = Security {
         is_abridged: periods.iter().any(|it| it.is_abridged),
         verdicts: verdicts(&names, &periods),
         splits: splits(&names, &periods),
         loadings: periods.into_iter().flat_map(|it| it.loadings).collect(),
-        carried: carry::encode(model.grid, model.rules, &carried),
+        carried: Vec::new(),
         names,
-    }
+    };
+    let legacy = Legacy {
+        periods: carried,
+        unsecured: security
+            .unsecured()
+            .map(|it| it.contingency.clone())
+            .collect(),
+    };
+    security.carried = carry::encode(model.grid, model.rules, &legacy);
+    security
 }
 
 fn verdicts(names: &[String], periods: &[Findings]) -> Vec<Verdict> {
@@ -115,15 +129,39 @@ fn splits(names: &[String], periods: &[Findings]) -> Vec<Split> {
     all
 }
 
+fn note(troubles: &mut BTreeMap<usize, Trouble>, contingency: usize, trouble: Trouble) {
+    let known = troubles.entry(contingency).or_insert(trouble);
+    if gravity(&trouble) > gravity(known) {
+        *known = trouble;
+    }
+}
+
 impl Findings {
+    fn of_all(islands: Vec<Self>) -> Self {
+        let mut all = Self::default();
+        for island in islands {
+            all.loadings.extend(island.loadings);
+            all.is_abridged |= island.is_abridged;
+            all.splits.extend(island.splits);
+            for (contingency, trouble) in island.troubles {
+                note(&mut all.troubles, contingency, trouble);
+            }
+        }
+        all.loadings.sort_by_key(|it| (it.contingency, it.branch));
+        all.loadings.dedup();
+        all.splits.sort_by_key(|it| it.0);
+        all.splits.dedup_by(|more, sum| {
+            if more.0 == sum.0 {
+                (sum.1, sum.2) = (sum.1 + more.1, [0, 1].map(|at| sum.2[at] + more.2[at]));
+            }
+            more.0 == sum.0
+        });
+        all
+    }
+
     fn new(period: u32, point: &Point, checked: &Checked) -> Self {
         let mut troubles = BTreeMap::new();
-        let mut note = |contingency: usize, trouble: Trouble| {
-            let known = troubles.entry(contingency).or_insert(trouble);
-            if gravity(&trouble) > gravity(known) {
-                *known = trouble;
-            }
-        };
+        let mut note = |contingency, trouble| note(&mut troubles, contingency, trouble);
         let row = |contingency: usize, branch, loading_mva: f64, rating_mva: f64| Loading {
             period,
             contingency: contingency as u32,
@@ -134,6 +172,9 @@ impl Findings {
         let mut loadings = Vec::from_iter(checked.unsolved.iter().map(|it| row(*it, 0, 0.0, 0.0)));
         for &contingency in &checked.unsolved {
             note(contingency, Trouble::NoPowerFlow);
+        }
+        for &contingency in &checked.unchecked {
+            note(contingency, Trouble::Unchecked);
         }
         for response in &checked.responses {
             if let Some((row, excess_mw)) = response.excess {
@@ -184,8 +225,23 @@ impl Findings {
                 );
             }
         }
-        loadings.sort_by_key(|it| (it.contingency, it.branch));
         let outages = point.topology.outages.iter().enumerate();
+        // A contingency on another island leaves this one as it was.
+        let studied = &point.topology.studied;
+        let elsewhere = Vec::from_iter(
+            (0..outages.len())
+                .filter(|it| !checked.is_abridged && studied.binary_search(it).is_err()),
+        );
+        for (place, branch) in point.grid.branches.iter().enumerate() {
+            let (mva, most) = (loading(point.flow(place)), rating(point.grid, place));
+            if mva > LISTED * most {
+                loadings.extend(
+                    elsewhere
+                        .iter()
+                        .map(|it| row(*it, branch.row as u32 + 1, mva, most)),
+                );
+            }
+        }
         let splits = outages
             .filter(|it| !it.1.lost.is_empty())
             .map(|(contingency, outage)| {

@@ -2,19 +2,19 @@
 //!
 //! A guard for each generator and contingency would be too many. So each response is held under one
 //! *reserve*, and each generator keeps room for its share of that. One that trips needs no room for
-//! its own loss, so it alone has a guard for each other response.
+//! its own loss, so it alone has a guard for each other response. So has one on a smaller island.
 
 use grid::Complex;
 
-use super::guard::{Fit, Guard, Side, Source, Subject};
+use super::guard::{ANY, Fit, Guard, Side, Source, Subject};
 use crate::outage::{Point, Trial, Unit};
 
 /// A generator that would pass a limit by fewer MW than this is within it.
 const ROUNDING_MW: f64 = 0.05;
 /// The reserve covers this share more than a response, or as much as gives some generator these MW.
 const MARGIN: [f64; 2] = [5e-4, 0.02];
-/// In the keys of guards that are for no one contingency.
-const ANY: usize = usize::MAX;
+/// A need has this share of the generators' price, so that one that can't be met takes no room from the others.
+pub const NEED_SHARE: f64 = 0.5;
 
 fn limit(unit: &Unit, side: Side) -> f64 {
     side.sign() * unit.range[usize::from(side == Side::Up)]
@@ -109,12 +109,13 @@ impl<'a> Room<'a> {
             ),
             plain(Subject::Reserve(side, Side::Up), vec![reserve(1.0)], ample),
         ];
+        guards.retain(|_| point.topology.is_main);
         let mut is_reserve_used = false;
         for (row, unit) in point.running() {
             let (subject, most) = (Subject::Room(side, row), limit(unit, side));
             let output = (Source::Generator(row), real(sign));
             let trips = |trial: &Trial| trial.outage.generators.contains(&row);
-            let is_apart = trials.iter().any(trips);
+            let is_apart = !point.topology.is_main || trials.iter().any(trips);
             if !is_apart && unit.weights[0] > 0.0 && !needs.is_empty() {
                 guards.push(plain(subject, vec![output, reserve(unit.weights[0])], most));
                 is_reserve_used = true;
@@ -130,8 +131,11 @@ impl<'a> Room<'a> {
             .iter()
             .zip(&trials)
             .filter(|it| is_reserve_used && it.1.weighting == 0);
-        // At half the generators' price, so that a need that can't be met takes no room from the others.
-        guards.extend(shared.map(|(need, _)| of_need(need, 0.5, need.key.1, reserve(-0.5), 0.0)));
+
+        guards.extend(
+            shared
+                .map(|(need, _)| of_need(need, NEED_SHARE, need.key.1, reserve(-NEED_SHARE), 0.0)),
+        );
         guards
     }
 }

@@ -1,16 +1,18 @@
 //! When the whole day's contingencies are checked.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use grid::Complex;
 
+use super::carry::Legacy;
 use super::lesson::suspects;
 use super::watch::SLIGHT_WORK;
 use super::{Review, Watch, carry};
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
-use crate::network::{Bold, Solved};
-use crate::outage::{Point, TRIALS, Topology};
+use crate::network::{Bold, Dispatch, Model, Solved};
+use crate::outage::{TRIALS, Topology};
 use crate::transmission::Conditions;
 use crate::{GridState, Haste, Hurry, Rules, Transmission};
 
@@ -25,33 +27,53 @@ const MOST_SCOUTS: usize = 8;
 const AS_PAID: f64 = 1.2;
 
 /// Gives each period a watch, if there are contingencies, with what the last cycle's had learnt.
-pub fn set_watches(crew: &Crew, grid: &Transmission, rules: &Rules, outlooks: &mut [Conditions]) {
+/// Returns the names of those that it could not secure.
+pub fn set_watches(
+    crew: &Crew,
+    grid: &Transmission,
+    rules: &Rules,
+    outlooks: &mut [Conditions],
+) -> BTreeSet<String> {
     if rules.contingencies.is_empty() {
-        return;
+        return BTreeSet::new();
     }
-    let mut kinds = Vec::from_iter(outlooks.iter().map(|it| it.branches_out.clone()));
-    kinds.sort_unstable();
-    kinds.dedup();
-    let topologies = crew.map(&kinds, |out| {
-        Arc::new(Topology::new(grid, out, &rules.contingencies))
+    let states = crew.map(&*outlooks, |it| {
+        let is_fed = Vec::from_iter(grid.islands(it).iter().map(Option::is_some));
+        (it.branches_out.clone(), is_fed)
+    });
+    let kinds = Vec::from_iter(BTreeSet::from_iter(&states));
+    let islands = crew.map(&kinds, |(out, is_fed)| {
+        Arc::<[_]>::from(Topology::of_islands(
+            grid,
+            out,
+            is_fed,
+            &rules.contingencies,
+        ))
     });
     let (bytes, later) = rules
         .carried
         .as_ref()
         .map_or((&[][..], 0), |it| (&it.0, it.1));
-    let (carried, idle) = (
+    let (
+        Legacy {
+            periods: carried,
+            unsecured,
+        },
+        idle,
+    ) = (
         carry::decode(grid, rules, bytes),
         GridState::idle(grid.case()),
     );
     crew.map(outlooks.iter_mut().enumerate(), |(period, outlook)| {
-        let kind = kinds.partition_point(|it| *it < outlook.branches_out);
-        let watch = Watch::new(topologies[kind].clone());
+        let watch = Watch::new(islands[kinds.partition_point(|it| **it < states[period])].clone());
         if let Some(carried) = carried.get(period.saturating_add(later)).or(carried.last()) {
-            let point = Point::new((grid, &watch.topology), outlook, &rules.responses, &idle);
-            carried.teach(&mut watch.learnt(), &point);
+            watch.each((grid, rules), outlook, &idle, |rank, point, learnt| {
+                carried.get(rank).inspect(|it| it.teach(learnt, point));
+            });
         }
         outlook.watch = Some(watch.into());
     });
+    unsecured
 }
 
 /// Solves each period on its own, until its guards foresee what its suspects do.
@@ -62,58 +84,84 @@ pub fn dispatch_securely<'a>(
     haste: Hurry,
 ) -> Vec<Solved<'a>> {
     let (crew, model) = (day.crew, &day.model);
-    let problems = day.outlooks.iter().zip(exchanges);
     if !day.is_guarded() {
-        return crew.map(problems, |(outlook, exchanges)| {
-            model.dispatch(outlook, &exchanges, warmth)
-        });
+        return crew.map(
+            day.outlooks.iter().zip(exchanges),
+            |(outlook, exchanges)| model.dispatch(outlook, &exchanges, warmth),
+        );
     }
+    crew.map(scout_plans(day, exchanges, warmth, haste), |mut bold| {
+        let mut left = 0..MOST_REVIEWS;
+        while bold.approach(0.0)
+            && left.next().is_some_and(|_| haste() < Haste::Utmost)
+            && bold.period.review(bold.outlook, &[], haste)
+        {}
+        bold.finish_somehow(haste)
+    })
+}
+
+/// One period within its guards as they are.
+pub fn dispatch_somehow(
+    model: &Model,
+    outlook: &Conditions,
+    exchanges: &[Complex],
+    haste: Hurry,
+) -> Dispatch {
+    let mut bold = Bold::new(model, outlook, exchanges.to_vec(), 0.0);
+    bold.approach(0.0);
+    bold.finish_somehow(haste).0
+}
+
+/// Solves each period far enough to find its suspects, and guards against them.
+pub fn scout_plans<'a>(
+    day: &'a Day,
+    exchanges: Vec<Vec<Complex>>,
+    warmth: f64,
+    haste: Hurry,
+) -> Vec<Bold<'a, 'a>> {
+    let (crew, model) = (day.crew, &day.model);
+    let problems = day.outlooks.iter().zip(exchanges);
     let mut periods = crew.map(problems, |(outlook, exchanges)| {
         Bold::new(model, outlook, exchanges, warmth)
     });
-    let mut watches = day.outlooks.iter().flat_map(|it| &it.watch);
-    watches.clone().for_each(|it| it.set_restless(false));
-    let is_taught = watches.any(|it| !it.guards().is_empty());
-    let rounds = if is_taught {
+    let rounds = if day.is_taught() {
         SCOUTING_GAPS.len() - 1
     } else {
         0
     }..SCOUTING_GAPS.len();
-    let has_time = || haste() < Haste::Utmost;
-    for round in rounds.take_while(|_| has_time()) {
+
+    for round in rounds.take_while(|_| haste() < Haste::Utmost) {
         scout(day, &mut periods, round, haste);
     }
-    // Ramps will move them again.
-    let reviews = if day.slopes.can_bind { 0 } else { MOST_REVIEWS };
-    crew.map(periods, |mut bold| {
-        let mut left = 0..reviews;
-        while bold.approach(0.0)
-            && left.next().is_some_and(|_| has_time())
-            && bold.period.review(bold.outlook, &[], haste)
-        {}
-        bold.finish()
-    })
+    periods
 }
 
 fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
     let (model, count) = (&day.model, day.model.rules.contingencies.len());
     let scouts = count * model.grid.branches.len() / SLIGHT_WORK;
     let scouts = scouts.min(periods.len()).clamp(1, MOST_SCOUTS);
-    let found = day
-        .crew
-        .map(periods.iter_mut().enumerate(), |(index, bold)| {
-            let watch = bold
-                .outlook
-                .watch
-                .as_ref()
-                .filter(|_| bold.approach(SCOUTING_GAPS[round]))?;
-            let own = (0..count).filter(|it| it / TRIALS % scouts == (index + 3 * round) % scouts);
-            Some(suspects(
-                &watch.point(model, bold.outlook, &bold.period.state()),
-                own,
-                haste,
-            ))
-        });
+    let found =
+        day.crew
+            .map(periods.iter_mut().enumerate(), |(index, bold)| {
+                let watch =
+                    bold.outlook.watch.as_ref().filter(|_| {
+                        haste() < Haste::Utmost && bold.approach(SCOUTING_GAPS[round])
+                    })?;
+                let is_own = |it: &usize| it / TRIALS % scouts == (index + 3 * round) % scouts;
+                let found = watch.each(
+                    (model.grid, model.rules),
+                    bold.outlook,
+                    &bold.period.state(),
+                    |_, point, _| {
+                        suspects(
+                            point,
+                            point.topology.studied.iter().copied().filter(is_own),
+                            haste,
+                        )
+                    },
+                );
+                Some(Vec::from_iter(found.into_iter().flatten()))
+            });
     let arrived = periods
         .iter_mut()
         .enumerate()

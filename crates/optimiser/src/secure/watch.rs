@@ -6,17 +6,18 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use super::check::{Checked, SECURE, check};
 use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
-use super::reserve::Room;
+use super::reserve::{NEED_SHARE, Room};
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
-use crate::{GridState, Hurry, Outlook};
+use crate::{GridState, Hurry, Outlook, Rules, Transmission};
 
 /// With no more branches times contingencies than this, every review checks them all.
 pub const SLIGHT_WORK: usize = 200_000;
 
 pub struct Watch {
-    pub(super) topology: Arc<Topology>,
-    learnt: Mutex<Learnt>,
+    islands: Arc<[Topology]>,
+    /// For each of them.
+    learnt: Mutex<Vec<Learnt>>,
 }
 
 #[derive(Default)]
@@ -78,38 +79,61 @@ pub struct News {
 }
 
 impl Watch {
-    pub(super) fn new(topology: Arc<Topology>) -> Self {
-        let learnt = Mutex::default();
-        Self { topology, learnt }
+    pub(super) fn new(islands: Arc<[Topology]>) -> Self {
+        let learnt = Mutex::new(islands.iter().map(|_| Learnt::default()).collect());
+        Self { islands, learnt }
     }
 
-    pub(super) fn learnt(&self) -> MutexGuard<'_, Learnt> {
+    fn learnt(&self) -> MutexGuard<'_, Vec<Learnt>> {
         self.learnt.lock().expect("no holder panics")
     }
 
     pub fn set_restless(&self, is_restless: bool) {
-        self.learnt().is_restless = is_restless;
+        self.learnt()
+            .iter_mut()
+            .for_each(|it| it.is_restless = is_restless);
     }
 
+    /// The contingencies that have guards, some more than once.
+    pub fn guarded(&self) -> Vec<usize> {
+        self.learnt()
+            .iter()
+            .flat_map(|it| it.fitted.keys().map(|key| key.0))
+            .collect()
+    }
+
+    /// In order of their keys.
     pub fn guards(&self) -> Arc<[Guard]> {
-        self.learnt().guards.clone()
+        let learnt = self.learnt();
+        if let [only] = &learnt[..] {
+            return only.guards.clone();
+        }
+        let mut all = Vec::from_iter(learnt.iter().flat_map(|it| it.guards.iter().cloned()));
+        all.sort_by_key(|it| it.key);
+        all.into()
     }
 
-    pub(super) fn point<'a>(
-        &'a self,
-        model: &Model<'a>,
+    /// Works on each island's part of a dispatch in turn, from the largest.
+    pub(super) fn each<R>(
+        &self,
+        (grid, rules): (&Transmission, &Rules),
         outlook: &Outlook,
-        state: &'a GridState,
-    ) -> Point<'a> {
-        Point::new(
-            (model.grid, &self.topology),
-            outlook,
-            &model.rules.responses,
-            state,
-        )
+        state: &GridState,
+        mut work: impl FnMut(usize, &Point, &mut Learnt) -> R,
+    ) -> Vec<R> {
+        let mut learnt = self.learnt();
+        let islands = self.islands.iter().zip(learnt.iter_mut()).enumerate();
+        let each = islands.map(|(rank, (island, learnt))| {
+            work(
+                rank,
+                &Point::new((grid, island), outlook, &rules.responses, state),
+                learnt,
+            )
+        });
+        each.collect()
     }
 
-    /// Checks a dispatch, and learns from that.
+    /// Checks a dispatch, and learns from that. Also returns what it found on each island.
     pub fn review(
         &self,
         model: &Model,
@@ -117,36 +141,55 @@ impl Watch {
         state: &GridState,
         review: Review,
         haste: Hurry,
-    ) -> (News, Checked) {
-        let point = &self.point(model, outlook, state);
-        let (mut learnt, mut sweep) = (self.learnt(), Sweep::new(point));
-        let keys = Vec::from_iter(learnt.fitted.keys().copied());
-        let (count, mut all) = (self.topology.outages.len(), learnt.suspects.clone());
-        if review == Review::All || count * model.grid.branches.len() <= SLIGHT_WORK {
-            learnt.suspects.clear();
-            all = (0..count).collect();
+    ) -> (News, Vec<Checked>) {
+        let mut all = News::default();
+        let found = self.each(
+            (model.grid, model.rules),
+            outlook,
+            state,
+            |_, point, learnt| {
+                let (news, found) = learnt.review(point, review, haste);
+                all.is_changed |= news.is_changed || news.surprise > 0.0;
+                all.surprise += news.surprise;
+                all.excess += news.excess;
+                found
+            },
+        );
+        (all, found)
+    }
+}
+
+impl Learnt {
+    fn review(&mut self, point: &Point, review: Review, haste: Hurry) -> (News, Checked) {
+        let (studied, mut sweep) = (&point.topology.studied, Sweep::new(point));
+        let keys = Vec::from_iter(self.fitted.keys().copied());
+        let mut all = self.suspects.clone();
+        if review == Review::All || studied.len() * point.grid.branches.len() <= SLIGHT_WORK {
+            self.suspects.clear();
+            all = studied.iter().copied().collect();
         }
         all.extend(keys.iter().map(|it| it.0));
         if let Review::Suspects(others) = review {
-            all.extend(others);
-        }
-        if review != Review::All {
-            all = &all - &learnt.hopeless(point);
+            all.extend(others.iter().filter(|it| studied.binary_search(it).is_ok()));
+            all = &all - &self.hopeless(point);
         }
         let mut found = check(point, &mut sweep, all.into_iter(), &keys, haste);
-        let mut news = learn(&mut learnt, point, &mut sweep, &found);
+        let mut news = learn(self, point, &mut sweep, &found);
         found.responses = found
             .responses
             .extract_if(.., |it| it.excess.is_some())
             .collect();
-        let broken = learnt.fitted.values().filter(|it| it.share(point) > SECURE);
-        let missing = found.responses.iter().filter_map(|it| Some(it.excess?.1));
+        let broken = self.fitted.values().filter(|it| it.share(point) > SECURE);
+        let missing = found.responses.iter().filter_map(|it| {
+            let side = if it.mw > 0.0 { Side::Up } else { Side::Down };
+            let need = self.fitted.get(&(it.contingency, Subject::Need(side)))?;
+            Some(NEED_SHARE * need.weight * it.excess?.1)
+        });
         news.excess = broken
             .map(|it| it.weight * it.excess(it.fit.at(point)))
             .sum::<f64>()
             + missing.fold(0.0, f64::max);
-        learnt.post_guards(point);
-        news.is_changed |= news.surprise > 0.0;
+        self.post_guards(point);
         (news, found)
     }
 }

@@ -26,6 +26,9 @@ const MOST_VOLTAGE_PU: f64 = 1e3;
 /// The share of all capacity that may be a reserve, at a price that says nothing of the rest.
 const RESERVE_SHARE: f64 = 0.05;
 
+/// From so many buses, a day with ramps or contingencies takes seconds to solve.
+const LARGE: usize = 500;
+
 pub struct Transmission {
     case: Case,
     /// In elimination order. Isolated buses are left out, with all that touches them. Those of
@@ -151,6 +154,10 @@ impl Transmission {
     pub fn row(&self, bus: Bus) -> usize {
         let row = self.numbers.iter().position(|it| *it == Some(bus.0));
         row.expect("it is one of the case's")
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.buses.len() >= LARGE
     }
 
     /// The row of the generator whose capability curve this bus stands for.

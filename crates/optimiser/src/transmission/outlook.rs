@@ -92,12 +92,13 @@ impl Conditions<'_> {
         )
     }
 
+    /// With no watch.
     pub fn owned(&self) -> Conditions<'static> {
         Conditions {
             outlook: Cow::Owned(Outlook::clone(self)),
             level: self.level,
             dc_ways_closed: self.dc_ways_closed.clone(),
-            watch: self.watch.clone(),
+            watch: None,
         }
     }
 }

@@ -200,8 +200,11 @@ impl Supply {
     /// What a unit of it is worth, given each bus's prices.
     #[inline(always)]
     pub fn worth(&self, price: impl Fn(usize) -> Complex) -> f64 {
-        let feeds = self.feeds.iter();
-        feeds.map(|feed| along(feed.power, price(feed.bus))).sum()
+        let mut sum = 0.0;
+        for feed in &self.feeds {
+            sum += along(feed.power, price(feed.bus));
+        }
+        sum
     }
 
     fn offer(

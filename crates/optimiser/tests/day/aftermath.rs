@@ -18,7 +18,8 @@ pub struct Aftermath {
     pub voltages_pu: Vec<f64>,
 }
 
-fn largest_part(case: &Case) -> Vec<bool> {
+/// For each bus, the first of those that it is connected to.
+fn parts(case: &Case) -> Vec<usize> {
     let mut labels = Vec::from_iter(0..case.buses.len());
     for branch in case
         .branches
@@ -29,9 +30,24 @@ fn largest_part(case: &Case) -> Vec<bool> {
         let least = labels[branch.from].min(labels[branch.to]);
         (labels[branch.from], labels[branch.to]) = (least, least);
     }
+    labels
+}
+
+/// Whether each bus is in the largest part of its island.
+fn largest_parts(case: &Case, islands: &[usize]) -> Vec<bool> {
+    let labels = parts(case);
     let size = |label: &usize| labels.iter().filter(|it| *it == label).count();
-    let largest = (0..labels.len()).rev().max_by_key(size);
-    labels.iter().map(|it| Some(*it) == largest).collect()
+    let largest = |island| {
+        (0..labels.len())
+            .rev()
+            .filter(|it| islands[*it] == island)
+            .max_by_key(size)
+    };
+    labels
+        .iter()
+        .zip(islands)
+        .map(|(it, island)| Some(*it) == largest(*island))
+        .collect()
 }
 
 fn newton(mut x: Vec<f64>, equations: impl Fn(&[f64]) -> Vec<f64>) -> Option<Vec<f64>> {
@@ -95,16 +111,23 @@ pub fn with_q_limits(
     let is_closed =
         |row: &usize| !outlook.branches_out.contains(row) && !trips.branches.contains(row);
     let mut case = whole.clone();
+    let planned = (0..whole.branches.len()).filter(|row| !outlook.branches_out.contains(row));
+    case.branches = planned.map(|row| whole.branches[row].clone()).collect();
+    let islands = parts(&case);
     let closed = (0..whole.branches.len()).filter(is_closed);
     case.branches = closed.map(|row| whole.branches[row].clone()).collect();
-    let (is_live, size) = (largest_part(&case), case.buses.len());
+    let (is_live, size) = (largest_parts(&case, &islands), case.buses.len());
     let runs = |row: &usize| {
         let is_out = outlook.generators_out.contains(row) || trips.generators.contains(row);
         !is_out && is_live[case.generators[*row].bus]
     };
     let running = Vec::from_iter((0..case.generators.len()).filter(runs));
     let stated = |row: usize| fleet.rules.responses.get(row).copied().unwrap_or(0.0);
-    let weight = |row: usize| match running.iter().any(|it| stated(*it) > 0.0) {
+    let island = |row: usize| islands[case.generators[row].bus];
+    let weight = |row: usize| match running
+        .iter()
+        .any(|it| island(*it) == island(row) && stated(*it) > 0.0)
+    {
         true => stated(row),
         false => outlook.output_range(&case, row)[1] - outlook.output_range(&case, row)[0],
     };
@@ -143,14 +166,22 @@ pub fn with_q_limits(
         }
     }
     let polar = state.voltages.iter().flat_map(|it| [it.arg(), it.norm()]);
-    let (first, reference) = (
-        Vec::from_iter(polar.chain([0.0])),
-        is_live.iter().position(|it| *it)?,
-    );
+    let is_beside = |a: usize, b: usize| is_live[a] && islands[a] == islands[b];
+    let references =
+        (0..size).filter(|bus| (0..size).find(|it| is_beside(*it, *bus)) == Some(*bus));
+    let references = Vec::from_iter(references);
+    let response = |bus: usize| {
+        2 * size
+            + references
+                .iter()
+                .position(|it| is_beside(*it, bus))
+                .unwrap()
+    };
+    let first = Vec::from_iter(polar.chain(references.iter().map(|_| 0.0)));
     let x = newton(first.clone(), |x| {
         let mut left = drawn(&case, outlook.load, &x[..2 * size]);
         for (bus, left) in left.chunks_mut(2).enumerate() {
-            left[0] -= given[bus].re + weights[bus] * x[2 * size];
+            left[0] -= given[bus].re + weights[bus] * x[response(bus)];
             left[1] -= given[bus].im;
             for axis in [0, 1]
                 .into_iter()
@@ -159,7 +190,7 @@ pub fn with_q_limits(
                 left[axis] = x[2 * bus + axis] - first[2 * bus + axis];
             }
         }
-        left.push(x[2 * reference] - first[2 * reference]);
+        left.extend(references.iter().map(|bus| x[2 * bus] - first[2 * bus]));
         left
     })?;
     if let Some((limited, round)) = limited {
@@ -184,7 +215,7 @@ pub fn with_q_limits(
     };
     let excess = |&row: &usize| {
         let [least, most] = outlook.output_range(&case, row);
-        let output = state.generation[row].re + weight(row) * x[2 * size];
+        let output = state.generation[row].re + weight(row) * x[response(case.generators[row].bus)];
         (output - most).max(least - output)
     };
     Some(Aftermath {

@@ -19,7 +19,7 @@ fn surplus() -> Fleet {
 }
 
 /// It is in haste once it has asked so often. Also returns how often it asked, which counts its work.
-fn hurried(fleet: &Fleet, haste: Haste, after: usize) -> (Outcome, usize) {
+pub fn hurried(fleet: &Fleet, haste: Haste, after: usize) -> (Outcome, usize) {
     let asked = AtomicUsize::new(0);
     let outcome = fleet.solve_with(1, &|| match asked.fetch_add(1, Relaxed) < after {
         true => Haste::None,

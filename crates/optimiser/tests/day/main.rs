@@ -7,6 +7,7 @@ mod bypass;
 mod equipment;
 mod fleet;
 mod haste;
+mod large;
 mod monolithic;
 mod ramps;
 mod secure;

@@ -77,7 +77,7 @@ fn check_report(fleet: &Fleet, outcome: &Outcome) -> Result<(), String> {
 
 /// A ring with chords, spurs, a phase shifter and a DC line. Every bus has a dear plant that could
 /// carry its own load, so some dispatch is secure against everything.
-fn meshed(seed: u64) -> Fleet {
+pub fn meshed(seed: u64) -> Fleet {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (ring, mut fleet) = (random.random_range(5..10), pair(0.0, &[0.7, 1.0, 0.9]));
     let (size, case) = (ring + 3, &mut fleet.case);
@@ -171,10 +171,9 @@ fn judge_all(seeds: Range<u64>, judge: impl Fn(u64) -> Result<(), String> + Sync
     assert!(faults.is_empty(), "{}", faults.join("\n"));
 }
 
-fn is_secured(seed: u64) -> Result<(), String> {
-    let fleet = meshed(seed);
+fn is_secured(fleet: &Fleet) -> Result<(), String> {
     let outcome = fleet.solve_with(1, &|| Haste::None);
-    check_report(&fleet, &outcome)?;
+    check_report(fleet, &outcome)?;
     match outcome.security.unsecured().next() {
         None if outcome.violations.is_none() && is_proven(outcome.ending) => Ok(()),
         worst => Err(format!("{worst:?}\n{outcome}")),
@@ -202,7 +201,54 @@ fn is_reported(seed: u64) -> Result<(), String> {
 
 #[test]
 fn every_kind_of_contingency_is_secured_where_it_can_be() {
-    judge_all(0..24, is_secured);
+    judge_all(0..24, |seed| is_secured(&meshed(seed)));
+}
+
+/// Two grids that only a DC line joins, at the end of one's spur.
+fn two_islands(seed: u64) -> Fleet {
+    let (mut fleet, other) = (meshed(seed), meshed(seed + 100));
+    let case = &mut fleet.case;
+    let [buses, branches, units] = [case.buses.len(), case.branches.len(), case.generators.len()];
+    case.buses
+        .extend(other.case.buses.into_iter().map(|it| Bus {
+            id: it.id + 100,
+            ..it
+        }));
+    case.generators
+        .extend(other.case.generators.into_iter().map(|it| Generator {
+            bus: it.bus + buses,
+            ..it
+        }));
+    case.branches
+        .extend(other.case.branches.into_iter().map(|it| Branch {
+            from: it.from + buses,
+            to: it.to + buses,
+            ..it
+        }));
+    case.dc_lines[0].buses = [buses - 2, buses + 2];
+    let moved = |rows: &[usize], by: usize| Vec::from_iter(rows.iter().map(|row| row + by));
+    let more = other
+        .rules
+        .contingencies
+        .iter()
+        .filter(|it| it.dc_lines.is_empty());
+    fleet.rules.contingencies.extend(more.map(|it| {
+        tripping(
+            &moved(&it.branches, branches),
+            &moved(&it.generators, units),
+            &[],
+        )
+    }));
+    fleet
+}
+
+#[test]
+fn every_live_island_is_studied_and_secured() {
+    judge_all(0..6, |seed| {
+        let fleet = two_islands(seed);
+        check_report(&fleet, &fleet.solve_with(1, &|| Haste::Spent))?;
+        is_secured(&fleet)
+    });
 }
 
 #[test]
@@ -299,7 +345,9 @@ fn the_study_with_limits_on_q_finds_what_a_second_power_flow_does() {
 #[test]
 #[ignore = "takes a minute"]
 fn so_it_is_on_hundreds_more() {
-    judge_all(24..400, |seed| is_secured(seed).and(is_reported(seed)));
+    judge_all(24..400, |seed| {
+        is_secured(&meshed(seed)).and(is_reported(seed))
+    });
 }
 
 /// Two lines of 100 MVA, or `emergency_mva`, carry a load of 60 MW and an area of 10 to 50.
@@ -339,9 +387,8 @@ fn an_overload_that_no_dispatch_prevents_is_lessened_but_sheds_no_load() {
     assert_near(loading_mva, 70.0, 0.1);
 }
 
-#[test]
-fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
-    // A plant could lessen the overload after either main line trips, but only by risking its own two lines.
+/// A plant could lessen the overload after either main line trips, but only by risking its own two lines.
+pub fn dilemma() -> Fleet {
     let mut fleet = double_line(28.0);
     let case = &mut fleet.case;
     case.buses.push(Bus {
@@ -357,6 +404,12 @@ fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
     case.branches.extend([spur.clone(), spur]);
     fleet.rules.responses = vec![1.0];
     fleet.rules.contingencies = (0..3).map(|row| tripping(&[row], &[], &[])).collect();
+    fleet
+}
+
+#[test]
+fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
+    let fleet = dilemma();
     let outcome = fleet.solve();
     check_report(&fleet, &outcome).unwrap();
     assert_eq!(

@@ -207,7 +207,7 @@ impl Inputs {
             units: any(bytes(UNITS), |it| {
                 units::parse(it, case, &catalogue, profiles)
             })?,
-            meter: any(bytes(METER), |it| units::meter(it, &catalogue))?,
+            meter: any(bytes(METER), |it| units::meter(it, case, &catalogue))?,
             contingencies: any(bytes(CONTINGENCIES), |it| {
                 Contingencies::parse(it, case, &catalogue)
             })?,

@@ -117,6 +117,11 @@ impl Reader for InputReader {
         }
     }
 
+    fn is_misnamed(&self, name: &str, other: &str) -> bool {
+        inbox::is_alike(name, other)
+            || name == CONTINGENCIES && inbox::is_alike("contingency.csv", other)
+    }
+
     fn subject(&self, name: &str) -> &'static [&'static str] {
         match name {
             INTERFACES => &["area"],

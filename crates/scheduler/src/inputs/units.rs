@@ -12,6 +12,9 @@ use super::{METER, UNITS, profiles};
 
 const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
 
+/// No plant passes its output limits by more than their own size, and these MW.
+const METER_MARGIN_MW: f64 = 50.0;
+
 pub struct Unit {
     pub named: Named,
     /// Of its least output, and of its most.
@@ -105,8 +108,10 @@ fn check_header(table: &Table) -> grid::Result<()> {
         .chain(&["generator"])
         .filter_map(|it| table.column(it));
     let other = (0..table.names().len()).find(|at| !known.clone().any(|it| it == *at));
-    let missing = COLUMNS.iter().find(|it| table.column(it).is_none());
-    let Some((other, missing)) = other.map(|at| &table.names()[at]).zip(missing) else {
+    let other = other.map(|at| &table.names()[at]);
+    let missing = COLUMNS.iter().filter(|it| table.column(it).is_none());
+    let missing = missing.min_by_key(|it| other.map(|other| strsim::osa_distance(it, other)));
+    let Some((other, missing)) = other.zip(missing) else {
         return Ok(());
     };
     let cause = format!(
@@ -116,13 +121,17 @@ fn check_header(table: &Table) -> grid::Result<()> {
 }
 
 /// In order of time, and else as they are listed.
-pub fn meter(bytes: &[u8], catalogue: &Catalogue) -> grid::Result<Vec<Reading>> {
+pub fn meter(bytes: &[u8], case: &Case, catalogue: &Catalogue) -> grid::Result<Vec<Reading>> {
     let reading = |row: Row| {
-        Ok(Reading {
-            time: row.time("time")?,
-            named: catalogue.in_cell(Part::Generators, row, "generator")?,
-            p_mw: row.number("p_mw")?,
-        })
+        let (time, p_mw) = (row.time("time")?, row.number("p_mw")?);
+        let named = catalogue.in_cell(Part::Generators, row, "generator")?;
+        let Generator { p_min, p_max, .. } = case.generators[named.row];
+        let margin = p_max.abs().max(p_min.abs()) + METER_MARGIN_MW;
+        if !(p_min.min(0.0) - margin..=p_max + margin).contains(&p_mw) {
+            let cause = format!("but that generator gives {p_min} to {p_max} MW. Is it in MW?");
+            return Err(row.bad_cell("p_mw", cause));
+        }
+        Ok(Reading { named, time, p_mw })
     };
     let table = Table::parse(METER, bytes, &["time", "generator", "p_mw"])?;
     let mut readings = table

@@ -17,7 +17,7 @@ pub use save::{save, save_inputs};
 
 use crate::sets::{self, Sets};
 use crate::solver::digest;
-use crate::{Earlier, Inputs, outputs, plan};
+use crate::{Earlier, Inputs, outputs, plan, reactive};
 
 const INPUTS: &str = "inputs";
 const SAVED_INPUTS: &str = "saved/inputs";
@@ -69,6 +69,9 @@ pub fn run(folder: &Path, threads: usize) -> anyhow::Result<String> {
         let plan = plan::plan(inputs, frozen, &sets, past, threads, &|| Haste::None)?;
         let schedule = plan::schedule(inputs, frozen, plan.parts, &plan.outcome);
         outputs::write(&folder.join(name), &schedule)?;
+        reactive::write(&folder.join(name), inputs, &schedule, threads, &|| {
+            Haste::None
+        })?;
         anyhow::Ok((schedule, plan.outcome))
     };
     let (after, before) = (solve(&edited, "after")?, solve(&saved, "before")?);

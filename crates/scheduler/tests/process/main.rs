@@ -2,6 +2,7 @@
 
 mod deliveries;
 mod ramps;
+mod reactive;
 mod rig;
 
 use flexgate_scheduler::{Clock, Inputs};

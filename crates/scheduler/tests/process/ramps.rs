@@ -10,7 +10,7 @@ use crate::rig::{Rig, START, eventually};
 
 const UNITS: &str = "generator,ramp_mw\nbus:1,2\n";
 
-async fn publish(rig: &Rig, cycle: u64) -> Value {
+pub async fn publish(rig: &Rig, cycle: u64) -> Value {
     rig.client("admin:admin").close(cycle).await.unwrap();
     eventually(async || {
         let whole: Value = rig.text("one/schedule.json").await.parse().unwrap();
@@ -19,7 +19,7 @@ async fn publish(rig: &Rig, cycle: u64) -> Value {
     .await
 }
 
-fn deliver(rig: &Rig, name: &str, text: &str) {
+pub fn deliver(rig: &Rig, name: &str, text: &str) {
     fs::write(rig.path("draft"), text).unwrap();
     fs::rename(rig.path("draft"), rig.path(name)).unwrap();
 }

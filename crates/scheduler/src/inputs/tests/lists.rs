@@ -52,6 +52,16 @@ fn a_bad_row_is_refused_by_its_line() {
             "2027-06-01T11:50:00Z,1,5\n2027-06-01T11:50:00Z,3,5",
             "no generator 3",
         ),
+        (
+            METER,
+            "2027-06-01T11:50:00Z,1,5\n2027-06-01T11:50:00Z,2,1e9",
+            "Is it in MW?",
+        ),
+        (
+            METER,
+            "2027-06-01T11:50:00Z,1,-3\n2027-06-01T11:50:00Z,2,-9999",
+            "Is it in MW?",
+        ),
         (CONTINGENCIES, "a,branch,1\nb,branch,3", "no branch 3"),
         (CONTINGENCIES, "a,branch,1\nA,branch,2", "trip together"),
         (CONTINGENCIES, "a,branch,1\nb,bus,1", "must be branch"),

@@ -1,0 +1,66 @@
+//! Goes straight to the whole day, on a large grid with ramps or contingencies.
+//!
+//! There the plans would take as long to solve as the day itself. By weak duality they cost at least
+//! what they would at the day's own prices, so that stands for their cost, and understates the savings.
+
+use grid::Complex;
+
+use crate::day::{Candidate, Day};
+use crate::network::Bold;
+use crate::ramp::{Chain, Ramps, Warm};
+use crate::search::{Found, search};
+use crate::secure::scout_plans;
+use crate::standing::Standing;
+use crate::{Haste, Hurry};
+
+/// Gaps, as shares of the cost: to which each period is solved alone, and then within its ramps.
+const ALONE: f64 = 4.0;
+const JOINED: f64 = 1.0;
+/// So many periods go on alone to this gap, for the prices that set the worth of stored energy.
+const PRICED: (usize, f64) = (16, 2e-3);
+
+/// If that suits the day, and gives a schedule. Also returns some periods' prices on plan.
+pub fn solve(day: &Day, haste: Hurry) -> Option<(Found, Vec<Vec<Complex>>)> {
+    if !day.model.grid.is_large() || !day.is_intricate() || haste() >= Haste::Utmost {
+        return None;
+    }
+    let (warm, prices) = head_start(day, haste);
+    let found = search(day, &prices, Standing::new(Candidate::none()), warm, haste);
+    found.best.is_balanced.then_some((found, prices))
+}
+
+/// A period's steps on its own cost a fraction of the whole day's.
+fn head_start<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>>) {
+    let (exchanges, is_taught) = (day.exchanges_with(&[]), day.is_taught());
+    if day.is_guarded() && !is_taught {
+        scout_plans(day, exchanges.clone(), 0.0, haste);
+    }
+    let stride = exchanges.len().div_ceil(PRICED.0);
+    let each = day
+        .crew
+        .map(exchanges.into_iter().enumerate(), |(period, exchanges)| {
+            let mut bold = Bold::new(&day.model, &day.outlooks[period], exchanges, 0.0);
+            bold.approach(ALONE);
+            let prices = period.is_multiple_of(stride).then(|| {
+                let saved = bold.period.save();
+                bold.approach(PRICED.1);
+                let prices = bold.period.site_prices();
+                bold.period.load(&saved);
+                prices
+            });
+            (bold.period, prices)
+        });
+    let (mut periods, prices): (Vec<_>, Vec<_>) = each.into_iter().unzip();
+    let mut ramps = day.slopes.can_bind.then(|| Ramps::new(day, &mut periods));
+    if let Some(ramps) = &mut ramps {
+        Chain::new(&mut periods, ramps).approach(JOINED, haste);
+    }
+    (
+        Warm {
+            periods,
+            ramps,
+            is_taught,
+        },
+        prices.into_iter().flatten().collect(),
+    )
+}

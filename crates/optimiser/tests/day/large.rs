@@ -1,0 +1,101 @@
+//! Large grids, whose plans aren't solved. Idle buses make a small one large, and change nothing else.
+
+use flexgate_optimiser::{Ending, Haste};
+use grid::Complex;
+use grid::matpower::{Branch, Bus};
+use rayon::prelude::*;
+use summary::Trouble;
+
+use crate::ac::check_stated_violations;
+use crate::fleet::{Fleet, assert_near};
+use crate::haste::hurried;
+use crate::secure::{dilemma, meshed};
+
+fn enlarged(mut fleet: Fleet, at: usize) -> Fleet {
+    let case = &mut fleet.case;
+    for id in 1000..1500 {
+        let (to, impedance) = (case.buses.len(), Complex::new(0.01, 0.1));
+        case.branches.push(Branch {
+            from: at,
+            to,
+            impedance,
+            in_service: true,
+            ..Branch::default()
+        });
+        case.buses.push(Bus {
+            id,
+            v_min: 0.8,
+            v_max: 1.2,
+            ..Bus::default()
+        });
+    }
+    fleet
+}
+
+#[test]
+fn a_large_grid_is_as_secure_and_as_cheap_and_never_overstates_its_savings() {
+    (0..6).into_par_iter().for_each(|seed| {
+        let (small, mut fleet) = (meshed(seed).solve(), enlarged(meshed(seed), 3));
+        for _cycle in 0..2 {
+            let large = fleet.solve();
+            check_stated_violations(&fleet, &large).unwrap();
+            assert!(
+                large.violations.is_none() && crate::is_proven(large.ending),
+                "{seed}: {large}"
+            );
+            assert_eq!(large.security.unsecured().next(), None, "{seed}");
+            assert_near(large.costs.cost / small.costs.cost, 1.0, 2e-3);
+            assert!(
+                large.costs.cost_on_plan < 1.002 * small.costs.cost_on_plan,
+                "{seed}: {large}\n{small}"
+            );
+            fleet.rules.carried = Some((large.security.carried, 0));
+        }
+    });
+}
+
+#[test]
+fn its_next_cycle_keeps_a_concession_and_needs_no_second_solve() {
+    let mut fleet = enlarged(dilemma(), 0);
+    let (first, both) = hurried(&fleet, Haste::None, 0);
+    assert_eq!(first.security.studied().unsecured, 2);
+    fleet.rules.carried = Some((first.security.carried, 0));
+    let (next, asked) = hurried(&fleet, Haste::None, 0);
+    assert_eq!(next.security.studied().unsecured, 2);
+    assert!(2 * asked < both, "{asked} of {both}");
+}
+
+#[test]
+fn with_ramps_and_contingencies_every_stage_ends_soon_after_the_time_does() {
+    [meshed(2), enlarged(meshed(2), 3)]
+        .par_iter()
+        .for_each(|fleet| {
+            let all = hurried(fleet, Haste::None, 0).1;
+            for after in (0..all).step_by(all / 4) {
+                for haste in [Haste::Utmost, Haste::Spent, Haste::Overdue] {
+                    let (outcome, asked) = hurried(fleet, haste, after);
+                    assert_ne!(outcome.ending, Ending::Failed, "{after} {haste:?}");
+                    check_stated_violations(fleet, &outcome).unwrap();
+                    let verdicts = outcome.security.unsecured();
+                    let unchecked = verdicts
+                        .filter(|it| it.trouble == Trouble::Unchecked)
+                        .count();
+                    match (haste, after) {
+                        (Haste::Overdue, 0) => {
+                            assert_eq!(unchecked, fleet.rules.contingencies.len())
+                        }
+                        (Haste::Overdue, _) => assert!(asked < after + 50, "{asked} after {after}"),
+                        _ => assert_eq!(unchecked, 0),
+                    }
+                }
+            }
+        });
+}
+
+#[test]
+fn once_time_is_spent_the_periods_are_not_joined_and_the_ramps_that_they_pass_are_stated() {
+    let mut fleet = meshed(2);
+    fleet.rules.ramps.iter_mut().for_each(|it| it.mw = 1.0);
+    assert_eq!(fleet.solve().violations.ramp_mw, 0.0);
+    assert!(hurried(&fleet, Haste::Overdue, 0).0.violations.ramp_mw > 1.0);
+}
