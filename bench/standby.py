@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
-"""Strikes an operator's active machine in the middle of a storm, and prints each drill's report.
+"""Strikes an operator's active machine in the middle of a storm, and prints a line for each drill.
 
 `alone` and `paired` play no fault. The difference in `area`'s CPU time is a standby's cost.
 """
 
 import re
-import subprocess
+import shutil
 import tempfile
 from pathlib import Path
 
-from drills import Flexgate, arguments
+from drills import Flexgate, Report, arguments, read_lines
 
 READY = ["0,gate,,ready"]
 
@@ -27,6 +27,25 @@ CASES = {
 }
 
 
+def describe(report: Report) -> str:
+    last = report["cycles"][-1]
+    parts = [f"saved {last['update_to_saved_s']['max']:.1f} s"]
+    parts += [f"{last[key]} {key}" for key in ["on_fallback", "coarse", "unverifiable"]]
+    parts += [f"{name} {role['cpu_s']:.1f} CPU s" for name, role in report["roles"].items()]
+    for moved in report.get("takeovers", []):
+        parts.append(f"{moved['areas']} moved in {moved['slowest_s']:.1f} s, {moved['gaps']} gaps")
+    return ", ".join(parts)
+
+
+def explain_gaps(out: Path) -> None:
+    """Prints why each copy of an area with a gap first withdrew its outputs."""
+    file = out / "history/takeovers"
+    for turn in read_lines(file) if file.exists() else []:
+        for log in out.glob(f"cluster/area-{turn['area']}*/log") if turn["has_gap"] else []:
+            cause = re.search(r"are withdrawn.{0,110}", log.read_text())
+            print(f"  {log.parent.name}: {cause[0] if cause else 'none'}")
+
+
 def main() -> None:
     parser = arguments(__doc__, areas=70, buses="500-3000")
     parser.add_argument("cases", nargs="*", help=f"of {', '.join(CASES)}")
@@ -42,9 +61,11 @@ def main() -> None:
         # A first cycle gives the areas outputs to keep.
         storm = [header, *READY, "0,wait,,results", *(row for row in rows if ",weather," in row)]
         for case in args.cases or CASES:
-            print(f"== {case}", flush=True)
             events.write_text("\n".join([*storm, *CASES[case], ""]))
-            subprocess.run([flexgate.program, "drill", fleet, "--replicas", "3"], check=True)
+            report = flexgate.drill(fleet, Path(top, case), "--replicas=3")
+            print(f"{case}: {describe(report)}", flush=True)
+            explain_gaps(Path(top, case))
+            shutil.rmtree(Path(top, case))
 
 
 if __name__ == "__main__":
