@@ -38,12 +38,12 @@ def describe(report: Report) -> str:
 
 
 def explain_gaps(out: Path) -> None:
-    """Prints why each copy of an area with a gap first withdrew its outputs."""
+    """Prints why each copy of an area with a gap first withdrew its outputs, if it did."""
     file = out / "history/takeovers"
     for turn in read_lines(file) if file.exists() else []:
         for log in out.glob(f"cluster/area-{turn['area']}*/log") if turn["has_gap"] else []:
-            cause = re.search(r"are withdrawn.{0,110}", log.read_text())
-            print(f"  {log.parent.name}: {cause[0] if cause else 'none'}")
+            if cause := re.search(r"are withdrawn.{0,110}", log.read_text()):
+                print(f"  {log.parent.name}: {cause[0]}")
 
 
 def main() -> None:

@@ -42,6 +42,7 @@ The summary is then the solver's last, so the rule for a new reading decides whe
 | Seed the search from the shipped proof | A summary that is missing is for a new forecast, which voids every period's proof |
 | Any claim keeps the summary | A process that crashed at each start would keep a stale one current |
 
+In a handover of 70 areas, the successors used 20 to 31 s of processor time, against 12 to 21 s for waiting alone. After a loss early in the storm, they used 130 to 190 s.
 A handover still keeps a minute clear of a gate, in case the summary doesn't cover the successor's input.
 
 ## A copy that can't know whether it is active
@@ -73,6 +74,7 @@ It takes the plant to read both folders at once, as one copy always took it to r
 - A standby that was set up as a clone kept the active copy's `incarnation` file beside its own hold. A waiting copy now removes that file.
 - A standby with an empty folder could claim a new area first, and then had no inputs to run it with. It now waits until it has some.
 - Files were dated for the standby by the two clocks' difference when the link came up. After a jump of either, its readings were too old and its batteries idled, in about 1 seed of 80. Each update now asks for that clock.
+- One area of 70 seemed to have a gap in each timed loss. Its new forecast leaves its schedule 14.9 MW short, so a copy that has read it withdraws the outputs, and the lost one had not.
 - The handover judged a gate by the machine's clock. The simulation refused every one.
 - The station was meant to shrink, and is now 9,500 lines, mostly for the standby. The only code that went was the waiting copy's special cases.
 
@@ -81,5 +83,5 @@ Five failures of an earlier run were the simulation's own: a killed copy left it
 
 ## What is left
 
-- In the timed kill, pause and cut, one area of 70 had outputs on only one machine when its plant turned. The storm may have made its period uncarriable. That was not traced.
+- A loss early in a storm leaves the standby all of that storm's work. On 8 cores, a third or more of 70 areas were still coarse 30 s later.
 - A proof that the active copy has archived and removed, moments before its machine is lost for good, may not have reached the other archive.
