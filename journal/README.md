@@ -57,6 +57,7 @@ The [docs](../README.md) describe the present.
 | | [log-6](log-6.md) | Changing the log without breaking older areas, and the index of history |
 | | [registry](registry.md) | Payloads beside the log, and bursts |
 | | [horizon](horizon.md) | Moving old history to object stores |
+| | [accounts](accounts.md) | Metered means, the alarm on a miss, and the rule of payment |
 | | [patches](patches.md) | Sharing a calm cycle's periods |
 | | [recovery](recovery.md) | Old and empty disks |
 | | [elections](elections.md) | Failover |
