@@ -22,6 +22,7 @@ const MOST_STANDING_USE: f64 = 0.04;
 const LAST_STANDING_USE: f64 = 0.9;
 /// What all periods together may need beyond their own shares.
 pub const SPARE_USE: f64 = 0.2;
+const SLIGHT_PULL: f64 = 0.001;
 const STRAINED_PULL: f64 = 0.05;
 /// A sketch that the physics refuses is shrunk by this factor, at most this often.
 const SHRINKING: f32 = 0.7;
@@ -85,6 +86,13 @@ impl Attempt {
             (self.triangulation(), &sketch.rings[sketch.rings.len() - 1]);
         let corners = corners.iter().rev().skip(poles.len()).take(boundary.len());
         corners.map(|corner| corner.pull).sum::<f64>() / boundary.len() as f64
+    }
+
+    /// Whether the proof wanted clearly more room than its witnesses had left.
+    pub fn is_pulled(&self) -> bool {
+        let Triangulation { corners, poles, .. } = self.triangulation();
+        let of_rings = &corners[..corners.len() - poles.len()];
+        of_rings.iter().map(|it| it.pull).sum::<f64>() > SLIGHT_PULL * of_rings.len() as f64
     }
 
     /// Its area, marked down by the share of the day's energy that it takes from other periods.

@@ -46,6 +46,8 @@ const RETRYING: Pace = Pace {
 };
 /// Once in this many periods, since every change costs the tracer iterations.
 const STRIDE: usize = 7;
+/// Reserves that serve well are calibrated again once in this many periods.
+const CALIBRATION_STRIDE: usize = 4;
 const WALKING: Pace = Pace {
     turn: 0.06,
     moves: 4,
@@ -428,7 +430,9 @@ impl<'a> Walker<'a> {
             learn(layout, base, self.is_first, sketch, triangulation)
         };
         let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
-        self.calibrate(scribe.stage.period());
+        if self.leg.stance.count.is_multiple_of(CALIBRATION_STRIDE) || attempt.is_pulled() {
+            self.calibrate(scribe.stage.period());
+        }
         let attempt = self.recentre(scribe, sketch, attempt);
         Ok((attempt.merit() / sketch.area(), attempt))
     }

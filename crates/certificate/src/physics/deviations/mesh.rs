@@ -10,9 +10,12 @@ use super::strand::Carried;
 use super::sum::{Discs, Span, Sum};
 use crate::physics::lanes::{UNIT, fit, fused, size, warm};
 use crate::physics::model::sweep::Sweep;
-use crate::physics::model::{Mesh, Outline, Reading};
+use crate::physics::model::{Junctions, Mesh, Outline, Reading, Steps};
 use crate::physics::terms::{Sums, unpack};
-use crate::physics::tube::{BusGain, MeshGain, Place};
+use crate::physics::tube::{BusGain, MeshGain};
+
+/// A rating that forecast error leaves below this share has no use for a sharper bound.
+const HEAVY: f32 = 0.8;
 
 /// One sweep's way through one mesh.
 pub struct Pass<'a> {
@@ -22,6 +25,9 @@ pub struct Pass<'a> {
     buses: &'a [BusGain],
     outline: &'a Outline,
     sweep: &'a Sweep,
+    /// Those of its steps that are needed, and the same of the junctions of the mesh's own outline.
+    steps: &'a Steps,
+    junctions: Option<&'a Junctions>,
     /// The places in the watchlist of the currents that are wanted.
     watched: Range<usize>,
     /// The terms of its kept buses if there is a group, and of every mesh's strands.
@@ -47,13 +53,23 @@ impl<'a> Pass<'a> {
             .map_or((&[][..], &[][..]), |it| (it.strands, &it.places[index].1));
         warm(kept.unwrap_or_default().as_flattened());
         places.iter().for_each(|&place| warm(&strands[place]));
+        let sweep = outline.sweep_with(!watched.is_empty());
+        let (steps, junctions) = match gain.routes.as_ref().filter(|_| !watched.is_empty()) {
+            Some(routes) => (
+                &routes[usize::from(sources.group.is_some())].steps,
+                &routes[1].junctions,
+            ),
+            None => (&**sweep, &mesh.outline.junctions),
+        };
         Self {
             sources,
             mesh,
             gain,
             buses: &sources.tube.buses[mesh.places.clone()],
             outline,
-            sweep: outline.sweep_with(!watched.is_empty()),
+            sweep,
+            steps,
+            junctions: junctions.as_ref(),
             watched,
             kept,
             places,
@@ -139,7 +155,7 @@ impl Response {
             pass.gain.scales[kind],
         );
         self.centres[pass.sweep.zero] = C32s::ZERO;
-        pass.sweep.solve(simd, &mut self.centres);
+        pass.steps.solve(simd, &mut self.centres);
         self.radii[..count].copy_from_slice(&self.currents[..count]);
         self.radii[outline.bare_sweep.zero] = F32s::ZERO;
         outline.bare_sweep.bound(simd, &mut self.radii);
@@ -191,12 +207,10 @@ impl Response {
             ));
         }
         self.radii[pass.sweep.zero] = F32s::ZERO;
-        match &outline.junctions {
-            Some(junctions) if !pass.watched.is_empty() => junctions.bound(simd, &mut self.radii),
-            None if pass.sources.group.is_none() && !pass.watched.is_empty() => {
-                self.bound_steady(simd, pass)
-            }
-            _ => pass.sweep.bound(simd, &mut self.radii),
+        match (pass.watched.is_empty(), pass.sources.group, pass.junctions) {
+            (false, None, _) => self.bound_steady(simd, pass),
+            (false, Some(_), Some(junctions)) => junctions.bound(simd, &mut self.radii),
+            _ => pass.steps.bound(simd, &mut self.radii),
         }
         for (radius, bound) in self.radii[1..count].iter_mut().zip(&self.bounds[1..]) {
             radius.store(radius.load(simd).min(bound.load(simd)));
@@ -209,7 +223,7 @@ impl Response {
     fn bound_steady<S: Simd>(&mut self, simd: S, pass: &Pass) {
         let (model, outline) = (pass.sources.model, &pass.mesh.outline);
         let mut sharp = match outline.junctions {
-            Some(_) => outline.bound_terminals(simd, &self.radii[1..]),
+            Some(_) => outline.bound_by(simd, pass.junctions, &self.radii[1..]),
             None => Vec::new(),
         };
         let doubts = Vec::from_iter(
@@ -222,16 +236,19 @@ impl Response {
                 .iter()
                 .map(|it| it.0[FIRM]),
         );
-        pass.sweep.bound(simd, &mut self.radii);
+        pass.steps.bound(simd, &mut self.radii);
         if sharp.is_empty() {
             sharp.extend(&self.radii[pass.sweep.first_terminal..][..pass.mesh.ratings.len()]);
         }
         let watched = pass.sources.tube.watchlist.ratings[pass.watched.clone()].iter();
-        for watched in watched.take_while(|_| pass.sources.reads_doubts) {
-            if let Place::Terminal(terminal) = watched.place {
-                for (lane, currents) in [(DOUBT, &doubts), (FIRM, &firm)] {
-                    let own = &mut sharp[terminal].0[lane];
-                    *own = pass.mesh.sharpened(terminal, *own, currents);
+        for (watched, loading) in watched
+            .zip(&pass.gain.loadings)
+            .take_while(|_| pass.sources.reads_doubts)
+        {
+            for (lane, currents) in [(DOUBT, &doubts), (FIRM, &firm)] {
+                let own = &mut sharp[watched.terminal()].0[lane];
+                if loading + *own > HEAVY {
+                    *own = pass.mesh.sharpened(watched.terminal(), *own, currents);
                 }
             }
         }
@@ -294,9 +311,7 @@ impl Response {
     #[inline(always)]
     pub fn read<S: Simd>(&self, simd: S, pass: &Pass, flows: &mut [Discs]) {
         for place in pass.watched.clone() {
-            let Place::Terminal(terminal) = pass.sources.tube.watchlist.ratings[place].place else {
-                unreachable!("a mesh watches only its terminals");
-            };
+            let terminal = pass.sources.tube.watchlist.ratings[place].terminal();
             flows[place] = match &pass.outline.readings[terminal] {
                 &Reading::Slot(slot) => self.at(slot),
                 Reading::Strand(index, gauge) => {

@@ -10,7 +10,7 @@ use super::sweep::Deviations;
 use crate::physics::lanes::{fused, size};
 use crate::physics::model::Ring;
 use crate::physics::terms::unpack;
-use crate::physics::tube::{Place, RingGain};
+use crate::physics::tube::RingGain;
 
 /// Takes the mesh's place, and its term's three sums and X.
 #[inline(always)]
@@ -67,10 +67,7 @@ pub fn follow<S: Simd>(
     let crossed = gain.crossed(most, peak.load(simd) * round_up);
     let watched = tube.meshes[index].watched.clone();
     for place in watched.take_while(|_| sources.reads_currents) {
-        let Place::Terminal(terminal) = tube.watchlist.ratings[place].place else {
-            unreachable!("a mesh watches only its terminals");
-        };
-        let norm = ring.terminals[terminal];
+        let norm = ring.terminals[tube.watchlist.ratings[place].terminal()];
         let radius = fused(
             currents + fed_back,
             norm.peak,

@@ -2,8 +2,9 @@
 //! so each spans little of a voltage.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use grid::{Bus, Day};
+use grid::{Bus, Day, least_fill};
 
 use super::circuit::Link;
 use super::disc::abs;
@@ -15,6 +16,8 @@ pub const MOST_MEMBERS: usize = 16;
 const MOST_DROP: f64 = 0.03;
 /// What hangs from a strand passes through it with no sign, so its devices count this many times.
 const HANGING: f64 = 3.0;
+/// With fewer kept buses, the network's own order is as good as any.
+const MANY_KEPT: usize = 64;
 
 /// A strand's buses in a row, with its two ends.
 pub type Path = Vec<usize>;
@@ -70,17 +73,44 @@ pub fn cut(links: &[Link], layout: &mut Layout, burdens: &[Burden]) -> Vec<Vec<P
             }
         }
         strands.sort_by_key(|path| Reverse(path.len()));
-        let kept = buses[1..].iter().filter(|&&bus| !is_taken[bus]);
+        let kept = Vec::from_iter(buses[1..].iter().copied().filter(|&bus| !is_taken[bus]));
+        let kept = ordered(buses[0], kept, &neighbours, &strands);
         let inner = strands.iter().flat_map(|path| inner(path));
         *buses = buses[..1]
             .iter()
-            .chain(kept)
+            .chain(&kept)
             .chain(inner)
             .copied()
             .collect();
         strands
     };
     layout.meshes.iter_mut().map(strands).collect()
+}
+
+/// A mesh's `kept` buses, in an order whose elimination from the last has little fill.
+fn ordered(
+    root: usize,
+    kept: Vec<usize>,
+    neighbours: &[Vec<(usize, f64)>],
+    strands: &[Path],
+) -> Vec<usize> {
+    if kept.len() < MANY_KEPT {
+        return kept;
+    }
+    let places = BTreeMap::from_iter([root].iter().chain(&kept).copied().zip(0..));
+    let branches = kept
+        .iter()
+        .flat_map(|&bus| neighbours[bus].iter().map(move |next| (bus, next.0)));
+    let joined = branches.chain(strands.iter().map(|path| (path[0], path[path.len() - 1])));
+    let edges = joined.filter_map(|(one, other)| Some((*places.get(&one)?, *places.get(&other)?)));
+    match least_fill(places.len(), 0, edges) {
+        Some(sequence) => sequence
+            .iter()
+            .rev()
+            .filter_map(|place| Some(kept[place.checked_sub(1)?]))
+            .collect(),
+        None => kept,
+    }
 }
 
 fn inner(path: &[usize]) -> &[usize] {

@@ -4,6 +4,8 @@
 //! are left, it forgets that neighbours pull a voltage difference opposite ways, and about doubles each
 //! current. So there the magnitudes of the response itself are kept, as a dense matrix.
 
+use std::sync::Arc;
+
 use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::circuit::{Pivot, Terminal};
@@ -26,9 +28,9 @@ pub struct Junctions {
     /// The steps that carry the other buses' currents to them, and all that follow the matrix.
     before: Steps,
     after: Steps,
-    /// For each strip of the matrix, the slots that it fills. Then its entries, junction by junction.
-    slots: Vec<[usize; STRIP]>,
-    entries: Vec<[f32; STRIP]>,
+    /// Each strip's place in the matrix, and the slots that it fills. Then their entries, junction by junction.
+    strips: Vec<(usize, [usize; STRIP])>,
+    entries: Arc<Vec<[f32; STRIP]>>,
 }
 
 impl Junctions {
@@ -94,15 +96,30 @@ impl Junctions {
             count,
             before,
             after,
-            slots,
-            entries,
+            strips: slots.into_iter().enumerate().collect(),
+            entries: entries.into(),
         })
+    }
+
+    /// One that bounds only the `wanted` slots.
+    pub fn pruned(&self, mut wanted: Vec<bool>) -> Self {
+        let after = self.after.pruned(&mut wanted);
+        let mut strips = self.strips.clone();
+        strips.retain(|(_, slots)| slots.iter().any(|&slot| wanted[slot]));
+        Self {
+            count: self.count,
+            before: self.before.clone(),
+            after,
+            strips,
+            entries: self.entries.clone(),
+        }
     }
 
     #[inline(always)]
     pub fn bound<S: Simd>(&self, simd: S, x: &mut [F32s]) {
         self.before.bound(simd, x);
-        for (slots, entries) in self.slots.iter().zip(self.entries.chunks_exact(self.count)) {
+        for (strip, slots) in &self.strips {
+            let entries = &self.entries[strip * self.count..][..self.count];
             let mut sums = [F32::splat(simd, 0.0); STRIP];
             for (current, entries) in x[1..].iter().zip(entries) {
                 for (sum, &entry) in sums.iter_mut().zip(entries) {

@@ -163,7 +163,7 @@ pub fn meshes(
             rows: first..first + count,
             outlet: Outlet::default(),
             places: meshed - count..meshed,
-            responses: Responses::new(count, ratings.len()),
+            responses: Responses::new(&whole.sweep, count, ratings.len()),
             ratings,
             whole,
             outline,

@@ -96,6 +96,17 @@ impl Outline {
     /// Bounds each terminal's current, given a bound on that of each of the mesh's buses but the root.
     #[inline(always)]
     pub fn bound_terminals<S: Simd>(&self, simd: S, currents: &[F32s]) -> Vec<F32s> {
+        self.bound_by(simd, self.junctions.as_ref(), currents)
+    }
+
+    /// The same, for the terminals that some of its `junctions` serve.
+    #[inline(always)]
+    pub fn bound_by<S: Simd>(
+        &self,
+        simd: S,
+        junctions: Option<&Junctions>,
+        currents: &[F32s],
+    ) -> Vec<F32s> {
         let mut slots = vec![F32s::ZERO; self.sweep.slots];
         slots[1..=self.kept].copy_from_slice(&currents[..self.kept]);
         let mut sums = Vec::with_capacity(self.strands.len());
@@ -111,7 +122,7 @@ impl Outline {
             slots[strand.ends[1]].accumulate(b);
             sums.push([a, b, total]);
         }
-        match &self.junctions {
+        match junctions {
             Some(junctions) => junctions.bound(simd, &mut slots),
             None => self.sweep.bound(simd, &mut slots),
         }

@@ -13,14 +13,16 @@ use crate::physics::lanes::{LANES, UNIT};
 
 /// A mesh with more buses times terminals keeps none, since all of them could take over 64 MB.
 const MOST_ENTRIES: usize = 1 << 24;
+/// Nor does one with more steps times terminals. Its buses are nearly all junctions, whose matrix is as sharp.
+const MOST_STEPS: usize = 1 << 30;
 
 /// For each terminal, found when it is first wanted.
 #[derive(Clone, Debug)]
 pub struct Responses(Vec<OnceLock<Box<[f32]>>>);
 
 impl Responses {
-    pub fn new(buses: usize, terminals: usize) -> Self {
-        let is_small = buses * terminals <= MOST_ENTRIES;
+    pub fn new(sweep: &Sweep, buses: usize, terminals: usize) -> Self {
+        let is_small = buses * terminals <= MOST_ENTRIES && sweep.count() * terminals <= MOST_STEPS;
         Self(vec![OnceLock::new(); if is_small { terminals } else { 0 }])
     }
 

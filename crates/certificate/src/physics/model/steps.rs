@@ -59,6 +59,26 @@ impl Steps {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.list.len()
+    }
+
+    /// Only the steps that the `wanted` slots' results depend on. It leaves there the slots that those read.
+    pub fn pruned(&self, wanted: &mut [bool]) -> Self {
+        let is_needed = |step: &&Step| {
+            let is_needed = std::mem::take(&mut wanted[step.to as usize]);
+            wanted[step.base as usize] |= is_needed;
+            wanted[step.from as usize] |= is_needed;
+            is_needed
+        };
+        let mut list = Vec::from_iter(self.list.iter().rev().filter(is_needed).copied());
+        list.reverse();
+        Self {
+            list,
+            slots: self.slots,
+        }
+    }
+
     /// [`Self::solve`] for one case.
     pub fn solve_one(&self, currents: impl IntoIterator<Item = Complex32>) -> Vec<Complex32> {
         let mut x: Vec<Complex32> = currents.into_iter().collect();

@@ -18,7 +18,7 @@ use super::steady::Scene;
 use super::strands::StrandGain;
 use super::watch::{Place, Watched, Watchlist};
 use crate::physics::lanes::{UNDERFLOW, UNIT, dot, fit, prefetch_one};
-use crate::physics::model::Mesh;
+use crate::physics::model::{Mesh, Route};
 use crate::physics::states::{Batch, state};
 use crate::physics::terms::{Terms, Turn};
 
@@ -55,9 +55,13 @@ pub struct MeshGain {
     pub scales: [f32; 2],
     /// Its terminals' places in the watchlist.
     pub watched: Range<usize>,
+    /// For each of those, about the greatest share of its rating that any witness takes.
+    pub loadings: Vec<f32>,
     /// It has these unless this proof takes it as a ring.
     pub strands: Vec<StrandGain>,
     pub ring: Option<RingGain>,
+    /// In a street grid, to its watched terminals: through the whole, and through its outline.
+    pub routes: Option<[Route; 2]>,
 }
 
 impl BusGain {
@@ -193,7 +197,7 @@ pub fn terminals(
     scene: Scene,
     (mesh, gains): (&Mesh, &[BusGain]),
     bounds: Bounds,
-    watchlist: &mut Watchlist,
+    (watchlist, loadings): (&mut Watchlist, &mut Vec<f32>),
 ) -> f32 {
     let (model, batches) = (
         scene.model,
@@ -225,6 +229,7 @@ pub fn terminals(
                 })
             };
             let (place, node) = (Place::Terminal(index - mesh.ratings.start), mesh.root);
+            loadings.push(loss.sqrt() * rating.scale.size);
             watchlist.push(
                 Watched {
                     rating,

@@ -19,7 +19,7 @@ use std::ops::Range;
 use grid::lanes::{F32s, dispatch};
 
 use super::lanes::{UNIT, refill};
-use super::model::{Part, Ring, places};
+use super::model::{Part, Ring, Route, places};
 use super::terms::{self, Terms};
 pub use clusters::Clusters;
 use gain::Bounds;
@@ -221,12 +221,12 @@ impl Tube {
             );
         }
         let (gains, first) = (&mut self.buses[mesh.places.clone()], self.watchlist.len());
-        let gain = mesh::feedback(scene, mesh, gains, &mut self.slots);
+        let mut gain = mesh::feedback(scene, mesh, gains, &mut self.slots);
         let stray = mesh::terminals(
             scene,
             (mesh, gains),
             bounds(mesh.rows.start),
-            &mut self.watchlist,
+            (&mut self.watchlist, &mut gain.loadings),
         );
         self.strays[mesh.root] += stray;
         let (watched, contraction) = (
@@ -259,6 +259,11 @@ impl Tube {
             let strands = mesh.outline.strands.iter();
             gain.strands
                 .extend(strands.map(|it| StrandGain::new(it, rows, gains)));
+        }
+        if mesh.is_street_grid() && !gain.watched.is_empty() {
+            let watched = &self.watchlist.ratings[gain.watched.clone()];
+            let route = |outline| Route::new(outline, watched.iter().map(Watched::terminal));
+            gain.routes = Some([&mesh.whole, &mesh.outline].map(route));
         }
         self.meshes[index] = gain;
         (contraction < 0.95).then_some(())

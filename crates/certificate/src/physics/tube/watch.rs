@@ -37,6 +37,17 @@ pub struct Watched {
     pub relief: Relief,
 }
 
+impl Watched {
+    /// For a mesh's rating.
+    #[inline(always)]
+    pub fn terminal(&self) -> usize {
+        let Place::Terminal(terminal) = self.place else {
+            unreachable!("a mesh watches only its terminals");
+        };
+        terminal
+    }
+}
+
 /// A shortfall below a rating lowers its w only as far as it moves its F. Each pair is by kind of [`Doubts`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Relief {

@@ -1,11 +1,15 @@
 //! How far the tube reaches from a blend. Any widths are sound, since they are checked afterwards.
 
-use super::steady::Scene;
+use super::steady::{Scene, WHOLE};
+use crate::physics::model::Mesh;
 
 /// A tube that proves too narrow is tried again at this many times the width that it called for.
 const WIDENING: f32 = 1.3;
 /// The wider tube has greater gains, so the widths that held get this many times what they called for.
 const SPARE: f32 = 1.15;
+/// A mesh's widths in e and in its squared voltages, for each unit that forecast error moves an e at first: a
+/// constant, and a factor on (e/w)². They are fitted to street grids.
+const DOUBTED: [[f32; 2]; 2] = [[2.5, 220.0], [4.0, 480.0]];
 
 #[derive(Clone, Debug, Default)]
 pub struct Widths {
@@ -18,7 +22,7 @@ pub struct Widths {
 impl Widths {
     /// Few networks need a wider tube, and a narrower one would gain little.
     pub fn guess(
-        Scene {
+        scene @ Scene {
             model,
             period,
             witnesses,
@@ -41,10 +45,19 @@ impl Widths {
                 witnesses.mesh_ratio(mesh),
                 if mesh.ring.is_some() { 12.0 } else { 2.5 },
             );
-            widths
-                .meshes
-                .push([1e-3 + ratio * (0.1 + doubt + slope * ratio), widths.fall]);
-            widths.fall = widths.fall.max(in_trees + 3.0 * ratio * ratio);
+            // Plants that may lack much also set the witnesses far apart, and both count for more under load.
+            let doubted = if doubt > 0.0 {
+                doubted(scene, mesh)
+            } else {
+                0.0
+            };
+            let [moved, fall] =
+                DOUBTED.map(|[own, loaded]| doubted * (own + loaded * ratio * ratio));
+            widths.meshes.push([
+                1e-3 + moved.max(ratio * (0.1 + doubt + slope * ratio)),
+                widths.fall,
+            ]);
+            widths.fall = widths.fall.max(fall).max(in_trees + 3.0 * ratio * ratio);
         }
         widths
     }
@@ -75,4 +88,18 @@ impl Widths {
         }
         false
     }
+}
+
+/// About the most that forecast error at a mesh's own buses moves any e, with no feedback.
+fn doubted(scene: Scene, mesh: &Mesh) -> f32 {
+    let rows = scene.model.rows[mesh.rows.clone()].iter();
+    let doubts = rows.map(|row| scene.doubts(row.bus as usize)[WHOLE].most());
+    let moved = mesh
+        .whole
+        .bare_sweep
+        .bound_one([0.0].into_iter().chain(doubts));
+    moved[1..=mesh.rows.len()]
+        .iter()
+        .copied()
+        .fold(0.0, f32::max)
 }
