@@ -149,8 +149,8 @@ struct Stance {
     calibration: Calibration,
     usual: Option<Usual>,
     centre: Centre,
-    /// For how many more periods no other centre is tried.
-    rest: usize,
+    /// For how many more periods no other centre is tried, and the pull at which none did better.
+    rest: (usize, f64),
     /// The further tries that its leg has left.
     retries: usize,
     is_weak: bool,
@@ -169,7 +169,7 @@ impl Stance {
                 .unwrap_or_default(),
             usual: None,
             centre: Centre::Low,
-            rest: 0,
+            rest: (0, 0.0),
             retries: 2 * LEG_RETRIES,
             is_weak: job.endings.iter().flatten().any(|it| it.is_weak),
             last: None,
@@ -251,7 +251,7 @@ impl<'a> Walker<'a> {
             stance.layout.adapt(WALKING);
         }
         (stance.last, stance.count) = (Some(period), stance.count + 1);
-        stance.rest = stance.rest.saturating_sub(1);
+        stance.rest.0 = stance.rest.0.saturating_sub(1);
         let ending = (period == 0 || period + 1 == run.day.periods).then(|| Ending {
             time: run.day.time(period),
             calibration: stance.calibration.clone(),
@@ -334,7 +334,7 @@ impl<'a> Walker<'a> {
             stance.layout.forget_flats();
             stance.layout.adapt(SETTLING);
             stance.count = 0;
-            (stance.rest, stance.usual) = (0, stance.usual.map(Usual::after_leap));
+            (stance.rest.0, stance.usual) = (0, stance.usual.map(Usual::after_leap));
         }
         let (kept, mut best) = self.go(scribe, sketch)?;
         if self.finds_weakness(&best) {

@@ -44,13 +44,11 @@ pub struct Enclosure {
 impl Enclosure {
     /// The widths of a tube that holds the solutions of all blends. Only with one do the other methods apply.
     pub fn find(&mut self, claim: Claim, outputs: Outputs) -> Result<Option<Widths>, Unproven> {
-        let found = self.widen(claim, outputs, claim.is_thorough)?;
-        // The guess goes by the stated shares alone, and can be too wide to have any gains.
-        let has_guessed = !claim.is_thorough;
-        match found {
-            None if has_guessed && claim.model.day.forecast_error != Default::default() => {
-                self.widen(claim, outputs, true)
-            }
+        // The guess goes by the stated shares, and can be too wide to have any gains.
+        let mut may_be_wide =
+            !claim.is_thorough && claim.model.day.forecast_error != Default::default();
+        match self.widen(claim, outputs, (claim.is_thorough, &mut may_be_wide))? {
+            None if may_be_wide => self.widen(claim, outputs, (true, &mut false)),
             found => Ok(found),
         }
     }
@@ -60,7 +58,7 @@ impl Enclosure {
         &mut self,
         claim: Claim,
         outputs: Outputs,
-        is_narrow: bool,
+        (is_narrow, may_be_wide): (bool, &mut bool),
     ) -> Result<Option<Widths>, Unproven> {
         let (Claim { model, period, .. }, mut widths) = (claim, None);
         for _ in 0..MOST_WIDTHS * (1 + usize::from(is_narrow)) {
@@ -79,6 +77,7 @@ impl Enclosure {
             let Some(strays) = self.follow(claim, widths) else {
                 break;
             };
+            *may_be_wide &= !widths.is_filled_by(&strays);
             if widths.hold(&strays) {
                 return Ok(Some(widths.clone()));
             }

@@ -15,6 +15,8 @@ const FAR_PULL: f64 = 0.007;
 const WORTH_CHANGING: f64 = 0.004;
 /// The periods that pass before the others are tried again, if none did better.
 const REST: usize = 8;
+/// A pull that has grown this many times ends that rest.
+const WORSE: f64 = 2.0;
 
 impl Walker<'_> {
     /// The best proof of a sketch round any centre. The sketch and later periods keep that centre.
@@ -25,7 +27,8 @@ impl Walker<'_> {
         mut best: Attempt,
     ) -> Attempt {
         let (run, period, first) = (self.job.run, scribe.stage.period(), self.leg.stance.centre);
-        if self.leg.stance.rest > 0 || best.is_nudged || best.boundary_pull(sketch) < FAR_PULL {
+        let (pull, (rest, borne)) = (best.boundary_pull(sketch), self.leg.stance.rest);
+        if best.is_nudged || pull < FAR_PULL || rest > 0 && pull < WORSE * borne {
             return best;
         }
         let has_first = run.traced(period, first).is_some();
@@ -46,9 +49,9 @@ impl Walker<'_> {
             }
         }
         self.leg.stance.rest = if has_first && self.leg.stance.centre == first {
-            REST
+            (REST, pull)
         } else {
-            1
+            (1, 1.0)
         };
         if self.leg.stance.centre != first {
             self.leg.stance.layout.forget_pulls();

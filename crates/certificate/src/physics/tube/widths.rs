@@ -3,10 +3,13 @@
 use super::steady::{Scene, WHOLE};
 use crate::physics::model::Mesh;
 
-/// A tube that proves too narrow is tried again at this many times the width that it called for.
+/// A tube that proves too narrow is tried again at up to this many times the width that it called for.
 const WIDENING: f32 = 1.3;
 /// The wider tube has greater gains, so the widths that held get this many times what they called for.
 const SPARE: f32 = 1.15;
+/// Deviations fill a tube if they fall by this share of its width, and by far more than any guess at a tree's.
+const FILLED: f32 = 0.8;
+const DEEP_FALL: f32 = 0.15;
 /// A mesh's widths in e and in its squared voltages, for each unit that forecast error moves an e at first: a
 /// constant, and a factor on (e/w)². They are fitted to street grids.
 const DOUBTED: [[f32; 2]; 2] = [[2.5, 220.0], [4.0, 480.0]];
@@ -70,6 +73,11 @@ impl Widths {
         self
     }
 
+    /// Whether the deviations that were `found` leave a narrower tube no chance.
+    pub fn is_filled_by(&self, found: &Self) -> bool {
+        found.fall > FILLED * self.fall && found.fall > DEEP_FALL
+    }
+
     /// Whether they hold the deviations that were `found`. If not, they grow to.
     pub fn hold(&mut self, found: &Self) -> bool {
         let found = || found.meshes.as_flattened().iter().chain([&found.fall]);
@@ -84,7 +92,7 @@ impl Widths {
             .chain([&mut self.fall]))
         .zip(found())
         {
-            *own = own.max(found * if found < own { SPARE } else { WIDENING });
+            *own = own.max(found * (found / *own * SPARE).clamp(SPARE, WIDENING));
         }
         false
     }
