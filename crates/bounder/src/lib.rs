@@ -36,7 +36,7 @@ use polygon::{Curve, Side};
 use problem::Problem;
 
 use ceilings::totals::Rooted;
-use search::care::{Care, Progress};
+use search::care::{Care, Progress, Strain};
 use search::refine::Refiner;
 use search::{Search, aims};
 
@@ -168,6 +168,11 @@ impl<'a> Bounder<'a> {
         hull = polygon::cut(hull, &tangents);
 
         let is_wide = self.day.band[1] - self.day.band[0] > WIDE_BAND;
+        let strain = match 2 * self.lines.core_lines > self.lines.lines.len() {
+            _ if is_wide => Strain::WideBand,
+            true => Strain::StreetGrid,
+            false => Strain::Ordinary,
+        };
         let outline = Polygon(exchanges);
         let is_loose = self.care.starts(slack, &hull, &outline);
         for pass in 0..if is_wide { 2 } else { usize::from(is_loose) } {
@@ -179,7 +184,7 @@ impl<'a> Bounder<'a> {
             }
             aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            let mut progress = Progress::new(self.care, is_wide, &hull, &outline);
+            let mut progress = Progress::new(self.care, strain, &hull, &outline);
             self.refine(&problem, &aims, |curves| {
                 hull = polygon::cut(hull.clone(), curves);
                 progress.goes_on(curves, &hull)

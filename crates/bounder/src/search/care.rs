@@ -19,6 +19,8 @@ const LEAST_GAIN: f64 = 0.0015;
 const UNSETTLED: f64 = 0.003;
 /// For this many stages, such prices may even stray further.
 const ERRATIC_STAGES: usize = 2;
+/// In a street grid, a first stage that leaves less than this share of the gap has done nearly all that any will.
+const SETTLED_GRID: f64 = 0.75;
 
 /// A patient pass goes on while the gap is over this, and on a wide band for this many stages anyway.
 const WIDE_GAP: f64 = 0.04;
@@ -41,10 +43,19 @@ impl Care {
     }
 }
 
+/// What sets an area's careful passes apart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Strain {
+    Ordinary,
+    WideBand,
+    /// Most of its lines are in loops. They have no caps to fit, and a round costs several times as much.
+    StreetGrid,
+}
+
 /// What the stages of one pass have done.
 pub struct Progress<'a> {
     care: Care,
-    is_wide: bool,
+    strain: Strain,
     outline: &'a Polygon,
     stages: usize,
     /// After the last stage: the hull's area, its gap, and that stage's bounds.
@@ -54,10 +65,10 @@ pub struct Progress<'a> {
 }
 
 impl<'a> Progress<'a> {
-    pub fn new(care: Care, is_wide: bool, hull: &Polygon, outline: &'a Polygon) -> Self {
+    pub fn new(care: Care, strain: Strain, hull: &Polygon, outline: &'a Polygon) -> Self {
         Self {
             care,
-            is_wide,
+            strain,
             outline,
             stages: 0,
             area: hull.area(),
@@ -80,14 +91,20 @@ impl<'a> Progress<'a> {
         self.stages += 1;
         let is_settling =
             room > UNSETTLED * diameter && (room < last_room || self.stages <= ERRATIC_STAGES);
+        let is_wide = self.strain == Strain::WideBand;
         let may_close = match self.care {
-            Care::Patient => {
-                left > WIDE_GAP * diameter || self.is_wide && self.stages < WIDE_STAGES
+            Care::Patient => left > WIDE_GAP * diameter || is_wide && self.stages < WIDE_STAGES,
+            Care::Usual
+                if self.strain == Strain::StreetGrid
+                    && self.stages == 1
+                    && left < SETTLED_GRID * self.gap =>
+            {
+                return false;
             }
             Care::Usual => {
                 let is_closing = self.gap - left > LEAST_GAIN * diameter;
                 left > LEAST_GAPS[1] * diameter && (is_closing || is_settling)
-                    || self.is_wide && self.stages < ERRATIC_STAGES
+                    || is_wide && self.stages < ERRATIC_STAGES
             }
         };
         let has_shrunk = hull.area() < (1.0 - LEAST_AREA) * self.area;

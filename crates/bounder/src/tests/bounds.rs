@@ -13,7 +13,7 @@ use summary::polygon::{Polygon, dot};
 use super::{SEEDS, Sample, confine, strained};
 use crate::bound::prices::Prices;
 use crate::polygon::{Curve, cut};
-use crate::search::care::{Care, Progress};
+use crate::search::care::{Care, Progress, Strain};
 use crate::{Bounder, Hint, Hinted, LANES, Lines, Loops, MOST_STAGES, Problem};
 
 #[test]
@@ -168,7 +168,7 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() 
     // Each stage leaves a tip, and its bound passes some way beyond that.
     let goes_on = |care, stages: &[(f64, f64)]| {
         let outline = spiked(0.0);
-        let mut progress = Progress::new(care, false, &spiked(0.2), &outline);
+        let mut progress = Progress::new(care, Strain::StreetGrid, &spiked(0.2), &outline);
         let stage = |&(tip, room): &(f64, f64)| {
             let curve = Curve {
                 direction: Complex::I,
@@ -186,6 +186,7 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() 
         goes_on(Care::Usual, &[(0.19, 0.0), (0.189, 0.0)]),
         [true, false]
     );
+    assert_eq!(goes_on(Care::Usual, &[(0.1, 0.0)]), [false]);
     let nearing = [(0.2, 0.1), (0.2, 0.15), (0.2, 0.02), (0.2, 0.02)];
     assert_eq!(goes_on(Care::Usual, &nearing), [true, true, true, false]);
 }
