@@ -1,6 +1,7 @@
 //! pandapower's JSON: an object of settings and tables, each table a JSON text within a string.
 
-use std::collections::BTreeMap;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt::Display;
 
 use serde::Deserialize;
@@ -153,6 +154,9 @@ impl<'a> Table<'a> {
 
 #[derive(Default, Deserialize)]
 struct Split {
+    /// Each label's first column. A time series may have one for every load.
+    #[serde(skip)]
+    places: OnceCell<HashMap<Value, usize>>,
     columns: Vec<Value>,
     index: Vec<Value>,
     data: Vec<Vec<Value>>,
@@ -187,7 +191,16 @@ impl Table<'_> {
 
     /// A column's place, by its name or its number.
     pub fn position(&self, label: &Value) -> Option<usize> {
-        self.split.columns.iter().position(|it| it == label)
+        let places = || {
+            self.split
+                .columns
+                .iter()
+                .cloned()
+                .zip(0..self.split.columns.len())
+                .rev()
+                .collect()
+        };
+        self.split.places.get_or_init(places).get(label).copied()
     }
 
     pub fn label(&self, column: usize) -> String {

@@ -146,9 +146,16 @@ impl<'a> Profiles<'a> {
             };
             columns.iter().map(cell).product::<Result<f64>>()
         };
+        // Where no row starts inside a period, its first minute stands for all.
+        let mut starts = columns.iter().flat_map(|it| [it.1.before_start, it.1.step]);
+        let minutes = if starts.all(|it| it.is_multiple_of(MINUTES)) {
+            1
+        } else {
+            MINUTES
+        };
         let mean = |period: usize| {
-            let sum: Result<f64> = (period * MINUTES..).take(MINUTES).map(at).sum();
-            Ok(sum? / MINUTES as f64 * drive.factor)
+            let sum: Result<f64> = (period * MINUTES..).take(minutes).map(at).sum();
+            Ok(sum? / minutes as f64 * drive.factor)
         };
         (0..self.periods).map(mean).collect()
     }
