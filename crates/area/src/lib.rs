@@ -36,10 +36,11 @@ pub use config::{Config, MaxAge, Standby, Tie};
 use depot::Depot;
 pub use depot::retrieve;
 pub use enrolment::{first_fallback, limits, terms};
-pub use operator::{CONFIG, areas_in, run_all};
+pub use operator::{CONFIG, areas_in, configs_at, run_all};
 pub use os::SOLVER_THREAD;
+pub use station::telecontrol;
 use station::{Remote, Share, Station, Surroundings};
-pub use status::{Alarm, Saved, Status, status_path};
+pub use status::{Alarm, Reported, Saved, Status, status_path};
 pub use turns::pass_over;
 
 /// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
@@ -150,9 +151,10 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         }
         std::future::pending().await
     };
+    let counter = telecontrol::Counter::new(station.clone(), inbox.clone());
     let answer_other = async {
         match &door {
-            Some((link, listener)) => link.serve(listener, |it| station.answer(it)).await,
+            Some((link, listener)) => link.serve(listener, |it| counter.answer(it)).await,
             None => std::future::pending().await,
         }
     };
@@ -162,6 +164,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.run(jobs, client) => match never {},
             never = answer_other => match never {},
+            never = counter.serve_locally() => match never {},
             stop = report_unsaved => stop,
             stop = fill_depot => stop,
             cause = inbox.failed() => Err(anyhow!(cause)),

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -47,6 +47,16 @@ pub fn areas_in(folder: &Path) -> Result<Vec<String>> {
     );
     names.sort();
     Ok(names)
+}
+
+/// The config files that a path stands for: it is one, or one area's folder, or holds such folders.
+pub fn configs_at(path: &Path) -> Result<Vec<PathBuf>> {
+    let mut own = [path.into(), path.join(CONFIG)].into_iter();
+    if let Some(file) = own.find(|it| it.is_file()) {
+        return Ok(vec![file]);
+    }
+    let areas = areas_in(path)?.into_iter();
+    Ok(areas.map(|it| path.join(it).join(CONFIG)).collect())
 }
 
 /// Runs for ever, and starts any area that is added meanwhile. Its processes end with it.

@@ -43,6 +43,8 @@ pub struct Status {
     pub readings: Option<Digest>,
     /// The last cycle whose outputs are all written.
     pub followed: Option<u64>,
+    /// The last result that the registry has acknowledged.
+    pub result: Option<Reported>,
     /// The version that the registry has acknowledged for the present input.
     pub saved: Option<Saved>,
     /// Why the present input has no summary.
@@ -65,6 +67,12 @@ pub struct Status {
     /// Whether `alarm` is its last word.
     #[serde(skip)]
     has_stopped: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reported {
+    pub cycle: u64,
+    pub verdict: ledger::Verdict,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -92,7 +92,7 @@ impl std::error::Error for Error {}
 
 /// Gathers problems, so that a reader can go on and report them all.
 #[derive(Debug, Default)]
-pub(crate) struct Problems {
+pub struct Problems {
     kept: Vec<Problem>,
     found: usize,
 }

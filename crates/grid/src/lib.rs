@@ -48,7 +48,7 @@ pub use device::{Device, Kind, Profile};
 use edition::Meaning;
 pub use edition::{Basis, Edition, Standing};
 pub use elements::{Elements, Identity, Reference};
-pub use error::{Error, Problem, Result, some_of};
+pub use error::{Error, Problem, Problems, Result, some_of};
 pub use exchange::ExchangeLimits;
 pub use fill::least_fill;
 pub use flow::{Entry, Factor, PowerFlow};

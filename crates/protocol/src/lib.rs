@@ -28,6 +28,7 @@ pub use grpc::{Grpc, Resolver, Trunk, pair, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};
 pub use membership::Membership;
 pub use revoked::Revoked;
+pub use room::Room;
 pub use transport::{Admission, Flow, Handler, Transport};
 
 #[allow(clippy::large_enum_variant)]

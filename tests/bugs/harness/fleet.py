@@ -21,6 +21,8 @@ class Fleet(Registry):
     Their first `later_periods` rows are left out, which gives another time of day.
     """
 
+    BUSES = "40"
+
     def __init__(self, first_start=None, later_periods=0, form=(), **options):
         self.first_start, self.later_periods = first_start or after_next(), later_periods
         self.fleet, self.schedulers = TOP / "fleet", []
@@ -28,7 +30,9 @@ class Fleet(Registry):
 
     def generate(self, areas, *flags, with_ties=True):
         """Area n feeds a tie to area n + 1."""
-        self.flexgate("generate", f"--areas={areas}", "--buses=40", "--out", self.fleet, *flags)
+        self.flexgate(
+            "generate", f"--areas={areas}", f"--buses={self.BUSES}", "--out", self.fleet, *flags
+        )
         drop_forecast_errors(self.fleet)
         self.areas = sorted(folder.name for folder in (self.fleet / "areas").iterdir())
         self.ties = rows_if_any(self.fleet / "ties.csv") if with_ties else []

@@ -91,6 +91,9 @@ impl<S: Site> Agent<'_, S> {
         if *self.settled.borrow() == 0 && setting.is_live {
             survive(self.resume_earlier(cycle, &setting).await)?;
         }
+        if let Some(last) = &view.status.last_report {
+            self.site.reported(last.cycle, last.verification.verdict);
+        }
         // A crash between the report and following it leaves nothing owed, but work to do.
         let last_report = view.status.last_report.map(|report| report.cycle);
         let to_follow = !self.site.has_followed(setting.start).await;
@@ -119,6 +122,7 @@ impl<S: Site> Agent<'_, S> {
             }
             stands => stands?,
         };
+        self.site.reported(cycle, stands);
         let passed = stands == Verdict::Passed;
         // A live period runs by the clock, however many gates have closed since its own.
         let expired = !setting.is_live && self.view().cycle.number > cycle + 1;

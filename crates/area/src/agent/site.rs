@@ -226,6 +226,9 @@ pub trait Site: Send + Sync {
         private: Option<Vec<u8>>,
     ) -> impl Future<Output = Result<Self::Checked, Rejection>> + Send;
 
+    /// The registry has this as the area's newest result.
+    fn reported(&self, _cycle: u64, _verdict: Verdict) {}
+
     /// Follows as much of a pass as the input allows or, given `None`, holds the exchange.
     fn follow(
         &self,

@@ -15,6 +15,7 @@ mod search;
 mod site;
 mod solver;
 mod state;
+pub mod telecontrol;
 #[cfg(test)]
 mod tests;
 mod upkeep;

@@ -316,6 +316,12 @@ impl Site for Arc<Station> {
         .await
     }
 
+    fn reported(&self, cycle: u64, verdict: ledger::Verdict) {
+        let result = Some(crate::Reported { cycle, verdict });
+        self.status
+            .send_if_modified(|it| std::mem::replace(&mut it.result, result) != result);
+    }
+
     async fn follow(&self, cycle: u64, setting: &Setting, pass: Option<Pass<Checked>>) {
         let Setting { start, is_live, .. } = self.turn_to(setting).await;
         let decided = match pass {

@@ -78,22 +78,13 @@ pub fn run_all(args: AllArgs, log_json: bool) -> Result<()> {
 
 pub fn hand_over(args: HandoverArgs) -> Result<()> {
     let path = std::path::absolute(&args.path)?;
-    let mut single = [path.clone(), path.join(area::CONFIG)].into_iter();
-    let (top, files) = match single.find(|it| it.is_file()) {
-        Some(file) => (
-            file.with_file_name(""),
-            Vec::from_iter(file.file_name().map(PathBuf::from)),
-        ),
-        None => {
-            let areas = area::areas_in(&path)?.into_iter();
-            (
-                path,
-                areas.map(|it| Path::new(&it).join(area::CONFIG)).collect(),
-            )
-        }
-    };
+    let files = area::configs_at(&path)?;
     // A socket's path may have only about 100 bytes.
+    let top = path.ancestors().find(|it| it.is_dir()).unwrap_or(&path);
     std::env::set_current_dir(top)?;
+    let files = files
+        .iter()
+        .flat_map(|it| it.strip_prefix(top).map(Path::to_owned));
     let limit = Duration::from_secs(args.patience.into());
     let move_one = async |file: PathBuf| {
         let (config, folder): (Config, _) = (read(&file)?, file.with_file_name(""));

@@ -11,6 +11,7 @@ mod console;
 mod dispatch;
 mod drill;
 mod explain;
+mod gateway;
 mod generate;
 mod import;
 mod inputs;
@@ -65,6 +66,8 @@ pub enum Command {
     Areas(area::AllArgs),
     /// Move this machine's areas to their standby
     Handover(area::HandoverArgs),
+    /// Connect an operator's areas to its control room, by IEC 60870-5-104
+    Gateway(gateway::Args),
     /// Serve the web console
     Console(console::Args),
     /// Form a cluster, enrol, revoke and do upkeep
@@ -105,6 +108,7 @@ impl Command {
             Self::Area(args) => area::run(args),
             Self::Areas(args) => area::run_all(args, log_json),
             Self::Handover(args) => area::hand_over(args),
+            Self::Gateway(args) => gateway::run(args),
             Self::Console(args) => console::run(args),
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),

@@ -144,6 +144,11 @@ impl Elements {
         }
     }
 
+    /// What to call each, so that a new file can't mean another by it.
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        (0..self.all.len()).map(|at| self.stable_name(at))
+    }
+
     /// That of the element in a `row` that [`Self::row`] gave.
     pub fn identity(&self, row: usize) -> Identity {
         let element = &self.all[row - 1];

@@ -47,9 +47,14 @@ fn is_like(own: &Arc<Output>, other: &Arc<Output>) -> bool {
 }
 
 impl Desk {
+    /// The outputs that the files have, in order.
+    pub fn standing(&self) -> impl Iterator<Item = &Arc<Output>> {
+        self.running.iter().flatten().chain(&self.now)
+    }
+
     /// Those of the outputs that the files have for a period.
     pub fn gains(&self, start: Timestamp) -> Option<Arc<Gains>> {
-        let mut all = self.running.iter().flatten().chain(&self.now);
+        let mut all = self.standing();
         all.find(|it| it.start == start && !it.outputs.is_empty())?
             .gains
             .clone()
@@ -232,8 +237,7 @@ impl State {
 
     fn note_rows(&mut self) {
         for orders in self.record.orders.clone().iter().filter(|it| it.is_live) {
-            let mut standing = self.desk.running.iter().flatten().chain(&self.desk.now);
-            let rows = standing
+            let rows = (self.desk.standing())
                 .find(|it| it.start == orders.start)
                 .and_then(|it| Told::by(it));
             let rows = rows.map(Arc::new);

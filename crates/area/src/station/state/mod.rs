@@ -9,6 +9,7 @@ mod course;
 mod dating;
 mod desk;
 mod messages;
+mod outlook;
 mod pins;
 mod report;
 mod role;

@@ -1,0 +1,135 @@
+//! One input, and whether to believe it.
+
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp};
+
+use crate::points::Point;
+use crate::wire::asdu::{Object, Value, quality};
+
+/// How far a source's clock may be from the area's.
+const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
+const TOO_OLD: &str = "it is older than max_age_s";
+
+#[derive(Clone)]
+pub struct Rules {
+    pub zone: TimeZone,
+    pub max_age: SignedDuration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reading {
+    /// In flexgate's units. A state is 1 or 0.
+    pub value: f64,
+    pub time: Timestamp,
+    /// The time of the first reading with this value.
+    pub since: Timestamp,
+    is_tagged: bool,
+}
+
+pub struct Gauge {
+    pub point: Point,
+    /// The last that was believed.
+    pub last: Option<Reading>,
+    /// How many values it has had, and how many it had had when the area last took one.
+    pub changes: u64,
+    pub delivered: u64,
+    /// Since when those have differed.
+    pub owed_since: Option<Timestamp>,
+    /// Why it is no longer believed, unless that is only its age.
+    doubt: Option<&'static str>,
+}
+
+impl Gauge {
+    pub fn new(point: Point) -> Self {
+        Self {
+            point,
+            last: None,
+            changes: 0,
+            delivered: 0,
+            owed_since: None,
+            doubt: None,
+        }
+    }
+
+    pub fn reading(&self, now: Timestamp, rules: &Rules) -> Result<Reading, &'static str> {
+        self.doubt.map_or(Ok(()), Err)?;
+        let last = self.last.ok_or("its source has not sent it")?;
+        (now <= last.time + rules.max_age)
+            .then_some(last)
+            .ok_or(TOO_OLD)
+    }
+
+    pub fn note_delivered(&mut self, changes: u64) {
+        self.delivered = changes;
+        self.owed_since.take_if(|_| changes == self.changes);
+    }
+
+    pub fn lose(&mut self) {
+        self.doubt = Some("the link to its source was lost");
+    }
+
+    /// `is_asked` says that it is of an interrogation or a scan, and no event. Returns whether to interrogate: a state with
+    /// a bad time may be an old event, or news by a bad clock.
+    pub fn take(&mut self, object: Object, is_asked: bool, now: Timestamp, rules: &Rules) -> bool {
+        let is_state = self.point.signal.is_state();
+        let value = match self.value(object) {
+            Ok(value) => value,
+            Err(cause) => {
+                self.doubt = Some(cause);
+                return false;
+            }
+        };
+        // One that is dated ahead came before the time was set back.
+        let before = self.last.filter(|it| it.time <= now + CLOCK_ERROR);
+        // A state that was asked for is the present one, however long ago it last changed.
+        let tag = object.tag.filter(|_| !(is_state && is_asked));
+        let is_overtaken = |time: Timestamp| {
+            before.is_some_and(|it| time + CLOCK_ERROR * i32::from(!it.is_tagged) < it.time)
+        };
+        let time = match tag.map(|it| it.time(&rules.zone)) {
+            None => Ok(now),
+            Some(None) => Err("its time is invalid"),
+            Some(Some(time)) if time > now + CLOCK_ERROR => Err("its time is in the future"),
+            Some(Some(time)) if now > time + rules.max_age => Err(TOO_OLD),
+            Some(Some(time)) if is_overtaken(time) && !is_state => return false,
+            Some(Some(time)) if is_overtaken(time) => Err("its time is before its last"),
+            Some(Some(time)) => Ok(time.min(now)),
+        };
+        self.doubt = time.err();
+        let Ok(time) = time.map(|time| before.map_or(time, |it| it.time.max(time))) else {
+            return is_state;
+        };
+        let same = self.last.filter(|it| it.value == value);
+        if same.is_none() {
+            self.changes += 1;
+            self.owed_since.get_or_insert(now);
+        }
+        self.last = Some(Reading {
+            value,
+            time,
+            since: same.map_or(time, |it| it.since),
+            is_tagged: tag.is_some(),
+        });
+        false
+    }
+
+    fn value(&self, object: Object) -> Result<f64, &'static str> {
+        let (has, scale) = (|flag| object.quality & flag != 0, self.point.scale);
+        match (object.value, self.point.signal.is_state()) {
+            _ if has(quality::INVALID) => Err("it is flagged invalid"),
+            _ if has(quality::NOT_TOPICAL) => Err("it is flagged not topical"),
+            _ if has(quality::OVERFLOW) => Err("it is flagged as an overflow"),
+            // An operator blocks a faulty point in order to enter its true value.
+            _ if has(quality::BLOCKED) && !has(quality::SUBSTITUTED) => {
+                Err("it is flagged blocked")
+            }
+            (Value::State(None), true) => Err("it is neither on nor off"),
+            (Value::State(Some(is_on)), true) => Ok((is_on != (scale < 0.0)).into()),
+            (Value::Number(number), false) => Some(f64::from(number) * scale)
+                .filter(|it| it.abs() <= grid::limits::MAGNITUDE)
+                .ok_or("it is no number that it could be"),
+            (Value::State(_), false) => Err("it is sent as a state, and must be a measured value"),
+            (Value::Number(_), true) => Err("it is sent as a measured value, and must be a state"),
+        }
+    }
+}

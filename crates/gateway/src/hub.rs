@@ -1,0 +1,211 @@
+//! All that the gateway knows. It does no I/O and reads no clock.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use area::telecontrol::Picture;
+use grid::PERIOD;
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp};
+use tokio::sync::Notify;
+
+use crate::Config;
+use crate::copies::{Copies, LEASE};
+use crate::courier::{Courier, Parcel};
+use crate::gauge::{Gauge, Rules};
+use crate::image::Image;
+use crate::points::Points;
+use crate::view::View;
+use crate::wire::asdu::Object;
+
+/// The longest that an area's outputs go without a look.
+const REVIEW: Duration = Duration::from_millis(500);
+/// An area withdraws outputs that new input has made wrong within this time.
+const RECHECK: Duration = Duration::from_secs(3);
+
+/// Names a period: its incarnation, its cycle and its start.
+type PeriodKey = Option<(Option<u64>, u64, Timestamp)>;
+
+pub struct Area {
+    pub id: String,
+    pub copies: Copies,
+    pub courier: Courier,
+    /// Tells its deliveries to look again.
+    pub bell: Arc<Notify>,
+    /// Until when the image is true of it, if nothing happens.
+    good_until: Instant,
+    misinformed_until: Instant,
+    /// What the image's orders were taken from.
+    picture: Option<Arc<Picture>>,
+    periods: [PeriodKey; 2],
+    pub complaint: Option<String>,
+}
+
+pub struct Hub {
+    pub areas: Vec<Area>,
+    pub zone: TimeZone,
+    pub tags_answers: bool,
+    image: Image,
+    /// Each input's area and gauge, by its station and address.
+    inputs: HashMap<(u16, u32), (usize, usize)>,
+}
+
+#[derive(Clone)]
+pub struct Shared(Arc<Mutex<Hub>>);
+
+impl Shared {
+    pub fn lock(&self) -> MutexGuard<'_, Hub> {
+        self.0.lock().expect("a panic ends the gateway")
+    }
+}
+
+impl Area {
+    pub fn is_online(&self) -> bool {
+        self.picture.is_some()
+    }
+
+    /// The next delivery, and the copy that gets it.
+    pub fn due(&self, now: Instant) -> Option<(usize, Parcel)> {
+        let (sight, time) = (self.copies.active(now)?, self.copies.time(now));
+        Some((sight.copy, self.courier.due(&sight.picture, time, now)?))
+    }
+}
+
+impl Hub {
+    pub fn share(
+        config: &Config,
+        points: &Points,
+        copies: impl Fn(&str) -> Copies,
+        (now, time): (Instant, Timestamp),
+    ) -> Result<Shared> {
+        let rules = Rules {
+            zone: config.zone()?,
+            max_age: SignedDuration::from_secs(config.max_age_s.into()),
+        };
+        let mut by_area = BTreeMap::<_, Vec<_>>::new();
+        for point in points.used() {
+            by_area.entry(&point.area).or_default().push(point);
+        }
+        let (mut areas, mut inputs, mut numbered) = (Vec::new(), HashMap::new(), Vec::new());
+        for (number, (id, points)) in by_area.into_iter().enumerate() {
+            let own = points.iter().filter(|it| it.signal.is_input());
+            for (place, point) in own.clone().enumerate() {
+                inputs.insert((point.station, point.address), (number, place));
+            }
+            let gauges = own.map(|&it| Gauge::new(it.clone())).collect();
+            areas.push(Area {
+                id: id.clone(),
+                copies: copies(id),
+                courier: Courier::new(gauges, rules.clone(), config),
+                bell: Arc::default(),
+                good_until: now,
+                misinformed_until: now,
+                picture: None,
+                periods: [None; 2],
+                complaint: None,
+            });
+            numbered.extend(points.into_iter().map(|it| (number, it)));
+        }
+        Ok(Shared(Arc::new(Mutex::new(Self {
+            areas,
+            zone: rules.zone,
+            tags_answers: config.tag_answers,
+            image: Image::new(numbered.into_iter(), time),
+            inputs,
+        }))))
+    }
+
+    /// The only way to the image, so nobody can read a value that has lapsed.
+    pub fn image(&mut self, now: Instant) -> &mut Image {
+        for area in 0..self.areas.len() {
+            if now >= self.areas[area].good_until {
+                self.review(area, now);
+            }
+        }
+        &mut self.image
+    }
+
+    pub fn dismiss(&mut self, master: u64) {
+        self.image.dismiss(master);
+    }
+
+    /// Brings the image up to what is known of an area.
+    pub fn review(&mut self, number: usize, now: Instant) {
+        let area = &mut self.areas[number];
+        let (sight, time) = (area.copies.active(now), area.copies.time(now));
+        let picture = sight.map(|it| it.picture.clone());
+        let complaint = area.courier.complaint(time);
+        if area.courier.is_misinformed(time) {
+            area.misinformed_until = now + RECHECK;
+        }
+        let view = View {
+            picture: picture.as_deref(),
+            time,
+            has_bad_input: complaint.is_some(),
+            is_misinformed: now < area.misinformed_until,
+        };
+        let incarnation = view.picture.and_then(|it| it.incarnation);
+        let key = |next| {
+            view.period(next)
+                .map(|it| (incarnation, it.cycle, it.start))
+        };
+        let periods = [false, true].map(key);
+        let is_new = [0, 1].map(|it| periods[it] != area.periods[it]);
+        let is_same = picture.as_ref().map(Arc::as_ptr) == area.picture.as_ref().map(Arc::as_ptr);
+        self.image.show_status(number, &view);
+        if !is_same || is_new.contains(&true) {
+            self.image.show_orders(number, &view, is_new);
+            area.bell.notify_one();
+        }
+
+        let id = &area.id;
+        match incarnation {
+            same if same == area.picture.as_ref().and_then(|it| it.incarnation) => {}
+            Some(incarnation) => tracing::info!(area = id, incarnation, "it is online"),
+            None => tracing::warn!(area = id, "it is offline, so its outputs are invalid"),
+        }
+        match &complaint {
+            same if *same == area.complaint => {}
+            Some(text) => tracing::warn!(area = id, "{text}"),
+            None => tracing::info!(area = id, "its inputs are good"),
+        }
+
+        let starts = view
+            .picture
+            .iter()
+            .flat_map(|it| &it.periods)
+            .map(|it| it.start);
+        let edges = starts.flat_map(|it| [it - PERIOD, it, it + PERIOD]);
+        let waits = edges
+            .filter(|it| *it > time)
+            .map(|it| it.duration_since(time).unsigned_abs());
+        let lapse = sight.map_or(now + REVIEW, |it| it.asked.0 + LEASE);
+        area.good_until = lapse.min(now + waits.fold(REVIEW, Duration::min));
+        (area.picture, area.periods, area.complaint) = (picture, periods, complaint);
+    }
+
+    /// As [`Gauge::take`]. A point that isn't mapped is ignored.
+    pub fn take(&mut self, station: u16, object: Object, is_asked: bool, now: Instant) -> bool {
+        let Some(&(area, gauge)) = self.inputs.get(&(station, object.address)) else {
+            return false;
+        };
+        let Area {
+            copies,
+            courier,
+            bell,
+            ..
+        } = &mut self.areas[area];
+        let time = copies.time(now);
+        let time = time.round(jiff::Unit::Millisecond).unwrap_or(time);
+        bell.notify_one();
+        courier.gauges[gauge].take(object, is_asked, time, &courier.rules)
+    }
+
+    /// The link to these stations is down.
+    pub fn lose(&mut self, stations: &[u16]) {
+        let gauges = self.areas.iter_mut().flat_map(|it| &mut it.courier.gauges);
+        (gauges.filter(|it| stations.contains(&it.point.station))).for_each(Gauge::lose);
+    }
+}

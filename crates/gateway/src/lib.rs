@@ -1,0 +1,137 @@
+//! Connects an operator's areas to its control room, by IEC 60870-5-104.
+//!
+//! Only what a controlled station sends has quality flags. So the gateway is the controlled station for the
+//! areas' outputs, and the controlling station for their inputs:
+//!
+//! ```text
+//! masters <- outstation <- image <- view <- copies <- each copy of each area
+//! sources -> poller     -> gauge -> courier        -> its active copy
+//! ```
+
+mod config;
+mod copies;
+mod courier;
+mod gauge;
+mod hub;
+mod image;
+mod outstation;
+mod points;
+mod poller;
+mod setup;
+mod sites;
+mod tasks;
+#[cfg(test)]
+mod tests;
+mod tls;
+mod view;
+mod wire;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use disk::{Claim, RealDisk};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+pub use config::Config;
+use copies::Copies;
+use hub::{Hub, Shared};
+pub use points::Extra;
+use setup::Setup;
+pub use setup::{check, draft};
+use tasks::areas::{self, Route};
+
+/// How soon the masters hear that a period has ended, or an answer has lapsed.
+const TICK: Duration = Duration::from_millis(20);
+
+/// Runs the gateway. It returns only if it can't start, or has crashed.
+pub fn run(config: Config) -> Result<()> {
+    let setup = Setup::read(&config)?;
+    // One area's changed files must not cut the others off from the control room.
+    for problem in setup.problems.iter().flat_map(|it| it.lines()) {
+        tracing::error!("{problem}");
+    }
+    let _claim = Claim::take([&config.state], "a gateway")?;
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().build()?.block_on(async {
+        start(config.into(), setup).await?.join_next().await;
+        bail!("one of its tasks has crashed")
+    })
+}
+
+async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>> {
+    let Setup {
+        points,
+        routes,
+        tls,
+        ..
+    } = setup;
+    let disk = RealDisk::open(&config.state);
+    let disk = Arc::new(disk.with_context(|| config.state.display().to_string())?);
+    let (highest, clock) = (
+        areas::load_highest(&*disk),
+        (Instant::now(), protocol::clock::now()),
+    );
+    let copies = |id: &str| {
+        let count = routes.get(id).map_or(0, |it| it.copies());
+        Copies::new(count, highest.get(id).copied().unwrap_or(0), clock)
+    };
+    let hub = Hub::share(&config, &points, copies, clock)?;
+
+    let (address, (acceptor, connector)) = (config.address(), tls.unzip());
+    let listener = TcpListener::bind(address).await;
+    let listener = listener.with_context(|| format!("can't listen on {address}"))?;
+    let acceptor = acceptor.filter(|_| config.listens_with_tls());
+    tracing::info!(address = %listener.local_addr()?, tls = acceptor.is_some(), "listening");
+    if let Some(address) = config.metrics {
+        tasks::health::serve(hub.clone(), address).await?;
+    }
+
+    let mut tasks = attend_areas(&hub, &routes);
+    tasks.spawn(areas::keep_highest(hub.clone(), disk, highest));
+    tasks.spawn(tasks::masters::serve(
+        hub.clone(),
+        config.clone(),
+        listener,
+        acceptor,
+    ));
+    let inputs = points.used().filter(|it| it.signal.is_input());
+    let stations = BTreeSet::from_iter(inputs.map(|it| it.station));
+    for (place, source) in config.sources.iter().cloned().enumerate() {
+        let own = stations
+            .iter()
+            .copied()
+            .filter(|it| config.source_of(*it) == Some(place));
+        let (own, hub, config) = (own.collect(), hub.clone(), config.clone());
+        tasks.spawn(tasks::sources::poll(
+            hub,
+            config,
+            source,
+            own,
+            connector.clone(),
+        ));
+    }
+    tasks.spawn(async move {
+        loop {
+            tokio::time::sleep(TICK).await;
+            hub.lock().image(Instant::now());
+        }
+    });
+    Ok(tasks)
+}
+
+fn attend_areas(hub: &Shared, routes: &BTreeMap<String, Arc<Route>>) -> JoinSet<Infallible> {
+    let mut tasks = JoinSet::new();
+    for (number, area) in hub.lock().areas.iter().enumerate() {
+        if let Some(route) = routes.get(&area.id) {
+            for copy in 0..route.copies() {
+                tasks.spawn(areas::watch(hub.clone(), number, route.clone(), copy));
+            }
+            tasks.spawn(areas::deliver(hub.clone(), number, route.clone()));
+        }
+    }
+    tasks
+}

@@ -1,0 +1,101 @@
+//! The controlling station, on one connection to a source.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use crate::hub::Shared;
+use crate::wire::Application;
+use crate::wire::asdu::{Asdu, Header, WHOLE_STATION, cause, kind};
+
+/// It asks one station at a time, to spare the source's queue, and moves on from one that is silent this long.
+const SILENCE: Duration = Duration::from_secs(2);
+
+pub struct Poller<'a> {
+    hub: &'a Shared,
+    stations: &'a [u16],
+    every: Duration,
+    next_round: Instant,
+    waiting: VecDeque<u16>,
+    /// The station that is answering, and until when it is waited for.
+    asked: Option<(u16, Instant)>,
+}
+
+impl<'a> Poller<'a> {
+    pub fn new(hub: &'a Shared, stations: &'a [u16], every: Duration, now: Instant) -> Self {
+        Self {
+            hub,
+            stations,
+            every,
+            next_round: now,
+            waiting: VecDeque::new(),
+            asked: None,
+        }
+    }
+
+    fn ask(&mut self, station: u16) {
+        if !self.waiting.contains(&station) {
+            self.waiting.push_back(station);
+        }
+    }
+}
+
+impl Application for Poller<'_> {
+    fn take(&mut self, message: Asdu, now: Instant) -> Result<()> {
+        let Header {
+            kind,
+            cause,
+            station,
+            ..
+        } = message.header;
+        if !self.stations.contains(&station) || cause & cause::TEST != 0 {
+            return Ok(());
+        }
+        let (is_asked, is_negative) = (cause == cause::INTERROGATED, cause & cause::NEGATIVE != 0);
+        if kind == kind::INTERROGATION && (is_negative || cause == cause::TERMINATION) {
+            self.asked.take_if(|it| it.0 == station);
+        } else if let Some(asked) = self.asked.as_mut().filter(|it| is_asked && it.0 == station) {
+            asked.1 = now + SILENCE;
+        }
+        let mut must_ask = kind == kind::INITIALISED;
+        if !is_negative {
+            let is_scan = is_asked || matches!(cause, cause::CYCLIC | cause::BACKGROUND);
+            let mut hub = self.hub.lock();
+            for object in message.objects()? {
+                must_ask |= hub.take(station, object, is_scan, now);
+            }
+        }
+        if must_ask {
+            self.ask(station);
+        }
+        Ok(())
+    }
+
+    fn give(&mut self, now: Instant) -> Option<Asdu> {
+        if now >= self.next_round {
+            self.next_round = now + self.every;
+            self.stations.iter().for_each(|it| self.ask(*it));
+        }
+        self.asked.take_if(|it| now >= it.1);
+        let station = self.waiting.pop_front_if(|_| self.asked.is_none())?;
+        self.asked = Some((station, now + SILENCE));
+        let header = Header {
+            kind: kind::INTERROGATION,
+            cause: cause::ACTIVATION,
+            originator: 0,
+            station,
+        };
+        Some(Asdu::command(header, &[WHOLE_STATION]))
+    }
+
+    fn due(&self) -> Option<Instant> {
+        Some(self.asked.map_or(self.next_round, |it| it.1))
+    }
+}
+
+impl Drop for Poller<'_> {
+    fn drop(&mut self) {
+        self.hub.lock().lose(self.stations);
+    }
+}

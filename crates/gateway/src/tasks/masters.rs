@@ -1,0 +1,95 @@
+//! Accepts the control room's connections.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use protocol::Room;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use crate::Config;
+use crate::hub::Shared;
+use crate::outstation::Outstation;
+use crate::wire::asdu::Asdu;
+use crate::wire::{Application, Link, Side, Stream, converse, tuned};
+
+const MOST_CONNECTIONS: u64 = 32;
+/// They take at most one in this many of the files that the process may open.
+const FILE_SHARE: u64 = 8;
+
+pub async fn serve(
+    hub: Shared,
+    config: Arc<Config>,
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+) -> Infallible {
+    let room = Room::with_share(FILE_SHARE, MOST_CONNECTIONS);
+    loop {
+        let (socket, place) = room.accept(&listener).await;
+        let Ok(peer) = socket.peer_addr() else {
+            continue;
+        };
+        let (hub, config, tls) = (hub.clone(), config.clone(), tls.clone());
+        tokio::spawn(async move {
+            let bell = Arc::new(Notify::new());
+            let start = |now| {
+                tracing::info!(%peer, "a master has started data transfer");
+                place.set_busy(true);
+                Outstation::new(&hub, bell.clone(), now)
+            };
+            let attend = async {
+                let stream = admit(socket, &config, tls).await?;
+                let link = Link::new(Side::Controlled, config.link, Instant::now());
+                converse(stream, link, &mut OnceStarted(None, start), &bell).await
+            };
+            tokio::select! {
+                Err(error) = attend => tracing::warn!(%peer, "a master's connection has ended: {error:#}"),
+                () = place.evicted() => tracing::warn!(%peer, "a connection was closed to make room"),
+            }
+        });
+    }
+}
+
+async fn admit(
+    socket: TcpStream,
+    config: &Config,
+    tls: Option<TlsAcceptor>,
+) -> Result<Box<dyn Stream>> {
+    let (masters, peer) = (&config.masters, socket.peer_addr()?.ip().to_canonical());
+    ensure!(
+        masters.is_empty() || masters.contains(&peer),
+        "it is not among the masters"
+    );
+    let socket = tuned(socket)?;
+    let Some(tls) = tls else {
+        return Ok(Box::new(socket));
+    };
+    let handshake = timeout(
+        Duration::from_secs(config.link.t0_s.into()),
+        tls.accept(socket),
+    );
+    Ok(Box::new(
+        handshake
+            .await
+            .ok()
+            .context("it didn't finish its handshake within t0")??,
+    ))
+}
+
+/// Sets up a station only for a peer that starts data transfer, so any other costs next to nothing, and
+/// is the first to make room.
+struct OnceStarted<F>(Option<Outstation>, F);
+
+impl<F: Fn(Instant) -> Outstation> Application for OnceStarted<F> {
+    fn take(&mut self, message: Asdu, now: Instant) -> Result<()> {
+        self.0.get_or_insert_with(|| self.1(now)).take(message, now)
+    }
+
+    fn give(&mut self, now: Instant) -> Option<Asdu> {
+        self.0.get_or_insert_with(|| self.1(now)).give(now)
+    }
+}
