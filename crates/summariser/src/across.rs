@@ -1,7 +1,9 @@
 //! Traces one witness in each of many periods, sixteen periods at a time.
 
+use std::sync::Arc;
+
 use grid::Limit;
-use tracer::{LANES, Model, Ring, Task, Tracer, Witness};
+use tracer::{LANES, Model, Ring, Seed, Status, Task, Tracer, Witness};
 
 use crate::Error;
 use crate::progress::Meter;
@@ -39,6 +41,29 @@ impl<'a> Across<'a> {
             tracer: Tracer::new(model),
             meter,
         }
+    }
+
+    /// Traces tasks, each from one of the `seeds`. One that finds a dispatch leaves that as the seed.
+    pub fn trace_from(
+        &mut self,
+        seeds: &mut [Arc<Seed>],
+        tasks: &[(usize, Task)],
+    ) -> Result<Vec<Witness>, Error> {
+        let (mut ring, mut found) = (Ring::default(), Vec::new());
+        for batch in tasks.chunks(LANES) {
+            self.meter.pulse()?;
+            for (lane, &(seed, _)) in batch.iter().enumerate() {
+                ring.set(lane, &seeds[seed]);
+            }
+            let tasks = Vec::from_iter(batch.iter().map(|it| it.1));
+            for (lane, witness) in self.tracer.trace(&mut ring, &tasks).into_iter().enumerate() {
+                if witness.status != Status::Infeasible {
+                    seeds[batch[lane].0] = ring.seed(lane).into();
+                }
+                found.push(witness);
+            }
+        }
+        Ok(found)
     }
 
     /// Each lane takes a run of consecutive periods, so that all but its first start warm.

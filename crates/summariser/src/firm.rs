@@ -86,6 +86,7 @@ fn congested(
         across.trace(periods, |period| Task {
             store_power: &powers[period],
             one_dispatch: true,
+            hasty: true,
             ..Task::new(number(period), Goal::Support([-1.0, 0.0]))
         })
     };

@@ -115,7 +115,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
     let lead = (reach == Reach::Single).then(|| lead(day, judge.figures()));
     let was_refused = &Cell::new(false);
     let search = |day: &Day, is_single, raise: f64| {
-        let mut model = Model::new(day);
+        let mut model = Model::new(&day.first_period());
         let reserves = (judge.model()).map(|it| Reserves::of_first_period(day, it));
         if let Some(reserves) = &reserves {
             model.reserve(&[0], raise as f32, |limit| reserves.lanes(limit));
@@ -202,7 +202,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
 /// The tracer may end a little past a limit in every lane. This goes from a centre towards the
 /// target, as far as the judge allows.
 fn short_of(day: &Day, judge: &Judge, target: Complex) -> Option<Safe> {
-    let (model, powers) = (Model::new(day), store_powers(day));
+    let (model, powers) = (Model::new(&day.first_period()), store_powers(day));
     let aim = target / day.network.base_mva;
     let tasks = [Goal::Centre, Goal::Nearest([aim.re, aim.im])].map(|goal| Task {
         store_power: &powers,

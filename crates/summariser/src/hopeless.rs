@@ -9,7 +9,7 @@ use crate::hold::{lawful, store_powers};
 use crate::reserves::Reserves;
 
 fn centre(day: &Day) -> Witness {
-    let (model, powers) = (Model::new(day), store_powers(day));
+    let (model, powers) = (Model::new(&day.first_period()), store_powers(day));
     let task = Task {
         store_power: &powers,
         ..Task::new(0, Goal::Centre)
@@ -39,7 +39,7 @@ pub fn least_overload(day: &Day) -> f64 {
 /// Single dispatches for the whole band that break the limits about as little as any. The first
 /// stays near `exchange`, and the second pays it no heed.
 pub fn least_breaking(day: &Day, judge: &Judge, exchange: [f64; 2]) -> Vec<Vec<Complex>> {
-    let (mut model, powers) = (Model::new(day), store_powers(day));
+    let (mut model, powers) = (Model::new(&day.first_period()), store_powers(day));
     if let Some(proof) = judge.model() {
         let reserves = Reserves::of_first_period(day, proof);
         model.reserve(&[0], 1.0, |limit| reserves.lanes(limit));

@@ -249,19 +249,27 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// The plan as a point, where it uses no energy and the network carries it.
+    /// Whether the stores' baseline is their plan.
+    pub(crate) fn keeps_plan(&self, scribe: &Scribe) -> bool {
+        let (period, plan) = (scribe.stage.period(), &scribe.stage.figures().plan);
+        let mut stores = self.day.stores.iter().zip(&*self.frames[period].baseline);
+        stores.all(|(store, baseline)| plan[store.device].re == *baseline)
+    }
+
+    /// The plan as a point that uses no energy, so with the stores on their baseline, where the network carries it.
     pub(crate) fn on_plan(&self, scribe: &mut Scribe) -> Option<Point> {
         let (period, figures) = (scribe.stage.period(), scribe.stage.figures());
         let planned = self.checker.planned(period);
-        let mut stores = self.day.stores.iter().zip(&*self.frames[period].baseline);
-        let is_on_baseline =
-            stores.all(|(store, baseline)| figures.plan[store.device].re == *baseline);
-        if !(planned.is_feasible && is_on_baseline) || self.checker.is_firm(period) {
+        if !planned.is_feasible || self.checker.is_firm(period) {
             return None;
         }
-        let outputs = figures.plan.iter().map(|it| [it.re as f32, it.im as f32]);
-        let outputs: Vec<_> = outputs.collect();
+        let (mut plan, mut exchange) = (figures.plan.to_vec(), planned.exchange);
+        for (store, &baseline) in self.day.stores.iter().zip(&*self.frames[period].baseline) {
+            let planned = std::mem::replace(&mut plan[store.device].re, baseline);
+            exchange += (planned - baseline) * self.day.network.base_mva;
+        }
+        let outputs = Vec::from_iter(plan.iter().map(|it| [it.re as f32, it.im as f32]));
         let positions = scribe.positions(Role::Share(0.0), &outputs);
-        Some(Point::new(Role::Share(0.0), [positions], planned.exchange))
+        Some(Point::new(Role::Share(0.0), [positions], exchange))
     }
 }

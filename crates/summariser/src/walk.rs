@@ -7,11 +7,13 @@ mod retries;
 mod route;
 mod threads;
 
+use std::sync::Arc;
+
 use certificate::physics::Prover;
 use certificate::{Frame, ProvenPeriod, Role, Triangulation};
 use grid::PERIOD;
 use jiff::Timestamp;
-use tracer::Calibration;
+use tracer::{Calibration, Seed};
 
 use crate::across::Across;
 use crate::attempt::{Attempt, Attempts, SPARE_USE};
@@ -35,22 +37,26 @@ const STANDING_USE: f64 = 0.25;
 const SETTLING_ROUNDS: usize = 3;
 /// Until this many tries, cold lanes are pulled for other reasons than strain.
 const SETTLING_TRIES: usize = 2;
+/// The day's first period is followed, so it has this share of the tolerance.
+const FIRST_TOLERANCE: f64 = 0.4;
+/// A plan that is pulled in further no longer lies on its ring.
+const DENTING_PULL: f64 = 0.005;
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
     turn: 0.2,
-    moves: 10,
+    inertia: 0.08,
 };
 const RETRYING: Pace = Pace {
     turn: 0.1,
-    moves: 4,
+    inertia: 0.15,
 };
 /// Once in this many periods, since every change costs the tracer iterations.
-const STRIDE: usize = 7;
+const STRIDE: usize = 4;
 /// Reserves that serve well are calibrated again once in this many periods.
 const CALIBRATION_STRIDE: usize = 4;
 const WALKING: Pace = Pace {
     turn: 0.06,
-    moves: 4,
+    inertia: 0.15,
 };
 
 /// Where a period's probes stood, what periods kept at about that time, and round which centre.
@@ -65,6 +71,7 @@ pub struct Ending {
     layout: Layout,
     usual: Option<Usual>,
     is_weak: bool,
+    count: usize,
 }
 
 /// What all threads share.
@@ -147,6 +154,8 @@ struct Stance {
     layout: Layout,
     contest: Contest,
     calibration: Calibration,
+    /// Where each pole was last found.
+    poles: Vec<Arc<Seed>>,
     usual: Option<Usual>,
     centre: Centre,
     /// For how many more periods no other centre is tried, and the pull at which none did better.
@@ -167,6 +176,7 @@ impl Stance {
             calibration: (job.endings.iter().flatten().next())
                 .map(|it| it.calibration.clone())
                 .unwrap_or_default(),
+            poles: Vec::new(),
             usual: None,
             centre: Centre::Low,
             rest: (0, 0.0),
@@ -258,6 +268,7 @@ impl<'a> Walker<'a> {
             layout: stance.layout.clone(),
             usual: stance.usual,
             is_weak: stance.is_weak,
+            count: stance.count,
         });
         Ok(Walked {
             period,
@@ -275,7 +286,8 @@ impl<'a> Walker<'a> {
             let mut steps = Vec::from_iter(leg.steps.range_mut(leg.stretch()));
             steps.sort_by_key(|step| step.0);
             let periods = Vec::from_iter(steps.iter().map(|step| step.0));
-            let poles = poles::trace(run, frames, &periods, leg.stance.is_weak, &mut self.across)?;
+            let Stance { is_weak, poles, .. } = &mut leg.stance;
+            let poles = poles::trace(run, frames, &periods, *is_weak, poles, &mut self.across)?;
             for (step, poles) in steps.into_iter().zip(poles) {
                 step.1 = Some(poles);
             }
@@ -296,7 +308,7 @@ impl<'a> Walker<'a> {
             gap(it) <= LONGEST_STEP && it.layout.levels() == self.leg.stance.layout.levels()
         };
         if let Some(ending) = self.job.endings.iter().flatten().rfind(is_near) {
-            self.gap = gap(ending);
+            (self.gap, self.leg.stance.count) = (gap(ending), ending.count);
             (self.leg.stance.layout, self.leg.stance.usual, self.is_first) =
                 (ending.layout.clone(), ending.usual, false);
         }
@@ -324,6 +336,9 @@ impl<'a> Walker<'a> {
             points: Vec::new(),
             rings: Vec::new(),
         };
+        self.leg.stance.layout.poles = sketch.poles.len();
+        self.leg.stance.layout.tolerance =
+            tolerance * if period == 0 { FIRST_TOLERANCE } else { 1.0 };
         if is_first {
             self.settle(period, scribe, sketch)?;
         }
@@ -419,7 +434,11 @@ impl<'a> Walker<'a> {
             self.leg.stance.layout.adapt(RETRYING);
             self.trace(scribe, sketch)?;
         }
-        if let Some(plan) = self.job.run.on_plan(scribe) {
+        // One that the proof pulls in would dent the ring, which only the whole plan is worth.
+        let has_room = !self.is_weak() && self.leg.stance.layout.plan_pull < DENTING_PULL;
+        if (has_room || self.job.run.keeps_plan(scribe))
+            && let Some(plan) = self.job.run.on_plan(scribe)
+        {
             sketch.include(plan);
         }
         let (layout, base) = (

@@ -11,6 +11,11 @@ use crate::search::Report;
 
 /// A multiplier this large on a broken limit means that no dispatch can mend it.
 const HOPELESS: f32 = 200.0;
+/// The same for a tentative lane, while a limit is this far past its aim.
+const DOUBTED: f32 = 20.0;
+const DOUBTED_EXCESS: f32 = 0.03;
+/// Before this, a warm lane's multipliers may be those of its last task.
+const DOUBTED_AGE: u32 = 3;
 /// A lane gives up after this many iterations at its final barrier.
 const MOST_ITERATIONS: u32 = 30;
 /// After this many it counts as slow, and takes shorter and more damped steps.
@@ -21,7 +26,7 @@ const DAMPING: f32 = 0.08;
 /// The damping of a lane whose gap is the size of the region. It goes with the gap's square root.
 const FAR_DAMPING: f32 = 2.0;
 /// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.
-const HASTY_GAP: f32 = 3.0;
+const HASTY_GAP: f32 = 4.0;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;
@@ -160,7 +165,11 @@ impl Course {
         let feasible = exact && excess <= self.plan.excess;
         let settled = exact && self.heat == 1.0 && gap <= self.allowed_gap;
         let found = feasible && settled;
-        let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > HOPELESS;
+        let is_doubted = self.plan.tentative
+            && excess > DOUBTED_EXCESS
+            && (self.age >= DOUBTED_AGE || !self.may_restart);
+        let most_multiplier = if is_doubted { DOUBTED } else { HOPELESS };
+        let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > most_multiplier;
         let stuck = !sound || hopeless || self.age >= MOST_ITERATIONS;
         let has_nothing = self.answer.status == Status::Infeasible;
         // Multipliers that grew near collapse say nothing of what a dispatch can mend.

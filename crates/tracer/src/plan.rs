@@ -14,7 +14,7 @@ const AIM: f32 = 7e-4;
 const MENDED_AIM: f32 = 1e-4;
 /// The barriers' μ. The devices' costs about that share of their ranges.
 const DEVICE_BARRIER: f32 = 2.5e-4;
-const LIMIT_BARRIER: f32 = 8e-5;
+const LIMIT_BARRIER: f32 = 1.2e-4;
 /// The gap that may remain, as a share of the region's size.
 const GAP: f32 = 3e-4;
 /// A rough task multiplies those by this, and the aim by its square root.
@@ -64,6 +64,7 @@ pub struct Plan {
     pub pull: f32,
     /// Whether the gap grows as the lane ages, and broken limits may be mended.
     pub hasty: bool,
+    pub tentative: bool,
     /// Whether the lane is to be solved at all.
     pub active: bool,
 }
@@ -92,6 +93,7 @@ impl Plan {
             gap: GAP * ease * size,
             pull: FOLLOWER_PULL,
             hasty: task.hasty,
+            tentative: task.tentative,
             active: true,
         }
     }

@@ -28,6 +28,8 @@ pub struct Task<'a> {
     /// can leave one a little past its margin. It suits callers whose proof pulls such a witness back.
     /// If all lanes are hasty, small devices are also pooled whatever their shape.
     pub hasty: bool,
+    /// Gives up on a badly broken limit in a few steps, though a few more might have mended it.
+    pub tentative: bool,
 }
 
 impl Task<'_> {
@@ -42,6 +44,7 @@ impl Task<'_> {
             one_dispatch: false,
             rough: false,
             hasty: false,
+            tentative: false,
         }
     }
 }

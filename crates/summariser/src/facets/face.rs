@@ -14,11 +14,12 @@ const LAST_TURN: f64 = 0.0015;
 const GIVEN_SAG: f64 = 0.08;
 const GIVEN_DEPTH: f64 = 0.05;
 /// A sag below this share of that width hardly holds a pole back, and is given less.
-const DEEP_SAG: f64 = 0.5;
+const DEEP_SAG: f64 = 0.85;
 /// On a weak or resistive network the usual share would cost coverage, and other things hold the poles back.
 const WEAK_GIVEN_SAG: f64 = 0.02;
-/// A network is resistive if blends sag in P by this share of what they do in Q.
-const RESISTIVE: f64 = 0.6;
+/// A network is resistive if blends sag in P by this share of what they do in Q, and not at all up to this one.
+const RESISTIVE: f64 = 0.7;
+const REACTIVE: f64 = 0.5;
 
 pub struct Face {
     pub normal: Complex,
@@ -29,6 +30,17 @@ pub struct Face {
     pub cells: Vec<Cell>,
     /// Their least height, or infinity.
     pub height: f64,
+}
+
+/// The share of its worst sag to a pole by which a facet moves in.
+pub fn given_share(triangulation: &Triangulation, outline: &[u8], is_weak: bool) -> f64 {
+    let edges = outline
+        .iter()
+        .flat_map(|&slot| triangulation.to_poles(slot));
+    let bend: Complex = edges.map(|edge| edge.bend()).sum();
+    let ratio = bend.re.abs() / bend.im.abs().max(f64::MIN_POSITIVE);
+    let weakness = ((ratio - REACTIVE) / (RESISTIVE - REACTIVE)).clamp(is_weak.into(), 1.0);
+    GIVEN_SAG + weakness * (WEAK_GIVEN_SAG - GIVEN_SAG)
 }
 
 impl Face {
@@ -84,12 +96,12 @@ impl Face {
         (slope, at(high) - at(low) - slope * (high - low))
     }
 
-    /// Its facet, and how far that has moved in for the poles' sake.
+    /// Its facet, and how far that has moved in for the poles' sake, by at most a `share` of its sag.
     pub fn facet(
         &self,
         triangulation: &Triangulation,
         lattice: Lattice,
-        is_weak: bool,
+        share: f64,
     ) -> (Facet, f64) {
         let Self { normal, slope, .. } = *self;
         let height = |cell: &Cell| match cell.corners[1] == cell.corners[2] {
@@ -117,12 +129,6 @@ impl Face {
         let ground = rings.iter().filter(|corner| corner.share == 0.0);
         let far_side = ground.map(|corner| corner.height(normal, 0.0));
         let depth = (least - far_side.fold(f64::MAX, f64::min)).max(0.0);
-        let bends = triangulation.to_poles(0).iter().map(|edge| edge.bend());
-        let bend: Complex = bends.sum();
-        let share = match is_weak || bend.re.abs() > RESISTIVE * bend.im.abs() {
-            true => WEAK_GIVEN_SAG,
-            false => GIVEN_SAG,
-        };
         let share = share * (sag / (DEEP_SAG * depth)).min(1.0);
         let given = (share * sag).min(GIVEN_DEPTH * depth);
         (lattice.facet(normal, slope, least - given, poles), given)

@@ -154,9 +154,10 @@ fn assign(
         Care::Width => faces,
         _ => lean(triangulation, shape, lattice, faces),
     };
+    let share = face::given_share(triangulation, &shape.outline, is_weak);
     let (mut facets, given): (Vec<Facet>, Vec<f64>) = faces
         .iter()
-        .map(|it| it.facet(triangulation, lattice, is_weak))
+        .map(|it| it.facet(triangulation, lattice, share))
         .unzip();
     let wall = |(facet, given): (&Facet, f64)| (facet.normal, facet.side(1.0).1 + given);
     let reach = Polygon::within(facets.iter().zip(given).map(wall));

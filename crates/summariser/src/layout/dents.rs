@@ -48,8 +48,9 @@ impl Layout {
                     .chain(after.take_while(is_due))
                     .copied()
                     .collect();
-                let seed = self.seed(tail);
-                moved.iter().for_each(|&lane| self.restart(lane, &seed));
+                for &lane in &moved {
+                    self.probes[lane].lane = self.probes[tail].lane;
+                }
             }
         }
     }

@@ -2,9 +2,10 @@
 //!
 //! A level's *ring* is the outline of its own probes and of those lower ones that reach as far, as
 //! they do wherever the network binds before the stores. The outermost ring has only its own.
-//! As the periods go by, each probe turns towards its best place between its neighbours
-//! (`steer`), and the least useful ones move to the largest gaps (`worth`).
+//! As the periods go by, the probes move to the best places along each ring (`course`), in the numbers
+//! that are worth their time (`worth`), and each turns towards its neighbours' chord (`steer`).
 
+mod course;
 mod dents;
 mod lanes;
 mod rings;
@@ -19,15 +20,12 @@ use grid::Complex;
 use tracer::{Goal, LANES};
 
 use lanes::Batches;
-use lanes::Kind;
 pub use rings::bearing;
 
 /// The share of a probe's strain that lasts a period, the share of a pull that adds to it, and its limit.
 const STRAIN_KEPT: f64 = 0.8;
 const STRAIN_GAIN: f64 = 0.5;
 const MOST_STRAIN: f64 = 0.15;
-/// For how many adaptations a side that a probe found flat is left alone.
-const FLAT_ROUNDS: usize = 12;
 
 /// One lane's task, and where it last ended. Exchanges are per unit.
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +36,10 @@ pub struct Probe {
     /// The angle of its direction, from 0 to a full turn.
     heading: f64,
     pub point: Complex,
-    /// For how many more adaptations the side to the next probe is known to have nothing to gain.
-    flat_for: usize,
+    /// The lane whose warm state it starts from. Between adaptations that is its own.
+    lane: usize,
+    /// The share of what their tangents suggest that is known to lie beyond the side to the next probe.
+    bulge: f64,
     /// How deep the proof found the side to the next probe to sag, for its squared length.
     dent: f64,
     /// How far the proof would lately have pulled it in, had it left no extra margin.
@@ -58,7 +58,8 @@ impl Probe {
             direction,
             heading: heading.rem_euclid(TAU),
             point,
-            flat_for: 0,
+            lane: 0,
+            bulge: 1.0,
             dent: 0.0,
             strain: 0.0,
             is_pinned: false,
@@ -77,8 +78,8 @@ impl Probe {
 pub struct Pace {
     /// The most that a probe turns, in radians.
     pub turn: f64,
-    /// The most probes that come, and the most that go.
-    pub moves: usize,
+    /// What a probe must gain by moving, in witnesses' time.
+    pub inertia: f64,
 }
 
 /// A layout without its lanes' warm state, which is small enough to keep for the next run.
@@ -100,8 +101,11 @@ pub struct Layout {
     diameter: f64,
     /// The boundary's area over that. A dent costs in proportion to its depth over this.
     width: f64,
+    pub poles: usize,
+    /// How far the proof last pulled the plan, which is a witness but no probe.
+    pub plan_pull: f64,
     levels: usize,
-    tolerance: f64,
+    pub tolerance: f64,
 }
 
 impl Layout {
@@ -123,8 +127,11 @@ impl Layout {
                 }
             })
         };
+        let probes = (0..levels).rev().flat_map(ring).enumerate();
         Self {
-            probes: (0..levels).rev().flat_map(ring).collect(),
+            probes: probes.map(|(lane, it)| Probe { lane, ..it }).collect(),
+            poles: 0,
+            plan_pull: 0.0,
             batches: Batches::default(),
             loss: Complex::ZERO,
             diameter: f64::MAX.sqrt(),
@@ -160,6 +167,8 @@ impl Layout {
     pub fn note_pull(&mut self, probe: usize, pull: f64) {
         if let Some(probe) = self.probes.get_mut(probe) {
             probe.strain = (STRAIN_KEPT * probe.strain + STRAIN_GAIN * pull).min(MOST_STRAIN);
+        } else {
+            self.plan_pull = pull;
         }
     }
 
@@ -169,32 +178,18 @@ impl Layout {
 
     /// For a period whose region may have another shape.
     pub fn forget_flats(&mut self) {
-        self.probes.iter_mut().for_each(|probe| probe.flat_for = 0);
+        self.plan_pull = 0.0;
+        self.probes.iter_mut().for_each(|probe| probe.bulge = 1.0);
     }
 
     /// Adds, drops and turns probes, given where they all last ended.
     pub fn adapt(&mut self, pace: Pace) {
         self.diameter = self.measure_diameter();
-        let mut rings = self.rings();
+        let rings = self.rings();
         self.width = self.area(&rings[self.levels - 1]).abs() / self.diameter;
-        let weights = self.weigh(&rings);
         self.reconcile(&rings[self.levels - 1]);
-        for _ in 0..pace.moves {
-            let Some(spare) = self.least_useful(&rings, &weights) else {
-                break;
-            };
-            if let Some([before, _]) =
-                rings::sides(&rings[self.probes[spare].level]).find(|side| side[1] == spare)
-            {
-                self.probes[before].flat_for = FLAT_ROUNDS;
-            }
-            self.remove(spare);
-            rings = self.rings();
-        }
-        if self.fill_gaps(&rings, &weights, pace.moves) {
-            rings = self.rings();
-        }
-        self.steer(&rings, pace.turn);
+        self.replace(self.best_probes(&rings, pace.inertia));
+        self.steer(&self.rings(), pace.turn);
     }
 
     fn area(&self, ring: &[usize]) -> f64 {
@@ -202,7 +197,7 @@ impl Layout {
     }
 
     fn measure_diameter(&self) -> f64 {
-        let boundary = &self.probes[self.members(Kind::Boundary)];
+        let boundary = self.boundary();
         let pairs =
             (0..boundary.len()).flat_map(|a| boundary[..a].iter().map(move |b| (&boundary[a], b)));
         let spans = pairs.map(|(a, b)| (a.point - b.point).norm_sqr());

@@ -7,14 +7,11 @@ use super::{Layout, Probe};
 
 /// A side shorter than this share of the diameter won't sag less for being split.
 const SHORTEST_SIDE: f64 = 0.06;
-/// No side of the outermost ring is left longer than this share of the diameter, however flat.
-pub const LONGEST_SIDE: f64 = 0.33;
-
 /// How far a probe may lie within its neighbours' chord, as a share of the diameter. On the boundary it is of the width.
 const DEEPEST_HOLLOW: f64 = 0.01;
 const DEEPEST_IN_BOUNDARY: f64 = 0.008;
 /// The tolerances that one side may seem to leave out before the period is traced again.
-const MOST_MISSED: f64 = 0.6;
+const MOST_MISSED: f64 = 1.0;
 /// In spreading probes, a straight side counts as turning by this much, since losses bend it.
 const LEAST_TURN: f64 = 0.2;
 
@@ -144,31 +141,17 @@ impl Layout {
         let most = MOST_MISSED * self.tolerance * self.area(ring).max(0.01 * self.diameter.powi(2));
         sides(ring).any(|[tail, head]| beyond(&self.probes[tail], &self.probes[head]) > most)
     }
-
-    /// The area likely lost between two neighbours of a ring.
-    pub(super) fn gap(&self, [tail, head]: [usize; 2]) -> f64 {
-        let [tail, head] = [tail, head].map(|lane| &self.probes[lane]);
-        let chord = head.point - tail.point;
-        let beyond = if tail.flat_for > 0 {
-            0.0
-        } else {
-            beyond(tail, head)
-        };
-        let is_too_long =
-            tail.level + 1 == self.levels && length(chord) > LONGEST_SIDE * self.diameter;
-        beyond.max(if is_too_long {
-            0.01 * chord.norm_sqr()
-        } else {
-            0.0
-        }) + self.sag_area(chord, tail.dent)
-    }
 }
 
 /// The area that likely lies beyond the chord of two probes, by their tangents.
 pub fn beyond(tail: &Probe, head: &Probe) -> f64 {
-    let chord = head.point - tail.point;
-    let outward = chord * -Complex::I;
-    let slope = |a: Complex, b: Complex| (cross(a, b) / dot(a, b).max(1e-30)).clamp(1e-9, 3.0);
+    (head.point - tail.point).norm_sqr() * (-apex(tail, head).im).max(0.0) / 3.0
+}
+
+/// Where two probes' tangents meet, as a multiple of their chord. It is midway if they don't.
+pub fn apex(tail: &Probe, head: &Probe) -> Complex {
+    let outward = (head.point - tail.point) * -Complex::I;
+    let slope = |a: Complex, b: Complex| (cross(a, b) / dot(a, b).max(1e-30)).clamp(0.0, 3.0);
     let (mut before, mut after) = (slope(tail.normal(), outward), slope(outward, head.normal()));
     // A lower level's tangent says nothing of this level's boundary.
     match tail.level.cmp(&head.level) {
@@ -176,7 +159,10 @@ pub fn beyond(tail: &Probe, head: &Probe) -> f64 {
         std::cmp::Ordering::Greater => after = after.max(before / 2.0),
         std::cmp::Ordering::Equal => {}
     }
-    chord.norm_sqr() * before * after / (before + after) / 3.0
+    match before * after > 0.0 {
+        true => Complex::new(after, -before * after) / (before + after),
+        false => 0.5.into(),
+    }
 }
 
 pub fn sides(ring: &[usize]) -> impl Iterator<Item = [usize; 2]> {

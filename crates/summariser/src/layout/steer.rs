@@ -17,33 +17,34 @@ const DENT_WEIGHT: f64 = 1.0;
 /// A tether's stiffness where nothing sags, times the diameter, and what each unit of sag adds.
 const LEAST_STIFFNESS: f64 = 0.15;
 const SAG_STIFFNESS: f64 = 6.0;
+/// The share of the way by which a probe turns to face its neighbours' chord, and moves to its middle.
+const TURNING: f64 = 0.3;
+const CENTRING: f64 = 0.8;
 /// The cosine between the normals on either side of a corner.
 const CORNER: f64 = 0.6;
 
+/// Whether it may go, and its level's directions stay close enough together without it.
+pub fn is_spare(probes: &[Probe], lane: usize) -> bool {
+    !probes[lane].is_pinned && turns_to_neighbours(probes, lane).iter().sum::<f64>() <= WIDEST_TURN
+}
+
+/// The angles from its direction to the nearest of its level: clockwise, then anticlockwise.
+fn turns_to_neighbours(probes: &[Probe], lane: usize) -> [f64; 2] {
+    let own = &probes[lane];
+    let others = probes
+        .iter()
+        .enumerate()
+        .filter(|(other, probe)| *other != lane && probe.level == own.level);
+    let turns = others.map(|(_, probe)| {
+        let turn = probe.heading - own.heading;
+        if turn < 0.0 { turn + TAU } else { turn }
+    });
+    turns.fold([TAU; 2], |[back, on], turn| {
+        [back.min(TAU - turn), on.min(turn)]
+    })
+}
+
 impl Layout {
-    /// Whether it may go, and its level's directions stay close enough together without it.
-    pub(super) fn is_spare(&self, lane: usize) -> bool {
-        !self.probes[lane].is_pinned
-            && self.turns_to_neighbours(lane).iter().sum::<f64>() <= WIDEST_TURN
-    }
-
-    /// The angles from its direction to the nearest of its level: clockwise, then anticlockwise.
-    fn turns_to_neighbours(&self, lane: usize) -> [f64; 2] {
-        let own = &self.probes[lane];
-        let others = self
-            .probes
-            .iter()
-            .enumerate()
-            .filter(|(other, probe)| *other != lane && probe.level == own.level);
-        let turns = others.map(|(_, probe)| {
-            let turn = probe.heading - own.heading;
-            if turn < 0.0 { turn + TAU } else { turn }
-        });
-        turns.fold([TAU; 2], |[back, on], turn| {
-            [back.min(TAU - turn), on.min(turn)]
-        })
-    }
-
     /// A probe holds most area where the boundary is parallel to its neighbours' chord. Where blends
     /// sag, a tether also draws it towards that chord's middle.
     pub(super) fn steer(&mut self, rings: &[Vec<usize>], most_turn: f64) {
@@ -58,10 +59,10 @@ impl Layout {
                 if length(chord) > 1e-3 * diameter {
                     let turn = (probe.direction.conj() * chord * -Complex::I).arg();
                     // Its neighbours may turn away from it too, so it takes half of the angle to spare.
-                    let [on, back] = self
-                        .turns_to_neighbours(lane)
+                    let [on, back] = turns_to_neighbours(&self.probes, lane)
                         .map(|gap| ((WIDEST_TURN - gap) / 2.0).clamp(0.0, most_turn));
-                    probe.heading = (probe.heading + (0.6 * turn).clamp(-back, on)).rem_euclid(TAU);
+                    probe.heading =
+                        (probe.heading + (TURNING * turn).clamp(-back, on)).rem_euclid(TAU);
                     probe.direction = Complex::cis(probe.heading);
                 }
                 let dent = |tail: &Probe, head: &Probe| match length(head.point - tail.point)
@@ -79,16 +80,15 @@ impl Layout {
                 let flatness = ((cosine - CORNER) / (1.0 - CORNER) * 2.0).clamp(0.1, 1.0);
                 let along = probe.direction * Complex::I;
                 let point = probe.point
-                    + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
+                    + along
+                        * CENTRING
+                        * dot(along, (before.point + after.point) / 2.0 - probe.point);
                 probe.goal = Goal::Guided {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
                     stiffness: flatness * (LEAST_STIFFNESS / diameter + SAG_STIFFNESS * sag),
                 };
             }
-        }
-        for probe in &mut steered {
-            probe.flat_for = probe.flat_for.saturating_sub(1);
         }
         self.probes = steered;
     }

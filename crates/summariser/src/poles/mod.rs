@@ -6,9 +6,11 @@
 mod purpose;
 mod search;
 
+use std::sync::Arc;
+
 use certificate::{Frame, Role, Triangulation};
 use grid::Day;
-use tracer::Witness;
+use tracer::{Seed, Witness};
 
 use crate::across::Across;
 use crate::classes::Fleet;
@@ -41,6 +43,7 @@ pub fn trace(
     frames: &[Frame],
     periods: &[usize],
     is_weak: bool,
+    seeds: &mut Vec<Arc<Seed>>,
     across: &mut Across,
 ) -> Result<Vec<Vec<Pole>>, Error> {
     let (day, purposes) = (run.day, purposes(run.day, &run.fleet));
@@ -69,7 +72,8 @@ pub fn trace(
     for &purpose in &purposes {
         searches.extend((keys.iter()).map(|&key| Search::new(run, &settings[key], purpose)));
     }
-    search::run_all(run, &mut searches, is_weak, across)?;
+    seeds.resize(purposes.len(), Arc::default());
+    search::run_all(run, &mut searches, is_weak, seeds, across)?;
     let poles = |(first, setting): (usize, &Setting)| {
         let searches = searches.iter().skip(first).step_by(keys.len());
         searches

@@ -1,10 +1,11 @@
 //! Finds the fastest pace at which the network carries each pole, by bisection. Spare lanes try more paces at once.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use certificate::{Leeway, Rates, Role};
 use grid::Period;
-use tracer::{Goal, LANES, Margin, Status, Task, Witness};
+use tracer::{Goal, LANES, Margin, Seed, Status, Task, Witness};
 
 use super::purpose::Purpose;
 use crate::across::Across;
@@ -48,6 +49,7 @@ pub fn run_all(
     run: &Run,
     searches: &mut [Search],
     is_weak: bool,
+    seeds: &mut [Arc<Seed>],
     across: &mut Across,
 ) -> Result<(), Error> {
     let (margin, mut least_spilt) = (pace::margin(run.day), vec![f64::MAX; run.day.periods]);
@@ -66,8 +68,15 @@ pub fn run_all(
                     .map(|place| (index, place, powers(place))),
             );
         }
-        let traced = across.trace(&Vec::from_iter(0..tries.len()), |item| {
-            let (search, powers) = (&searches[tries[item].0], &tries[item].2);
+        // These have many local optima, and a cold lane finds one with lower voltages.
+        if is_weak {
+            seeds.fill(Arc::default());
+        }
+        // The rest can share a batch with the next tries of these.
+        tries.truncate(LANES);
+        let keys = searches.len() / seeds.len();
+        let tasks = tries.iter().map(|(index, _, powers)| {
+            let search = &searches[*index];
             let period = search.setting.period;
             let at_rest = centres::margin_for(run.centres[period].slack()).voltage;
             let margin = Margin {
@@ -78,17 +87,20 @@ pub fn run_all(
                 true => reserves::firmly(&run.checker, period),
                 false => period,
             };
-            Task {
+            let task = Task {
                 store_power: powers,
+                tentative: true,
                 ..pace::task(period, search.goal(run, powers, is_weak), margin)
-            }
-        })?;
-        for (traced, (index, place, powers)) in traced.into_iter().zip(tries) {
+            };
+            (index / keys, task)
+        });
+        let traced = across.trace_from(seeds, &Vec::from_iter(tasks))?;
+        for (witness, (index, place, powers)) in traced.into_iter().zip(tries) {
             let search = &mut searches[index];
             if !search.open.contains(&place) {
                 continue;
             }
-            let (setting, witness) = (search.setting, traced.witness);
+            let setting = search.setting;
             let (spilt, least) = (
                 setting.spilt(run, &witness),
                 &mut least_spilt[setting.period],

@@ -46,7 +46,8 @@ impl Contest {
         let tasks = self.entries.iter().flat_map(|it| {
             periods.map(|period| Task {
                 store_power: &powers[it.level],
-                one_dispatch: it.level < top,
+                one_dispatch: true,
+                rough: true,
                 hasty: true,
                 ..Task::new(period, Goal::Support([it.direction.re, it.direction.im]))
             })

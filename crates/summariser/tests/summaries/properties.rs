@@ -10,6 +10,7 @@ use summary::Quality;
 use crate::feeder::{self, PERIODS};
 use crate::judge::{assert_safe, full, slice};
 use crate::stored::check_both;
+use crate::town::Town;
 
 #[test]
 fn random_areas_carry_every_series_on_the_edge_of_their_sets() {
@@ -91,6 +92,21 @@ fn a_plan_that_the_network_carries_is_in_the_set_and_uses_almost_no_energy() {
         let used: f64 = outputs.iter().zip(&store.plan).map(off_plan).sum();
         let headroom = (store.energy_max[0] - store.energy_min[0]) / 2.0;
         assert!(used.abs() < 0.03 * headroom, "{used} of {headroom}");
+    }
+}
+
+/// Losses bend the side of most export, so its chord passes well within the plan.
+#[test]
+fn a_small_battery_that_leaves_its_plan_makes_no_plant_curtail() {
+    let devices = [
+        "shed,3,battery,0.002,0,0.004,0.5,,cycle",
+        "park,3,solar,3,0.7,,,,sun",
+    ];
+    let day = Town::new("interface_voltage_pu = [1.0, 1.0]", &devices).day();
+    for period in &full(&day).unwrap().summary().periods[30..66] {
+        let (ground, [p, q]) = (slice(period, &[0.0]), period.plan);
+        let miss = ground.distance(grid::Complex::new(p, q));
+        assert!(miss < 0.003, "{miss}");
     }
 }
 

@@ -6,7 +6,7 @@ use num_complex::Complex32;
 use super::Section;
 
 /// A device is small if its apparent power is within this share of the area's flexibility.
-const SMALL_SHARE: f32 = 0.002;
+const SMALL_SHARE: f32 = 0.005;
 
 #[derive(Clone, Copy)]
 pub struct Device {

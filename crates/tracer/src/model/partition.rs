@@ -10,7 +10,7 @@ use super::nodes::{Node, Nodes};
 /// The most voltage, per unit, that may drop within a section below its top line, times the percentage
 /// of the area's flexibility that lies beyond. One price costs in step with the devices that share it,
 /// so large devices get prices of their own, and small ones few.
-const MOST_SWING: f32 = 0.006;
+const MOST_SWING: f32 = 0.009;
 /// However small the devices, no more than this share of a bus's range of voltage may drop. The step
 /// takes all of a section's buses to move alike, and at half as much again the search cycles.
 const MOST_OF_RANGE: f32 = 0.15;
@@ -68,7 +68,9 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
     for index in (nodes.trees..places.len()).rev() {
         let swing = |child: usize| {
             let line = &nodes.nodes[child].line;
-            places[child].swing + line.impedance.norm() * bounds.power[child].min(line.rating)
+            // What no device moves, no price need follow.
+            let power = bounds.power[child] * f32::from(bounds.flexibility[child] > 0.0);
+            places[child].swing + line.impedance.norm() * power.min(line.rating)
         };
         let fits = |child: usize| {
             let (below, whole) = (&places[child], bounds.flexibility[index]);
