@@ -14,8 +14,8 @@ use super::Heard;
 const SILENT_AFTER: Duration = Duration::from_mins(1);
 /// Time for an area to lose a heartbeat with its replica, and then another while it finds the next.
 const VACANT_AFTER: Duration = HEARTBEAT.saturating_mul(4);
-/// A waiting copy asks every second.
-const STANDBY_GONE_AFTER: Duration = Duration::from_secs(20);
+/// A waiting copy asks every second. The active one raises its alarm after as long.
+const STANDBY_GONE_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Register {
