@@ -118,8 +118,8 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Rejected> {
     Ok(value)
 }
 
-/// The stored day names the devices too, so their list here should take little room.
-fn compressed(lists: &impl Serialize) -> ByteBuf {
+/// At the quickest level that codes single bytes too.
+pub(super) fn compressed(lists: &impl Serialize) -> ByteBuf {
     let bytes = postcard::to_stdvec(lists).expect("a vector accepts any bytes");
     zstd::bulk::compress(&bytes, 1)
         .expect("a vector accepts any bytes")

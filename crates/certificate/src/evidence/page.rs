@@ -3,17 +3,25 @@
 use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+use serde_bytes::{ByteBuf, Bytes};
 
+use super::file::compressed;
 use super::fourth;
 use crate::outer::{Hint, StoredHint};
-use crate::packed::Packed;
+use crate::packed::{Index, Packed};
 use crate::spool::Blob;
 use crate::triangulation::StoredTriangulation;
 use crate::{Frame, Patterns, Spool, Triangulation};
 
 /// How a page of version 7 starts. Earlier ones start with a length, which is never written like this.
-const MARK: [u8; 2] = [0x80, 0];
+const MARK: [u8; 2] = [0x81, 0];
+/// The same as it was first written, with nothing compressed but its witnesses.
+const PLAIN_MARK: [u8; 2] = [0x80, 0];
+/// No page's [`Tables`] take more.
+const MOST_TABLE_BYTES: u64 = 1 << 28;
+
+/// What a page has besides its witnesses and its hints. Each of its readers needs all of them.
+type Tables = ([Numbers; 4], Option<Index>, StoredTriangulation);
 
 /// One period's evidence. Versions 5 and 6 stored these fields as they are.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -36,10 +44,24 @@ impl<'a, B: Deserialize<'a>> Page<B> {
         patterns: Option<&Patterns>,
         with_hints: bool,
     ) -> Option<Self> {
-        let (mut page, rest) = match (patterns, bytes.strip_prefix(&MARK)) {
+        let (mut page, rest) = match (patterns, bytes.split_first_chunk()) {
             (None, _) => fourth::page(bytes)?,
-            (Some(patterns), Some(bytes)) => return Self::seventh(bytes, patterns, with_hints),
-            (Some(patterns), None) => {
+            (Some(patterns), Some((&MARK, bytes))) => {
+                let ((witnesses, tables), rest): ((_, &Bytes), _) =
+                    postcard::take_from_bytes(bytes).ok()?;
+                return Self::seventh(
+                    (witnesses, expanded(tables)?),
+                    patterns,
+                    with_hints.then_some(rest),
+                );
+            }
+            (Some(patterns), Some((&PLAIN_MARK, bytes))) => {
+                let ((lists, witnesses, index, triangulation), rest) =
+                    postcard::take_from_bytes(bytes).ok()?;
+                let tables = (lists, index, triangulation);
+                return Self::seventh((witnesses, tables), patterns, with_hints.then_some(rest));
+            }
+            (Some(patterns), _) => {
                 let (mut page, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
                 page.frame.patterns = patterns.clone();
                 (page, rest)
@@ -51,16 +73,16 @@ impl<'a, B: Deserialize<'a>> Page<B> {
         Some(page)
     }
 
-    fn seventh(bytes: &'a [u8], patterns: &Patterns, with_hints: bool) -> Option<Self> {
-        let ((lists, mut witnesses, index, triangulation), rest): (
-            ([Numbers; 4], Packed<B>, _, StoredTriangulation),
-            _,
-        ) = postcard::take_from_bytes(bytes).ok()?;
+    fn seventh(
+        (mut witnesses, (lists, index, triangulation)): (Packed<B>, Tables),
+        patterns: &Patterns,
+        hints: Option<&[u8]>,
+    ) -> Option<Self> {
         witnesses.index = index;
         let [baseline, up, down, proved_powers] = lists;
-        let hints: Vec<(u8, StoredHint)> = match with_hints {
-            true => postcard::from_bytes(rest).ok()?,
-            false => Vec::new(),
+        let hints: Vec<(u8, StoredHint)> = match hints {
+            Some(bytes) => postcard::from_bytes(bytes).ok()?,
+            None => Vec::new(),
         };
         Some(Self {
             frame: Frame {
@@ -103,15 +125,16 @@ impl Page {
         let triangulation = StoredTriangulation::new(&self.triangulation);
         let mut room = Vec::with_capacity(2 * self.witnesses.size() + (1 << 14));
         room.extend(MARK);
-        let stored = (
-            lists,
-            &self.witnesses,
-            &self.witnesses.index,
-            triangulation,
-            hints,
-        );
+        let tables = compressed(&(lists, &self.witnesses.index, triangulation));
+        let stored = (&self.witnesses, tables, hints);
         spool.put(postcard::to_extend(&stored, room).expect("a vector accepts any bytes"))
     }
+}
+
+fn expanded(bytes: &[u8]) -> Option<Tables> {
+    let size = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
+    let bytes = zstd::bulk::decompress(bytes, size.min(MOST_TABLE_BYTES) as usize).ok()?;
+    postcard::from_bytes(&bytes).ok()
 }
 
 /// A list of numbers, with a byte for each. That names one seen lately, or says that a new one follows.
