@@ -248,3 +248,30 @@ But it left 10% in some periods of a city. So it stays at 0.6%, and the pass sta
 Four upgrade tests then failed: `check` no longer found the tighter bounds that 0.2.0 and 0.3.0 had stored, even by aiming at them. It now falls back on the patient pass first.
 And [an old bug](bugs/city-mesh-error-too-large.md) came back, since our 14 areas lacked its kind: its gap stays at 10% for two or three stages, and then falls to 3.5. So a gap that has hardly moved gets six stages, and the rest too if it then moves. So does one over 8.5%, since two periods still stopped at 10.5%.
 The times above are from before that.
+
+## Stopping once the bounds have settled
+
+That waiting made the pass 8% of a drill of our fleet with forecast errors, and 20% of 30 areas from a generator that we had not tuned to. And the start at 3% had taken `urban`'s mean error from 2.2 to 3.0.
+A gap that doesn't move has two causes, which the gap can't tell apart. The stage's own bounds can. These are how far the best of them passes beyond the gap's corner:
+
+| area | gap at first | room after stages 1, 2 and 3 | gap after ten |
+| --- | --- | --- | --- |
+| the old bug's city | 10.7 | 10.1, 1.1, 0 | 5.0 |
+| a foreign area under forecast error | 13.9 | 0, 0, 0 | 13.9 |
+| a wide band, from its other end | 4.9 | 3.8, 3.9, 3.9 | 4.9 |
+
+So the pass waits only while that room is over 0.3 and falling. Most strained periods take two or three stages, and it starts at 2% again, which gives `urban` 2.3.
+The other changes were each tried on 16 to 22 strained areas, in every third period:
+
+| change | effect | kept |
+| --- | --- | --- |
+| corners grouped by their w, so that most need no test of their side and no second visit | moving the caps had been a quarter of the pass. 0.3.0's bounds are still found again | yes |
+| caps moved once a stage, twice as far | 0.01 more error | yes |
+| one stage in a street grid, if it closes a quarter of the gap | a stage less, for about 0.4 | yes |
+| the steps' sizes in every second round | a tenth faster, and `mixed-stores` 7.7 for 7.0 | no |
+| stages of four rounds | a third fewer rounds, 0.1 more, and the city's worst period 12.8 for 6.6 | no |
+| twice the least gain, and a room that must fall by 30% | a fifth fewer stages, 0.1 more, and the city's worst 12.4 | no |
+| remembering earlier stages' gains | half as many stages again, for 0.06 less | no |
+| cutting again by all earlier bounds; aims further apart; devices at half or twice the pace; faster limits | nothing, or up to 0.14 more | no |
+
+Against the patient pass, `weak-feeders` is still 5.4 for 5.1.
