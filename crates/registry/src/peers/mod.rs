@@ -266,12 +266,16 @@ impl Peers {
 
     /// Waits until a new boot has made this replica's latest ballot void, and returns that ballot.
     pub async fn void_ballot(&self) -> Ballot {
-        loop {
-            _ = timeout(VOID_EVERY, self.new_boot.notified()).await;
+        let look = || {
             let Known { life, campaign, .. } = &*self.known();
-            if let Some(ballot) = campaign.void_ballot(life.boots().fingerprint()) {
+            campaign.void_ballot(life.boots().fingerprint())
+        };
+        _ = timeout(VOID_EVERY, self.new_boot.notified()).await;
+        loop {
+            if let Some(ballot) = look() {
                 return ballot;
             }
+            self.new_boot.notified().await;
         }
     }
 

@@ -1,8 +1,11 @@
 //! The calling end of a trunk.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -125,6 +128,10 @@ impl Calls {
         self.state().waiting.as_mut()?.remove(&call)
     }
 
+    fn is_idle(&self) -> bool {
+        self.state().waiting.as_ref().is_none_or(HashMap::is_empty)
+    }
+
     async fn read_replies(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
         let heard = || self.state().arrivals += 1;
         loop {
@@ -144,7 +151,6 @@ impl Calls {
     /// counted and not timed, so that this process's own pause doesn't count as the far end's.
     async fn until_silent(&self, silence: Duration, pulses: mpsc::WeakSender<Frame>) {
         let pulse = || pulses.upgrade().map(|it| it.try_send(Frame::pulse()));
-        let is_idle = || self.state().waiting.as_ref().is_none_or(HashMap::is_empty);
         let (mut quiet_for, mut heard, mut due) = (Duration::ZERO, 0, Instant::now() + KEEP_ALIVE);
         loop {
             // A long reply keeps this end from silence, and must not leave the far end in it.
@@ -152,11 +158,18 @@ impl Calls {
                 due = Instant::now() + KEEP_ALIVE;
                 pulse();
             }
-            if is_idle() {
+            if self.is_idle() {
                 _ = timeout_at(due, self.begun.notified()).await;
                 continue;
             }
-            sleep(PULSE).await;
+            // The task that reads replies polls this next, so no timer outlives the last call.
+            let mut wait = pin!(sleep(PULSE));
+            let is_answered = || self.is_idle() && self.state().arrivals != heard;
+            poll_fn(|context| match is_answered() {
+                true => Poll::Ready(()),
+                false => wait.as_mut().poll(context),
+            })
+            .await;
             let arrivals = self.state().arrivals;
             if std::mem::replace(&mut heard, arrivals) != arrivals {
                 quiet_for = Duration::ZERO;
