@@ -89,7 +89,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     };
     tracing::info!(id = config.id, address = %config.listen, "listening");
     tokio::select! {
-        error = running => Err(anyhow!(error).context("the replica has failed")),
+        // On this thread, each of its timers would wake two.
+        error = tokio::spawn(running) => Err(anyhow!(error?).context("the replica has failed")),
         Err(error) = protocol::serve(listener, &config.identity, front) => Err(error),
         () = stop => Ok(()),
     }
