@@ -97,7 +97,8 @@ impl Revoked {
 
 impl List {
     fn contains(&self, holder: &Caller) -> bool {
-        let orders = self.identities.get(&holder.identity.to_string());
+        let named = || self.identities.get(&holder.identity.to_string());
+        let orders = (!self.identities.is_empty()).then(named).flatten();
         self.serials.contains_key(&holder.serial)
             || (orders.into_iter().flatten()).any(|it| it.covers(&holder.serial, holder.issued))
             || (holder.renewal.as_ref())

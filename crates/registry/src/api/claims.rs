@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::{Claim, Command, Ledger, NoteInputs, Rule};
 use protocol::calls::{Done, Heartbeat};
-use protocol::{Error, Health, Role};
+use protocol::{Error, Health, Membership, Role};
 use tokio::time::{Instant, sleep};
 
 use super::Visit;
@@ -53,10 +53,14 @@ impl Visit<'_> {
             }
             sleep(LOOK_EVERY).await;
         }
-        let now = (self.replica.clock.own)();
+        let Membership { era, since } = self.replica.vitals.membership();
         Ok(Health {
-            now,
-            ..self.replica.health()
+            id: self.replica.id,
+            serving: self.replica.node.is_serving(),
+            now: (self.replica.clock.own)(),
+            era,
+            members_since: since,
+            ..Health::default()
         })
     }
 

@@ -1,7 +1,7 @@
 //! Size and rate limits. Each identity has its own allowance, so one that floods or uploads slowly
 //! uses up nothing that another needs.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use protocol::calls::{MAX_MESSAGE_BYTES, Method};
@@ -35,7 +35,7 @@ pub enum Use {
 }
 
 #[derive(Default)]
-pub struct Limits(Mutex<BTreeMap<Identity, Allowance>>);
+pub struct Limits(Mutex<HashMap<Identity, Allowance>>);
 
 struct Allowance {
     tokens: f64,
