@@ -128,3 +128,17 @@ fn a_backup_from_before_the_upgrade_with_other_members_shuts_out_no_replica() {
 fn a_replica_that_runs_on_through_such_a_restore_exits_and_then_catches_up() {
     assert!(outlasts_a_restore(true, true));
 }
+
+#[test]
+fn an_upgrade_outlasts_a_lost_disk_beside_one_that_slept_through_a_change_of_members() {
+    let mut world = world(87, 3);
+    world.kill(REPLICAS[0], Loss::Unsynced);
+    add_replica(&mut world, 4).unwrap();
+    world.run_cycle().unwrap();
+    let members = &REPLICAS[..4];
+    unname(&mut world, members);
+    world.kill(REPLICAS[2], Loss::Wipe);
+    members.iter().for_each(|name| world.start(name));
+    assert!(members.iter().all(|it| serves_within(&mut world, it, LONG)));
+    assert_clean(world);
+}
