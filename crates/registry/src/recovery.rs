@@ -170,8 +170,11 @@ impl Recovery {
     }
 
     /// Returns once this replica holds all that it may have forgotten.
-    pub async fn recover(&self) -> io::Result<()> {
+    ///
+    /// Whatever else a start waits for comes `meanwhile`, since the last look at the disk must be last.
+    pub async fn recover(&self, meanwhile: impl Future<Output = ()>) -> io::Result<()> {
         self.recover_log().await?;
+        meanwhile.await;
         let replayed = self.log.image().replay()?;
         self.revoked.suspect(&replayed.state.ledger);
         if !Bug::VoteBeforePayloads.is_planted() {

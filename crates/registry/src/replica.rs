@@ -228,10 +228,9 @@ impl Replica {
                 .keep_comparing(&own.peers, is_only_voter, || !own.has_joined())
                 .await
         });
-        self.recovery.recover().await?;
-        self.clock
-            .compare(&self.peers, self.is_only_voter(), false)
-            .await;
+        let comparing =
+            async { (self.clock.compare(&self.peers, self.is_only_voter(), false)).await };
+        self.recovery.recover(comparing).await?;
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
         workers.spawn(async move { leader.run(&own).await });

@@ -159,7 +159,9 @@ impl World {
             self.on_disks
                 .extend(lacking.first().map(|digest| Violation {
                     promise: Promise::Recovery,
-                    evidence: format!("{name} joined without {digest}, saved before it started"),
+                    evidence: format!(
+                        "at {now:?}, {name} joined without {digest}, saved before it started"
+                    ),
                 }));
         }
     }
