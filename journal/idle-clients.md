@@ -31,6 +31,27 @@ and a wake-up costs about 250 µs whatever its work. Reads that come together sh
 | Polling two replicas at once | It doubles the answers in a cycle |
 | One heartbeat for all of an operator's areas | Each area's key would have to vouch for another process |
 
+## A second try
+
+The same command with `--count 2`, but four builds at a time on eight cores each, so compare only within a column. Each figure is one run: idle ms a second, and CPU s a cycle.
+A fourth round timed out for all its builds, while the host was busy.
+
+| build | round A | round B | round C |
+| --- | --- | --- | --- |
+| 0.3.0 | 1,460, 44.1 | | |
+| As above | 601, 28.6 | 531, 32.0 | 570, 25.5 |
+| No timer outlives a trunk's last call, and void ballots aren't polled for | 604, 28.3 | | |
+| And the supervisor runs on the workers | 538, 30.3 | | |
+| **And a heartbeat's answer is short, with cheaper look-ups** | | 470, 30.9 | 510, 24.9 |
+| That with two threads, not four | | 437, 29.1 | 472, 23.7 |
+| That with one | | 366, 25.7 | 351, 21.2 |
+
+So idle fell by a tenth, nearly all from the supervisor, and a cycle by no more than the noise. **Wrong guesses:** the timers and the answer's size.
+
+One thread saved a burst of 380 summaries of 400 kB as soon (418 ms against 450), but a small write beside it took 51 ms against 31, and fetching them 411 against 298.
+It was not taken, since compressing old history or decoding a large summary would then hold up the leader's heartbeats. Two threads cost the burst nothing, but a long catch-up was not timed with them.
+
 ## What is left
 
-It is still three times the roof, with a flat profile. A standby that waits makes a linearizable call each second, out of step, and that is unmeasured.
+Idle is a third of 0.3.0's and a cycle two thirds, where a tenth and a third are required. The profile is flat, and a fifth is the kernel waking threads.
+The roof above, 150 ms a second, is itself just over a tenth. So that goal needs fewer heartbeats, from areas and from the leader, and so slower failover.
