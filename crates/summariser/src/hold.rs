@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use certificate::polygon::nearest_along;
+use certificate::polygon::{dot, nearest_along};
 use certificate::{ALLOWED_MISS, Dispatch, Judge, LANES, power_range};
 use grid::{Complex, Day, Limit};
 use tracer::{Goal, Model, Pull, Ring, Status, Task, Tracer, Witness};
@@ -125,7 +125,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
             judge,
             model,
             is_single,
-            is_hasty: reach == Reach::Ends,
+            is_hasty: reach < Reach::Borrowed,
             lead: lead.flatten().unwrap_or_default(),
             was_refused,
         };
@@ -165,7 +165,9 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
         if miss(&best) <= ALLOWED_MISS {
             break;
         }
-        if is_far(&best) && raise == RAISE {
+        // More room only helps where the judge has found too little.
+        let has_room = reach < Reach::Borrowed && !was_refused.get();
+        if (is_far(&best) || has_room) && raise == RAISE {
             continue;
         }
         let other = search(day, is_single, raise);
@@ -254,7 +256,7 @@ struct Search<'a> {
     model: Model,
     /// Whether one dispatch must serve the whole band.
     is_single: bool,
-    /// Whether it ends once an aim comes hardly any nearer.
+    /// Whether it ends once an aim is out of reach, or comes hardly any nearer.
     is_hasty: bool,
     /// How far beside the target it aims first.
     lead: Complex,
@@ -322,26 +324,38 @@ impl Search<'_> {
         };
         let (mut tracer, mut ring) = (Tracer::new(&self.model), Ring::default());
         let (mut aim, mut found, mut best) = (target + self.lead, Vec::new(), None);
+        let near = HELPER_REACH * range * day.network.base_mva;
         let mut hopeless = far(day, figures);
         for _ in 0..MOST_AIMS {
             let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
             let traced = tracer.trace(&mut ring, &tasks);
+            let [p, q] = traced[0].exchange;
+            let short = (traced[0].status == Status::Found)
+                .then(|| aim - Complex::new(p, q) * day.network.base_mva);
             let traced = Vec::from_iter(traced.iter().map(|it| lawful(day, figures, powers, it)));
             found.extend(measured(day, figures, &traced));
             let mut judged = traced.into_iter().map(|it| try_out(self.judge, it));
             let straight = judged.next().flatten();
             self.was_refused.update(|it| it || straight.is_none());
+            let is_straight = straight.is_some();
             let Some(first) = best.or(straight).or_else(|| judged.flatten().next()) else {
                 let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
                 return Err(Error::infeasible(day, &[0], limit, false));
             };
+            // No helper or further aim can mend a miss that the tracer has too.
+            let is_out_of_reach = |short: Complex| {
+                short.norm() > near && dot(target - first.exchange, short) > near * short.norm()
+            };
+            if self.is_hasty && is_straight && short.is_some_and(is_out_of_reach) {
+                return Ok(first);
+            }
             let trimmed = trim(self.judge, target, first, &mut found);
             let miss = target - trimmed.exchange;
             (aim, best) = (aim + miss, Some(trimmed));
             if miss.norm() <= ALLOWED_MISS || miss.norm() > hopeless {
                 break;
             }
-            if self.is_hasty && miss.norm() > HELPER_REACH * range * day.network.base_mva {
+            if self.is_hasty && miss.norm() > near {
                 hopeless = STALLED * miss.norm();
             }
         }
@@ -478,5 +492,11 @@ mod tests {
         let held = hold(&day, [-5.0, 0.0]).unwrap();
         assert!((held.exchange[0] + 1.0).abs() < 0.01, "{held:?}");
         assert!(TRIES.get() <= 2 * (HELPERS + 1), "{}", TRIES.get());
+
+        // Too near to count as far, but no nearer for any further aim.
+        TRIES.set(0);
+        let held = hold_singly(&day, &Judge::new(&day), [-1.1, 0.0]).unwrap();
+        assert!((held.exchange[0] + 1.0).abs() < 0.01, "{held:?}");
+        assert!(TRIES.get() <= 3, "{}", TRIES.get());
     }
 }

@@ -14,7 +14,7 @@ const MOST_BATCHES: usize = 14;
 /// What a batch takes, against one more witness in it: to trace, to trace at the band's other end, and to prove.
 const LEADING_TIME: f64 = 12.0;
 const FOLLOWING_TIME: f64 = 22.0;
-const PROVING_TIME: f64 = 7.0;
+const PROVING_TIME: f64 = 11.0;
 /// The share of its time that a batch must gain by opening or closing, so that none comes and goes.
 const RELUCTANCE: f64 = 0.05;
 

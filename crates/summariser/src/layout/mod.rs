@@ -23,7 +23,7 @@ use lanes::Batches;
 pub use rings::bearing;
 
 /// The share of a probe's strain that lasts a period, the share of a pull that adds to it, and its limit.
-const STRAIN_KEPT: f64 = 0.8;
+const STRAIN_KEPT: f64 = 0.9;
 const STRAIN_GAIN: f64 = 0.5;
 const MOST_STRAIN: f64 = 0.15;
 

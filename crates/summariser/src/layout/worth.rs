@@ -7,9 +7,10 @@ use super::{Layout, Probe};
 const BOUNDARY_TOLERANCE: f64 = 0.4;
 const POLE_TOLERANCE: f64 = 0.1;
 const INNER_TOLERANCE: f64 = 30.0;
-/// Where the proof pulls an inner ring, its long edges cost more than they seem to.
-const HALVING_STRAIN: f64 = 0.03;
-const MOST_TIGHTENING: f64 = 3.0;
+/// Where the proof pulls a ring, its long edges cost more than they seem to.
+const HALVING_STRAIN: f64 = 0.006;
+const INNER_HALVING_STRAIN: f64 = 0.03;
+const MOST_TIGHTENING: f64 = 4.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
 /// The share of a ring's tolerance that a witness's time is worth.
@@ -25,11 +26,15 @@ impl Layout {
         let least = (THIN_SHARE * self.area(&rings[top])).max(0.01 * self.diameter.powi(2));
         let strains = rings[level].iter().map(|&lane| self.probes[lane].strain);
         let strain = strains.sum::<f64>() / rings[level].len() as f64;
-        let tolerance = match level == top {
-            true => BOUNDARY_TOLERANCE + POLE_TOLERANCE * self.poles as f64,
-            false => INNER_TOLERANCE / (1.0 + strain / HALVING_STRAIN).min(MOST_TIGHTENING),
+        let (tolerances, strained) = match level == top {
+            true => (
+                BOUNDARY_TOLERANCE + POLE_TOLERANCE * self.poles as f64,
+                (strain / HALVING_STRAIN).powi(2),
+            ),
+            false => (INNER_TOLERANCE, strain / INNER_HALVING_STRAIN),
         };
-        self.tolerance * tolerance * self.area(&rings[level]).max(least)
+        let share = self.tolerance * tolerances / (1.0 + strained).min(MOST_TIGHTENING);
+        share * self.area(&rings[level]).max(least)
     }
 
     /// The best probes for all rings together. One moves only if that is worth `inertia` witnesses' time.
