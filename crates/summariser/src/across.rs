@@ -1,7 +1,5 @@
 //! Traces one witness in each of many periods, sixteen periods at a time.
 
-use std::sync::Arc;
-
 use grid::Limit;
 use tracer::{LANES, Model, Ring, Seed, Status, Task, Tracer, Witness};
 
@@ -46,7 +44,7 @@ impl<'a> Across<'a> {
     /// Traces tasks, each from one of the `seeds`. One that finds a dispatch leaves that as the seed.
     pub fn trace_from(
         &mut self,
-        seeds: &mut [Arc<Seed>],
+        seeds: &mut [Seed],
         tasks: &[(usize, Task)],
     ) -> Result<Vec<Witness>, Error> {
         let (mut ring, mut found) = (Ring::default(), Vec::new());
@@ -58,7 +56,7 @@ impl<'a> Across<'a> {
             let tasks = Vec::from_iter(batch.iter().map(|it| it.1));
             for (lane, witness) in self.tracer.trace(&mut ring, &tasks).into_iter().enumerate() {
                 if witness.status != Status::Infeasible {
-                    seeds[batch[lane].0] = ring.seed(lane).into();
+                    seeds[batch[lane].0] = ring.seed(lane);
                 }
                 found.push(witness);
             }

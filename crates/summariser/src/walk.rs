@@ -7,13 +7,11 @@ mod retries;
 mod route;
 mod threads;
 
-use std::sync::Arc;
-
 use certificate::physics::Prover;
 use certificate::{Frame, ProvenPeriod, Role, Triangulation};
 use grid::PERIOD;
 use jiff::Timestamp;
-use tracer::{Calibration, Seed};
+use tracer::Calibration;
 
 use crate::across::Across;
 use crate::attempt::{Attempt, Attempts, SPARE_USE};
@@ -154,8 +152,6 @@ struct Stance {
     layout: Layout,
     contest: Contest,
     calibration: Calibration,
-    /// Where each pole was last found.
-    poles: Vec<Arc<Seed>>,
     usual: Option<Usual>,
     centre: Centre,
     /// For how many more periods no other centre is tried, and the pull at which none did better.
@@ -176,7 +172,6 @@ impl Stance {
             calibration: (job.endings.iter().flatten().next())
                 .map(|it| it.calibration.clone())
                 .unwrap_or_default(),
-            poles: Vec::new(),
             usual: None,
             centre: Centre::Low,
             rest: (0, 0.0),
@@ -286,8 +281,7 @@ impl<'a> Walker<'a> {
             let mut steps = Vec::from_iter(leg.steps.range_mut(leg.stretch()));
             steps.sort_by_key(|step| step.0);
             let periods = Vec::from_iter(steps.iter().map(|step| step.0));
-            let Stance { is_weak, poles, .. } = &mut leg.stance;
-            let poles = poles::trace(run, frames, &periods, *is_weak, poles, &mut self.across)?;
+            let poles = poles::trace(run, frames, &periods, leg.stance.is_weak, &mut self.across)?;
             for (step, poles) in steps.into_iter().zip(poles) {
                 step.1 = Some(poles);
             }

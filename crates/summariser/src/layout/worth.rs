@@ -8,7 +8,7 @@ const BOUNDARY_TOLERANCE: f64 = 0.4;
 const POLE_TOLERANCE: f64 = 0.1;
 const INNER_TOLERANCE: f64 = 30.0;
 /// Where the proof pulls a ring, its long edges cost more than they seem to.
-const HALVING_STRAIN: f64 = 0.006;
+const HALVING_STRAIN: f64 = 0.012;
 const INNER_HALVING_STRAIN: f64 = 0.03;
 const MOST_TIGHTENING: f64 = 4.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
@@ -29,7 +29,7 @@ impl Layout {
         let (tolerances, strained) = match level == top {
             true => (
                 BOUNDARY_TOLERANCE + POLE_TOLERANCE * self.poles as f64,
-                (strain / HALVING_STRAIN).powi(2),
+                (strain / HALVING_STRAIN).powi(4),
             ),
             false => (INNER_TOLERANCE, strain / INNER_HALVING_STRAIN),
         };

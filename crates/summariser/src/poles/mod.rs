@@ -6,8 +6,6 @@
 mod purpose;
 mod search;
 
-use std::sync::Arc;
-
 use certificate::{Frame, Role, Triangulation};
 use grid::Day;
 use tracer::{Seed, Witness};
@@ -43,7 +41,6 @@ pub fn trace(
     frames: &[Frame],
     periods: &[usize],
     is_weak: bool,
-    seeds: &mut Vec<Arc<Seed>>,
     across: &mut Across,
 ) -> Result<Vec<Vec<Pole>>, Error> {
     let (day, purposes) = (run.day, purposes(run.day, &run.fleet));
@@ -72,7 +69,8 @@ pub fn trace(
     for &purpose in &purposes {
         searches.extend((keys.iter()).map(|&key| Search::new(run, &settings[key], purpose)));
     }
-    seeds.resize(purposes.len(), Arc::default());
+    // Lanes from hours away would keep reactive powers that the proof then pulls back.
+    let seeds = &mut vec![Seed::default(); purposes.len()];
     search::run_all(run, &mut searches, is_weak, seeds, across)?;
     let poles = |(first, setting): (usize, &Setting)| {
         let searches = searches.iter().skip(first).step_by(keys.len());

@@ -1,7 +1,6 @@
 //! Finds the fastest pace at which the network carries each pole, by bisection. Spare lanes try more paces at once.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use certificate::{Leeway, Rates, Role};
 use grid::Period;
@@ -49,7 +48,7 @@ pub fn run_all(
     run: &Run,
     searches: &mut [Search],
     is_weak: bool,
-    seeds: &mut [Arc<Seed>],
+    seeds: &mut [Seed],
     across: &mut Across,
 ) -> Result<(), Error> {
     let (margin, mut least_spilt) = (pace::margin(run.day), vec![f64::MAX; run.day.periods]);
@@ -70,7 +69,7 @@ pub fn run_all(
         }
         // These have many local optima, and a cold lane finds one with lower voltages.
         if is_weak {
-            seeds.fill(Arc::default());
+            seeds.fill(Seed::default());
         }
         // The rest can share a batch with the next tries of these.
         tries.truncate(LANES);

@@ -49,17 +49,17 @@ macro_rules! bounded {
 }
 
 bounded! {
-    radial: Radial, 1600, 104;
-    rings: Rings, 1650, 104;
-    congested: Congested, 2300, 104;
-    weak_feeders: WeakFeeders, 2200, 116;
-    long_mains: LongLv, 2700, 120;
-    wide_band: WideBand, 3200, 110;
-    mixed_stores: MixedStores, 1800, 104;
-    city_mesh: CityMesh, 1700, 135;
-    lattice: Lattice, 1000, 120;
-    few_devices: FewDevices, 800, 104;
-    depots: Depots, 2100, 110;
+    radial: Radial, 1350, 104;
+    rings: Rings, 1350, 104;
+    congested: Congested, 1550, 104;
+    weak_feeders: WeakFeeders, 1750, 116;
+    long_mains: LongLv, 2150, 120;
+    wide_band: WideBand, 2000, 110;
+    mixed_stores: MixedStores, 1250, 104;
+    city_mesh: CityMesh, 1350, 135;
+    lattice: Lattice, 850, 120;
+    few_devices: FewDevices, 450, 104;
+    depots: Depots, 1350, 110;
 }
 
 #[test]
