@@ -3,7 +3,7 @@
 use std::array::from_fn;
 
 use grid::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*, transposed};
-use grid::{Complex, Day, Excess, Period, PowerFlow};
+use grid::{Complex, Day, Excess, Period, PowerFlow, Response};
 
 use crate::failure::{ALLOWED_MISS, ROUNDING};
 
@@ -60,18 +60,19 @@ impl<'a> Flows<'a> {
         // Spare lanes repeat a case, so they take no extra rounds.
         let cases: [Case; LANES] = from_fn(|lane| cases[lane % cases.len()]);
         dispatch!(simd => self.inject(simd, cases));
-        self.settle(tolerance)
+        self.settle(responses(&cases), tolerance)
     }
 
     /// The same with every device on its plan.
     pub fn solve_plans(&mut self, periods: [usize; LANES]) -> Exchanges {
         self.day.inject_plans(periods, &mut self.injections);
-        self.settle(TOLERANCE)
+        let responses = periods.map(|it| self.day.responses(it));
+        self.settle(responses.each_ref().map(Vec::as_slice), TOLERANCE)
     }
 
-    fn settle(&mut self, tolerance: f64) -> Exchanges {
-        let exchanges = self.day.flow.solve_lanes(
-            &self.injections,
+    fn settle(&mut self, responses: [&[Response]; LANES], tolerance: f64) -> Exchanges {
+        let exchanges = self.day.flow.solve_lanes_with(
+            (&self.injections, responses),
             self.interface,
             &mut self.voltages,
             tolerance,
@@ -108,7 +109,7 @@ impl<'a> Flows<'a> {
     ) -> Vec<Result<(), Breach>> {
         let (day, aimed) = (self.day, asked.map(|it| self.solve(it)));
         let (made, worst) = (self.solve(given), self.worst_limits());
-        let at_edges = Vec::from_iter(day.flow.edges().iter().map(|it| self.solve_by(it)));
+        let at_edges = Vec::from_iter(day.flow.edges().iter().map(|it| self.solve_by(it, given)));
         let judge = |lane: usize| {
             let collapse = || Breach::Network("voltage collapse".into());
             let (made, aimed) = made[lane]
@@ -133,10 +134,10 @@ impl<'a> Flows<'a> {
     }
 
     /// The last cases again, by a flow that has the regulators elsewhere.
-    fn solve_by(&mut self, flow: &PowerFlow) -> (Exchanges, [Excess; LANES]) {
+    fn solve_by(&mut self, flow: &PowerFlow, cases: &[Case]) -> (Exchanges, [Excess; LANES]) {
         let mut voltages = self.voltages.clone();
-        let made = flow.solve_lanes(
-            &self.injections,
+        let made = flow.solve_lanes_with(
+            (&self.injections, responses(cases)),
             self.interface,
             &mut voltages,
             TOLERANCE,
@@ -153,6 +154,10 @@ impl<'a> Flows<'a> {
     pub fn worst_limits(&self) -> [Excess; LANES] {
         self.day.flow.worst_limits(&self.voltages)
     }
+}
+
+fn responses<'a>(cases: &[Case<'a>]) -> [&'a [Response]; LANES] {
+    from_fn(|lane| &cases[lane % cases.len()].0.responses[..])
 }
 
 /// The next [`TILE`] entries of each list, with a list in each lane. Those past its end are zero.

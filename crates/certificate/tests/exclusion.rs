@@ -6,7 +6,7 @@
 mod sampling;
 
 use flexgate_certificate::physics::{CENTRE, Model, Proof, Prover, Unproven};
-use grid::testing::random_day;
+use grid::testing::{random_day, responding_day};
 use grid::{Complex, Day, Network, PowerFlow};
 use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
@@ -60,8 +60,8 @@ fn prove(day: &Day, witnesses: &[&[Complex]]) -> Result<Proof, Unproven> {
 
 /// Tries every limit on one blend of two witnesses. Returns how many the witnesses break too, and
 /// how many only the blend does.
-fn try_limits(seed: u64) -> Option<[usize; 2]> {
-    let (mut day, random) = (open_day(seed), &mut ChaCha8Rng::seed_from_u64(seed));
+fn try_limits(mut day: Day, seed: u64) -> Option<[usize; 2]> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
     // With no band, next to nothing is added to a witness's own figures.
     day.band[0] = day.band[1];
     let [centre, one, other] = [(); 3].map(|()| random_outputs(random, &day, &day.period(0)));
@@ -102,11 +102,29 @@ fn try_limits(seed: u64) -> Option<[usize; 2]> {
 
 #[test]
 fn a_blend_that_just_breaks_any_limit_is_left_out() {
-    let tried: Vec<[usize; 2]> = (0..3000).filter_map(try_limits).collect();
+    let tried: Vec<[usize; 2]> = (0..3000)
+        .filter_map(|seed| try_limits(open_day(seed), seed))
+        .collect();
     let [by_witnesses, by_blends] =
         [0, 1].map(|kind| tried.iter().map(|it| it[kind]).sum::<usize>());
     assert!(
         by_witnesses > 10_000 && by_blends > 50,
         "only {by_witnesses} and {by_blends} limits were tried"
     );
+}
+
+#[test]
+fn so_it_is_where_injections_follow_the_voltage() {
+    let tried = (0..600).filter_map(|seed| {
+        let mut day = responding_day(seed, 1);
+        for branch in &mut day.network.branches {
+            branch.limits = [f64::INFINITY; 2];
+        }
+        for bus in &mut day.network.buses {
+            (bus.v_min, bus.v_max) = (0.5, 1.5);
+        }
+        try_limits(day, seed)
+    });
+    let by_blends: usize = tried.map(|it| it[1]).sum();
+    assert!(by_blends > 10, "only {by_blends} limits were tried");
 }

@@ -3,7 +3,7 @@
 mod sampling;
 
 use flexgate_certificate::physics::{CENTRE, Model, Proof, Prover, Unproven};
-use grid::testing::{Solution, newton, random_day};
+use grid::testing::{Solution, newton_at_rest, random_day, responding_day};
 use grid::{Area, Complex, Conditions, Day, ForecastError, Limit, Network, Period, PowerFlow};
 use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
@@ -161,8 +161,13 @@ impl Case {
                 *power += Complex::from_polar(radius, self.random.random_range(0.0..7.0));
             }
             let (network, [low, high]) = (&self.day.network, self.day.band);
-            let found = newton(network, &injections, low + (high - low) * along)
-                .expect("a proven blend has a solution");
+            let found = newton_at_rest(
+                &self.day,
+                &self.period,
+                &injections,
+                low + (high - low) * along,
+            )
+            .expect("a proven blend has a solution");
             let miss =
                 (found.exchange * network.base_mva - exchange).norm() / (error + proof.drift_mva);
             let excess = network.worst_limit(&found.voltages);
@@ -284,6 +289,30 @@ fn voltage_limits_that_all_bind_are_kept() {
         }
     }
     assert!(nearest > -2e-5, "no sample came nearer than {nearest}");
+}
+
+#[test]
+fn limits_that_all_bind_are_kept_where_injections_follow_the_voltage() {
+    let (mut nearest, mut proved) = ([f64::MIN; 2], 0);
+    for seed in 0..400 {
+        let mut day = responding_day(seed, 1);
+        day.forecast_error.load = f64::from(seed % 4 == 1) * 0.1;
+        let Some(mut case) = Case::new(day, seed / 3, &FACES) else {
+            continue;
+        };
+        if seed % 2 == 0 {
+            case.tighten();
+        }
+        if let Ok(proof) = case.prove(&[]) {
+            let found = case.sample(&proof, &[], 50);
+            nearest = [0, 1].map(|which| nearest[which].max(found[which]));
+            proved += 1;
+        }
+    }
+    assert!(
+        proved > 300 && nearest[0] > -2e-5 && nearest[1] > 0.8,
+        "{proved} {nearest:?}"
+    );
 }
 
 /// Between drawing and giving power through a reactance, the proof lets a squared voltage rise by

@@ -167,7 +167,11 @@ impl Mender<'_> {
         let (mut made, mut excesses) = (Complex::ZERO, Vec::new());
         for &voltage in self.voltages.iter().rev() {
             for flow in day.flow.edges().iter().chain([&*day.flow]) {
-                made = flow.solve(&injections, voltage, &mut voltages)?;
+                made = flow.solve_with(
+                    (&injections, &self.figures.responses),
+                    voltage,
+                    &mut voltages,
+                )?;
                 excesses.extend(day.network.excesses(&voltages).map(|it| it.amount));
             }
         }

@@ -206,6 +206,12 @@ impl Day {
         });
         let shunts = (network.buses.iter().map(|it| it.shunt))
             .chain(network.branches.iter().flat_map(|it| it.shunts));
+        let responses = self.responses_at(profiles);
+        let loads = loads.chain(
+            responses
+                .iter()
+                .flat_map(|it| it.span(crate::limits::VOLTAGE)),
+        );
         let gross: f64 = (loads.chain(devices).chain(shunts).map(|it| it.l1_norm())).sum();
         nearest < FAR * gross * network.base_mva
     }

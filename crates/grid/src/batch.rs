@@ -132,8 +132,8 @@ impl Day {
             }
         }
         let mut voltages = self.flow.cold_start_lanes();
-        let exchanges = self.flow.solve_lanes(
-            &injections,
+        let exchanges = self.flow.solve_lanes_with(
+            (&injections, [&figures.responses[..]; F64s::LANES]),
             F64s(lanes.map(|it| it.1)),
             &mut voltages,
             PowerFlow::TOLERANCE,

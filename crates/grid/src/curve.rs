@@ -13,6 +13,8 @@ use crate::limits;
 const STRAIGHT: f64 = 1e-8;
 /// A fixed power factor holds up to this power.
 const FAR_MW: f64 = 1e6;
+const VOLTAGE_FORM: &str =
+    "must be points with a voltage from 0 to 2 pu and then MW or Mvar, such as 1.03:0 1.07:-0.6";
 const FORMS: &str = "must be points in MW and Mvar such as 0:0 1:0 2:-0.6, \
                      or a power factor such as 0.95 absorbing or 0.95 giving";
 
@@ -21,6 +23,28 @@ const FORMS: &str = "must be points in MW and Mvar such as 0:0 1:0 2:-0.6, \
 pub struct Curve {
     /// At least one, with rising P.
     points: Vec<[f64; 2]>,
+}
+
+/// What a curve sets, and by what. A curve of the voltage has that in place of P.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Law {
+    QOfP,
+    QOfU,
+    POfU,
+}
+
+impl Law {
+    pub const ALL: [Self; 3] = [Self::QOfP, Self::QOfU, Self::POfU];
+
+    /// Its column in `devices.csv`.
+    pub fn column(self) -> &'static str {
+        ["q_of_p", "q_of_u", "p_of_u"][self as usize]
+    }
+
+    /// The factors that give its curve's powers a `sign`.
+    pub fn signed(self, sign: f64) -> [f64; 2] {
+        [if self == Self::QOfP { sign } else { 1.0 }, sign]
+    }
 }
 
 /// From the nearer end, since the other may be too far away to leave any precision.
@@ -61,7 +85,7 @@ impl Curve {
         let rises = |it: &[[f64; 2]]| it[0][0] < it[1][0] && slope(it[0], it[1]).is_finite();
         match self.points.windows(2).all(rises) {
             true => Ok(()),
-            false => Err("must have a P that rises from each point to the next"),
+            false => Err("must have a first figure that rises from each point to the next"),
         }
     }
 
@@ -118,6 +142,22 @@ impl Curve {
         slopes.fold(0.0, f64::max)
     }
 
+    pub(crate) fn rises(&self) -> bool {
+        self.points.windows(2).any(|it| it[1][1] > it[0][1])
+    }
+
+    /// The ends and the slope of each part within a range that isn't flat.
+    pub(crate) fn ramps(&self, [least, most]: [f64; 2]) -> impl Iterator<Item = ([f64; 2], f64)> {
+        let parts = self.points.windows(2);
+        let parts = parts.map(move |it| {
+            (
+                [it[0][0].max(least), it[1][0].min(most)],
+                slope(it[0], it[1]),
+            )
+        });
+        parts.filter(|&([low, high], slope)| low < high && slope != 0.0)
+    }
+
     /// How many points lie below `p`. Evidence has that in single precision, and must give the same.
     fn below(&self, p: f64) -> usize {
         self.points.partition_point(|it| (it[0] as f32) < p as f32)
@@ -161,14 +201,16 @@ impl Curve {
     }
 
     /// Reads a cell whose points count power as given, if `sign` is 1, or else as drawn.
-    pub(crate) fn parse(text: &str, sign: f64) -> Result<Self, &'static str> {
+    pub(crate) fn parse(text: &str, law: Law, sign: f64) -> Result<Self, &'static str> {
         let number = |it: &str| {
             let number = f64::from_str(&it.replace(',', ".").replace('−', "-")).ok();
             number.filter(|it| it.abs() <= limits::MAGNITUDE)
         };
         let text = text.to_lowercase();
         let words = Vec::from_iter(text.split_whitespace());
-        if let [factor, way @ ("absorbing" | "giving")] = words[..] {
+        if let [factor, way @ ("absorbing" | "giving")] = words[..]
+            && law == Law::QOfP
+        {
             let factor = (number(factor).filter(|it| (0.1..=1.0).contains(it)))
                 .ok_or("must have a power factor from 0.1 to 1")?;
             let ratio = (1.0 - factor * factor).sqrt() / factor;
@@ -181,8 +223,14 @@ impl Curve {
         };
         let points: Option<Vec<_>> = words.iter().map(point).collect();
         // One alone may be a spreadsheet's time of day.
-        let points = points.filter(|it| it.len() > 1).ok_or(FORMS)?;
-        Ok(Self::new(points)?.scaled([sign; 2]))
+        let points = points.filter(|it| it.len() > 1);
+        let points = match law {
+            Law::QOfP => points.ok_or(FORMS)?,
+            _ => points
+                .filter(|all| all.iter().all(|it| (0.0..=2.0).contains(&it[0])))
+                .ok_or(VOLTAGE_FORM)?,
+        };
+        Ok(Self::new(points)?.scaled(law.signed(sign)))
     }
 }
 
@@ -191,7 +239,7 @@ impl fmt::Display for Curve {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut points = self.points.clone();
         if let [[p, q]] = points[..] {
-            points.push([p + 1.0, q]);
+            points.push([p + 0.125, q]);
         }
         let words = points
             .iter()

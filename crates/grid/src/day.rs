@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::circuit::Travel;
+use crate::response::{Responder, Response};
 use crate::{
     Complex, Curve, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD,
     PERIOD_HOURS, PowerFlow, Shared, Store,
@@ -44,6 +45,8 @@ pub struct Day {
     /// Whether any load or device has one. It only saves looking.
     pub(crate) has_curves: bool,
     pub(crate) loads: Shared<Vec<Load>>,
+    /// In order of their buses.
+    pub(crate) responders: Shared<Vec<Responder>>,
     /// One row a period.
     pub(crate) profiles: Vec<Vec<f64>>,
     /// A hash of the network, the exchange's limits, the loads and the devices.
@@ -123,6 +126,8 @@ impl Load {
 pub struct Period {
     /// For each bus, what its loads inject: negative when they draw.
     pub fixed: Vec<Complex>,
+    /// What some buses inject besides, by their voltages. A power flow must be given these too.
+    pub responses: Vec<Response>,
     /// For each bus, the radius of the disc within which its loads' error, and what curves make of any error, may move its injection.
     /// It has what regulators add too, and is empty if there is none of these.
     pub uncertainty: Vec<f64>,
@@ -330,6 +335,7 @@ impl Day {
     pub(crate) fn swings(&self, period: usize) -> Vec<(usize, f64)> {
         let (profiles, error) = (&self.profiles[period][..], self.forecast_error);
         let regulated = self.network.regulated_powers().map(|it| (it.0, it.2));
+        let regulated = regulated.chain(self.scaled_errors(period));
         if !self.has_curves || error == ForecastError::default() {
             return regulated.collect();
         }
@@ -373,6 +379,7 @@ impl Day {
         });
         Period {
             plan: plan.collect(),
+            responses: self.responses(period),
             fixed,
             p_min,
             p_max,
@@ -467,7 +474,11 @@ impl Day {
         interface_voltage: f64,
     ) -> Option<(Complex, Vec<Complex>)> {
         let (injections, mut voltages) = (self.injections(period, outputs), self.flow.cold_start());
-        let exchange = (self.flow).solve(&injections, interface_voltage, &mut voltages)?;
+        let exchange = (self.flow).solve_with(
+            (&injections, &period.responses),
+            interface_voltage,
+            &mut voltages,
+        )?;
         Some((exchange, voltages))
     }
 
@@ -524,6 +535,7 @@ impl Day {
             devices,
             forecast_error,
             is_held_firm,
+            responders,
             loads,
             has_curves: _,
             area: _,
@@ -541,6 +553,7 @@ impl Day {
             outer_limits,
             forecast_error,
             is_held_firm,
+            responders,
         );
         digest_of(&(
             terms,
@@ -567,6 +580,14 @@ impl Day {
 
 pub(crate) fn has_curves(loads: &[Load], devices: &[Flexible]) -> bool {
     loads.iter().any(|it| it.curve.is_some()) || devices.iter().any(|it| it.curve.is_some())
+}
+
+/// The hash of a day's wiring. One in which nothing responds has what it had in 0.3.0.
+pub(crate) fn wiring_digest(rest: &impl Serialize, responders: &[Responder]) -> [u8; 32] {
+    match responders {
+        [] => digest_of(rest),
+        _ => digest_of(&(rest, responders)),
+    }
 }
 
 pub(crate) fn digest_of(value: &impl Serialize) -> [u8; 32] {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Complex, Curve};
+use crate::{Complex, Curve, Law, Rule};
 
 /// A stored day has their places in this list, so a new one goes last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,11 +98,39 @@ pub struct Device {
     pub is_firm: bool,
     /// What sets its reactive power, in place of its plan and its limits for that.
     pub curve: Option<Box<Curve>>,
+    /// How it follows its voltage.
+    pub rule: Option<Box<Rule>>,
 }
 
 impl Device {
-    /// Has its reactive power follow a curve, or says why that isn't modelled.
-    pub(crate) fn follow(&mut self, curve: Curve) -> Result<(), String> {
+    /// Has it follow a curve, or says why that isn't modelled.
+    pub(crate) fn follow(&mut self, law: Law, curve: Curve) -> Result<(), String> {
+        if self.curve_of(law).is_some_and(|it| *it != curve) {
+            return Err("it has two curves".into());
+        }
+        let mut after = self.clone();
+        match law {
+            Law::QOfP => after.follow_power(curve)?,
+            Law::QOfU => after.rule.get_or_insert_default().q_of_u = Some(curve),
+            Law::POfU => after.rule.get_or_insert_default().p_of_u = Some(curve),
+        }
+        if law == Law::QOfU {
+            (after.power.im, after.q_min, after.q_max) = (0.0, 0.0, 0.0);
+        }
+        after.check_rule()?;
+        *self = after;
+        Ok(())
+    }
+
+    pub(crate) fn curve_of(&self, law: Law) -> Option<&Curve> {
+        match law {
+            Law::QOfP => self.curve.as_deref(),
+            Law::QOfU => self.rule.as_ref()?.q_of_u.as_ref(),
+            Law::POfU => self.rule.as_ref()?.p_of_u.as_ref(),
+        }
+    }
+
+    fn follow_power(&mut self, curve: Curve) -> Result<(), String> {
         if self.kind.is_store() {
             return Err(format!(
                 "a flexible {} that follows a curve isn't modelled",
@@ -118,10 +146,8 @@ impl Device {
         if curve.at(0.0).abs() > self.s_max {
             return Err("its curve passes its apparent power even at 0 MW".into());
         }
-        match self.curve.replace(curve.into()) {
-            Some(other) if self.curve.as_ref() != Some(&other) => Err("it has two curves".into()),
-            _ => Ok(()),
-        }
+        self.curve = Some(curve.into());
+        Ok(())
     }
 
     /// A device that gives `power` in every period and can do nothing else.
@@ -145,6 +171,7 @@ impl Device {
             efficiency: 1.0,
             is_firm: false,
             curve: None,
+            rule: None,
         }
     }
 }

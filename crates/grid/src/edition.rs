@@ -188,7 +188,10 @@ impl Day {
         // Nor was there room for what fixed devices may lack. With no cap to reach, plants lack nothing.
         let lacks = |period| self.shortfall_within(period, |_| f64::MIN);
         let has_shortfall = (0..self.periods).flat_map(lacks).any(|it| it > 0.0);
-        self.substance() == earlier.substance() && !has_drift && !has_shortfall
+        self.substance() == earlier.substance()
+            && self.responders == earlier.responders
+            && !has_drift
+            && !has_shortfall
     }
 
     /// A hash of all that a proof of its set reads, but for which loads may fall short.

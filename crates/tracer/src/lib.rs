@@ -12,6 +12,7 @@ mod algebra;
 mod binding;
 mod course;
 mod devices;
+mod following;
 mod goal;
 mod laterals;
 mod limits;

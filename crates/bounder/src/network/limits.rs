@@ -11,7 +11,10 @@ use super::{Bus, End, Line, ROUNDING, up};
 pub fn buses(day: &Day, circuit: &Circuit) -> Vec<Bus> {
     let mut terms = vec![0.0; circuit.leaks.len()];
     let linked = circuit.links.iter().flat_map(|link| [link.high, link.low]);
-    for bus in linked.chain(day.devices.iter().map(|device| device.bus)) {
+    for bus in linked
+        .chain(day.responding_buses())
+        .chain(day.devices.iter().map(|device| device.bus))
+    {
         terms[bus] += 1.0;
     }
     // Taps that have run out may leave their band, so only the real limits count.

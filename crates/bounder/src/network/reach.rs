@@ -2,14 +2,15 @@
 
 use certificate::exact::{dot, size};
 use grid::lanes::{C32, F32, Simd, prelude::*};
-use grid::{Curve, Day, Period};
+use grid::{Curve, Day, Period, Response};
 use num_complex::Complex32;
 
 use super::{ROUNDING, least, up};
 
 /// A device's limits in one period, rounded outwards.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Range {
+    /// A period's responses count as further devices, after the day's.
     pub device: usize,
     /// Its bus, and that bus's cell if it is in a lateral.
     pub bus: usize,
@@ -47,7 +48,26 @@ impl Range {
             };
             range.with_power(device.p_min, device.p_max.min(device.size()))
         };
-        day.devices.iter().enumerate().map(range).collect()
+        let response = |(response, device)| {
+            let free = Self {
+                device,
+                rating: f32::INFINITY,
+                ..Self::default()
+            };
+            free.round_response(day, &response)
+        };
+        let responses = day.responses(0).into_iter().zip(day.devices.len()..);
+        (day.devices.iter().enumerate().map(range))
+            .chain(responses.map(response))
+            .collect()
+    }
+
+    /// The box that holds all that a response gives at any lawful voltage.
+    fn round_response(&self, day: &Day, response: &Response) -> Self {
+        let (bus, limits) = (response.bus, &day.network.buses[response.bus]);
+        let [low, high] = response.span([limits.v_min, limits.v_max]);
+        let q = [-up(-low.im), up(high.im)];
+        Self { bus, q, ..*self }.with_power(low.re, high.re)
     }
 
     #[inline(always)]
@@ -65,6 +85,9 @@ impl Range {
     /// The same in a period.
     #[inline(always)]
     pub fn during(&self, day: &Day, period: &Period) -> Self {
+        if let Some(place) = self.device.checked_sub(day.devices.len()) {
+            return self.round_response(day, &period.responses[place]);
+        }
         let (p_min, p_max) = (period.p_min[self.device], period.p_max[self.device]);
         if self.has_curve
             && let Some(curve) = day.devices[self.device].curve_during(p_max)

@@ -108,7 +108,10 @@ impl Search {
     /// Finds the hints' state in a part of the network, and starts the prices from their directions and limits.
     #[inline(always)]
     pub fn start<S: Simd>(&mut self, simd: S, (problem, part): (&Problem, Part), hints: &[Hinted]) {
-        gather(simd, hints, &mut self.outputs);
+        // A hint doesn't say what the responses gave.
+        let (devices, responses) = self.outputs.split_at_mut(problem.period.plan.len());
+        gather(simd, hints, devices);
+        responses.fill(C32s::ZERO);
         let flows = &mut self.prices.flows;
         (self.state).find(simd, (problem, part), (hints, &self.outputs), flows);
 

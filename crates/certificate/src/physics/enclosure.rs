@@ -45,8 +45,9 @@ impl Enclosure {
     /// The widths of a tube that holds the solutions of all blends. Only with one do the other methods apply.
     pub fn find(&mut self, claim: Claim, outputs: Outputs) -> Result<Option<Widths>, Unproven> {
         // The guess goes by the stated shares, and can be too wide to have any gains.
+        let day = claim.model.day;
         let mut may_be_wide =
-            !claim.is_thorough && claim.model.day.forecast_error != Default::default();
+            !claim.is_thorough && (day.forecast_error != Default::default() || day.responds());
         match self.widen(claim, outputs, (claim.is_thorough, &mut may_be_wide))? {
             None if may_be_wide => self.widen(claim, outputs, (true, &mut false)),
             found => Ok(found),
@@ -136,7 +137,9 @@ impl Enclosure {
         self.play = Some(follower.play(model, &self.tube)).filter(|it| it.is_finite())?;
         follower.begin(scene, &self.tube)?;
         if scene.has_doubt() {
-            follower.refine_doubt(model, &self.tube)?;
+            for _ in 0..follower.sweeps(tube) {
+                follower.refine_doubt(model, &self.tube)?;
+            }
         }
         dispatch!(simd => judge.begin(simd, (scene, tube), follower));
         self.tops.clear();
@@ -155,7 +158,11 @@ impl Enclosure {
                 dispatch!(simd => judge.survey(simd, skeleton));
             }
         }
-        follower.strays(model)
+        let mut strays = follower.strays(model)?;
+        if !model.responders.is_empty() && !widths.clone().hold(&strays) {
+            follower.narrow((scene, tube), &self.terms, &mut strays);
+        }
+        Some(strays)
     }
 
     /// Each vertex's odds of the centre that make every cell safe.

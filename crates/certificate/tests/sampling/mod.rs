@@ -1,6 +1,6 @@
 //! Random dispatches, and an independent power flow to judge them by.
 
-use grid::testing::{Solution, newton};
+use grid::testing::{Solution, newton_at_rest};
 use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use rand::Rng;
@@ -24,5 +24,5 @@ pub fn narrow(outputs: &[Complex]) -> Vec<Complex32> {
 }
 
 pub fn solve(day: &Day, period: &Period, outputs: &[Complex], voltage: f64) -> Option<Solution> {
-    newton(&day.network, &day.injections(period, outputs), voltage)
+    newton_at_rest(day, period, &day.injections(period, outputs), voltage)
 }

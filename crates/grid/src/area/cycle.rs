@@ -83,6 +83,7 @@ impl Area {
                 .forecast_error
                 .unwrap_or(self.settings.lone_error),
             loads: wiring.loads.clone(),
+            responders: wiring.responders.clone(),
             profiles,
             wiring: wiring.digest,
         })

@@ -7,7 +7,9 @@ use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::table::{Row, Table, any_number, whole};
 use crate::text::key;
-use crate::{Complex, Curve, Device, Error, Kind, Meaning, Problem, Profile, Result, limits};
+use crate::{
+    Complex, Curve, Device, Error, Kind, Law, Meaning, Problem, Profile, Result, Rule, limits,
+};
 
 /// The header of `devices.csv`.
 pub const COLUMNS: [&str; 11] = [
@@ -25,7 +27,7 @@ pub const COLUMNS: [&str; 11] = [
 ];
 
 /// Columns that few devices need, so that a file without them is still whole.
-pub const RARE_COLUMNS: [&str; 10] = [
+pub const RARE_COLUMNS: [&str; 16] = [
     "q_profile",
     "p_min_mw",
     "p_charge_mw",
@@ -36,7 +38,17 @@ pub const RARE_COLUMNS: [&str; 10] = [
     "e_min_mwh",
     "firm",
     "q_of_p",
+    "q_of_u",
+    "p_of_u",
+    "const_i_p",
+    "const_i_q",
+    "const_z_p",
+    "const_z_q",
 ];
+/// The last of those, by which a device sets its own power.
+pub const CONTROL_COLUMNS: [&str; 7] = *RARE_COLUMNS.last_chunk().unwrap();
+/// The shares of a load's P and Q that go with its voltage, and then with the square of that.
+pub const SHARE_COLUMNS: [&str; 4] = *RARE_COLUMNS.last_chunk().unwrap();
 
 /// Adds the file's good rows to `devices`, and the rest to `problems`. Without a circuit, it can
 /// still find every problem but an unknown bus.
@@ -59,6 +71,8 @@ pub(super) fn read(
         problems.keep(check_titles(&table, nodes.as_ref()));
         warnings.extend(table.doubtful_titles());
     }
+    let has_controls =
+        meaning.controls && CONTROL_COLUMNS.iter().any(|it| table.column(it).is_some());
     let mut ids: HashSet<&str> = HashSet::new();
     let taken: HashSet<String> = devices.iter().map(|device| device.id.clone()).collect();
     for row in table.rows().take(limits::DEVICES + 1) {
@@ -78,8 +92,8 @@ pub(super) fn read(
             if meaning.stated_limits {
                 cells.rare(&mut device);
             }
-            if meaning.controls {
-                cells.curve(&mut device);
+            if has_controls {
+                cells.controls(&mut device);
             }
             devices.push(device);
         }
@@ -131,7 +145,7 @@ fn check_spelling(table: &Table, meaning: Meaning) -> Result<()> {
     for name in table.names().iter().filter(|it| !is_known(&key(it))) {
         let mut meant = RARE_COLUMNS.to_vec();
         meant.retain(|it| table.column(it).is_none() && resembles(&key(name), it));
-        meant.retain(|&it| meaning.controls || it != "q_of_p");
+        meant.retain(|&it| meaning.controls || !CONTROL_COLUMNS.contains(&it));
         if !meant.is_empty() {
             let cause = format!(
                 "{} is unknown, and would be ignored: if it doesn't mean {}, give it a name less like that",
@@ -146,7 +160,7 @@ fn check_spelling(table: &Table, meaning: Meaning) -> Result<()> {
 
 /// Whether a name is one slip from a column's, or has its words in any order, with any unit or none.
 fn resembles(name: &str, column: &str) -> bool {
-    const UNITS: [&str; 6] = ["mw", "kw", "mvar", "kvar", "mwh", "kwh"];
+    const UNITS: [&str; 7] = ["percent", "mw", "kw", "mvar", "kvar", "mwh", "kwh"];
     let words = |name: &str| {
         let words = name.split(|it: char| !it.is_alphanumeric());
         let words = words.filter(|it| !it.is_empty() && !UNITS.contains(it));
@@ -294,18 +308,32 @@ impl Cells<'_> {
         }
     }
 
-    fn curve(&mut self, device: &mut Device) {
-        let text = self.row.text("q_of_p");
-        // A spreadsheet may fill empty cells with zeros.
-        if text.is_empty() || any_number(text) == Some(0.0) {
-            return;
+    /// Reads all by which it sets its own power.
+    fn controls(&mut self, device: &mut Device) {
+        let (is_load, fits) = (device.kind == Kind::Load, |it: f64| {
+            it.abs() <= Rule::MOST_SHARE
+        });
+        if is_load {
+            let [a, b, c, d] = SHARE_COLUMNS.map(|it| {
+                self.optional(it, fits, "a share, such as 0.4 for 40%")
+                    .unwrap_or(0.0)
+            });
+            device.rule = Rule::of_shares([a, b], [c, d]);
+        } else {
+            self.forbid(device.kind, &SHARE_COLUMNS);
         }
-        let sign = if device.kind == Kind::Load { -1.0 } else { 1.0 };
-        let followed = match Curve::parse(text, sign) {
-            Ok(curve) => device.follow(curve).map_err(|it| self.row.error(it)),
-            Err(cause) => Err(self.row.bad_cell("q_of_p", format!("but {cause}"))),
-        };
-        self.problems.keep(followed);
+        for law in Law::ALL {
+            let text = self.row.text(law.column());
+            // A spreadsheet may fill empty cells with zeros.
+            if text.is_empty() || any_number(text) == Some(0.0) {
+                continue;
+            }
+            let followed = match Curve::parse(text, law, if is_load { -1.0 } else { 1.0 }) {
+                Ok(curve) => device.follow(law, curve).map_err(|it| self.row.error(it)),
+                Err(cause) => Err(self.row.bad_cell(law.column(), format!("but {cause}"))),
+            };
+            self.problems.keep(followed);
+        }
     }
 
     /// Reads the limits that differ with direction, and the rest of what a network file can state.

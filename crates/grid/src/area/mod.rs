@@ -25,7 +25,7 @@ use crate::{
     pandapower, read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
-pub(crate) use devices::RARE_COLUMNS as RARE_DEVICE_COLUMNS;
+pub(crate) use devices::{CONTROL_COLUMNS, RARE_COLUMNS as RARE_DEVICE_COLUMNS, SHARE_COLUMNS};
 pub use doubts::Doubt;
 pub use settings::{ForecastError, Settings};
 use shares::Uses;

@@ -6,8 +6,9 @@ use std::sync::{Arc, Mutex};
 use super::shares::Role;
 use super::{Area, Conditions, DEVICES};
 use crate::circuit::{Drive, Travel};
-use crate::day::{Load, digest_of, has_curves};
+use crate::day::{Load, has_curves, wiring_digest};
 use crate::error::quoted;
+use crate::response::{self, Responder};
 use crate::{
     Complex, Curve, Device, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits, PowerFlow,
     Profile, Result, Shared,
@@ -32,6 +33,7 @@ pub(super) struct Wiring {
     pub outer_limits: Shared<OuterLimits>,
     pub has_curves: bool,
     pub loads: Shared<Vec<Load>>,
+    pub responders: Shared<Vec<Responder>>,
     pub devices: Shared<Vec<Flexible>>,
     /// For each store, its place among `devices` and among the area's own.
     pub stores: Vec<(usize, usize)>,
@@ -66,14 +68,11 @@ impl Area {
     fn wire(&self, conditions: &Conditions) -> Result<Wiring> {
         self.check_outages(&conditions.out_of_service)?;
         let energised = self.energise(&conditions.branches)?;
-        let (network, exchange) = (
+        let (mut network, exchange) = (
             energised.network,
             self.exchange_limits(&energised.substation)?,
         );
-        let flow = PowerFlow::new(&network).map_err(|bus| {
-            let cause = "the admittances that meet here cancel, so there is no power flow";
-            Error::new(&self.circuit.file, &network.buses[bus].name, cause)
-        })?;
+        let mut ruled = Vec::new();
         let (mut loads, mut devices, mut stores) = (Vec::new(), Vec::new(), Vec::new());
         let (mut columns, base) = (Columns::default(), network.base_mva);
         let has_ranges = self.circuit.meaning.device_ranges;
@@ -82,6 +81,14 @@ impl Area {
             let Some(bus) = energised.positions[device.node].filter(is_on) else {
                 continue;
             };
+            if device.rule.is_some() {
+                let place = if device.kind == Kind::Load {
+                    loads.len()
+                } else {
+                    devices.len()
+                };
+                ruled.push((device, bus, place));
+            }
             if device.kind == Kind::Load {
                 let reactive = device.q_profile.as_ref().unwrap_or(&device.profile);
                 loads.push(Load {
@@ -100,6 +107,13 @@ impl Area {
             }
             devices.push(flexible);
         }
+        let band = energised.substation.infeeds.is_empty().then(|| self.band());
+        let mut responders = response::place(&ruled, (&mut network, &mut devices), band)?;
+        let flow = PowerFlow::new(&network).map_err(|bus| {
+            let cause = "the admittances that meet here cancel, so there is no power flow";
+            Error::new(&self.circuit.file, &network.buses[bus].name, cause)
+        })?;
+        response::measure_feedback(&mut responders, (&network, &flow), self.band()[0])?;
         let presumed = |links: &[usize]| {
             let links = links.iter().map(|&at| &self.circuit.links[at]);
             let links = links.filter(|it| it.changes_taps(0) && it.drive == Drive::Presumed);
@@ -113,7 +127,8 @@ impl Area {
             },
             branches: conditions.branches.clone(),
             out_of_service: conditions.out_of_service.clone(),
-            digest: digest_of(&(&network, &exchange, &loads, &devices)),
+            digest: wiring_digest(&(&network, &exchange, &loads, &devices), &responders),
+            responders: responders.into(),
             outer_limits: OuterLimits {
                 currents: energised.outer_limits,
                 exchange: ExchangeLimits::new(self.outer_exchange(&energised.substation), ""),

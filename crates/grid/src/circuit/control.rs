@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Circuit, Link};
 use crate::error::{Problems, quoted};
-use crate::{AreaFiles, Curve, Error, Result};
+use crate::{AreaFiles, Curve, Error, Kind, Law, Result};
 
 /// A saved controller.
 #[derive(Debug)]
@@ -20,8 +20,8 @@ pub(crate) struct Controller {
     pub is_modelled: bool,
     /// The links whose taps it moves.
     pub holds: Vec<(usize, Hold)>,
-    /// The ids of the devices whose reactive power it sets.
-    pub curves: Vec<(String, Curve)>,
+    /// The ids of the devices that it keeps on curves.
+    pub curves: Vec<(String, Law, Curve)>,
 }
 
 /// A voltage that taps are set to hold.
@@ -76,8 +76,11 @@ impl Circuit {
                 problems.add(Error::new(&self.file, &controller.place, cause));
                 loose.push(id.as_str());
             }
-            for (device, curve) in controller.curves.iter().filter(|_| acts) {
-                curves.entry(device).or_default().push((controller, curve));
+            for (device, law, curve) in controller.curves.iter().filter(|_| acts) {
+                curves
+                    .entry(device)
+                    .or_default()
+                    .push((controller, *law, curve));
             }
             for (at, hold) in &controller.holds {
                 let link = &mut self.links[*at];
@@ -102,8 +105,12 @@ impl Circuit {
             }
         }
         for device in &mut self.devices {
-            for (controller, curve) in curves.remove(device.id.as_str()).unwrap_or_default() {
-                if let Err(cause) = device.follow(curve.clone()) {
+            for (controller, law, curve) in curves.remove(device.id.as_str()).unwrap_or_default() {
+                // The saved P is only where the controller last left it.
+                if law == Law::POfU && device.kind == Kind::Load {
+                    device.power.re = curve.at(0.0);
+                }
+                if let Err(cause) = device.follow(law, curve.clone()) {
                     let cause = format!(
                         "its id is {}, and it sets {}, but {cause}",
                         quoted(&controller.id),

@@ -257,6 +257,15 @@ impl Circuit {
             .collect())
     }
 
+    /// How many links join nodes that are `on`, not counting plain couplers.
+    pub fn count_closed(&self, overrides: &BTreeMap<usize, bool>, on: &[bool]) -> Result<usize> {
+        let states = self.states(overrides)?;
+        let counts = |(at, link): &(usize, &Link)| {
+            self.joins(link, states[*at]) && on[link.branch.from] && !self.merges(*at)
+        };
+        Ok(self.links.iter().enumerate().filter(counts).count())
+    }
+
     /// Whether a link's ends can be one bus with nothing lost.
     fn merges(&self, link: usize) -> bool {
         let branch = &self.links[link].branch;

@@ -129,6 +129,16 @@ impl Elements {
         };
         match *self.called(&name.trim().to_lowercase()) {
             [at] => Ok(at + 1),
+            [] if name
+                .trim()
+                .parse()
+                .is_ok_and(|row| (1..=count).contains(&row)) =>
+            {
+                Err(format!(
+                    "no {noun} has the name {}: for that row, leave out the quotes",
+                    quoted(name)
+                ))
+            }
             [] if count == 0 => Err(format!("there is no {noun} {}", quoted(name))),
             [] => Err(format!(
                 "there is no {noun} {}: the first, for example, is {}",

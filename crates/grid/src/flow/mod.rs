@@ -1,4 +1,4 @@
-//! AC power flow with constant-power injections, by fixed-point iteration.
+//! AC power flow by fixed-point iteration.
 //!
 //! Given the currents `conj(s / v)`, the network is linear, so each round is one solve with the
 //! matrix that was factored once. The start is the no-load state, which already carries every tap
@@ -8,6 +8,7 @@
 mod factor;
 mod limits;
 mod regulated;
+mod responding;
 
 pub use factor::{Entry, Factor};
 
@@ -80,7 +81,7 @@ impl PowerFlow {
             .collect()
     }
 
-    /// Solves one case, starting from `voltages`, and returns its exchange. With no solution it
+    /// Solves one case of constant powers, starting from `voltages`, and returns its exchange. With no solution it
     /// returns `None`, and leaves a cold start in `voltages`.
     pub fn solve(
         &self,
@@ -89,19 +90,7 @@ impl PowerFlow {
         voltages: &mut [Complex],
     ) -> Option<Complex> {
         if !self.regulators.is_empty() {
-            let in_lanes = |all: &[Complex]| Vec::from_iter(all.iter().map(|&it| C64s::splat(it)));
-            let (mut lanes, interface) = (in_lanes(voltages), F64s::splat(interface_voltage));
-            let made = self.solve_lanes(
-                &in_lanes(injections),
-                interface,
-                &mut lanes,
-                Self::TOLERANCE,
-                &mut Vec::new(),
-            );
-            for (voltage, lanes) in voltages.iter_mut().zip(lanes) {
-                *voltage = lanes.lane(0);
-            }
-            return made[0];
+            return self.solve_with((injections, &[]), interface_voltage, voltages);
         }
         let mut next = vec![Complex::ZERO; voltages.len()];
         voltages[0] = interface_voltage.into();
@@ -137,33 +126,8 @@ impl PowerFlow {
         tolerance: f64,
         scratch: &mut Vec<C64s>,
     ) -> [Option<Complex>; C64s::LANES] {
-        scratch.resize(voltages.len(), C64s::ZERO);
-        voltages[0] = C64s {
-            re: interface_voltages,
-            im: F64s::ZERO,
-        };
-        dispatch!(simd => currents(simd, injections, voltages, scratch));
-        let mut exchanges = [None; C64s::LANES];
-        for _ in 0..MOST_ROUNDS {
-            let (supplied, steps) =
-                dispatch!(simd => self.round(simd, injections, voltages, scratch));
-            let mut moving = false;
-            for (lane, exchange) in exchanges.iter_mut().enumerate() {
-                let made = interface_voltages.0[lane] * supplied.lane(lane).conj();
-                let settled = steps.0[lane] <= tolerance * tolerance;
-                *exchange = (settled && made.is_finite()).then_some(made);
-                moving |= !settled && made.is_finite();
-            }
-            if !moving {
-                break;
-            }
-        }
-        for lane in (0..C64s::LANES).filter(|&lane| exchanges[lane].is_none()) {
-            for (voltage, &cold) in voltages.iter_mut().zip(&self.factor.no_load) {
-                voltage.set_lane(lane, cold);
-            }
-        }
-        exchanges
+        let given = (injections, [&[][..]; C64s::LANES]);
+        self.solve_lanes_with(given, interface_voltages, voltages, tolerance, scratch)
     }
 
     /// [`Network::worst_limit`] for eight cases at once.

@@ -1,4 +1,4 @@
-//! Saved controllers that set an element's reactive power by its own active power.
+//! Saved controllers that set an element's power by its own active power, or by its own voltage.
 
 use std::collections::HashMap;
 
@@ -10,10 +10,10 @@ use super::json::{Net, Row};
 use super::options;
 use super::series::DRIVEN;
 use crate::table::whole;
-use crate::{Curve, Result};
+use crate::{Curve, Law, Result};
 
 /// The id of each device that one controller sets, with its curve.
-pub(super) type Curves = Vec<(String, Curve)>;
+pub(super) type Curves = Vec<(String, Law, Curve)>;
 
 /// By the controller's index. One that does anything else is left out, and so has no model.
 pub(super) fn read(net: &Net) -> Result<HashMap<u64, Curves>> {
@@ -29,7 +29,8 @@ pub(super) fn read(net: &Net) -> Result<HashMap<u64, Curves>> {
     let rows = tables.iter().flat_map(|it| it.rows());
     let saved = Saved {
         rows: rows.map(|it| (it.id(), it)).collect(),
-        clips: options::is_on(&options::saved(net), "enforce_q_lims"),
+        clips: ["enforce_p_lims", "enforce_q_lims"]
+            .map(|it| options::is_on(&options::saved(net), it)),
     };
     let read = |row: Row| Some((row.index().ok()?, saved.curves(row)?));
     Ok(controllers.into_iter().filter_map(read).collect())
@@ -38,8 +39,8 @@ pub(super) fn read(net: &Net) -> Result<HashMap<u64, Curves>> {
 struct Saved<'a> {
     /// The elements and the characteristics, by id.
     rows: HashMap<String, Row<'a>>,
-    /// Whether pandapower holds each element's Q to its bounds.
-    clips: bool,
+    /// Whether pandapower holds each element's P to its bounds, and its Q.
+    clips: [bool; 2],
 }
 
 impl<'a> Saved<'a> {
@@ -55,31 +56,46 @@ impl<'a> Saved<'a> {
         let saved = attributes(controller.cell("object"));
         let table = (saved["output_element"].as_str()).filter(|it| DRIVEN.contains(it))?;
         let is_result = saved["input_element"] == format!("res_{table}");
-        let [read, set] = ["input_element_index", "output_element_index"]
-            .map(|name| self.named(table, &saved[name]));
-        let (read, set) = (read?, set?);
-        let follows_itself = (is_result || saved["input_element"] == table)
-            && saved["input_variable"] == "p_mw"
-            && saved["output_variable"] == "q_mvar"
-            && (read.iter().map(|it| it.index)).eq(set.iter().map(|it| it.index));
+        let reads_bus = saved["input_element"] == "res_bus";
+        let law = match [
+            saved["output_variable"].as_str()?,
+            saved["input_variable"].as_str()?,
+        ] {
+            ["q_mvar", "p_mw"] if is_result || saved["input_element"] == table => Law::QOfP,
+            ["q_mvar", "vm_pu"] if reads_bus => Law::QOfU,
+            ["p_mw", "vm_pu"] if reads_bus => Law::POfU,
+            _ => return None,
+        };
+        let set = self.named(table, &saved["output_element_index"])?;
+        let own_input = |row: &Row| match law {
+            Law::QOfP => row.index().ok(),
+            _ => row.reference("bus").ok(),
+        };
+        let read = items(&saved["input_element_index"]);
+        let follows_itself =
+            (read.iter().map(|it| whole(it.as_f64()?))).eq(set.iter().map(own_input));
         let [characteristic] = self.named("characteristic", &saved["characteristic_index"])?[..]
         else {
             return None;
         };
         let curve = points(characteristic).filter(|_| follows_itself)?;
         let own = |row: Row| {
-            let is_bounded = |column| !row.cell(column).is_null();
-            let bounds = ["min_q_mvar", "max_q_mvar"];
-            (!(self.clips && bounds.into_iter().any(is_bounded))).then_some(())?;
-            // The controller writes a Q that has yet to be scaled. A result's P already is.
+            let (clips, bounds) = match law {
+                Law::POfU => (self.clips[0], ["min_p_mw", "max_p_mw"]),
+                _ => (self.clips[1], ["min_q_mvar", "max_q_mvar"]),
+            };
+            (!(clips && bounds.into_iter().any(|it| !row.cell(it).is_null()))).then_some(())?;
+            // The controller writes a power that has yet to be scaled. A result already is.
             let scaling = row.number("scaling").ok()?;
-            let of_p = if is_result || scaling == 0.0 {
+            let of_input = if is_result || reads_bus || scaling == 0.0 {
                 1.0
             } else {
                 scaling
             };
-            let own = curve.scaled([of_p, scaling].map(|it| it * sign(row)));
-            own.check().ok().map(|()| (row.id(), own))
+            let own = curve
+                .scaled([of_input, scaling])
+                .scaled(law.signed(sign(row)));
+            own.check().ok().map(|()| (row.id(), law, own))
         };
         set.into_iter().map(own).collect()
     }

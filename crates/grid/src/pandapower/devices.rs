@@ -3,7 +3,7 @@
 use super::Reader;
 use super::elements::{Terms, sign};
 use super::json::Row;
-use crate::{Complex, Device, Kind, Result};
+use crate::{Complex, Device, Kind, Result, Rule};
 
 fn power(row: Row, active: &str, reactive: &str) -> Result<Complex> {
     Ok(Complex::new(row.number(active)?, row.number(reactive)?))
@@ -52,13 +52,33 @@ impl Reader {
     }
 
     pub(super) fn load(&mut self, row: Row, node: usize) -> Result<()> {
+        let mut shares = [[0.0; 2]; 2];
         let columns = row.table.columns();
         for column in columns.filter(|it| it.starts_with("const_") && !self.has_steady_loads) {
-            if row.optional(column)?.is_some_and(|percent| percent != 0.0) {
-                return row.bad_cell(column, "0: a load that follows the voltage isn't modelled");
+            let Some(percent) = row.optional(column)?.filter(|&it| it != 0.0) else {
+                continue;
+            };
+            // Before version 3.1, P and Q had one share.
+            let (kind, parts) = match column {
+                _ if !self.circuit.meaning.controls => return row.bad_cell(column, "0"),
+                "const_i_percent" => (0, 0..2),
+                "const_i_p_percent" => (0, 0..1),
+                "const_i_q_percent" => (0, 1..2),
+                "const_z_percent" => (1, 0..2),
+                "const_z_p_percent" => (1, 0..1),
+                "const_z_q_percent" => (1, 1..2),
+                _ => return row.bad_cell(column, "0: that share isn't modelled"),
+            };
+            let (own, share) = (&mut shares[kind][parts], percent / 100.0);
+            if share.abs() > Rule::MOST_SHARE || own.iter().any(|&it| it != 0.0 && it != share) {
+                return row.bad_cell(column, "a percentage that no other column contradicts");
             }
+            own.fill(share);
         }
-        self.element(row, node)
+        self.element(row, node)?;
+        let device = self.circuit.devices.last_mut().expect("it was just added");
+        device.rule = Rule::of_shares(shares[0], shares[1]);
+        Ok(())
     }
 
     pub(super) fn motor(&mut self, row: Row, node: usize) -> Result<()> {

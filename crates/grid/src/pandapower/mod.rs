@@ -172,7 +172,7 @@ fn check_unused<'a>(net: &Net<'a>, name: &'a str, reader: &Reader) -> Result<()>
         .find(|&row| !matches!(reader.place(row), Ok(None)))
     {
         Some(row) if name == "gen" => {
-            row.refuse("a generator that controls its voltage isn't modelled: make it an sgen")
+            row.refuse("a generator that controls its voltage isn't modelled: make it an sgen, with its droop as a Q(U) curve")
         }
         Some(row) => row.refuse(format!("the table {} isn't modelled", name.escape_debug())),
         None => Ok(()),

@@ -12,7 +12,8 @@
 mod columns;
 
 use crate::circuit::Travel;
-use crate::day::{Load, digest_of, has_curves};
+use crate::day::{Load, has_curves, wiring_digest};
+use crate::response::Responder;
 use crate::store::EnergyLimits;
 use crate::{
     Branch, Bus, Day, Error, ExchangeLimits, Flexible, ForecastError, Network, OuterLimits,
@@ -81,6 +82,14 @@ table!(Load {
     may_fall_short: "may_fall_short",
     curve: "q_of_p"
 });
+table!(Responder {
+    bus: "bus",
+    place: "place",
+    is_flexible: "is_flexible",
+    voltages: "voltages",
+    rule: "rule",
+    feedback: "feedback"
+});
 table!(Flexible {
     id: "id",
     kind: "kind",
@@ -140,6 +149,7 @@ impl Day {
             is_held_firm,
             has_curves: _,
             loads,
+            responders,
             profiles,
             wiring: _,
         } = self;
@@ -170,6 +180,7 @@ impl Day {
             std::slice::from_ref(outer_exchange),
         );
         Table::put(&mut wiring, "load", loads);
+        Table::put(&mut wiring, "responder", responders);
         Table::put(&mut wiring, "device", devices);
         wiring.put(
             "store.efficiency",
@@ -225,6 +236,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
         Load::take(columns, "load")?,
         Flexible::take(columns, "device")?,
     );
+    let responders = Responder::take(columns, "responder")?;
     let split_busbars: Vec<usize> = columns.take_one("split_busbars")?;
     let profiles: Vec<Vec<f64>> = columns.take_one("profiles")?;
     let (buses, width) = (network.buses.len(), profiles.first()?.len());
@@ -270,7 +282,11 @@ fn read(columns: &mut Columns) -> Option<Day> {
         forecast_error: ForecastError::take(columns, "forecast_error")?.pop()?,
         is_held_firm: columns.take_one("is_held_firm")?,
         has_curves: has_curves(&loads, &devices),
-        wiring: digest_of(&(&network, &exchange, &loads, Vec::from_iter(wired))),
+        wiring: wiring_digest(
+            &(&network, &exchange, &loads, Vec::from_iter(wired)),
+            &responders,
+        ),
+        responders: responders.into(),
         exchange,
         network: network.into(),
         split_busbars,
@@ -289,6 +305,8 @@ fn is_physical(day: &Day) -> bool {
         .flatten();
     (day.network.base_mva > 0.0 && load >= 0.0 && solar >= 0.0)
         && curves.all(|it| it.check().is_ok())
+        && day.responders.is_sorted_by_key(|it| it.bus)
+        && day.responders.iter().all(|it| it.is_sound(day))
         && day
             .stores
             .iter()

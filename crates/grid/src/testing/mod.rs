@@ -5,8 +5,10 @@ mod mutate;
 mod newton;
 mod random;
 mod regulated;
+mod responding;
 
 pub use mutate::mutations;
 pub use newton::{Solution, newton};
 pub use random::{random_area, random_day};
 pub use regulated::RegulatedArea;
+pub use responding::{newton_at_rest, responding_area, responding_day};

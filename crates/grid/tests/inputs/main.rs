@@ -12,6 +12,7 @@ mod net;
 mod pandapower;
 mod references;
 mod regulators;
+mod responses;
 mod sample;
 mod settings;
 mod substation;

@@ -186,8 +186,8 @@ fn null_bounds_have_their_own_meanings() {
 #[test]
 fn what_has_no_model_is_refused_by_name() {
     let cases: [(&str, &str, Value); 8] = [
-        ("load", "const_z_p_percent", 40.into()),
-        ("load", "const_i_percent", 40.into()),
+        ("load", "const_z_p_percent", 4000.into()),
+        ("load", "const_e_percent", 40.into()),
         ("load", "p_mw", Value::Null),
         ("trafo", "tap_dependency_table", true.into()),
         ("shunt", "step_dependency_table", true.into()),

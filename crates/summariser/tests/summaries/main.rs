@@ -20,6 +20,7 @@ mod pace;
 mod play;
 mod properties;
 mod regulators;
+mod responses;
 mod shared_exchange;
 mod shunts;
 mod small_region;

@@ -209,21 +209,29 @@ fn vary(device: &mut Device, stores: Stores, random: &mut impl Rng) {
     }
 }
 
-/// A quarter of the plants absorb from half power on, down to a power factor of 0.95, and another
-/// quarter keep a fixed one.
-fn curve(device: &Device) -> String {
-    let [half, full, q] = [0.5, 1.0, -0.3287].map(|it| rounded(it * device.mw));
+const CONTROL_COLUMNS: [&str; 4] = ["q_of_p", "q_of_u", "const_i_p", "const_z_q"];
+
+/// A quarter of the plants absorb from half power on, down to a power factor of 0.95. Another quarter
+/// keep a fixed one, and a third follow IEEE 1547's Q(U). A quarter of the loads follow the voltage.
+fn controls(device: &Device) -> [String; 4] {
+    let [half, full, q] = [0.5, 1.0, 0.3287].map(|it| rounded(it * device.mw));
+    let mut cells = <[String; 4]>::default();
     match (device.kind.is_weather(), device.node % 4) {
-        (true, 1) => format!("{half}:0 {full}:{q}"),
-        (true, 3) => "0.97 absorbing".to_owned(),
-        _ => String::new(),
+        (true, 1) => cells[0] = format!("{half}:0 {full}:-{q}"),
+        (true, 2) => cells[1] = format!("0.92:{q} 0.98:0 1.02:0 1.08:-{q}"),
+        (true, 3) => cells[0] = "0.97 absorbing".to_owned(),
+        (false, 2) if device.kind == Kind::Load && device.mw > 0.0 => {
+            cells[2..].fill("1".to_owned())
+        }
+        _ => {}
     }
+    cells
 }
 
 /// The `devices.csv`, with each device's ratings multiplied by its `scale`.
 pub fn table(devices: &[Device], responds: bool, scale: impl Fn(&Device) -> f64) -> Vec<u8> {
     let mut columns = grid::DEVICE_COLUMNS.to_vec();
-    columns.extend(responds.then_some("q_of_p"));
+    columns.extend(CONTROL_COLUMNS.iter().filter(|_| responds));
     csv(&columns, |writer| {
         devices.iter().try_for_each(|device| {
             let scaled = Device {
@@ -239,8 +247,8 @@ pub fn table(devices: &[Device], responds: bool, scale: impl Fn(&Device) -> f64)
                 Cell::Text(device.kind.name()),
             ];
             let profiles = [device.profile, device.limit_profile].map(Cell::Text);
-            let curve = responds.then(|| curve(&scaled));
-            let last = curve.as_deref().map(Cell::Text);
+            let controls = responds.then(|| controls(&scaled));
+            let last = controls.iter().flatten().map(|it| Cell::Text(it));
             writer.row(start.into_iter().chain(figures).chain(profiles).chain(last))
         })
     })

@@ -1,6 +1,6 @@
 //! The most that each part of the network could draw or give in the whole day.
 
-use grid::Day;
+use grid::{Day, Response};
 use num_complex::Complex32;
 
 use super::lines::Line;
@@ -15,6 +15,7 @@ pub struct Extremes {
     squared_demand: Vec<f32>,
     /// The radius of the loads' error, by bus.
     doubt: Vec<f64>,
+    squared_responses: Vec<f32>,
     /// Each device's least and most P, in the day's order.
     pub p_range: Vec<Complex32>,
 }
@@ -36,7 +37,18 @@ impl Extremes {
         Self {
             squared_demand: vec![0.0; day.network.buses.len()],
             doubt: vec![0.0; day.network.buses.len()],
+            squared_responses: vec![0.0; day.network.buses.len()],
             p_range: vec![Complex32::new(f32::INFINITY, f32::NEG_INFINITY); day.devices.len()],
+        }
+    }
+
+    pub fn allow_for(&mut self, day: &Day, responses: &[Response]) {
+        for response in responses {
+            let bus = &day.network.buses[response.bus];
+            for voltage in [bus.v_min, bus.v_max] {
+                let most = &mut self.squared_responses[response.bus];
+                *most = most.max(response.at(voltage).norm_sqr() as f32);
+            }
         }
     }
 
@@ -57,7 +69,11 @@ impl Bounds {
     pub fn new(day: &Day, nodes: &Nodes, extremes: &Extremes) -> Self {
         // Each node's power lies within a box, plus a disc.
         let mut discs: Vec<f32> = (nodes.nodes.iter().zip(&extremes.squared_demand))
-            .map(|(node, most)| most.sqrt() + extremes.doubt[node.bus] as f32)
+            .map(|(node, most)| {
+                most.sqrt()
+                    + extremes.doubt[node.bus] as f32
+                    + extremes.squared_responses[node.bus].sqrt()
+            })
             .collect();
         let mut boxes = vec![[Complex32::ZERO; 2]; discs.len()];
         for (device, widest) in day.devices.iter().zip(&extremes.p_range) {

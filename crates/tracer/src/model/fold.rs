@@ -78,7 +78,7 @@ impl Fold {
         };
         let impedance = node.line.impedance;
         match *children {
-            _ if node.has_device || !is_ordinary(index) => None,
+            _ if node.has_device || node.is_steep || !is_ordinary(index) => None,
             [] if impedance.norm() * bounds.power[index] <= MOST_DROP => {
                 Some(fold(above, Complex32::ZERO))
             }

@@ -21,6 +21,7 @@ use grid::{Day, narrow};
 use num_complex::Complex32;
 
 use crate::LANES;
+use crate::following;
 use crate::mesh::Mesh;
 use bounds::{Bounds, Extremes};
 pub(crate) use devices::Device;
@@ -65,6 +66,9 @@ pub struct Model {
     /// The sections that regulators hold.
     pub(crate) held: Vec<usize>,
     pub(crate) periods: Vec<Period>,
+    /// For each of the day's periods.
+    pub(crate) responses: Vec<Vec<grid::Response>>,
+    pub(crate) response_sites: Vec<following::Site>,
     /// The lowest and highest squared interface voltage.
     pub(crate) band: [f32; 2],
     /// The `w` at which each period's demand includes the shunts.
@@ -92,10 +96,13 @@ impl Model {
         let mut nodes = Nodes::new(day);
         let usual_voltage = day.middle_voltage().powi(2) as f32;
         let mut extremes = Extremes::new(day);
+        let mut responses = Vec::new();
         let read = |period| {
             let period = day.period(period);
             let figures = Figures::new(day, &period, &nodes, usual_voltage);
             extremes.include(&figures.demand, &figures.p_range, &period.uncertainty);
+            extremes.allow_for(day, &period.responses);
+            responses.push(period.responses);
             figures
         };
         let figures: Vec<Figures> = (0..day.periods).map(read).collect();
@@ -151,6 +158,8 @@ impl Model {
 
         Self {
             stretches,
+            response_sites: following::sites(day, &nodes, &sections, &member_nodes),
+            responses,
             held: (0..sections.len())
                 .filter(|&it| sections[it].held.is_some())
                 .collect(),

@@ -53,6 +53,8 @@ pub struct Node {
     /// Its floor and its ceiling, as bounds on `w`.
     pub limits: [f32; 2],
     pub has_device: bool,
+    /// Whether a device there follows a curve of its voltage.
+    pub is_steep: bool,
     /// The `w` at which a regulator holds it, if one does.
     pub held: Option<f32>,
     /// Whether it is held, or behind one that is.
@@ -129,6 +131,9 @@ impl Nodes {
         };
         for device in &day.devices {
             nodes.nodes[nodes.node_of[device.bus]].has_device = true;
+        }
+        for response in day.responses(0) {
+            nodes.nodes[nodes.node_of[response.bus]].is_steep = !response.ramps.is_empty();
         }
         nodes.refer(network);
         nodes.measure_distances();

@@ -83,11 +83,12 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
                         && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating
                 }
             };
-            // A bus that a regulator holds is a section by itself.
+            // A bus that a regulator holds is a section by itself, and so is one whose own voltage matters much.
             nodes.nodes[child]
                 .held
                 .or(nodes.nodes[index].held)
                 .is_none()
+                && !(nodes.nodes[child].is_steep || nodes.nodes[index].is_steep)
                 && swing(child) * bounds.percent(child) <= MOST_SWING
                 && swing(child) <= MOST_OF_RANGE * nodes.nodes[child].voltage_range
                 && alike

@@ -11,6 +11,7 @@ use grid::lanes::{C32s, F32s, dispatch, prelude::*};
 
 use crate::algebra::mask;
 use crate::devices::Devices;
+use crate::following::Following;
 use crate::goal::Goals;
 use crate::laterals::Laterals;
 use crate::limits::{Limits, Verdict};
@@ -44,6 +45,7 @@ pub struct Search<'a> {
     set_aside: Vec<SetAside>,
     pub exchange: C32s,
     laterals: Laterals,
+    following: Following,
     /// As in the ring's estimates.
     leans: Vec<F32s>,
     /// By mesh.
@@ -83,6 +85,7 @@ impl<'a> Search<'a> {
             set_aside: vec![SetAside::default(); model.deepest_nest()],
             exchange: C32s::ZERO,
             laterals: Laterals::new(model),
+            following: Following::new(model),
             leans: vec![F32s::ZERO; model.core],
             flows: model.meshes.iter().map(Flow::new).collect(),
             steps: model.meshes.iter().map(Step::new).collect(),
@@ -104,6 +107,7 @@ impl<'a> Search<'a> {
         dispatch!(simd => ring.flatten(simd, &direction));
         dispatch!(simd => self.devices.enter(simd, self.model, tasks.each_ref().map(|task| task.period)));
         dispatch!(simd => self.devices.load(simd, self.model, tasks, &ring.estimates.sections));
+        dispatch!(simd => self.following.enter(simd, self.model, tasks.each_ref().map(|task| task.period)));
         ring.widen(self.devices.slots);
     }
 

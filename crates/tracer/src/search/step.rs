@@ -73,6 +73,7 @@ impl Search<'_> {
             for part in level.parts() {
                 self.devices.add_responses(simd, part, roster, responses);
             }
+            self.following.couple(simd, level, roster, cells, responses);
             limits.stiffen(simd, model, level, roster, responses);
             tree::eliminate(simd, model, level, roster, cells, responses, limits);
         });

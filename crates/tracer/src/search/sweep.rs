@@ -76,6 +76,7 @@ impl Search<'_> {
             for (cell, section) in cells[level.nodes.clone()].iter_mut().zip(&model.sections[level.nodes.clone()]) {
                 cell.pressure.accumulate(C32::splat(simd, section.shunt).dot(cell.price.load(simd)));
             }
+            self.following.draw(simd, level, cells);
             limits.press(simd, model, level, cells);
         });
         dispatch!(simd => tree::gather(simd, level, Walker { model, reader, set_aside }, cells, limits));

@@ -31,6 +31,8 @@ pub struct Network {
     /// The bus whose squared voltage is the w of its row: its mesh's root, or else itself.
     pub frames: Vec<usize>,
     pub twists: Vec<Disc>,
+    /// Its true squared voltage over its ω.
+    pub scales: Vec<Interval>,
     /// What the flow that it injects gains for each unit of its squared voltage.
     pub slopes: Vec<Gain>,
     /// The least and the most squared voltage of each of the day's buses.
@@ -130,6 +132,7 @@ impl Network {
         }
         Ok(Self {
             held,
+            scales: no_load.iter().map(|it| it.norm_sqr()).collect(),
             meshes: meshes.ok_or(Refused::IllConditioned)?,
             frames: (0..count).map(|bus| layout.frame(bus)).collect(),
             slopes: (0..count)

@@ -42,6 +42,11 @@ impl Interval {
         Self::new(min(self.low, other.low), max(self.high, other.high))
     }
 
+    /// What is in both, given that something is.
+    pub fn meet(self, other: Self) -> Self {
+        Self::new(max(self.low, other.low), min(self.high, other.high))
+    }
+
     /// The greatest magnitude in it.
     #[inline]
     pub fn size(self) -> f64 {
@@ -52,6 +57,11 @@ impl Interval {
     pub fn squared(self) -> Self {
         let least = max(max(self.low, -self.high), 0.0);
         Self::rounded(least * least, self.size() * self.size())
+    }
+
+    /// Of its part that isn't negative.
+    pub fn sqrt(self) -> Self {
+        Self::rounded(max(self.low, 0.0).sqrt(), self.high.sqrt())
     }
 
     /// The hull of an operation on each pair of ends.

@@ -1,7 +1,8 @@
 //! A power flow, by sweeping up and down. It isn't trusted: `state` bounds what it misses by.
 
-use grid::Complex;
+use grid::{Complex, Response};
 
+use super::responses;
 use crate::network::{Network, Part};
 use crate::numbers::{Disc, max};
 
@@ -10,13 +11,21 @@ const MOST_SWEEPS: usize = 300;
 const SETTLED: f64 = 1e-13;
 
 /// Each row's F and each squared voltage, given the flow that each bus injects.
-pub fn estimate(network: &Network, injected: &[Disc], voltage: f64) -> (Vec<Complex>, Vec<f64>) {
+pub fn estimate(
+    network: &Network,
+    (injected, responses): (&[Disc], &[Response]),
+    voltage: f64,
+) -> (Vec<Complex>, Vec<f64>) {
     let mut f = vec![Complex::ZERO; network.len()];
     let mut squares = vec![voltage * voltage; network.len()];
+    let mut sensed = squares.clone();
     for _ in 0..MOST_SWEEPS {
         let own =
             |bus: usize| injected[bus].centre + network.slopes[bus].disc.centre * squares[bus];
         let (mut flows, mut change) = (Vec::from_iter((0..network.len()).map(own)), 0.0);
+        for it in responses {
+            flows[it.bus] += responses::flow(network, it, sensed[it.bus]).centre;
+        }
         for &part in network.parts.iter().rev() {
             match part {
                 Part::Branch { bus, parent, z, .. } => {
@@ -53,6 +62,11 @@ pub fn estimate(network: &Network, injected: &[Disc], voltage: f64) -> (Vec<Comp
                     }
                 }
             }
+        }
+        for it in responses {
+            let lag = squares[it.bus] - sensed[it.bus];
+            change = max(change, lag.abs());
+            sensed[it.bus] += it.pace() * lag;
         }
         if change < SETTLED || change.is_nan() {
             break;

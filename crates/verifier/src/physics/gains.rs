@@ -11,6 +11,7 @@
 
 use grid::Complex;
 
+use super::couplings::Coupling;
 use super::state::State;
 use super::tube::{Tube, Width};
 use crate::network::Network;
@@ -39,6 +40,8 @@ pub struct Gains {
     rows: Vec<RowGains>,
     /// By mesh and place.
     meshes: Vec<Vec<MeshGains>>,
+    /// By bus, or empty if nothing responds.
+    pub couplings: Vec<Option<Coupling>>,
 }
 
 struct RowGains {
@@ -112,6 +115,7 @@ impl Gains {
                 .map(|bus| RowGains::new(&ranges[bus], widths(bus)))
                 .collect(),
             meshes: meshes.collect(),
+            couplings: Vec::new(),
             states: states.len(),
             u,
             ranges,

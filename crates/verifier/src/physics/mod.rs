@@ -1,11 +1,13 @@
 //! Confirms that every blend of a cell's witnesses has a power flow within the network's limits, at every
 //! voltage in the band and under any stated forecast error, and bounds its exchange.
 
+mod couplings;
 mod estimate;
 mod exchange;
 mod gains;
 mod limits;
 mod relief;
+mod responses;
 mod state;
 mod sweep;
 mod terms;
@@ -81,6 +83,11 @@ impl<'a> Blends<'a> {
         skeleton: &'a Skeleton,
         witnesses: &'a [Witness],
     ) -> Result<Self, Cause> {
+        if (period.responses.iter()).any(|it| network.frames[it.bus] != it.bus) {
+            return Err(Cause::Malformed(
+                "an injection in a mesh follows its voltage",
+            ));
+        }
         let (states, misfits) = (BTreeMap::new(), vec![[0.0; 2]; network.len()]);
         let mut blends = Self {
             day,
@@ -94,9 +101,15 @@ impl<'a> Blends<'a> {
         };
         for &k in skeleton.vertices.keys() {
             let [low, high] = [0, 1].map(|end| {
-                let (injected, voltage) = (blends.injected(k, end), day.band[end]);
-                let state = State::new(network, estimate(network, &injected, voltage));
+                let (mut injected, voltage) = (blends.injected(k, end), day.band[end]);
+                let state = State::new(
+                    network,
+                    estimate(network, (&injected, &period.responses), voltage),
+                );
                 let state = state.ok_or(Cause::NoPowerFlow)?;
+                for it in &period.responses {
+                    injected[it.bus] += responses::flow(network, it, state.squares[it.bus]);
+                }
                 state.measure(network, (injected, voltage), &mut blends.misfits);
                 Ok(state)
             });
@@ -162,7 +175,33 @@ impl<'a> Blends<'a> {
     /// What is `kept` of each term's deviation, and how far all of them together can take a state from its blend.
     fn follow<T>(
         &self,
+        within: (&Tube, &Sweeper),
+        kept: impl Fn(Deviation) -> T,
+    ) -> (ByTerm<T>, Tube) {
+        let (found, reached) = self.follow_terms(within, true, kept);
+        if self.period.responses.iter().all(|it| it.ramps.is_empty()) {
+            return (found, reached);
+        }
+        // Many edges' gaps come to far more than any blend's.
+        let gains = self.gains(
+            self.states.keys(),
+            [&Tube::none(self.network.len()), within.0],
+        );
+        let mut by_gaps = Tube::none(self.network.len());
+        by_gaps.include(
+            &within
+                .1
+                .deviation(&gains, &self.whole_gaps(&gains.ranges), None),
+        );
+        let (_, without) = self.follow_terms(within, false, drop);
+        (found, reached.meet(&without.plus(1.0, &by_gaps)))
+    }
+
+    /// The same by the terms alone, which may go without the responses' gaps.
+    fn follow_terms<T>(
+        &self,
         (tube, sweeper): (&Tube, &Sweeper),
+        has_gaps: bool,
         kept: impl Fn(Deviation) -> T,
     ) -> (ByTerm<T>, Tube) {
         let blend = &Tube::none(self.network.len());
@@ -186,14 +225,22 @@ impl<'a> Blends<'a> {
         for star in BTreeSet::from_iter(vertices.values().chain(edges.values())) {
             let gains = self.gains(star, [blend, tube]);
             for (&k, _) in vertices.iter().filter(|it| it.1 == star) {
-                let y = follow(&gains, self.vertex_term(k, &gains.ranges));
+                let mut term = self.vertex_term(k, &gains.ranges);
+                if has_gaps {
+                    self.add_own_gaps(&self.states[&k], &gains.ranges, &mut term);
+                }
+                let y = follow(&gains, term);
                 found.vertices.insert(k, keep(y, &mut by_vertices));
                 let [loads, plants] = self.error_terms(k).map(|term| follow(&gains, term));
                 let both = [keep(loads, &mut by_loads), keep(plants, &mut by_plants)];
                 found.errors.insert(k, both);
             }
             for (&edge, _) in edges.iter().filter(|it| it.1 == star) {
-                let [low, high] = self.edge_terms(edge, &gains.ranges);
+                let mut terms = self.edge_terms(edge, &gains.ranges);
+                if has_gaps {
+                    self.add_gaps(edge.map(|k| &self.states[&k]), &gains.ranges, &mut terms);
+                }
+                let [low, high] = terms;
                 let low = follow(&gains, low);
                 let high = sweeper.deviation(&gains, &high, Some(&low));
                 let ends = [low, high].map(|y| keep(y, &mut by_edges));
@@ -231,6 +278,11 @@ impl<'a> Blends<'a> {
 
     fn gains<'b>(&self, star: impl IntoIterator<Item = &'b usize>, tubes: [&Tube; 2]) -> Gains {
         let states = Vec::from_iter(star.into_iter().map(|k| &self.states[k]));
-        Gains::new(self.network, &states, tubes)
+        let mut gains = Gains::new(self.network, &states, tubes);
+        if self.day.responds() {
+            let slopes = self.response_slopes(&gains.ranges, tubes);
+            gains.couplings = couplings::couplings(self.network, &gains, slopes);
+        }
+        gains
     }
 }

@@ -12,7 +12,7 @@ const TAKEN: f64 = 1.0 - 1e-6;
 
 impl Blends<'_> {
     /// A rating's deviations `y` with none of that shortfall, and with all of it. The limit is convex, so it holds
-    /// under any error if it does under both. `None` in a mesh.
+    /// under any error if it does under both. `None` in a mesh, or where responses change what a shortfall does.
     pub fn outcomes(
         &self,
         rating: &Rating,
@@ -21,6 +21,7 @@ impl Blends<'_> {
         let RatedFlow::Branch(alpha) = rating.flow else {
             return None;
         };
+        (!self.day.responds()).then_some(())?;
         let (below, impedance) = self.tree_round(rating.frame);
         let mut outcomes = [y.clone(), y.clone()];
         for (&k, &[_, (flow, y_w)]) in &y.errors {

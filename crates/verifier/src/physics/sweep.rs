@@ -5,6 +5,7 @@
 
 use grid::Complex;
 
+use super::couplings::times;
 use super::gains::Gains;
 use super::terms::Term;
 use crate::network::{Bound, Network, Part, RatedFlow, Rating};
@@ -155,6 +156,7 @@ fn sweep(
         y.f[bus] = term.flows[bus] + Region::segment(network.slopes[bus], given.w[bus]);
         y.w[bus] = term.steps[bus];
     }
+    let coupling = |bus: usize| gains.couplings.get(bus).and_then(Option::as_ref);
     let loss =
         |bus: usize, y_f| gains.loss(bus, y_f, given.w[network.frames[bus]]) - term.variances[bus];
     for &part in network.parts.iter().rev() {
@@ -165,8 +167,20 @@ fn sweep(
                 z,
                 z_squared,
             } => {
-                let (y_f, y_l) = (y.f[bus], loss(bus, y.f[bus]));
+                let (mut y_f, y_l) = (y.f[bus], loss(bus, y.f[bus]));
                 y.w[bus] = y.w[bus] + y_f.along(z) * 2.0 - z_squared * y_l;
+                match coupling(bus) {
+                    None => {}
+                    Some(own) if network.held[bus].is_some() => {
+                        y_f += times(own.passed, term.steps[bus])
+                    }
+                    Some(own) => {
+                        y_f = own.answered(y_f, z, term.steps[bus] - z_squared * y_l);
+                        if network.frames[parent] != parent {
+                            y_f += times(own.passed, given.w[parent]);
+                        }
+                    }
+                }
                 y.f[parent] += y_f
                     + Region::segment(
                         Gain {
@@ -201,12 +215,20 @@ fn sweep(
     for &part in &network.parts {
         match part {
             Part::Branch { bus, .. } if network.held[bus].is_some() => y.w[bus] = term.steps[bus],
-            Part::Branch { bus, parent, .. } => y.w[bus] = y.w[bus] + y.w[parent],
+            Part::Branch { bus, parent, .. } => {
+                let whole = y.w[bus] + y.w[parent];
+                y.w[bus] = coupling(bus).map_or(whole, |it| whole * it.damping);
+            }
             Part::Mesh(index) => {
                 let mesh = &network.meshes[index];
                 mesh.others()
                     .for_each(|(_, bus)| y.w[bus] = y.w[bus] + y.w[mesh.root()]);
             }
+        }
+    }
+    for (bus, own) in gains.couplings.iter().enumerate() {
+        if let Some(own) = own {
+            y.f[bus] += times(own.own, y.w[bus]);
         }
     }
     y

@@ -100,6 +100,7 @@ impl Blends<'_> {
             let q = Meshed::of(high, at).less(Meshed::of(low, at)).q();
             term.flows[bus] = (q * (Interval::of(0.25) / ranges[bus].w)).into();
         }
+
         // A busbar's voltage is interpolated, and not its square.
         let [bottom, top] = self.day.band;
         for &busbar in &self.network.busbars {

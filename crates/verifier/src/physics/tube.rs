@@ -2,7 +2,7 @@
 
 use super::sweep::Deviation;
 use crate::network::Network;
-use crate::numbers::{Interval, max, up};
+use crate::numbers::{Interval, max, min, up};
 
 /// A tube is this many times as wide as the deviations that the last one gave, since its gains are greater.
 const GROWTH: f64 = 1.25;
@@ -55,6 +55,13 @@ impl Tube {
                 up(*f + other.f * weight),
                 up(*i + other.i * weight),
             );
+        }
+        self
+    }
+
+    pub fn meet(mut self, other: &Self) -> Self {
+        for (Width { w, f, i }, other) in self.0.iter_mut().zip(&other.0) {
+            (*w, *f, *i) = (w.meet(other.w), min(*f, other.f), min(*i, other.i));
         }
         self
     }

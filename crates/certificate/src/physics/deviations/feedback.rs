@@ -61,6 +61,11 @@ impl Unit {
         self.found.reach[1]
     }
 
+    /// The most that it lowers one.
+    pub fn resistance(&self) -> f32 {
+        self.found.reach[0]
+    }
+
     /// From here on, it serves only sweeps that go by cluster.
     pub fn gather(&mut self, clusters: &Clusters) {
         let join =

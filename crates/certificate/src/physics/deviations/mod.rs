@@ -8,6 +8,7 @@ mod below;
 mod feedback;
 mod mesh;
 mod play;
+mod responses;
 mod ring;
 mod sources;
 mod strand;
@@ -25,7 +26,7 @@ use super::terms::Terms;
 use super::tube::{Scene, Tube, Widths, most_rise};
 pub use feedback::Single;
 use feedback::Unit;
-use sources::{DOUBT, FIRM, Group, NOISE, Sources, only};
+use sources::{DOUBT, FIRM, GAP, Group, NOISE, Sources, only};
 pub use sum::Discs;
 use sum::Span;
 pub use sweep::Deviations;
@@ -36,6 +37,9 @@ use zones::Zones;
 const UNIT: usize = 0;
 /// With a stronger unit, the edges get a second sweep that has each node's own voltages.
 const STRONG_UNIT: f32 = 0.07;
+/// Responses behind a mesh get more such sweeps, until about this share is left of what the unit overstates.
+const LEFT_OVER: f32 = 0.05;
+const MOST_SWEEPS: usize = 6;
 
 /// Call `begin`, `follow` for each group, and `strays`.
 #[derive(Clone, Debug, Default)]
@@ -60,6 +64,8 @@ pub struct Follower {
     most: [Vec<F32s>; 2],
     /// The same for rounding and forecast error together.
     steady: Vec<f32>,
+    /// And for any blend's gaps as a whole.
+    of_gaps: Vec<f32>,
 }
 
 impl Follower {
@@ -68,6 +74,8 @@ impl Follower {
         let (model, noise) = (scene.model, |size: f32| {
             F32s(only(NOISE).0.map(|it| it * size))
         });
+        let [fall, rise] = scene.witnesses.misfits;
+        self.sweeper.responses.misfit = (fall.max(rise) + tube.rounded) * model.round_up();
         let mut sweep = |kind, [in_trunk, in_laterals]: [Span; 2], found: &mut Deviations| {
             self.given.clear();
             self.given.resize(model.rows.len(), in_trunk);
@@ -121,10 +129,25 @@ impl Follower {
         let both =
             |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.any_misfits()[0];
         self.steady = self.found.strays(model, |it| it).map(both).collect();
+        self.of_gaps.clear();
+        self.of_gaps
+            .extend(self.found.strays(model, |it| it).map(|it| it.0[GAP]));
         // So is the rise. The reach has the trunk's misfit, but not the laterals'.
         self.steady[1] += scene.witnesses.lateral_misfits[1];
         self.most = [(); 2].map(|()| vec![F32s::ZERO; self.steady.len()]);
         self.is_finite().then_some(())
+    }
+
+    /// After [`Self::begin`], how many sweeps with each node's own voltages are worth their time.
+    pub fn sweeps(&self, tube: &Tube) -> usize {
+        if !tube.couplings.reaches_a_mesh {
+            return 1;
+        }
+        let feedback = self.unit.resistance();
+        let left = std::iter::successors(Some(1.0), |it| Some(it * feedback));
+        left.take(MOST_SWEEPS)
+            .take_while(|&it| it > LEFT_OVER)
+            .count()
     }
 
     /// After [`Self::begin`], follows forecast error again with each node's own voltages. The unit
@@ -155,6 +178,41 @@ impl Follower {
         group: usize,
         is_thorough: bool,
     ) -> Option<()> {
+        if !scene.model.responders.is_empty() {
+            let (responses, of_edges) = (
+                &mut self.sweeper.responses,
+                group >= scene.witnesses.batches(),
+            );
+            dispatch!(simd => responses.find_gaps(simd, (scene, tube), terms.witnesses(group), of_edges));
+        }
+        self.sweep_group((scene, tube), terms, group, is_thorough)
+    }
+
+    /// Narrows [`Self::strays`]. Many edges' gaps come to far more than any blend's, so this takes those as a whole.
+    pub fn narrow(
+        &mut self,
+        (scene, tube): (Scene, &Tube),
+        terms: &Terms,
+        strays: &mut Widths,
+    ) -> Option<()> {
+        self.sweeper.responses.leave_out_gaps();
+        self.most.iter_mut().for_each(|it| it.fill(F32s::ZERO));
+        for group in 0..terms.groups() {
+            self.sweep_group((scene, tube), terms, group, false)?;
+        }
+        for (steady, gaps) in self.steady.iter_mut().zip(&self.of_gaps) {
+            *steady += gaps;
+        }
+        self.strays(scene.model).map(|other| strays.meet(&other))
+    }
+
+    fn sweep_group(
+        &mut self,
+        (scene, tube): (Scene, &Tube),
+        terms: &Terms,
+        group: usize,
+        is_thorough: bool,
+    ) -> Option<()> {
         let (model, of_edges) = (scene.model, group >= scene.witnesses.batches());
         // In the middle of the band, the interface's squared voltage is below its blend.
         let dip = if of_edges {
@@ -163,8 +221,10 @@ impl Follower {
             (0.25 * (model.day.band[1] - model.day.band[0]).powi(2)) as f32
         };
         let least_dip = if model.is_split() { 0.0 } else { dip };
-        let is_twice = is_thorough || of_edges && self.unit.strength() > STRONG_UNIT;
-        let tries_zones = is_twice && !is_thorough && self.zones.may_close();
+        let reaches_a_mesh = tube.couplings.reaches_a_mesh;
+        let is_twice =
+            is_thorough || reaches_a_mesh || of_edges && self.unit.strength() > STRONG_UNIT;
+        let tries_zones = is_twice && !is_thorough && !reaches_a_mesh && self.zones.may_close();
         let sources = Sources {
             reads_currents: !is_twice || tries_zones,
             reads_doubts: false,
@@ -184,16 +244,18 @@ impl Follower {
         }
         if is_twice && !is_closed {
             tube.clusters.spread(&mut self.found.voltages);
-            std::mem::swap(&mut self.given, &mut self.found.voltages);
-            let given = Some(&self.given[..]);
-            self.sweeper.run(
-                &Sources {
-                    given,
-                    reads_currents: true,
-                    ..sources
-                },
-                &mut self.found,
-            );
+            for left in (0..self.sweeps(tube)).rev() {
+                std::mem::swap(&mut self.given, &mut self.found.voltages);
+                let given = Some(&self.given[..]);
+                self.sweeper.run(
+                    &Sources {
+                        given,
+                        reads_currents: left == 0,
+                        ..sources
+                    },
+                    &mut self.found,
+                );
+            }
             dispatch!(simd => tube.clusters.gather(&mut self.found.voltages, #[inline(always)] |most, own| {
                 most[0].store(most[0].load(simd).max(own[0].load(simd)));
                 most[1].store(most[1].load(simd).max(own[1].load(simd)));
@@ -224,6 +286,11 @@ impl Follower {
             |place: usize| 1.001 * (self.steady[place] + most(0, place) + 0.5 * most(1, place));
         (total(1) < most_rise(model)).then(|| Widths {
             fall: total(0),
+            rise: if model.responders.is_empty() {
+                0.0
+            } else {
+                total(1)
+            },
             meshes: (2..self.steady.len())
                 .step_by(2)
                 .map(|it| [total(it), total(it + 1)])

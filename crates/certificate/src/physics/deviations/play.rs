@@ -8,7 +8,7 @@ use grid::lanes::F32s;
 
 use super::sources::{NOISE, PLAY, Sources, only};
 use super::sum::Span;
-use super::{Deviations, Follower};
+use super::{Deviations, Follower, MOST_SWEEPS};
 use crate::physics::model::Model;
 use crate::physics::tube::Tube;
 
@@ -37,12 +37,18 @@ impl Follower {
         sweep(&self.given, found);
         let most = |span: &Span, lane: usize| span[0].0[lane].max(span[1].0[lane]) * round_up;
         let apart = most(&found.reach, PLAY) / (1.0 - most(&found.reach, NOISE));
-        for (given, found) in self.given.iter_mut().zip(&found.voltages) {
-            let mut lanes = F32s::ZERO;
-            lanes.0[PLAY] = (most(found, PLAY) + apart * most(found, NOISE)) * round_up;
-            *given = [lanes; 2];
+        for _ in 0..if tube.couplings.reaches_a_mesh {
+            MOST_SWEEPS
+        } else {
+            1
+        } {
+            for (given, found) in self.given.iter_mut().zip(&found.voltages) {
+                let mut lanes = F32s::ZERO;
+                lanes.0[PLAY] = (most(found, PLAY) + apart * most(found, NOISE)) * round_up;
+                *given = [lanes; 2];
+            }
+            sweep(&self.given, found);
         }
-        sweep(&self.given, found);
         let (centre, radius) = found.top.lane(PLAY);
         (centre.l1_norm() + radius) * round_up
     }

@@ -15,6 +15,8 @@ pub const DOUBT: usize = 2;
 pub const FIRM: usize = 3;
 /// Both of those include what the regulators' dead bands do. This one follows that alone.
 pub const PLAY: usize = 4;
+/// This one follows the greatest gaps of the responses, which only the tube needs.
+pub const GAP: usize = 5;
 
 /// A sweep asks for the terms this many laterals before it needs them.
 const AHEAD: usize = 16;

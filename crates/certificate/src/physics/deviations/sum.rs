@@ -105,13 +105,21 @@ impl Sum {
         &mut self,
         simd: S,
         (row, gain): (&Row, &Gain),
-        (loss, spread): Interval<S>,
+        loss: Interval<S>,
     ) -> Span {
+        self.pass(simd, row, self.loss(simd, (row, gain), loss))
+    }
+
+    /// The row's whole y_l.
+    #[inline(always)]
+    pub fn loss<S: Simd>(
+        &self,
+        simd: S,
+        (row, gain): (&Row, &Gain),
+        (loss, spread): Interval<S>,
+    ) -> Interval<S> {
         let (flow, radius) = (self.disc.centre.load(simd), self.disc.radius.load(simd));
-        let [active, reactive] = [
-            self.half_widths[0].load(simd),
-            self.half_widths[1].load(simd),
-        ];
+
         let turned = conj_times(C32::splat(simd, row.axis), flow);
         // γ lies both in its box and in a disc.
         let middle = fused(turned.re, gain.centre[0], turned.im * gain.centre[1]);
@@ -125,6 +133,17 @@ impl Sum {
         let loss = fused(most + least, 0.5, loss);
         let spread = fused(radius, gain.per_flow, fused(most - least, 0.5, spread));
 
+        (loss, spread)
+    }
+
+    /// Goes up through a row, given that.
+    #[inline(always)]
+    pub fn pass<S: Simd>(&mut self, simd: S, row: &Row, (loss, spread): Interval<S>) -> Span {
+        let (flow, radius) = (self.disc.centre.load(simd), self.disc.radius.load(simd));
+        let [active, reactive] = [
+            self.half_widths[0].load(simd),
+            self.half_widths[1].load(simd),
+        ];
         let step = add_real_part(flow, row.z.value * 2.0, loss * row.bow);
         let moved =
             fused(active, row.z.parts[0], reactive * row.z.parts[1]).min(radius * row.z.size);

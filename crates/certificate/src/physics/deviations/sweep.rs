@@ -6,6 +6,7 @@ use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::below::Below;
 use super::mesh::{Pass, Response};
+use super::responses::Responses;
 use super::ring;
 use super::sources::Sources;
 use super::sum::{Discs, Span};
@@ -34,6 +35,7 @@ pub struct Deviations {
 #[derive(Clone, Debug, Default)]
 pub struct Sweeper {
     below: Below,
+    pub(super) responses: Responses,
     response: Response,
 }
 
@@ -47,8 +49,11 @@ impl Sweeper {
         dispatch!(simd => self.laterals(simd, sources, found));
         for part in &model.parts {
             match part {
+                Part::Branches(rows) if !model.responders.is_empty() => {
+                    dispatch!(simd => self.branches::<_, true>(simd, sources, rows.clone(), found))
+                }
                 Part::Branches(rows) => {
-                    dispatch!(simd => self.branches(simd, sources, rows.clone(), found))
+                    dispatch!(simd => self.branches::<_, false>(simd, sources, rows.clone(), found))
                 }
                 &Part::Mesh(mesh) => self.mesh(sources, mesh, found),
             }
@@ -56,6 +61,9 @@ impl Sweeper {
         let top = self.below.sums[model.rows[0].outlet.onto as usize];
         (found.top, found.top_widths) = (top.disc, top.half_widths);
         dispatch!(simd => found.down(simd, sources));
+        if sources.reads_currents && !model.responders.is_empty() {
+            dispatch!(simd => found.complete_flows(simd, sources));
+        }
     }
 
     #[inline(always)]
@@ -92,7 +100,7 @@ impl Sweeper {
     }
 
     #[inline(always)]
-    fn branches<S: Simd>(
+    fn branches<S: Simd, const RESPONDS: bool>(
         &mut self,
         simd: S,
         sources: &Sources,
@@ -104,11 +112,19 @@ impl Sweeper {
                 &sources.model.rows[index],
                 self.below.flow(simd, sources, index),
             );
+            if let Some(place) = row.response.filter(|_| RESPONDS) {
+                sum.add(
+                    simd,
+                    &self.responses.flow(simd, sources, index, place as usize),
+                );
+            }
             for watched in sources.tube.steady[index].watched.clone() {
                 found.flows[watched] = sum.disc;
             }
-            found.voltages[index] =
-                sum.advance(simd, (row, sources.gain(index)), sources.loss(simd, index));
+            found.voltages[index] = match sources.tube.couplings.of(index).filter(|_| RESPONDS) {
+                Some(coupling) => coupling.advance(simd, &mut sum, sources, index),
+                None => sum.advance(simd, (row, sources.gain(index)), sources.loss(simd, index)),
+            };
             self.below.pass_on(simd, sum, row.outlet);
         }
     }
@@ -186,8 +202,12 @@ impl Deviations {
         {
             (above, *own) = (sources.held(play), Span::default());
         }
+        let coupling = sources.tube.couplings.of(node);
         for way in 0..2 {
             own[way].accumulate(above[way].load(simd));
+            if let Some(coupling) = coupling {
+                own[way].store(coupling.damp(own[way].load(simd)));
+            }
             reach[way] = reach[way].max(own[way].load(simd));
         }
     }

@@ -57,6 +57,9 @@ pub fn estimates(day: &Day, layout: &Layout, ratings: &[f64], wanted: bool) -> V
     for &head in day.split_busbars.iter().chain(regulators) {
         estimates[day.network.branches[head].to].is_lateral = false;
     }
+    for bus in day.responding_buses() {
+        estimates[bus].is_lateral = false;
+    }
     for device in &day.devices {
         let own = &mut estimates[device.bus];
         (own.devices, own.size) = (own.devices + 1, own.size + device.size());

@@ -51,7 +51,7 @@ pub use rating::Rating;
 pub use ring::{Block, Ring, SPLIT};
 pub use route::Route;
 pub use row::{Branch, Factor, Outlet, Row};
-pub use sites::{DeviceSource, Feed, Source};
+pub use sites::{DeviceSource, Feed, Responder, Source};
 pub use steps::Steps;
 pub use strand::{Gauge, Member, Strand, Weight};
 pub use trunk::Part;
@@ -110,6 +110,8 @@ pub struct Tables {
     pub(super) heads: Vec<(usize, Disc)>,
     /// The rows that regulators hold, in order, each with its w.
     pub(super) held: Vec<(usize, f32)>,
+    /// In the order of a period's responses.
+    pub(super) responders: Vec<Responder>,
     /// The most that rounding changes a sweep up and down, as a share of that sweep on magnitudes.
     pub(super) rounding: f32,
 }
@@ -184,6 +186,7 @@ impl<'a> Model<'a> {
             slots: trunk::allocate(&parts, &mut rows, &mut meshes),
             rounding: trunk::rounding(&rows, &meshes) + FORMULA_ROUNDING,
             axes: branches.chunks(LANES).map(axes).collect(),
+            responders: Vec::new(),
             held,
             rows,
             meshes,
@@ -203,6 +206,14 @@ impl<'a> Model<'a> {
         };
         model.attach((&layout, &estimates), (&of_buses, &row_of));
         model.find_sources(day, &circuit, &layout)?;
+        for (place, bus) in (0..).zip(day.responding_buses()) {
+            model.rows[row_of[bus]].response = Some(place);
+            model.responders.push(Responder {
+                row: row_of[bus],
+                site: model.sources[bus].site as usize,
+                scale: circuit.no_load[bus].norm_sqr(),
+            });
+        }
         for (bus, _, swing) in day.network.regulated_powers() {
             model.rows[row_of[bus]].swing += swing as f32 * model.sources[bus].twist.size;
         }

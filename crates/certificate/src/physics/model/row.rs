@@ -50,6 +50,8 @@ pub struct Row {
     pub play: Option<f32>,
     /// How far a regulator may move its bus's injection.
     pub swing: f32,
+    /// Its place among the responders, if it is one.
+    pub response: Option<u32>,
 }
 
 /// A branch's two linear equations, as a sweep multiplies them.

@@ -40,6 +40,15 @@ pub struct Feed {
     pub devices: usize,
 }
 
+/// A branch's row in the trunk, whose bus's injection follows its voltage.
+#[derive(Clone, Copy, Debug)]
+pub struct Responder {
+    pub row: usize,
+    pub site: usize,
+    /// The bus's own squared voltage over the row's w.
+    pub scale: f64,
+}
+
 impl Tables {
     /// Lays out the laterals, hangs them from the trunk, and bundles them.
     pub(super) fn attach(
@@ -99,8 +108,13 @@ impl Tables {
                 ((circuit.leaks[bus] * twist).most() * f64::from(bus > 0)) as f32;
         }
         let mut has_devices = vec![false; self.sources.len()];
-        for device in &day.devices {
-            has_devices[device.bus] = true;
+        for bus in day
+            .devices
+            .iter()
+            .map(|it| it.bus)
+            .chain(day.responding_buses())
+        {
+            has_devices[bus] = true;
         }
         for lateral in &mut self.laterals {
             let (first, mut moments) = (self.sites, vec![0.0]);

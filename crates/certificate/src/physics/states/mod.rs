@@ -11,6 +11,7 @@ mod feeds;
 mod injections;
 mod laterals;
 mod mesh;
+mod responses;
 mod sweeps;
 mod trunk;
 
@@ -27,6 +28,7 @@ use injections::Injections;
 pub use injections::Outputs;
 use laterals::{Excesses, Solver};
 pub use mesh::{Extent, rest};
+use responses::Responses;
 use sweeps::{Extremes, Squares};
 use trunk::Scratch;
 pub use trunk::{State, Trunk, ratios, state};
@@ -38,6 +40,8 @@ const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
 const SETTLED: f32 = 8e-3;
 const MESHES_SETTLED: f32 = 1e-3;
 const AT_REST: f32 = 1e-6;
+/// A response's misfit costs its slope.
+const RESPONSES_SETTLED: f32 = 4e-6;
 
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
@@ -69,6 +73,7 @@ pub struct Witnesses {
     pub misfits: [f32; 2],
     pub lateral_misfits: [f32; 2],
     pub loads: Loads,
+    pub responses: Responses,
     pub scratch: Scratch,
 }
 
@@ -84,14 +89,16 @@ impl Witnesses {
         refill(&mut self.scratch.sums, model.slots);
         self.injections.begin(model, period, batches);
         self.loads.find(model, &self.injections);
+        self.responses.begin(&period.responses, batches);
         let plants = Plants::new(model, period);
         for batch in 0..batches {
             self.batches[batch].exposures = dispatch!(simd => self.injections.take(simd, (model, &plants), batch, (count, &mut *outputs)));
             self.clear_feeds(model, batch);
             dispatch!(simd => self.loads.estimate(simd, model, &band, self.injections.sites(batch)));
             self.add_devices(model, batch);
+            self.batches[batch].trunk.begin(model, band);
+            self.settle_responses(model, batch, SETTLED);
             let own = &mut self.batches[batch];
-            own.trunk.begin(model, band);
             own.trunk.settle(
                 (model, self.injections.of(batch)),
                 &mut self.scratch,
@@ -103,6 +110,7 @@ impl Witnesses {
                 .extend(model.feeds.iter().map(|feed| own.trunk.squares[feed.row]));
             fit(&mut own.excesses, model.laterals.len());
             own.in_laterals = Extremes::NONE;
+            self.take_out_responses(model, batch);
             self.clear_feeds(model, batch);
         }
         self.injections.finish(model);
@@ -121,16 +129,21 @@ impl Witnesses {
         (self.highest, self.misfits, self.lateral_misfits) = (0.0, [0.0; 2], [0.0; 2]);
         for batch in 0..self.batches() {
             self.add_devices(model, batch);
-            let (own, given) = (&mut self.batches[batch], (model, self.injections.of(batch)));
+            self.settle_responses(model, batch, RESPONSES_SETTLED);
             let tolerance = match (is_thorough, model.meshes.is_empty()) {
                 (true, _) => AT_REST,
                 (false, true) => SETTLED,
                 (false, false) => MESHES_SETTLED,
             };
-            own.trunk.settle(given, &mut self.scratch, tolerance);
+            let given = (model, self.injections.of(batch));
+            (self.batches[batch].trunk).settle(given, &mut self.scratch, tolerance);
+            self.fix_responses(model, batch);
+            let (own, given) = (&mut self.batches[batch], (model, self.injections.of(batch)));
             let mut extremes = own.trunk.finish(given, &mut self.scratch);
             let in_trunk = extremes.misfits;
             dispatch!(simd => own.join_laterals(simd, model, &mut extremes));
+            self.take_out_responses(model, batch);
+            let own = &self.batches[batch];
 
             for lane in 0..LANES {
                 let [least, most] = extremes.squares.map(|it| it.0[lane]);
@@ -156,6 +169,9 @@ impl Witnesses {
                     *most = most.max(own.0[lane]);
                 }
             }
+        }
+        for (response, rounding) in self.responses.list.iter().zip(&self.responses.rounding) {
+            self.injections.rounding[response.bus] += rounding;
         }
         Ok(())
     }

@@ -59,6 +59,15 @@ impl Terms {
         self.list.len() / LANES
     }
 
+    /// The two witnesses of each term of a group. A vertex's are the same.
+    pub fn witnesses(&self, group: usize) -> [[usize; 2]; LANES] {
+        std::array::from_fn(|lane| match self.list[group * LANES + lane] {
+            Term::Vertex(own) => [own; 2],
+            Term::Edge(ends) => ends,
+            Term::Blank => [0; 2],
+        })
+    }
+
     /// The block that has a row's range, and its lane there.
     #[inline(always)]
     pub fn range(&self, row: &Row) -> (&Range, usize) {

@@ -5,9 +5,11 @@
 //! of the nonlinear equations. Whether the widths hold is seen afterwards.
 
 mod clusters;
+mod couplings;
 mod gain;
 mod laterals;
 mod mesh;
+mod responses;
 mod ring;
 mod steady;
 mod strands;
@@ -22,11 +24,14 @@ use super::lanes::{UNIT, refill};
 use super::model::{Part, Ring, Route, places};
 use super::terms::{self, Terms};
 pub use clusters::Clusters;
+use couplings::Couplings;
+pub use couplings::{Above, Coupling, Slope};
 use gain::Bounds;
 pub use gain::{Gain, TREE_RISE, most_rise};
 pub use laterals::LateralGain;
 use laterals::Space;
 pub use mesh::{BusGain, MeshGain};
+use responses::ResponseGain;
 pub use ring::RingGain;
 use steady::WHOLE;
 pub use steady::{Doubts, Scene};
@@ -56,6 +61,8 @@ pub struct Tube {
     pub steady: Vec<Steady>,
     pub laterals: Vec<LateralGain>,
     pub meshes: Vec<MeshGain>,
+    pub responses: Vec<ResponseGain>,
+    pub couplings: Couplings,
     pub clusters: Clusters,
     /// For each bus of a mesh.
     pub buses: Vec<BusGain>,
@@ -101,6 +108,13 @@ impl Tube {
                 gain.doubts.map(|it| it.shortfall),
             );
         }
+        self.responses.clear();
+        for (place, it) in model.responders.iter().enumerate() {
+            let gain = ResponseGain::new(scene, place, widths);
+            (gain.stray < MOST_LOSS).then_some(())?;
+            self.strays[it.row] += gain.stray;
+            self.responses.push(gain);
+        }
         let bounds = |row: usize| bounds_of(scene, terms, row, widths.fall);
         for part in &model.parts {
             match part {
@@ -113,6 +127,17 @@ impl Tube {
             }
         }
         self.clusters.find(model, &self.meshes);
+        self.couplings
+            .find(model, &self.responses, &self.gains[1])?;
+        // Responses change what a shortfall does on its way up.
+        for watched in self
+            .watchlist
+            .ratings
+            .iter_mut()
+            .take_while(|_| !model.responders.is_empty())
+        {
+            watched.relief = Relief::default();
+        }
 
         // Each step of a squared voltage is off by 12 units, and each sum by one. Judging takes the rest.
         let highest = scene.witnesses.highest + scene.witnesses.any_misfits()[1];

@@ -18,6 +18,8 @@ const DOUBTED: [[f32; 2]; 2] = [[2.5, 220.0], [4.0, 480.0]];
 pub struct Widths {
     /// Below, in any squared voltage.
     pub fall: f32,
+    /// Above, in one that an injection follows.
+    pub rise: f32,
     /// For each mesh: in any e, and below in its root's squared voltage.
     pub meshes: Vec<[f32; 2]>,
 }
@@ -37,8 +39,12 @@ impl Widths {
         // In a tree, less loss hardly lowers any voltage. In a mesh it moves e by about (e/w)².
         let plays = model.held.iter().filter_map(|it| model.rows[it.0].play);
         let in_trees = 0.01 + 0.2 * doubt + WIDENING * plays.fold(0.0, f32::max);
+        // Blends pass the knees of curves, either way.
+        let feedback = period.responses.first().map_or(0.0, |it| it.feedback);
+        let in_trees = in_trees + (0.16 * feedback).min(0.09) as f32;
         let mut widths = Self {
             fall: in_trees,
+            rise: in_trees + 0.06,
             meshes: Vec::new(),
         };
         // Any mesh that another hangs from comes before it.
@@ -67,7 +73,9 @@ impl Widths {
 
     /// A start from which [`Self::hold`] grows them no further than they need.
     pub fn narrowed(mut self) -> Self {
-        for width in (self.meshes.as_flattened_mut().iter_mut()).chain([&mut self.fall]) {
+        for width in
+            (self.meshes.as_flattened_mut().iter_mut()).chain([&mut self.fall, &mut self.rise])
+        {
             *width *= 0.1;
         }
         self
@@ -78,10 +86,29 @@ impl Widths {
         found.fall > FILLED * self.fall && found.fall > DEEP_FALL
     }
 
+    pub fn meet(&mut self, other: &Self) {
+        (self.fall, self.rise) = (self.fall.min(other.fall), self.rise.min(other.rise));
+        for (own, other) in
+            (self.meshes.as_flattened_mut().iter_mut()).zip(other.meshes.as_flattened())
+        {
+            *own = own.min(*other);
+        }
+    }
+
     /// Whether they hold the deviations that were `found`. If not, they grow to.
     pub fn hold(&mut self, found: &Self) -> bool {
-        let found = || found.meshes.as_flattened().iter().chain([&found.fall]);
-        let own = self.meshes.as_flattened().iter().chain([&self.fall]);
+        let found = || {
+            found
+                .meshes
+                .as_flattened()
+                .iter()
+                .chain([&found.fall, &found.rise])
+        };
+        let own = self
+            .meshes
+            .as_flattened()
+            .iter()
+            .chain([&self.fall, &self.rise]);
         if own.zip(found()).all(|(own, found)| found < own) {
             return true;
         }
@@ -89,7 +116,7 @@ impl Widths {
             .meshes
             .as_flattened_mut()
             .iter_mut()
-            .chain([&mut self.fall]))
+            .chain([&mut self.fall, &mut self.rise]))
         .zip(found())
         {
             *own = own.max(found * (found / *own * SPARE).clamp(SPARE, WIDENING));

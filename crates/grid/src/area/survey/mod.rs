@@ -43,7 +43,12 @@ impl Area {
             warnings: Vec::new(),
         };
         survey.gather(&self.warnings);
-        survey.describe_network(self, &day, &on);
+        survey.describe_network(
+            self,
+            &day,
+            &on,
+            self.circuit.count_closed(&conditions.branches, &on)?,
+        );
         let substation = self.energise(&conditions.branches)?.substation;
         survey.describe_substation(self, &substation);
         survey.describe_regulators(&day.network);
@@ -103,7 +108,7 @@ impl Survey {
         }
     }
 
-    fn describe_network(&mut self, area: &Area, day: &Day, on: &[bool]) {
+    fn describe_network(&mut self, area: &Area, day: &Day, on: &[bool], closed: usize) {
         let nodes = area
             .circuit
             .nodes
@@ -133,7 +138,7 @@ impl Survey {
         let [lowest, highest] = area.supply();
         self.note("supply", format!("{lowest} to {highest} pu"));
         self.note("buses", format!("{} on, {} off", on.len(), off.len()));
-        self.note("branches", format!("{} closed", network.branches.len()));
+        self.note("branches", format!("{closed} closed"));
         self.note("loops", network.loops().to_string());
         self.warn_of(
             &area.circuit.file,
@@ -162,6 +167,18 @@ impl Survey {
             self.note(
                 "curves",
                 format!("{fixed} fixed and {curves} flexible devices set their own Q"),
+            );
+        }
+        if day.responds() {
+            let loads = day
+                .responders
+                .iter()
+                .filter(|it| it.rule.has_shares())
+                .count();
+            let curves = day.responders.len() - loads;
+            self.note(
+                "responses",
+                format!("{loads} loads and {curves} curves follow the voltage"),
             );
         }
         let bent = day

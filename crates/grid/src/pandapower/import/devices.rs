@@ -5,13 +5,13 @@ use std::collections::HashMap;
 use serde_json::Value;
 
 use super::forecast::Profiles;
-use crate::area::{DEVICE_COLUMNS, RARE_DEVICE_COLUMNS};
+use crate::area::{CONTROL_COLUMNS, DEVICE_COLUMNS, RARE_DEVICE_COLUMNS, SHARE_COLUMNS};
 use crate::pandapower::elements::{Terms, sign};
 use crate::pandapower::json::Row;
 use crate::pandapower::options;
 use crate::pandapower::series::{Drive, Series};
 use crate::table::{Cell, Writer};
-use crate::{Curve, Device, Kind, Problem, Result};
+use crate::{Device, Kind, Law, Problem, Result};
 
 /// A plant that draws up to this share of its rating draws nothing to speak of.
 const STANDBY: f64 = 1e-3;
@@ -63,7 +63,7 @@ impl<'a> Devices<'a> {
         }
     }
 
-    pub fn add(&mut self, row: Row, curve: Option<&Curve>) -> Result<()> {
+    pub fn add(&mut self, row: Row, saved: &Device) -> Result<()> {
         let drives = self.series.drives(row)?.map(|it| it.times(sign(row)));
         let plan = [
             self.profiles.range(drives[0])?,
@@ -78,18 +78,35 @@ impl<'a> Devices<'a> {
         self.notes.extend(warning);
         let mut entry = Entry::default();
         entry.texts.insert("id", row.id());
-        if let Some(curve) = curve {
-            device.follow(curve.clone()).or_else(|it| row.refuse(it))?;
-            let sign = if device.kind == Kind::Load { -1.0 } else { 1.0 };
-            entry
-                .texts
-                .insert("q_of_p", curve.scaled([sign; 2]).to_string());
+        let sign = if device.kind == Kind::Load { -1.0 } else { 1.0 };
+        for law in Law::ALL {
+            if let Some(curve) = saved.curve_of(law) {
+                device
+                    .follow(law, curve.clone())
+                    .or_else(|it| row.refuse(it))?;
+                entry
+                    .texts
+                    .insert(law.column(), curve.scaled(law.signed(sign)).to_string());
+            }
+        }
+        if let Some(rule) = &saved.rule {
+            for (column, &share) in SHARE_COLUMNS
+                .into_iter()
+                .zip([rule.current, rule.impedance].as_flattened())
+            {
+                entry.state(column, share, 0.0);
+            }
         }
         entry.texts.insert("bus", row.reference("bus")?.to_string());
         entry.texts.insert("kind", device.kind.name().to_owned());
         let peak = plan[0][1].max(-plan[0][0]);
         match device.kind {
-            Kind::Load => self.fixed(&device, drives, &mut entry)?,
+            Kind::Load => {
+                self.fixed(&device, drives, &mut entry)?;
+                if saved.curve_of(Law::POfU).is_some() && drives[0].is_steady() {
+                    entry.figures.insert("p_mw", -saved.power.re);
+                }
+            }
             Kind::Battery => {
                 let rating = peak.max(device.p_max).max(-device.p_min);
                 self.flexible(&device, rating, drives, &mut entry)?;
@@ -218,8 +235,14 @@ impl<'a> Devices<'a> {
         let write = || {
             let mut columns = [&DEVICE_COLUMNS[..], &RARE_DEVICE_COLUMNS].concat();
             // Version 0.2.0 ignores the limits in later columns, but refuses a file that also lacks one of its own.
-            let is_used = |name| self.entries.iter().any(|it| it.texts.contains_key(name));
-            columns.retain(|&it| !["limit_profile", "q_of_p"].contains(&it) || is_used(it));
+            let is_used = |name| {
+                self.entries
+                    .iter()
+                    .any(|it| it.texts.contains_key(name) || it.figures.contains_key(name))
+            };
+            columns.retain(|&it| {
+                (it != "limit_profile" && !CONTROL_COLUMNS.contains(&it)) || is_used(it)
+            });
             let mut writer = Writer::new(Vec::new(), &columns)?;
             for entry in &self.entries {
                 writer.row(columns.iter().map(|it| match entry.figures.get(it) {

@@ -64,25 +64,26 @@ impl Import {
             Profiles::new(self, file, &series)?,
         );
         let (mut moved, mut problems) = (HashSet::new(), Problems::default());
-        let on: HashMap<_, _> = (circuit.devices.iter())
-            .map(|it| (&it.id, it.curve.as_deref()))
-            .collect();
+        let on: HashMap<_, _> = (circuit.devices.iter()).map(|it| (&it.id, it)).collect();
         for name in DRIVEN {
             for row in net
                 .table(name)?
                 .rows()
                 .filter(|it| on.contains_key(&it.id()))
             {
-                let curve = on[&row.id()];
-                if series.is_driven(row) || !row.is_set("controllable")? || curve.is_some() {
-                    problems.keep(devices.add(row, curve));
+                let saved = on[&row.id()];
+                let acts = saved.curve.is_some() || saved.rule.is_some();
+                if series.is_driven(row) || !row.is_set("controllable")? || acts {
+                    problems.keep(devices.add(row, saved));
                     moved.insert(row.id());
                 }
             }
         }
         problems.or(())?;
         // A controller goes once `devices.csv` says all that it did.
-        let is_stated = |(id, curve): &(String, _)| on.get(id).is_none_or(|&it| it == Some(curve));
+        let is_stated = |(id, law, curve): &(String, _, _)| {
+            on.get(id).is_none_or(|it| it.curve_of(*law) == Some(curve))
+        };
         let spent = (circuit.controllers.iter())
             .filter(|it| it.in_service && !it.curves.is_empty() && it.curves.iter().all(is_stated));
         moved.extend(spent.map(|it| it.place.replace(' ', ":")));

@@ -1,6 +1,6 @@
 //! Networks of every kind with random witnesses, and blends of those solved by Newton's method.
 
-use grid::testing::{Solution, newton, random_area};
+use grid::testing::{Solution, newton_at_rest, random_area, responding_area};
 use grid::{Area, AreaFiles, Complex, Conditions, Day, Period, PowerFlow};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -11,6 +11,9 @@ use crate::network::Network;
 use crate::physics::{Blends, Effort};
 use crate::skeleton::Skeleton;
 use crate::{Cause, Cells, Witness};
+
+/// The seeds of the cases in which injections follow their voltages.
+pub const RESPONDING: std::ops::Range<u64> = 10_000..10_150;
 
 pub struct Case {
     pub day: Day,
@@ -144,7 +147,7 @@ impl Case {
         for (injection, radius) in injections.iter_mut().zip(&self.period.uncertainty) {
             *injection += error.0 * radius;
         }
-        newton(&day.network, &injections, low + t * (high - low))
+        newton_at_rest(day, &self.period, &injections, low + t * (high - low))
             .expect("a confirmed blend has a solution")
     }
 }
@@ -160,6 +163,7 @@ impl Blend {
 
 fn day(seed: u64, random: &mut ChaCha8Rng) -> Day {
     let (files, start, scales) = match seed % 40 {
+        _ if RESPONDING.contains(&seed) => (responding_area(seed), 0, [1.0; 3]),
         0 => (
             AreaSpec::of_kind(AreaKind::CityMesh, seed, 40).files(96),
             16,

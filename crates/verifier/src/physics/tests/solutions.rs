@@ -2,7 +2,7 @@
 
 use grid::Complex;
 
-use super::cases::{Blend, Case};
+use super::cases::{Blend, Case, RESPONDING};
 use crate::numbers::{Disc, Interval, Region};
 use crate::physics::state::State;
 use crate::physics::{Blends, ByTerm};
@@ -55,7 +55,17 @@ fn holds(interval: Interval, value: f64) -> bool {
 
 #[test]
 fn each_voltage_and_current_is_within_its_deviations_and_the_tube() {
-    let confirmed = (0..300).filter(|&seed| {
+    assert!(confirmed_of(0..300) > 270);
+}
+
+#[test]
+fn so_they_are_where_injections_follow_the_voltage() {
+    let confirmed = confirmed_of(RESPONDING);
+    assert!(confirmed > 120, "{confirmed}");
+}
+
+fn confirmed_of(seeds: std::ops::Range<u64>) -> usize {
+    let confirmed = seeds.filter(|&seed| {
         let (case, mut random) = Case::new(seed);
         let verdict = case.with_blends(|blends| {
             let (network, (tube, sweeper, ..)) = (blends.network, blends.enclose(case.effort)?);
@@ -74,7 +84,13 @@ fn each_voltage_and_current_is_within_its_deviations_and_the_tube() {
                         holds(bound, y_w),
                         "seed {seed}, bus {bus}: {y_w} for {bound:?} at {blend:?}"
                     );
-                    assert!(holds(tube.0[bus].w, bound.low) && holds(tube.0[bus].w, bound.high));
+                    // The tube takes the gaps as a whole, and so may be the narrower.
+                    let inside = if case.day.responds() {
+                        [y_w; 2]
+                    } else {
+                        [bound.low, bound.high]
+                    };
+                    assert!(inside.iter().all(|&it| holds(tube.0[bus].w, it)));
                 }
                 for (rating, end) in network.ratings.iter().zip([0, 1].into_iter().cycle()) {
                     let own = &case.day.network.branches[rating.branch];
@@ -108,13 +124,13 @@ fn each_voltage_and_current_is_within_its_deviations_and_the_tube() {
         });
         verdict.is_ok()
     });
-    assert!(confirmed.count() > 270);
+    confirmed.count()
 }
 
 #[test]
 fn the_exchange_and_its_drift_are_within_their_bounds_at_any_voltage_of_each_busbar() {
     let (mut used, mut allowed) = (0.0, 0.0);
-    for seed in 0..300 {
+    for seed in (0..300).chain(RESPONDING) {
         let (case, mut random) = Case::new(seed);
         let Ok(exchange) = case.with_blends(|it| it.confirm(true, case.effort)) else {
             continue;
@@ -157,7 +173,11 @@ fn the_exchange_and_its_drift_are_within_their_bounds_at_any_voltage_of_each_bus
                     "seed {seed}"
                 );
                 let [low, high] = &case.cells.witnesses[0].outputs;
-                if bent < 0.0 && case.day.band[0] == case.day.band[1] && low == high {
+                if bent < 0.0
+                    && case.day.band[0] == case.day.band[1]
+                    && low == high
+                    && !case.day.responds()
+                {
                     (used, allowed) = (used + (flat - along(on_forecast)).max(0.0), allowed - bent);
                 }
             }
