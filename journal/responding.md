@@ -51,6 +51,13 @@ On the tests' areas with short taps, the median set went from 90% of `outer` to 
 
 The times are single runs of the dev build, on a busy machine.
 
-## Not built
+## Later additions
 
-An injection that follows its voltage needs a gain on y_w in each row's F, which the verifier already has for its leaks, and the edge's term above for its knees. The tracer's shunts would have to vary by period.
+[Injections that follow their voltage](responses.md) have their own entry. Of these, only the chosen options were built.
+
+| problem | chosen | lost |
+| --- | --- | --- |
+| A plant must pass its knee | The day finds caps by a power flow, and stores them. The summary, the fallback and `check` then agree with no retry | A retry in the summariser: more exact, but each caller and the evidence would have to know |
+| Taps run out | The day widens the band, only where no dispatch avoids that | The held voltage as a clamp of the probes'. Its knee gives each long edge a gap of about 0.15 in w, against 0.04 of room at the upper limit, so it would shrink the sets that now work |
+| Switched shunts | Any step, as a disc | A steep ramp plus that disc, which credits their support but has currents see twice their size |
+| Twin transformers behind a regulator | One branch, as for a bank | Meshes behind a held bus: the tracer's core and the power flow's order both assume that none is |

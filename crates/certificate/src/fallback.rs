@@ -81,7 +81,7 @@ impl<'a> Judge<'a> {
 
     /// Limits need hold only if the forecast comes true, though wherever the regulators stand.
     pub fn on_forecast(day: &'a Day) -> Self {
-        if !day.network.regulators.is_empty() {
+        if day.network.has_play() {
             let mut exact = day.first_period();
             exact.forecast_error = Default::default();
             return Self::within(day, exact.period(0));
@@ -148,7 +148,7 @@ impl<'a> Judge<'a> {
             drawn.extend(self.on_the_way(ends)?);
         }
         let doubt = match (
-            day.network.regulators.is_empty(),
+            !day.network.has_play(),
             day.forecast_error == Default::default(),
         ) {
             (true, _) => "the stated forecast error",

@@ -7,6 +7,9 @@ use crate::day::digest_of;
 use crate::lanes::{C32, C32s, C64, C64s, F32s, F64s, dispatch, prelude::*};
 use crate::{Complex, Day, Excess, Kind, Period, PowerFlow};
 
+/// The last step of a flow that only guides a choice.
+const ROUGH: f64 = 1e-4;
+
 /// The exchange and each bus's voltage, per unit.
 type Flow = (Complex, Vec<Complex>);
 
@@ -43,7 +46,7 @@ impl Day {
             }
         });
         for (bus, power, _) in self.network.regulated_powers() {
-            buses[bus].fixed = C32s::splat(crate::narrow(power));
+            buses[bus].fixed = dispatch!(simd => (buses[bus].fixed.load(simd) + C32::splat(simd, crate::narrow(power))).into());
         }
         for (lane, period) in periods.into_iter().enumerate() {
             for (bus, swing) in self.swings(period) {
@@ -53,7 +56,7 @@ impl Day {
         buses
     }
 
-    /// The same for each device's least and most active power, if the forecast comes true.
+    /// The same for each device's least and most active power on offer, if the forecast comes true.
     pub fn ranges_in(&self, periods: [usize; F32s::LANES]) -> Vec<[F32s; 2]> {
         let (columns, mut ranges) = (
             self.columns_in(periods),
@@ -75,6 +78,11 @@ impl Day {
                 });
             }
         });
+        for (lane, period) in periods.into_iter().enumerate() {
+            for &(device, cap) in self.caps(period) {
+                ranges[device][1].0[lane] = cap as f32;
+            }
+        }
         ranges
     }
 
@@ -147,6 +155,38 @@ impl Day {
         (0..cases.len()).map(flow).collect()
     }
 
+    /// About each bus's voltage in each of up to eight periods, given a device's `output` in a period. A case with no solution gets a cold start.
+    pub(crate) fn rough_flows(
+        &self,
+        periods: &[usize],
+        (flow, voltage): (&PowerFlow, f64),
+        output: impl Fn(usize, usize) -> Complex,
+    ) -> Vec<Vec<Complex>> {
+        let figures = Vec::from_iter(periods.iter().map(|&it| self.period_on_forecast(it)));
+        let mut injections = vec![C64s::ZERO; self.network.buses.len()];
+        for (lane, (figures, &period)) in figures.iter().zip(periods).enumerate() {
+            let outputs = Vec::from_iter((0..self.devices.len()).map(|it| output(period, it)));
+            for (all, own) in injections
+                .iter_mut()
+                .zip(self.injections(figures, &outputs))
+            {
+                all.set_lane(lane, own);
+            }
+        }
+        let responses = from_fn(|lane| &figures[lane % figures.len()].responses[..]);
+        let mut voltages = flow.cold_start_lanes();
+        flow.solve_lanes_with(
+            (&injections, responses),
+            F64s::splat(voltage),
+            &mut voltages,
+            ROUGH,
+            &mut Vec::new(),
+        );
+        Vec::from_iter(
+            (0..periods.len()).map(|lane| voltages.iter().map(|it| it.lane(lane)).collect()),
+        )
+    }
+
     /// For each period, a hash. Where two are equal, in any two days, so are their [lasting
     /// parts](Self::lasting_digest), and every part of their [`Period`] but the plan.
     pub fn period_digests(&self) -> Vec<[u8; 32]> {
@@ -163,12 +203,17 @@ impl Day {
                 _ => counts[device.limit_profile] = true,
             }
         }
-        let digest = |row: &Vec<f64>| {
+        let digest = |(period, row): (usize, &Vec<f64>)| {
             let shares = row.iter().zip(&counts).filter(|it| *it.1).map(|it| it.0);
             let ranges = machines.iter().map(|it| it.range(row));
-            digest_of(&(lasting, Vec::from_iter(shares), Vec::from_iter(ranges)))
+            digest_of(&(
+                lasting,
+                Vec::from_iter(shares),
+                Vec::from_iter(ranges),
+                self.caps(period),
+            ))
         };
-        self.profiles.iter().map(digest).collect()
+        self.profiles.iter().enumerate().map(digest).collect()
     }
 }
 

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::circuit::Travel;
+use crate::knees::Caps;
 use crate::response::{Responder, Response};
 use crate::{
     Complex, Curve, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD,
@@ -47,6 +48,8 @@ pub struct Day {
     pub(crate) loads: Shared<Vec<Load>>,
     /// In order of their buses.
     pub(crate) responders: Shared<Vec<Responder>>,
+    /// By period. It is empty if no plant has one.
+    pub(crate) caps: Vec<Caps>,
     /// One row a period.
     pub(crate) profiles: Vec<Vec<f64>>,
     /// A hash of the network, the exchange's limits, the loads and the devices.
@@ -279,6 +282,7 @@ impl Day {
         let mut day = self.clone();
         day.periods = 1;
         day.profiles.truncate(1);
+        day.caps.truncate(1);
         for it in &mut day.stores {
             for series in [&mut it.energy_min, &mut it.energy_max, &mut it.plan] {
                 series.truncate(1);
@@ -518,6 +522,7 @@ impl Day {
             periods: 0,
             stores: Vec::new(),
             profiles: Vec::new(),
+            caps: Vec::new(),
             ..self.clone()
         }
     }
@@ -544,6 +549,7 @@ impl Day {
             travels: _,
             stores: _,
             profiles: _,
+            caps: _,
             wiring: _,
         } = self;
         let terms = (
@@ -568,6 +574,23 @@ impl Day {
     /// Whether both have the same forecast for each of their periods.
     pub fn has_forecast_of(&self, other: &Self) -> bool {
         self.profiles == other.profiles
+    }
+
+    pub(crate) fn wiring_digest(&self) -> [u8; 32] {
+        // It is of devices that have yet to meet a forecast.
+        let wired = self.devices.iter().map(|it| Flexible {
+            stops: false,
+            ..it.clone()
+        });
+        wiring_digest(
+            &(
+                &self.network,
+                &self.exchange,
+                &self.loads,
+                Vec::from_iter(wired),
+            ),
+            &self.responders,
+        )
     }
 
     /// A hash of the day as it was made. Input that changes nothing in these periods leaves it the same.

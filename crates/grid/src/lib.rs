@@ -22,7 +22,9 @@ mod exchange;
 mod fill;
 mod flow;
 mod forecast;
+mod knees;
 pub mod lanes;
+mod last_taps;
 pub mod limits;
 pub mod matpower;
 mod network;
@@ -33,6 +35,7 @@ mod response;
 mod shared;
 mod store;
 mod stored;
+mod switched;
 pub mod table;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -63,6 +66,7 @@ pub use response::{Ramp, Response, Rule};
 pub use shared::Shared;
 pub use store::Store;
 pub use stored::StoredDay;
+pub use switched::Switched;
 pub use text::read_file;
 
 /// A voltage, current, admittance or power.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Complex, Regulator};
+use crate::{Complex, Regulator, Switched};
 
 /// The buses with a path to the interface, and the closed branches between them.
 ///
@@ -22,6 +22,8 @@ pub struct Network {
     // Digests of networks without one stay as they were.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub regulators: Vec<Regulator>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub switched: Vec<Switched>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -66,9 +66,13 @@ impl Network {
         above
     }
 
-    /// What the regulators add at their buses: each bus, its injection, and how far that may be off.
+    /// What the regulators and switched shunts add at their buses: each bus, its injection, and how far that may be off.
     pub fn regulated_powers(&self) -> impl Iterator<Item = (usize, Complex, f64)> {
-        self.regulators.iter().flat_map(|it| {
+        let switched = self
+            .switched
+            .iter()
+            .map(|it| (it.bus, Complex::ZERO, it.swing));
+        switched.chain(self.regulators.iter().flat_map(|it| {
             let (branch, swing) = (
                 &self.branches[it.branch],
                 it.idle.norm_sqr().sqrt() * it.play(),
@@ -77,7 +81,7 @@ impl Network {
                 (branch.from, -it.core, it.doubt),
                 (branch.to, -it.idle * it.square(), swing),
             ]
-        })
+        }))
     }
 
     /// For each bus of a regulator's chain, the voltages that the real limits leave it, even once the taps have run out.

@@ -28,6 +28,9 @@ pub fn buses(day: &Day, circuit: &Circuit) -> Vec<Bus> {
         swings[branch.to] += abs(regulator.idle) * play;
         swings[branch.from] += regulator.doubt + 2.0 * abs(regulator.core) * play / square;
     }
+    for it in &day.network.switched {
+        swings[it.bus] += it.swing;
+    }
     let bus = |(index, terms): (usize, f64)| {
         let ([least, most], leak) = match index {
             0 => (day.band, circuit.leaks[0].radius),

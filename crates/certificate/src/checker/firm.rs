@@ -30,13 +30,16 @@ impl ProvenPeriod {
 
 /// The plan stays as it is, so a firm period's may be beyond its plants' ranges.
 pub fn figures(day: &Day, period: usize, is_firm: bool) -> Period {
-    let mut figures = day.period(period);
+    let mut figures = day.offered(period);
     if is_firm {
         for (index, device) in day.devices.iter().enumerate() {
             if device.kind.is_weather() {
                 // One that can't be turned down so far may still fall short of its least.
                 let least = device.least_offered(figures.p_min[index], figures.p_max[index]);
-                figures.p_max[index] = day.firm_power(period, index).max(least);
+                figures.p_max[index] = day
+                    .firm_power(period, index)
+                    .max(least)
+                    .min(figures.p_max[index]);
             }
         }
         figures.shortfall = day.shortfall_within(period, |it| figures.p_max[it]);

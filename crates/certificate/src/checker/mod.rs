@@ -161,7 +161,8 @@ impl<'a> Checker<'a> {
             *hint = StoredHint::new(hint).read();
         }
         // The outer bound is of all that the plants could give.
-        let unheld = is_firm.then(|| self.day.period(period));
+        let unheld =
+            (is_firm || !self.day.caps(period).is_empty()).then(|| self.day.period(period));
         let (stated, hints) = (
             unheld.as_ref().unwrap_or(&figures),
             (&draft.hints[..], &hinted[..]),

@@ -14,7 +14,7 @@ pub fn is_first_provers(day: &Day, period: &Period) -> bool {
         && day.forecast_error != Default::default()
         && day.exchange.sides().next().is_some();
     day.split_busbars.is_empty()
-        && day.network.regulators.is_empty()
+        && !day.network.has_play()
         && !day.responds()
         && !day.devices.iter().any(|device| device.stops)
         && period.shortfall.iter().all(|&lack| lack == 0.0)

@@ -91,7 +91,7 @@ impl<'a> Record<'a> {
                 return Err(Rejected::period(index, cause));
             }
             // What dead bands add isn't the summariser's choice.
-            let is_chosen = self.day.network.regulators.is_empty();
+            let is_chosen = !self.day.network.has_play();
             if is_chosen && claimed.tolerance_mva.is_some_and(|it| it > most_tolerance) {
                 return Err(Rejected::period(index, "its tolerance is too large"));
             }

@@ -62,7 +62,8 @@ impl Area {
                 &series,
             )
         };
-        Ok(Day {
+        let day = Day {
+            caps: Vec::new(),
             area: self.settings.id.clone(),
             covers_drift: true,
             start: conditions.start,
@@ -86,7 +87,8 @@ impl Area {
             responders: wiring.responders.clone(),
             profiles,
             wiring: wiring.digest,
-        })
+        };
+        Ok(day.with_last_taps().with_caps())
     }
 
     fn series(&self, (profile, role): &(Profile, Role), rows: Range<usize>) -> Result<Vec<f64>> {

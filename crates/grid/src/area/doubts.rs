@@ -103,6 +103,7 @@ impl Area {
             is_unrated(it)
                 && !wiring.split_busbars.contains(at)
                 && !wiring.network.is_in_regulator(it)
+                && !it.name.starts_with(crate::response::STUB_NAME)
                 && !wiring.tap_ranges.contains(&it.name)
         });
         let nodes = circuit.nodes.iter().enumerate();

@@ -66,6 +66,20 @@ impl Area {
         Ok(())
     }
 
+    /// Refuses unless each of `regulators` that the `earlier` files had too means the branch that it meant there.
+    pub fn check_regulators_kept(&self, earlier: &Self) -> Result<(), String> {
+        let had = |branch: &&Reference| {
+            earlier
+                .settings
+                .regulators
+                .iter()
+                .any(|it| it.branch == **branch)
+        };
+        let listed = self.settings.regulators.iter().map(|it| &it.branch);
+        self.branches()
+            .check_kept(earlier.branches(), listed.filter(had))
+    }
+
     fn numbered_devices(&self) -> Elements {
         let element = |device: &Device| {
             let name = self.circuit.device_names.get(&device.id);

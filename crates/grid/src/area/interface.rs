@@ -35,6 +35,20 @@ impl Area {
             _ => Vec::new(),
         };
         let (substation, tapped) = (substation.transpose()?, self.tapped(&stated)?);
+        for stated in settings
+            .regulators
+            .iter()
+            .filter(|_| self.circuit.meaning.controls)
+        {
+            let at = self.branches().row(&stated.branch).map_or(0, |it| it - 1);
+            if (substation.iter().flat_map(|it| &it.infeeds)).any(|it| it.links.contains(&at)) {
+                let cause = format!(
+                    "{} is the regulated substation's own, whose band is interface_voltage_pu: take it out, or set regulated_substation = false",
+                    self.circuit.links[at].branch.name
+                );
+                return Err(Error::new(SETTINGS, "regulators", cause));
+            }
+        }
         let energised = (self.circuit).energise(&states, self.band(), substation, &tapped)?;
         if self.circuit.meaning.controls {
             (self.circuit).check_fixed_taps(&energised.fixed, settings.band.is_some(), &stated)?;

@@ -168,6 +168,7 @@ impl Area {
         let mut circuit = problems.keep(read_circuit(&network_file, &files.network, meaning));
         if let (Some(settings), Some(circuit), true) = (&settings, &mut circuit, meaning.controls) {
             problems.keep(circuit.apply_controllers(&settings.locked));
+            circuit.narrow_voltages(settings.voltage_margin);
         }
         let forecast = problems.keep(Forecast::parse_as(meaning, PROFILES, &files.profiles));
         let mut devices = circuit

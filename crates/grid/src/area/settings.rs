@@ -27,6 +27,8 @@ pub struct Settings {
     pub locked: BTreeSet<String>,
     /// Tap changers inside the network, where its file says too little of them.
     pub regulators: Vec<StatedRegulator>,
+    /// What each bus keeps clear of its voltage limits, for the phases' unbalance.
+    pub voltage_margin: f64,
     /// The least and most P, and the least and most Q, in place of the network file's.
     pub exchange: [Option<[f64; 2]>; 2],
     pub price_per_mwh: f64,
@@ -131,6 +133,7 @@ impl Settings {
             band: keys.optional("interface_voltage_pu", voltages),
             supply_voltage: keys.optional("supply_voltage_pu", voltages),
             regulated_substation: keys.optional("regulated_substation", flag),
+            voltage_margin: keys.optional("voltage_margin_pu", margin).unwrap_or(0.0),
             locked: keys.optional("locked", names).unwrap_or_default(),
             regulators: keys.optional("regulators", regulators).unwrap_or_default(),
             exchange: ExchangeLimits::KEYS.map(|key| keys.optional(key, powers)),
@@ -212,6 +215,10 @@ fn price(value: &Value) -> Reading<f64> {
 
 fn share(value: &Value) -> Reading<f64> {
     number_within(value, [0.0, 1.0]).ok_or("a share from 0 to 1, such as 0.05 for 5%")
+}
+
+fn margin(value: &Value) -> Reading<f64> {
+    number_within(value, [0.0, 0.1]).ok_or("from 0 to 0.1 pu, such as 0.02 for 2%")
 }
 
 fn flag(value: &Value) -> Reading<bool> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Circuit, Link};
 use crate::error::{Problems, quoted};
-use crate::{AreaFiles, Curve, Error, Kind, Law, Result};
+use crate::{AreaFiles, Complex, Curve, Error, Kind, Law, Result};
 
 /// A saved controller.
 #[derive(Debug)]
@@ -16,12 +16,37 @@ pub(crate) struct Controller {
     pub id: String,
     pub place: String,
     pub in_service: bool,
-    /// Whether all that it does is to hold voltages by taps, or to keep devices on curves.
+    /// Whether all that it does is to hold voltages by taps or shunts, or to keep devices on curves.
     pub is_modelled: bool,
     /// The links whose taps it moves.
     pub holds: Vec<(usize, Hold)>,
     /// The ids of the devices that it keeps on curves.
     pub curves: Vec<(String, Law, Curve)>,
+    /// The shunts that it switches, by their indices.
+    pub banks: Vec<(u64, Bank)>,
+    /// What it does to a tap controller's setpoint.
+    pub compensation: Option<Compensation>,
+    /// Half of its dead band once another gives it a setpoint, if that differs from the saved one.
+    pub half_band: Option<f64>,
+}
+
+/// A shunt with steps.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bank {
+    pub node: usize,
+    /// What its middle step adds to the saved admittance, and its last step to that.
+    pub to_middle: Complex,
+    pub half: Complex,
+}
+
+/// Line-drop compensation. It is taken to put the setpoint anywhere in its range, whatever the load.
+#[derive(Clone, Debug)]
+pub(crate) struct Compensation {
+    /// The [`Controller::place`] of the tap controller.
+    pub target: String,
+    pub setpoints: [f64; 2],
+    /// All that decides which.
+    pub tuning: String,
 }
 
 /// A voltage that taps are set to hold.
@@ -33,6 +58,8 @@ pub(crate) struct Hold {
     pub node: Option<usize>,
     /// Whatever else decides when its controller acts. Of two that differ, one does the tapping.
     pub tuning: String,
+    /// How far line-drop compensation may move the voltages: the least, and the most.
+    pub shift: [f64; 2],
 }
 
 /// What the file shows of whether a tap changer moves.
@@ -50,6 +77,18 @@ pub(crate) enum Drive {
 }
 
 impl Link {
+    /// The least and most voltage that its taps are set to hold, under any load.
+    pub fn held_voltages(&self) -> Option<[f64; 2]> {
+        let ([low, high], [least, most]) = (self.hold.voltages?, self.hold.shift);
+        // A setpoint that moves may end at the band's edge, where the taps need room round it.
+        let step = self
+            .taps
+            .filter(|_| least < most)
+            .map_or(0.0, |it| it.widest_step());
+        let room = 0.5 * (step * (high + most) - (high - low)).max(0.0);
+        Some([low + least - room, high + most + room])
+    }
+
     /// What `locked` must list to stop its taps.
     fn lock(&self) -> &str {
         match &self.drive {
@@ -63,11 +102,48 @@ impl Link {
     }
 }
 
+impl Controller {
+    /// What it holds at a link, once some others move its setpoint.
+    fn compensated(&self, hold: &Hold, link: &Link, compensations: &[&Compensation]) -> Hold {
+        let mut hold = hold.clone();
+        let (Some([low, high]), [_, ..]) = (hold.voltages, compensations) else {
+            return hold;
+        };
+        let (middle, half) = (
+            low.midpoint(high),
+            self.half_band.unwrap_or(0.5 * (high - low)),
+        );
+        (hold.voltages, hold.shift) = (Some([middle - half, middle + half]), [f64::MAX, f64::MIN]);
+        for it in compensations {
+            hold.shift = [
+                hold.shift[0].min(it.setpoints[0] - middle),
+                hold.shift[1].max(it.setpoints[1] - middle),
+            ];
+            hold.tuning += &it.tuning;
+        }
+        // Unlike transformers in parallel carry unlike loads, so separate controllers would disagree.
+        if self.holds.len() == 1 {
+            hold.tuning += &format!("{:.9}", link.branch.impedance);
+        }
+        hold
+    }
+}
+
 impl Circuit {
     /// Gives each tap changer its drive, and each device its curve. Refuses the controllers that have no model at all.
     pub fn apply_controllers(&mut self, locked: &BTreeSet<String>) -> Result<()> {
         let (mut problems, mut loose) = (Problems::default(), Vec::new());
         let mut curves: HashMap<&str, Vec<_>> = HashMap::new();
+        let mut compensations: HashMap<_, Vec<_>> = HashMap::new();
+        for it in self
+            .controllers
+            .iter()
+            .filter(|it| it.in_service && !locked.contains(&it.id))
+        {
+            if let Some(own) = &it.compensation {
+                compensations.entry(&own.target).or_default().push(own);
+            }
+        }
         for controller in &self.controllers {
             let (id, is_locked) = (&controller.id, locked.contains(&controller.id));
             let acts = controller.in_service && !is_locked;
@@ -82,8 +158,14 @@ impl Circuit {
                     .or_default()
                     .push((controller, *law, curve));
             }
+            self.switched
+                .extend(controller.banks.iter().copied().filter(|_| acts));
+            let compensations = compensations
+                .get(&controller.place)
+                .map_or(&[][..], Vec::as_slice);
             for (at, hold) in &controller.holds {
                 let link = &mut self.links[*at];
+                let hold = &controller.compensated(hold, link, compensations);
                 match (&link.drive, acts) {
                     (Drive::Controlled(other), true) if link.hold != *hold => {
                         let cause = format!("its controllers {other} and {id} disagree");
@@ -120,6 +202,9 @@ impl Circuit {
                     loose.push(controller.id.as_str());
                 }
             }
+        }
+        for bank in self.switched.values() {
+            self.nodes[bank.node].bus.shunt += bank.to_middle;
         }
         for link in &mut self.links {
             if locked.contains(link.transformer()) {

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::regulators::Tapped;
 use super::substation::{StandIn, Substation};
-use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Equipment, Node, is_coupler, order};
-use crate::{Branch, Bus, Complex, Error, Network, Regulator, Result, limits};
+use super::{
+    COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Equipment, Node, is_coupler, order, twins,
+};
+use crate::{Branch, Bus, Complex, Error, Network, Regulator, Result, Switched, limits};
 
 pub(crate) struct Energised {
     pub network: Network,
@@ -155,6 +157,8 @@ impl Circuit {
             }
         }
         branches.sort_by_key(|(branch, _)| branch.from.max(branch.to));
+        let held = chains.regulators.iter().filter_map(|it| positions[it.0]);
+        let branches = twins::join(branches, held, buses.len());
         let looser = branches.iter().enumerate().filter_map(|(at, (it, outer))| {
             let outer = [0, 1].map(|end| outer[end].max(it.limits[end]));
             (outer != it.limits).then_some((at, outer))
@@ -183,7 +187,24 @@ impl Circuit {
                 );
             }
         }
+        let mut switched = Vec::new();
+        for (index, bank) in &self.switched {
+            let Some(bus) = positions[bank.node] else {
+                continue;
+            };
+            if bus == 0 && is_regulated {
+                let cause = "it switches on a regulated substation's high side, which isn't modelled: list its controller in locked if it stays as saved";
+                return Err(Error::new(&self.file, format!("shunt {index}"), cause));
+            }
+            let highest = if bus == 0 { band[1] } else { buses[bus].v_max };
+            switched.push(Switched {
+                bus,
+                admittance: bank.half,
+                swing: bank.half.norm() * highest * highest,
+            });
+        }
         let mut network = Network {
+            switched,
             base_mva: self.base_mva,
             buses,
             branches: branches.into_iter().map(|it| it.0).collect(),

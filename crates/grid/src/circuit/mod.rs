@@ -6,6 +6,7 @@ mod order;
 mod regulators;
 mod steps;
 mod substation;
+mod twins;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::OnceLock;
@@ -15,7 +16,7 @@ use crate::error::Problems;
 use crate::{
     Branch, Bus, Complex, Device, Elements, Error, ExchangeLimits, Meaning, Problem, Result, limits,
 };
-pub(crate) use control::{Controller, Drive, Hold};
+pub(crate) use control::{Bank, Compensation, Controller, Drive, Hold};
 pub(crate) use energise::Energised;
 pub use regulators::StatedRegulator;
 pub(crate) use regulators::Tapped;
@@ -50,6 +51,8 @@ pub(crate) struct Circuit {
     /// What it calls its buses, by their numbers.
     pub bus_names: HashMap<u64, String>,
     pub controllers: Vec<Controller>,
+    /// The shunts that switch, by their indices.
+    pub switched: BTreeMap<u64, Bank>,
     pub warnings: Vec<Problem>,
     /// The links by their names, once something has asked for one.
     pub branches: OnceLock<Elements>,
@@ -209,6 +212,20 @@ impl Circuit {
         numbered
             .filter_map(|(index, node)| Some((node.number?, index)))
             .collect()
+    }
+
+    /// Moves each bus's voltage limits in, but the interface's.
+    pub fn narrow_voltages(&mut self, margin: f64) {
+        // Messages show these figures.
+        let round = |it: f64| (it * 1e12).round() / 1e12;
+        for (at, node) in self.nodes.iter_mut().enumerate() {
+            if margin > 0.0 && at != self.interface && node.number.is_some() {
+                (node.bus.v_min, node.bus.v_max) = (
+                    round(node.bus.v_min + margin),
+                    round(node.bus.v_max - margin),
+                );
+            }
+        }
     }
 
     pub fn saved_states(&self) -> Vec<[bool; 2]> {

@@ -61,6 +61,8 @@ struct Motion {
     /// The voltages at which they rest. With one alone, they take the nearest position.
     band: [f64; 2],
     least_half_band: f64,
+    /// As [`super::Hold::shift`].
+    shift: [f64; 2],
     tuning: String,
 }
 
@@ -95,6 +97,7 @@ impl Link {
                 limits::VOLTAGE[0] <= low && low <= high && high <= limits::VOLTAGE[1]
             })
             .ok_or("nothing gives the voltage that it holds: list it in regulators")?;
+        let shift = stated.map_or(self.hold.shift, |_| [0.0; 2]);
         if stated.is_none() && self.hold.node == Some(branch.from) {
             (branch, end) = (reversed(branch), 1 - end);
         }
@@ -106,6 +109,7 @@ impl Link {
             band,
             least_half_band: if is_vague { HALF_BAND } else { 0.0 },
             tuning: self.hold.tuning.clone(),
+            shift,
         };
         let ratio = branch.tap.norm() * factors[1].max(1.0);
         let most = (ratio * ratio * branch.limits[0]).max(branch.limits[1] / band[0]);
@@ -125,7 +129,7 @@ impl Link {
 }
 
 /// The same two-port, seen from its other end.
-fn reversed(branch: Branch) -> Branch {
+pub(super) fn reversed(branch: Branch) -> Branch {
     let turns = branch.tap.norm_sqr();
     Branch {
         from: branch.to,
@@ -138,8 +142,9 @@ fn reversed(branch: Branch) -> Branch {
     }
 }
 
-/// One branch for parallel ones of the same ratio, whose limits keep each of theirs.
-fn joined(members: &[&Branch]) -> Branch {
+/// One branch for parallel ones of the same ratio, whose limits keep each of theirs. With a
+/// `caution` of −1 in place of 1, theirs keep its limits instead.
+pub(super) fn joined(members: &[&Branch], caution: f64) -> Branch {
     let impedance = members
         .iter()
         .map(|it| it.impedance.inv())
@@ -150,7 +155,8 @@ fn joined(members: &[&Branch]) -> Branch {
         let whole = members.iter().map(|it| {
             let share = impedance / it.impedance;
             // Its core's current needn't be that share of theirs. No ratio and voltage make this 8 times more.
-            (it.limits[end] - 8.0 * (it.shunts[end] - share * shunts[end]).norm()) / share.norm()
+            (it.limits[end] - 8.0 * caution * (it.shunts[end] - share * shunts[end]).norm())
+                / share.norm()
         });
         whole
             .fold(f64::INFINITY, f64::min)
@@ -201,7 +207,7 @@ impl Circuit {
             ..Chains::default()
         };
         for bank in banks.into_values().flatten() {
-            let branch = joined(&Vec::from_iter(bank.iter().map(|it| &it.1.branch)));
+            let branch = joined(&Vec::from_iter(bank.iter().map(|it| &it.1.branch)), 1.0);
             let widening = widenings.map_or(1.0, |it| it[chains.regulators.len()]);
             let (held, regulator) = chains.add(branch, &bank[0].1.motion, widening);
             chains
@@ -216,12 +222,16 @@ impl Motion {
     /// Where the voltage may stand, if the load can make a step `widening` times larger. Taps whose step
     /// jumps over their band hunt between the positions on either side of it.
     fn reach(&self, widening: f64) -> [f64; 2] {
-        let ([low, high], step) = (self.band, self.step * self.band[1] * widening);
+        let ([low, high], step) = (
+            self.band,
+            self.step * (self.band[1] + self.shift[1]) * widening,
+        );
         let half = (step / 2.0).max(self.least_half_band);
-        match low == high {
+        let [low, high] = match low == high {
             true => [low - half, high + half],
             false => [low.min(high - step), high.max(low + step)],
-        }
+        };
+        [low + self.shift[0], high + self.shift[1]]
     }
 }
 

@@ -73,6 +73,11 @@ impl Circuit {
 /// For each held bus, the most that the shunts behind it draw. Regulators further on may rest through a step, so theirs count.
 fn shunt_powers(network: &Network) -> Vec<f64> {
     let (above, mut powers) = (network.regulators_above(), vec![0.0; network.buses.len()]);
+    for it in &network.switched {
+        if let Some(regulator) = above[it.bus] {
+            powers[network.held_bus(regulator)] += it.swing;
+        }
+    }
     for regulator in network.regulators.iter().rev() {
         let branch = &network.branches[regulator.branch];
         powers[branch.to] += regulator.idle.norm() * regulator.band[1].powi(2);

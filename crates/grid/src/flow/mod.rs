@@ -26,6 +26,8 @@ pub struct PowerFlow {
     pub factor: Factor,
     limits: Limits,
     regulators: Vec<Held>,
+    /// What the switched shunts add to the factor's.
+    switched: Vec<(usize, Complex)>,
     edges: Vec<Self>,
 }
 
@@ -39,10 +41,16 @@ impl PowerFlow {
             factor: Factor::new(network)?,
             limits: Limits::new(network),
             regulators: Vec::new(),
+            switched: Vec::new(),
             edges: Vec::new(),
         };
-        if !network.regulators.is_empty() {
-            let at = |place| flow.with_regulators(network, |_| place);
+        if network.has_play() {
+            let at = |place: f64| Self {
+                switched: (network.switched.iter().filter(|_| place != 0.0))
+                    .map(|it| (it.bus, it.admittance * place * it.admittance.im.signum()))
+                    .collect(),
+                ..flow.with_regulators(network, |_| place)
+            };
             flow = Self {
                 edges: vec![at(-1.0), at(1.0)],
                 ..at(0.0)
@@ -57,14 +65,19 @@ impl PowerFlow {
         Self {
             factor: self.factor.clone(),
             limits: self.limits.clone(),
+            switched: self.switched.clone(),
             regulators: network.regulators.iter().enumerate().map(held).collect(),
             edges: Vec::new(),
         }
     }
 
-    /// This has any regulators in the middles of their bands. These have all at their bottoms, and at their tops.
+    /// This has any regulators and switched shunts in the middle. These have all at their bottoms, and at their tops.
     pub fn edges(&self) -> &[Self] {
         &self.edges
+    }
+
+    fn is_plain(&self) -> bool {
+        self.regulators.is_empty() && self.switched.is_empty()
     }
 
     /// Voltages to start from when there is no earlier solution.
@@ -89,7 +102,7 @@ impl PowerFlow {
         interface_voltage: f64,
         voltages: &mut [Complex],
     ) -> Option<Complex> {
-        if !self.regulators.is_empty() {
+        if !self.is_plain() {
             return self.solve_with((injections, &[]), interface_voltage, voltages);
         }
         let mut next = vec![Complex::ZERO; voltages.len()];

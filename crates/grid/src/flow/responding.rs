@@ -14,7 +14,7 @@ impl PowerFlow {
         interface_voltage: f64,
         voltages: &mut [Complex],
     ) -> Option<Complex> {
-        if responses.is_empty() && self.regulators.is_empty() {
+        if responses.is_empty() && self.is_plain() {
             return self.solve(injections, interface_voltage, voltages);
         }
         let in_lanes = |all: &[Complex]| Vec::from_iter(all.iter().map(|&it| C64s::splat(it)));
@@ -52,6 +52,9 @@ impl PowerFlow {
             let injections = sensors.inject();
             if round == 0 || !responses[0].is_empty() {
                 dispatch!(simd => currents(simd, injections, voltages, scratch));
+            }
+            for &(bus, admittance) in &self.switched {
+                dispatch!(simd => scratch[bus].accumulate(voltages[bus].load(simd) * -admittance));
             }
             let (supplied, steps) =
                 dispatch!(simd => self.round(simd, injections, voltages, scratch));

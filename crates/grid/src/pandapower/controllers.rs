@@ -3,12 +3,13 @@
 use serde_json::Value;
 
 use super::Reader;
+use super::curves::Effect;
 use super::json::{Row, without_python_words};
-use crate::circuit::{Controller, Equipment, Hold};
+use crate::circuit::{Bank, Controller, Equipment, Hold};
 use crate::table::whole;
 use crate::{Result, limits};
 
-const TAP_CONTROLLERS: [&str; 2] = ["DiscreteTapControl", "ContinuousTapControl"];
+pub(super) const TAP_CONTROLLERS: [&str; 2] = ["DiscreteTapControl", "ContinuousTapControl"];
 /// pandapower's default `tol`, which only ends its iteration. A larger one is a dead band.
 const SOLVER_TOLERANCE: f64 = 1e-3;
 
@@ -60,6 +61,14 @@ pub(super) fn is_constant(row: Row) -> bool {
     class(row) == "ConstControl"
 }
 
+/// Half of the dead band that a discrete tap controller keeps round a setpoint.
+pub(super) fn half_band(row: Row) -> Option<f64> {
+    let each = items(&attributes(row.cell("object"))["vm_delta_pu"]);
+    each.iter()
+        .map(Value::as_f64)
+        .reduce(|a, b| a.filter(|_| a == b))?
+}
+
 impl Reader {
     pub(super) fn controller(&mut self, row: Row) -> Result<()> {
         let (meaning, in_service) = (self.circuit.meaning, row.is_set("in_service")?);
@@ -86,16 +95,40 @@ impl Reader {
                 .iter()
                 .flatten()
                 .all(|it| !self.voltage_blind.contains(&it.0));
-        let curves = self.curves.remove(&row.index()?);
+        let (effect, banks) = (self.curves.remove(&row.index()?), self.switched(row));
+        let is_modelled = (is_known && holds.is_some()) || effect.is_some() || banks.is_some();
+        let Effect {
+            curves,
+            compensation,
+        } = effect.unwrap_or_default();
         self.circuit.controllers.push(Controller {
             id: format!("{}:{}", class(row).escape_debug(), row.index()?),
             place: row.name(),
             in_service,
-            is_modelled: (is_known && holds.is_some()) || curves.is_some(),
-            curves: curves.unwrap_or_default(),
+            is_modelled,
+            curves,
+            compensation,
+            half_band: half_band(row),
+            banks: banks.unwrap_or_default(),
             holds: holds.unwrap_or_default(),
         });
         Ok(())
+    }
+
+    /// The shunts that it switches, if that is all that it does.
+    fn switched(&self, row: Row) -> Option<Vec<(u64, Bank)>> {
+        (class(row) == "DiscreteShuntController").then_some(())?;
+        let (saved, mut banks) = (attributes(row.cell("object")), Vec::new());
+        (*inside(&saved["check_step_bounds"]) == true).then_some(())?;
+        for index in items(&saved["shunt_index"]) {
+            let index = whole(index.as_f64()?)?;
+            if let Some(&bank) = self.banks.get(&index) {
+                // The controller has its own copy of the last step.
+                let last = inside(&saved["step_max"]).as_f64()?;
+                banks.push((index, bank.filter(|it| last <= it.0)?.1));
+            }
+        }
+        Some(banks)
     }
 
     /// Each transformer's first link and what it holds, if this is a tap controller.
@@ -138,6 +171,7 @@ impl Reader {
             if let Some(link) = own.map(|(_, &(link, _))| link).min() {
                 let node = self.terminal(link, saved["side"].as_str().unwrap_or_default());
                 let hold = Hold {
+                    shift: [0.0; 2],
                     voltages: Some([low / (1.0 + tolerance), high / (1.0 - tolerance)]),
                     node,
                     tuning: format!("{tuning:?}"),

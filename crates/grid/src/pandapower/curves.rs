@@ -1,30 +1,39 @@
-//! Saved controllers that set an element's power by its own active power, or by its own voltage.
+//! Saved controllers that set an element's power by its own active power, or by its own voltage,
+//! and those that move a tap controller's setpoint.
 
 use std::collections::HashMap;
 
 use serde_json::Value;
 
-use super::controllers::{attributes, class, items};
+use super::controllers::{TAP_CONTROLLERS, attributes, class, half_band, items};
 use super::elements::sign;
 use super::json::{Net, Row};
 use super::options;
 use super::series::DRIVEN;
+use crate::circuit::Compensation;
 use crate::table::whole;
-use crate::{Curve, Law, Result};
+use crate::{Curve, Law, Result, limits};
 
 /// The id of each device that one controller sets, with its curve.
 pub(super) type Curves = Vec<(String, Law, Curve)>;
 
+#[derive(Default)]
+pub(super) struct Effect {
+    pub curves: Curves,
+    pub compensation: Option<Compensation>,
+}
+
 /// By the controller's index. One that does anything else is left out, and so has no model.
-pub(super) fn read(net: &Net) -> Result<HashMap<u64, Curves>> {
+pub(super) fn read(net: &Net) -> Result<HashMap<u64, Effect>> {
     let controllers = net.table("controller")?;
     let controllers = controllers.rows();
-    let controllers =
-        Vec::from_iter(controllers.filter(|&it| class(it) == "CharacteristicControl"));
+    let controllers = Vec::from_iter(
+        controllers.filter(|&it| matches!(class(it), "CharacteristicControl" | "VmSetTapControl")),
+    );
     if controllers.is_empty() {
         return Ok(HashMap::new());
     }
-    let names = DRIVEN.into_iter().chain(["characteristic"]);
+    let names = DRIVEN.into_iter().chain(["characteristic", "controller"]);
     let tables = names.map(|it| net.table(it)).collect::<Result<Vec<_>>>()?;
     let rows = tables.iter().flat_map(|it| it.rows());
     let saved = Saved {
@@ -32,7 +41,7 @@ pub(super) fn read(net: &Net) -> Result<HashMap<u64, Curves>> {
         clips: ["enforce_p_lims", "enforce_q_lims"]
             .map(|it| options::is_on(&options::saved(net), it)),
     };
-    let read = |row: Row| Some((row.index().ok()?, saved.curves(row)?));
+    let read = |row: Row| Some((row.index().ok()?, saved.effect(row)?));
     Ok(controllers.into_iter().filter_map(read).collect())
 }
 
@@ -50,6 +59,47 @@ impl<'a> Saved<'a> {
             self.rows.get(&id).copied()
         };
         items(indices).iter().map(row).collect()
+    }
+
+    fn effect(&self, controller: Row) -> Option<Effect> {
+        let compensation = self.compensation(controller);
+        let curves = match compensation {
+            Some(_) => Vec::new(),
+            None => self.curves(controller)?,
+        };
+        Some(Effect {
+            curves,
+            compensation,
+        })
+    }
+
+    fn characteristic(&self, saved: &Value) -> Option<Curve> {
+        match self.named("characteristic", &saved["characteristic_index"])?[..] {
+            [row] => points(row),
+            _ => None,
+        }
+    }
+
+    fn compensation(&self, controller: Row) -> Option<Compensation> {
+        let saved = attributes(controller.cell("object"));
+        (saved["output_element"] == "controller"
+            && matches!(
+                saved["output_variable"].as_str()?,
+                "vm_set_pu" | "object.vm_set_pu"
+            ))
+        .then_some(())?;
+        let [target] = self.named("controller", &saved["output_element_index"])?[..] else {
+            return None;
+        };
+        let (curve, [lowest, highest]) = (self.characteristic(&saved)?, limits::VOLTAGE);
+        let setpoints = curve.span([f64::MIN, f64::MAX], 0.0);
+        let is_known = TAP_CONTROLLERS.contains(&class(target))
+            && half_band(target).is_some() == (class(target) == TAP_CONTROLLERS[0]);
+        (is_known && lowest < setpoints[0] && setpoints[1] < highest).then(|| Compensation {
+            target: target.name(),
+            setpoints,
+            tuning: format!("{} {curve}", saved["input_variable"]),
+        })
     }
 
     fn curves(&self, controller: Row) -> Option<Curves> {
@@ -74,11 +124,7 @@ impl<'a> Saved<'a> {
         let read = items(&saved["input_element_index"]);
         let follows_itself =
             (read.iter().map(|it| whole(it.as_f64()?))).eq(set.iter().map(own_input));
-        let [characteristic] = self.named("characteristic", &saved["characteristic_index"])?[..]
-        else {
-            return None;
-        };
-        let curve = points(characteristic).filter(|_| follows_itself)?;
+        let curve = self.characteristic(&saved).filter(|_| follows_itself)?;
         let own = |row: Row| {
             let (clips, bounds) = match law {
                 Law::POfU => (self.clips[0], ["min_p_mw", "max_p_mw"]),

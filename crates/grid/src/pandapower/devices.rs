@@ -3,6 +3,7 @@
 use super::Reader;
 use super::elements::{Terms, sign};
 use super::json::Row;
+use crate::circuit::Bank;
 use crate::{Complex, Device, Kind, Result, Rule};
 
 fn power(row: Row, active: &str, reactive: &str) -> Result<Complex> {
@@ -34,10 +35,21 @@ impl Reader {
     pub(super) fn shunt(&mut self, row: Row, node: usize) -> Result<()> {
         row.forbid("step_dependency_table")?;
         let ratio = self.kilovolts[node] / row.positive_or("vn_kv", self.kilovolts[node])?;
-        self.add_shunt(
+        let (each, step) = (power(row, "p_mw", "q_mvar")?, row.number("step")?);
+        self.add_shunt(node, each * step * ratio * ratio);
+        let each = each.conj() * ratio * ratio / self.circuit.base_mva;
+        let last = row
+            .optional("max_step")
+            .ok()
+            .flatten()
+            .filter(|&it| (0.0..=it).contains(&step));
+        let bank = |last: f64| Bank {
             node,
-            power(row, "p_mw", "q_mvar")? * row.number("step")? * ratio * ratio,
-        );
+            to_middle: each * (0.5 * last - step),
+            half: each * (0.5 * last),
+        };
+        self.banks
+            .insert(row.index()?, last.map(|it| (it, bank(it))));
         Ok(())
     }
 

@@ -17,7 +17,7 @@ mod transformers;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use crate::circuit::{Circuit, IgnoredTap, Node};
+use crate::circuit::{Bank, Circuit, IgnoredTap, Node};
 use crate::elements::Label;
 use crate::error::Problems;
 use crate::{Error, ExchangeLimits, Meaning, Problem, Result, limits, text};
@@ -74,8 +74,10 @@ struct Reader {
     ignored_tap: Option<IgnoredTap>,
     /// The most kA of each protected switch, by its index.
     protected: HashMap<u64, f64>,
-    /// What each controller of reactive power does, by its index.
-    curves: HashMap<u64, curves::Curves>,
+    /// What each controller that follows a characteristic does, by its index.
+    curves: HashMap<u64, curves::Effect>,
+    /// The shunts that are in service, by their indices, each with its last step if that is known.
+    banks: HashMap<u64, Option<(f64, Bank)>>,
     /// The standard types of lines, by name.
     line_types: serde_json::Value,
 }

@@ -109,6 +109,7 @@ impl Reader {
         let [low, high] =
             ["autoTapMin", "autoTapMax"].map(|it| figure(it).or(figure("autoTapSetp")));
         let hold = Hold {
+            shift: [0.0; 2],
             tuning: String::new(),
             voltages: low.zip(high).map(Into::into),
             node: self.terminal(first, &row.text("autoTapSide").to_lowercase()),

@@ -8,7 +8,7 @@ mod responder;
 mod rule;
 
 use crate::Complex;
-pub(crate) use placing::{measure_feedback, place};
+pub(crate) use placing::{STUB_NAME, measure_feedback, place};
 pub(crate) use responder::Responder;
 pub use rule::Rule;
 

@@ -9,6 +9,8 @@ use crate::{
     Result,
 };
 
+/// How the name of a stub's branch starts.
+pub(crate) const STUB_NAME: &str = "the devices at ";
 /// What a stub drops when it carries all of its devices' power, per unit.
 const STUB_DROP: f64 = 1e-7;
 /// A stub's bus has this much more room than its parent, so that it never binds.
@@ -110,7 +112,7 @@ fn add_stub(network: &mut Network, from: usize, size: f64, band: Option<[f64; 2]
     let [low, high] = (band.filter(|_| from == 0)).unwrap_or([parent.v_min, parent.v_max]);
     let name = parent.name.clone();
     network.branches.push(Branch {
-        name: format!("the devices at {name}"),
+        name: format!("{STUB_NAME}{name}"),
         from,
         to,
         impedance: Complex::new(0.0, STUB_DROP / size.max(STUB_DROP)),

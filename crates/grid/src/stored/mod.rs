@@ -12,12 +12,12 @@
 mod columns;
 
 use crate::circuit::Travel;
-use crate::day::{Load, has_curves, wiring_digest};
+use crate::day::{Load, has_curves};
 use crate::response::Responder;
 use crate::store::EnergyLimits;
 use crate::{
     Branch, Bus, Day, Error, ExchangeLimits, Flexible, ForecastError, Network, OuterLimits,
-    PowerFlow, Regulator, Result, Store, limits,
+    PowerFlow, Regulator, Result, Store, Switched, limits,
 };
 use columns::Columns;
 
@@ -74,6 +74,11 @@ table!(Regulator {
     idle: "idle",
     core: "core",
     doubt: "doubt"
+});
+table!(Switched {
+    bus: "bus",
+    admittance: "admittance",
+    swing: "swing"
 });
 table!(Load {
     bus: "bus",
@@ -150,6 +155,7 @@ impl Day {
             has_curves: _,
             loads,
             responders,
+            caps,
             profiles,
             wiring: _,
         } = self;
@@ -159,6 +165,7 @@ impl Day {
             branches,
             core,
             regulators,
+            switched,
         } = &**network;
         let OuterLimits {
             currents,
@@ -172,6 +179,7 @@ impl Day {
         Table::put(&mut wiring, "bus", buses);
         Table::put(&mut wiring, "branch", branches);
         Table::put(&mut wiring, "regulator", regulators);
+        Table::put(&mut wiring, "switched", switched);
         Table::put(&mut wiring, "travel", travels);
         Table::put(&mut wiring, "exchange", std::slice::from_ref(exchange));
         Table::put(
@@ -193,6 +201,7 @@ impl Day {
         cycle.put("start", &[start]);
         cycle.put("band", &[band]);
         cycle.put("profiles", &[profiles]);
+        cycle.put("caps", &[caps]);
         cycle.put(
             "store.energy",
             &Vec::from_iter(stores.iter().map(|it| &it.energy)),
@@ -231,6 +240,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
         branches: Table::take(columns, "branch")?,
         core: columns.take_one("core")?,
         regulators: Table::take(columns, "regulator")?,
+        switched: Table::take(columns, "switched")?,
     };
     let (loads, devices) = (
         Load::take(columns, "load")?,
@@ -244,6 +254,10 @@ fn read(columns: &mut Columns) -> Option<Day> {
         |bus: usize, profiles: &[usize]| bus < buses && profiles.iter().all(|&it| it < width);
     let is_whole = is_ordered(&network)
         && network.has_sound_regulators()
+        && network
+            .switched
+            .iter()
+            .all(|it| it.bus < buses && it.swing >= 0.0)
         && profiles.len() <= limits::PERIODS
         && profiles.iter().all(|it| it.len() == width)
         && split_busbars.iter().all(|&it| it < network.branches.len())
@@ -260,15 +274,11 @@ fn read(columns: &mut Columns) -> Option<Day> {
             .all(|it| it.q_min <= it.q_max && it.p_min <= it.p_max))
     .then_some(())?;
     let exchange = ExchangeLimits::take(columns, "exchange")?.pop()?;
-    // The wiring's digest is of devices that have yet to meet a forecast.
-    let wired = devices.iter().map(|it| Flexible {
-        stops: false,
-        ..it.clone()
-    });
-    Some(Day {
+    let day = Day {
         area: columns.take_one("area")?,
         covers_drift: columns.take_one("covers_drift")?,
         start: columns.take_one("start")?,
+        caps: columns.take_one("caps")?,
         periods: profiles.len(),
         band: columns.take_one("band")?,
         travels: Travel::take(columns, "travel")?.into(),
@@ -282,10 +292,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
         forecast_error: ForecastError::take(columns, "forecast_error")?.pop()?,
         is_held_firm: columns.take_one("is_held_firm")?,
         has_curves: has_curves(&loads, &devices),
-        wiring: wiring_digest(
-            &(&network, &exchange, &loads, Vec::from_iter(wired)),
-            &responders,
-        ),
+        wiring: [0; 32],
         responders: responders.into(),
         exchange,
         network: network.into(),
@@ -293,6 +300,10 @@ fn read(columns: &mut Columns) -> Option<Day> {
         devices: devices.into(),
         loads: loads.into(),
         profiles,
+    };
+    Some(Day {
+        wiring: day.wiring_digest(),
+        ..day
     })
 }
 
@@ -305,6 +316,11 @@ fn is_physical(day: &Day) -> bool {
         .flatten();
     (day.network.base_mva > 0.0 && load >= 0.0 && solar >= 0.0)
         && curves.all(|it| it.check().is_ok())
+        && day
+            .caps
+            .iter()
+            .flatten()
+            .all(|it| day.devices.get(it.0).is_some_and(|it| it.curve.is_some()))
         && day.responders.is_sorted_by_key(|it| it.bus)
         && day.responders.iter().all(|it| it.is_sound(day))
         && day

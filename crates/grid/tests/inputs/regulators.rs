@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::controls::{banded, object};
 use crate::net::{Net, town};
-use crate::sample::all_periods;
+use crate::sample::{all_periods, assert_near};
 
 /// Transformers of these ratings, from `trafo 2` on, feed bus 4 from the end of the town's line. A cable goes on to a load.
 fn with_inner(ratings: &[f64], cells: &Value) -> Net {
@@ -18,6 +18,11 @@ fn with_inner(ratings: &[f64], cells: &Value) -> Net {
     }
     net.with("line", json!({"from_bus": 5, "to_bus": 4, "length_km": 9}))
         .with("load", json!({"bus": 5, "p_mw": 4, "q_mvar": 2}))
+}
+
+/// With a plant that could bring the taps back from their end, so that the band needn't take that in.
+fn helped(net: Net) -> Net {
+    net.with("sgen", json!({"bus": 4, "p_mw": 0, "q_mvar": 0, "sn_mva": 9, "min_q_mvar": -5, "max_q_mvar": 5, "controllable": true}))
 }
 
 fn holding(net: Net, transformers: &[usize], side: &str, [low, high]: [f64; 2]) -> Net {
@@ -50,7 +55,7 @@ fn a_regulator_carries_what_its_taps_do_at_the_position_that_gives_its_voltage()
             let moving = |cells: &Value, band| {
                 let members = Vec::from_iter(2..2 + ratings.len());
                 banded(&holding(
-                    with_inner(ratings, cells),
+                    helped(with_inner(ratings, cells)),
                     &members,
                     held_side,
                     band,
@@ -108,10 +113,10 @@ fn a_band_that_one_step_can_jump_is_widened_to_where_the_taps_hunt() {
     assert_eq!(discrete([1.0, 1.03]), [1.0, 1.03]);
     let [low, high] = discrete([1.01, 1.02]);
     assert!(low < 1.02 - 0.02 && high > 1.01 + 0.02);
-    let [low, high] = band(&with_inner(
+    let [low, high] = band(&helped(with_inner(
         &[6.0],
         &json!({"autoTap": 1, "autoTapSetp": 1.02, "tap_step_percent": 0.5}),
-    ));
+    )));
     assert!((low - 1.01).abs() + (high - 1.03).abs() < 1e-12);
 }
 
@@ -158,9 +163,11 @@ fn a_regulator_in_a_loop_or_in_front_of_one_is_refused() {
         one.clone()
             .with("line", json!({"from_bus": from, "to_bus": 5}))
     };
+    let ring =
+        (with_line(6).with("bus", json!({}))).with("line", json!({"from_bus": 4, "to_bus": 6}));
     for net in [
         holding(with_line(3), &[2], "lv", band),
-        holding(with_line(4), &[2], "lv", band),
+        holding(ring, &[2], "lv", band),
         holding(one.clone(), &[2], "hv", band),
         holding(with_inner(&[6.0; 2], &json!({})), &[2], "lv", band),
         holding(
@@ -194,4 +201,98 @@ fn the_settings_say_what_the_file_does_not() {
     ] {
         stating(text).is_refused(&["regulators"]);
     }
+}
+
+#[test]
+fn parallel_branches_behind_a_regulator_are_no_loop() {
+    let net = with_inner(&[6.0], &json!({})).with(
+        "line",
+        json!({"from_bus": 4, "to_bus": 5, "length_km": 9, "max_i_ka": 0.1}),
+    );
+    let solved = |day: &Day| {
+        let (exchange, voltages) = day.plan_flow(0).unwrap();
+        let held = day
+            .network
+            .buses
+            .iter()
+            .position(|it| it.name == "bus 4")
+            .unwrap();
+        let lines = day
+            .network
+            .branches
+            .iter()
+            .filter(|it| it.from.min(it.to) == held);
+        let loading = lines.map(|it| it.loading(&voltages)).fold(0.0, f64::max);
+        [
+            voltages[held].norm(),
+            loading,
+            exchange.re / exchange.norm(),
+        ]
+    };
+    let fixed = solved(&banded(&net).day());
+    let moving = holding(net, &[2], "lv", [fixed[0] - 0.015, fixed[0] + 0.015]);
+    assert_near(&solved(&banded(&moving).day()), &fixed, 1e-3);
+}
+
+#[test]
+fn line_drop_compensation_widens_a_band_by_its_range() {
+    let saved = json!({"element": "trafo", "element_index": 2, "side": "lv", "vm_lower_pu": 1, "vm_upper_pu": 1.04, "vm_delta_pu": 0.015});
+    let compensation = json!({"output_element": "controller", "output_variable": "vm_set_pu", "output_element_index": 0, "characteristic_index": 0});
+    let net = (with_inner(&[6.0], &json!({}))
+        .with("controller", object("DiscreteTapControl", saved)))
+    .add(
+        "characteristic",
+        object(
+            "Characteristic",
+            json!({"x_vals": [0, 6], "y_vals": [0.99, 1.05]}),
+        ),
+    )
+    .with("controller", object("VmSetTapControl", compensation));
+    assert_near(
+        &banded(&net).day().network.regulators[0].band,
+        &[0.975, 1.065],
+        1e-12,
+    );
+    let locked = banded(&net).setting("locked = ['VmSetTapControl:1']");
+    assert_eq!(locked.day().network.regulators[0].band, [1.0, 1.04]);
+}
+
+#[test]
+fn a_listed_regulator_is_neither_ignored_nor_moved() {
+    let listing = |net: &Net, branch| {
+        banded(net).setting(&format!(
+            "regulators = [{{ branch = {branch}, voltage_pu = [1, 1.03] }}]"
+        ))
+    };
+    let net = with_inner(&[6.0], &json!({}));
+    listing(&net, "'trafo:0'").is_refused(&["regulators", "substation's own"]);
+    listing(&net, "'1'").is_refused(&["leave out the quotes"]);
+    let moved = with_inner(&[6.0], &json!({"hv_bus": 2}));
+    let [then, now] = [&net, &moved].map(|it| listing(it, "'trafo:2'").area());
+    then.check_regulators_kept(&then).unwrap();
+    now.check_regulators_kept(&then).unwrap_err();
+    let count = |area: &flexgate_grid::Area| {
+        let findings = area.survey(&all_periods(area)).unwrap().findings;
+        findings.into_iter().find(|it| it.0 == "branches").unwrap()
+    };
+    assert_eq!(count(&then), count(&banded(&net).area()));
+}
+
+#[test]
+fn a_margin_for_unbalance_moves_each_voltage_limit_in() {
+    let limits = |setting| {
+        let day = town().area().setting(setting).day();
+        let bus = day.network.buses.last().unwrap();
+        [bus.v_min, bus.v_max]
+    };
+    let [low, high] = limits("");
+    assert_near(
+        &limits("voltage_margin_pu = 0.02"),
+        &[low + 0.02, high - 0.02],
+        1e-12,
+    );
+    town()
+        .area()
+        .setting("voltage_margin_pu = 2")
+        .is_refused(&["voltage_margin_pu"]);
 }

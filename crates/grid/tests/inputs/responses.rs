@@ -101,3 +101,39 @@ fn a_row_states_its_response_in_its_own_signs() {
         listing(row).is_refused(&[cause]);
     }
 }
+
+#[test]
+fn a_switched_shunt_may_stand_at_any_step() {
+    let at = |step: u8| {
+        town().with(
+            "shunt",
+            json!({"bus": 3, "p_mw": 0, "q_mvar": -0.3, "step": step, "max_step": 3}),
+        )
+    };
+    let switching = |checks: bool| {
+        let saved = json!({"shunt_index": 0, "check_step_bounds": checks, "step_max": 3});
+        at(1)
+            .with("controller", object("DiscreteShuntController", saved))
+            .area()
+    };
+    let day = switching(true).day().stored().day().unwrap();
+    let (figures, bus) = (day.period(0), day.network.switched[0].bus);
+    for (edge, step) in day.flow.edges().iter().zip([0, 3]) {
+        let fixed = at(step).area().day();
+        let injections = day.injections(&figures, &figures.plan);
+        let made = edge.solve(&injections, day.middle_voltage(), &mut edge.cold_start());
+        assert!((made.unwrap() - fixed.plan_flow(0).unwrap().0).norm() < 1e-8);
+        let (own, middle) = (&fixed.network.buses[bus], &day.network.buses[bus]);
+        assert!(
+            ((own.shunt - middle.shunt).norm() * own.v_max.powi(2) - figures.uncertainty[bus])
+                .abs()
+                < 1e-12
+        );
+    }
+    let lock = "locked = [\"DiscreteShuntController:0\"]";
+    switching(false).is_refused(&[lock]);
+    assert_eq!(
+        switching(true).setting(lock).day().digest(),
+        at(1).area().day().digest()
+    );
+}

@@ -188,3 +188,35 @@ fn a_running_area_refuses_outputs_that_leave_a_curve_anywhere_in_the_band() {
         assert_eq!(refusal.unwrap_err(), "the curve of roofs");
     }
 }
+
+/// The cable takes under 3 MW of it, and its knee is at 4.
+#[test]
+fn a_plant_is_turned_down_past_its_knee_where_the_limits_need_that() {
+    let rows = [
+        "big,4,solar,8,,,,,,sun,,4:0 8:-2.6",
+        "near,2,solar,1,,,,,,sun,,0.5:0 1:-0.3",
+    ]
+    .map(String::from);
+    for error in ["", "forecast_error = { load = 0.02, solar = 0.1 }"] {
+        let day = day_of(
+            &with_curves(
+                feeder::files(&["shed,2,battery,1,0.6,1.1,2,0.5,0.93,,"]),
+                &rows,
+                error,
+            ),
+            2,
+        );
+        let certified = full(&day).unwrap();
+        assert_safe(&day, &certified, 3);
+        let most = |device: usize| {
+            let all = extremes(&day, &certified, day.band[0]).into_iter();
+            all.fold(0.0, |most, it| {
+                (it.2[device].re * day.network.base_mva).max(most)
+            })
+        };
+        assert!(most(1) > 2.0 && most(2) > 0.55, "{} {}", most(1), most(2));
+        let (summary, evidence) = certified.into_parts();
+        check_both(&day.stored().day().unwrap(), summary, evidence).unwrap();
+        flexgate_summariser::hold(&day, [-2.0, 0.5]).unwrap();
+    }
+}

@@ -113,3 +113,37 @@ fn a_running_area_judges_its_outputs_across_the_dead_band() {
     let mut flows = certificate::Flows::new(&day, voltage);
     assert!(flows.judge(&[(&figures, &outputs)], None, &[(Complex::ZERO, 99.0)])[0].is_err());
 }
+
+#[test]
+fn taps_that_run_out_whatever_the_devices_do_leave_a_set() {
+    for (band, last) in [([1.04, 1.048], 0.995), ([0.97, 0.98], 1.005)] {
+        let mut files = crate::feeder::files(&["shed,3,battery,1,0.3,,200,0.5,,,"]);
+        let mut real = day_of(&files);
+        real.network.branches[1].tap = last.into();
+        let stated = format!(
+            "regulators = [{{ branch = 2, voltage_pu = {band:?}, ratio = [0.995, 1.005], step = 0.005 }}]"
+        );
+        files.settings.extend(stated.bytes());
+        let day = day_of(&files);
+        let certified = full(&day).unwrap();
+        let period = &certified.summary().periods[0];
+        assert!(slice(period, &[1.0]).area() > 0.9);
+        for voltage in day.band {
+            for (_, aim, outputs) in extremes(&day, &certified, voltage) {
+                let flow = newton(
+                    &real.network,
+                    &real.injections(&real.period(0), &outputs),
+                    voltage,
+                )
+                .unwrap();
+                let miss = (flow.exchange * day.network.base_mva - aim).norm();
+                assert!(
+                    flow.is_within_limits(&real.network)
+                        && miss <= 1e-3 + period.tolerance_mva.unwrap()
+                );
+                let [low, high] = day.network.regulators[0].band;
+                assert!((low..high).contains(&flow.voltages[2].norm()));
+            }
+        }
+    }
+}

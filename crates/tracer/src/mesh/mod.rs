@@ -101,6 +101,7 @@ impl Mesh {
         };
         let part = Network {
             regulators: Vec::new(),
+            switched: Vec::new(),
             base_mva: network.base_mva,
             buses: vec![bus; own.nodes.len() + 1],
             branches: lines.iter().map(series).collect(),

@@ -98,7 +98,7 @@ impl Model {
         let mut extremes = Extremes::new(day);
         let mut responses = Vec::new();
         let read = |period| {
-            let period = day.period(period);
+            let period = day.offered(period);
             let figures = Figures::new(day, &period, &nodes, usual_voltage);
             extremes.include(&figures.demand, &figures.p_range, &period.uncertainty);
             extremes.allow_for(day, &period.responses);

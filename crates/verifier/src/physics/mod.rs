@@ -263,7 +263,7 @@ impl<'a> Blends<'a> {
 
     /// So are those with the regulators in the middles of their bands, and anywhere else.
     fn play_mva(&self, tube: &Tube, sweeper: &Sweeper) -> f64 {
-        if self.day.network.regulators.is_empty() {
+        if !self.day.network.has_play() {
             return 0.0;
         }
         let gains = self.gains(self.states.keys(), [tube; 2]);

@@ -329,7 +329,12 @@ fn admit_model(name: &str, inputs: &Inputs, previous: &Inputs) -> std::result::R
     let moved =
         || Some(new.check_buses_kept(old).err()? + ": deliver devices.csv with the new numbers");
     if name == previous.network_file
-        && let Some(cause) = new.lost_limits(old).or_else(moved)
+        && let Some(cause) = new.lost_limits(old).or_else(moved).or_else(|| {
+            Some(format!(
+                "in regulators, {}",
+                new.check_regulators_kept(old).err()?
+            ))
+        })
     {
         let cure = "If that is meant, give the file another name, in area.toml too";
         return Err(format!("{name}: {cause}. {cure}"));

@@ -15,7 +15,7 @@ use crate::physics::tube::Tube;
 impl Follower {
     /// Per unit. It means nothing unless [`Self::begin`] then finds that the equations contract.
     pub fn play(&mut self, model: &Model, tube: &Tube) -> f32 {
-        if model.held.is_empty() {
+        if !model.day.network.has_play() {
             return 0.0;
         }
         let mut sweep = |given: &[Span], found: &mut Deviations| {

@@ -57,7 +57,10 @@ pub fn estimates(day: &Day, layout: &Layout, ratings: &[f64], wanted: bool) -> V
     for &head in day.split_busbars.iter().chain(regulators) {
         estimates[day.network.branches[head].to].is_lateral = false;
     }
-    for bus in day.responding_buses() {
+    for bus in day
+        .responding_buses()
+        .chain(day.network.switched.iter().map(|it| it.bus))
+    {
         estimates[bus].is_lateral = false;
     }
     for device in &day.devices {

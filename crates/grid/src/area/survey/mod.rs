@@ -155,6 +155,13 @@ impl Survey {
                 network.branches[it.branch].name
             )
         });
+        if !network.switched.is_empty() {
+            let buses = network
+                .switched
+                .iter()
+                .map(|it| &network.buses[it.bus].name[..]);
+            self.note("switched shunts", some_of(&Vec::from_iter(buses)));
+        }
         if !network.regulators.is_empty() {
             self.note("regulators", crate::some_of(&Vec::from_iter(each)));
         }
@@ -185,7 +192,7 @@ impl Survey {
             .devices
             .iter()
             .filter(|it| it.least_offered(it.p_min, it.p_max) > it.p_min + 0.01 * it.size());
-        let cause = "plants that are never turned down past a bend in their q_of_p, even where the limits need that";
+        let cause = "plants that are offered only between two bends of their q_of_p at a time";
         self.warn_of(DEVICES, cause, bent.map(|it| &it.id));
         let of_regulators: Complex = day.network.regulated_powers().map(|it| it.1).sum();
         let base = day.network.base_mva;

@@ -37,7 +37,7 @@ impl Scene<'_> {
     }
 
     fn check_held(&self, link: &Link, [bottom, top]: [f64; 2]) -> Result<()> {
-        match link.hold.voltages {
+        match link.held_voltages() {
             Some([low, high]) if low < bottom - ROUNDING || top + ROUNDING < high => {
                 let cause = format!(
                     "its controller is set to hold {low} to {high} pu, so interface_voltage_pu must take that in"

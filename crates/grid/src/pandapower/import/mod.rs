@@ -138,7 +138,10 @@ fn usual_band(changers: &[&Link], setpoint: f64) -> [f64; 2] {
         let half = HALF_BAND.max((500.0 * LOADED_STEP * step * middle).ceil() / 1000.0);
         [low.min(middle - half), high.max(middle + half)]
     };
-    let bands = changers.iter().filter_map(|it| it.hold.voltages).map(about);
+    let bands = changers
+        .iter()
+        .filter_map(|it| it.held_voltages())
+        .map(about);
     let band = bands.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
     band.unwrap_or(about([setpoint; 2]))
         .map(|it| (it * 1e6).round() / 1e6)

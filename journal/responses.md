@@ -1,0 +1,37 @@
+# Injections that follow their voltage
+
+## The problem
+
+Grid codes require Q(U), and the readers refused it, with P(U) and every load that follows the voltage. Left out of the model, a Q(U) curve had taken a certified dispatch to 110% loading.
+The proof is in [responses.md](../docs/internals/responses.md).
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| The response's whole range as an error | Not built. The tolerance would be that range |
+| Its slope as a shunt, and the rest as an error | Not built. A dead band leaves a large rest, and shunts don't change by period |
+| States at rest, a gap for each term, and the slope as one more feedback of the unit | Built first, and sound. It passed every small case, and failed at scale |
+| **The same, with the slope solved for along the branches** | Chosen |
+| Teaching the meshes' kernels | Not built. A stub puts each response on a plain branch, for a weaker bound on what comes back through the mesh |
+
+The wrong guess was that real curves are gentle. With IEEE 1547's curve on half of the solar plants, ten generated areas have a feedback of 0.36 to 0.73. The unit took that as magnifying, where it damps.
+
+| `a002` of `generate --seed 1`, feedback 0.51 | contraction | the tube |
+| --- | --- | --- |
+| by the unit | 0.72, and 0.91 in the tube that this called for | failed until every witness was pulled |
+| solved along the branches | 0.10 | held at the second try |
+
+Two later changes went in together, so neither has a figure of its own: a ramp's gap shrinks with the depth beyond it, and the tube takes the gaps as a whole.
+On the weak feeders of `a009` they took the first tube's fall from 0.22 to 0.13, and the sets' area up by 28%. On `a002` they changed 1%.
+
+## Results
+
+RESULTS
+
+## What is left
+
+- A witness just past a knee gives its edges the whole gap, since a term has only the weight λ_jλ_k. A term with the weight λ_k would be far smaller there.
+- On weak feeders the prover's tube is the limit. Each response may stray by its whole range, and each loss by its greatest value.
+- Every responding bus is in the prover's trunk, and every bus with a ramp is a section of the tracer's. That is most of the time.
+- The bounder could price a response together with its bus's w.
