@@ -21,7 +21,7 @@ use crate::tree::{COLLAPSE, Cell};
 
 const MOST_ROUNDS: usize = 5;
 /// A round that moves no voltage by more than this is the last.
-const SETTLED: f32 = 3e-4;
+const SETTLED: f32 = 1e-3;
 
 /// One mesh's state.
 pub struct Flow {
