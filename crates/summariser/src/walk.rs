@@ -50,6 +50,8 @@ const RETRYING: Pace = Pace {
 };
 /// Once in this many periods, since every change costs the tracer iterations.
 const STRIDE: usize = 4;
+/// A street grid's periods differ more by themselves, so one may lose this many times as much before it is tried again.
+const MESHED_EASE: f64 = 2.0;
 /// Reserves that serve well are calibrated again once in this many periods.
 const CALIBRATION_STRIDE: usize = 4;
 const WALKING: Pace = Pace {
@@ -110,6 +112,11 @@ impl Walked<Attempt> {
 }
 
 impl Job<'_> {
+    /// In street grids, blends may fall as far as they rise, and the reserves' estimate is too low.
+    fn is_meshed(&self) -> bool {
+        self.run.checker.model().is_mostly_street_grids()
+    }
+
     /// Proves some periods, which are in order.
     ///
     /// No period knows what the others draw of the spare use, so each takes what it needs. If that is too
@@ -173,7 +180,10 @@ impl Stance {
                 .map(|it| it.calibration.clone())
                 .unwrap_or_default(),
             usual: None,
-            centre: Centre::Low,
+            centre: match job.is_meshed() {
+                true => Centre::Even,
+                false => Centre::Low,
+            },
             rest: (0, 0.0),
             retries: 2 * LEG_RETRIES,
             is_weak: job.endings.iter().flatten().any(|it| it.is_weak),
@@ -351,6 +361,12 @@ impl<'a> Walker<'a> {
         }
         // New lanes must first agree on their local optima, or every stretch would inherit the poor ones.
         let is_settled = self.leg.stance.usual.is_some();
+        let tolerance = tolerance
+            * if self.job.is_meshed() {
+                MESHED_EASE
+            } else {
+                1.0
+            };
         let mut tries = Tries::new(kept, self.leg.stance.usual, tolerance, is_first);
         (self.leg.stance.last, self.leg.stance.usual) = (Some(period), Some(tries.usual()));
         if is_settled {
@@ -403,6 +419,9 @@ impl<'a> Walker<'a> {
                     .attempt(scribe, sketch, &mut learn)
                     .ok();
                 self.calibrate(period);
+                if self.job.is_meshed() {
+                    self.leg.stance.layout.forget_pulls();
+                }
             }
             self.leg.stance.layout.adapt(SETTLING);
         }

@@ -142,3 +142,94 @@ fn a_clusters_unit_holds_that_of_each_of_its_nodes() {
     });
     assert!(above_their_leaders > 0);
 }
+
+/// What the closed voltages feed back, swept afresh, must be within what the closing added.
+#[test]
+fn the_zones_hold_all_that_their_swings_feed_back() {
+    let mut tried = 0;
+    with_all_pairs(150, 12, |pair| {
+        let (model, tube) = (pair.claim.model, &pair.space.tube);
+        let is_below = |node: usize| {
+            let lateral = node.checked_sub(model.rows.len());
+            let first = lateral.map_or(node, |it| model.laterals[it].parent);
+            let above = |&row: &usize| (row > 0).then(|| model.rows[row].parent as usize);
+            let grids = || model.meshes.iter().filter(|it| it.is_street_grid());
+            std::iter::successors(Some(first), above)
+                .any(|row| grids().any(|it| it.rows.contains(&row)))
+        };
+        let spans = |swings: [f32; 2]| {
+            let span = |node| [F32s::splat(swings[usize::from(is_below(node))]); 2];
+            Vec::from_iter((0..model.nodes()).map(span))
+        };
+        let own = spans([0.05, 1.0]);
+        let mut closed = Deviations {
+            voltages: own.clone(),
+            reach: [F32s::splat(1.0); 2],
+            flows: vec![Default::default(); tube.watchlist.len()],
+            meshes: vec![F32s::ZERO; model.meshes.len()],
+            ..Deviations::default()
+        };
+        if !dispatch!(simd => pair.space.follower.zones.close(simd, &mut closed, &tube.clusters)) {
+            return;
+        }
+        tube.clusters.spread(&mut closed.voltages);
+        let above = (0..model.nodes()).filter(|&node| !is_below(node));
+        let above = above
+            .map(|node| closed.voltages[node][1].0[0])
+            .fold(0.0, f32::max);
+        let sources = Sources {
+            model,
+            tube,
+            kind: 0,
+            group: None,
+            given: Some(&spans([above, closed.reach[1].0[0]])),
+            reads_currents: true,
+            reads_doubts: false,
+            top: [F32s::ZERO; 2],
+        };
+        let mut fed = Deviations::default();
+        Sweeper::default().run(&sources, &mut fed);
+        let holds = |added: f32, fed: f32| {
+            assert!(
+                added >= 0.9999 * fed,
+                "{}: {added} for {fed}",
+                pair.case.name
+            )
+        };
+        for ((closed, own), fed) in closed.voltages.iter().zip(&own).zip(&fed.voltages) {
+            (0..2).for_each(|way| holds(closed[way].0[0] - own[way].0[0] + 3e-7, fed[way].0[0]));
+        }
+        holds(closed.reach[0].0[0] - 1.0 + 3e-7, fed.reach[0].0[0]);
+        for (closed, fed) in closed
+            .flows
+            .iter()
+            .zip(&fed.flows)
+            .chain([(&closed.top, &fed.top)])
+        {
+            holds(closed.lane(0).1, fed.lane(0).0.norm() + fed.lane(0).1);
+        }
+        for (closed, fed) in closed.meshes.iter().zip(&fed.meshes) {
+            holds(closed.0[0], fed.0[0]);
+        }
+        tried += 1;
+    });
+    assert!(tried > 2, "only {tried} street grids were tried");
+}
+
+#[test]
+fn a_route_leaves_every_watched_flow_as_it_was() {
+    let mut shorter = 0;
+    with_all_pairs(60, 12, |pair| {
+        let (model, mut tube) = (pair.claim.model, pair.space.tube.clone());
+        for (mesh, gain) in model.meshes.iter().zip(&mut tube.meshes) {
+            let routes = gain.routes.take();
+            shorter += usize::from(
+                routes.is_some_and(|it| it[1].steps.count() < mesh.outline.sweep.count()),
+            );
+        }
+        let [routed, whole] =
+            [&pair.space.tube, &tube].map(|it| format!("{:?}", follow(pair, it, 0.1)));
+        assert!(routed == whole, "{}", pair.case.name);
+    });
+    assert!(shorter > 0);
+}

@@ -51,6 +51,12 @@ impl Piece<'_> {
 }
 
 impl Model<'_> {
+    /// Whether those have most of its buses.
+    pub fn is_mostly_street_grids(&self) -> bool {
+        let grids = self.meshes.iter().filter(|it| it.is_street_grid());
+        2 * grids.map(|it| it.rows.len()).sum::<usize>() > self.day.network.buses.len()
+    }
+
     /// The whole network. Each piece is before the one that it hangs from.
     pub fn pieces(&self) -> Vec<Piece<'_>> {
         let (bus_of, mut pieces) = (|row: usize| self.rows[row].bus as usize, Vec::new());
