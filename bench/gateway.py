@@ -31,14 +31,14 @@ def reported_at(log: str, cycle: int) -> float:
 
 
 class Bench:
-    def __init__(self, areas: int, buses: str, is_live: bool, tls: bool, k: int) -> None:
+    def __init__(self, areas: int, buses: str, is_live: bool, k: int) -> None:
         sys.path.append(str(ROOT / "tests/bugs"))
         kind = importlib.import_module("harness.control_room").ControlRoom
         kind.BUSES, kind.STEP_S = buses, 300
         kind.settings = lambda _, name: "" if is_live or "scheduler" in name else "trial = true\n"
         self.room: Any = kind(areas, with_ties=False)
         self.is_live = is_live
-        self.room.connect(tls=tls, settings=f"link.k = {k}")
+        self.room.connect(settings=f"link.k = {k}")
         self.pid: int = self.room.running["gateway"].pid
         self.room.start(self.room.schedulers[0], *self.room.areas)
         self.part_cores()
@@ -104,11 +104,10 @@ def main() -> None:
     parser = arguments(__doc__, areas=70, buses="500-3000")
     parser.add_argument("--cycles", type=int, default=3, help="how many to time")
     parser.add_argument("--live", action="store_true", help="periods pass by the clock")
-    parser.add_argument("--tls", action="store_true", help="on both links")
     parser.add_argument("--k", type=int, default=12, help="the gateway's window")
     args = parser.parse_args()
     os.environ["FLEXGATE"] = str(Flexgate(args.flexgate).program)
-    bench = Bench(args.areas, args.buses, args.live, args.tls, args.k)
+    bench = Bench(args.areas, args.buses, args.live, args.k)
     for cycle in range(1, args.cycles + 1):
         bench.play(cycle)
     bench.rest()

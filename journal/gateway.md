@@ -41,14 +41,20 @@ and killed or paused an area 24 times. All 288 results passed, and none of over 
 
 A handover of a small area left its outputs invalid for about 30 ms, since the old copy stops vouching before the new one has written.
 
-**The target of 2 s for 70 real-size areas has not been shown.** `bench/gateway.py` sends 142,406 outputs a cycle. It ran only on a
-debug build, on a shared machine whose 32 cores had a load of 95 to 125. Each row has two cycles a run.
+`bench/gateway.py` sends 70 real-size areas' 142,406 outputs a cycle. **The target of 2 s from a result holds on a quiet machine, and not on a starved one.**
+The first five rows are a release build on 32 virtual cores of an EPYC, with how long those waited for their host in the whole run.
 
-| run | worst delay from a result, s | gateway's CPU a cycle, s | the client process's, s |
-| --- | --- | --- | --- |
-| No process pinned, twice | 2.8 to 6.5 | 0.5 to 0.7 | 1.9 |
-| The same with k = 200 | 4.9 to 9.6 | 0.7 to 0.8 | 2.3 to 2.6 |
-| Gateway and client each pinned to a busy core, twice | 6.4 to 11.1 | 0.8 to 1.2 | 2.0 to 3.4 |
+| run | cycles | worst delay, s | gateway's CPU a cycle, s | the client process's, s |
+| --- | --- | --- | --- | --- |
+| 3 s of waiting | 3 | 1.02 to 1.13 | 0.45 to 0.48 | 0.9 to 1.0 |
+| 60 s | 3 | 1.07, 1.27, 3.04 | 0.4 to 0.7 | 0.9 to 1.5 |
+| 333 s | 3 | 3.0 to 4.3 | 0.7 to 1.0 | 1.4 to 1.6 |
+| 324 s, k = 200 | 2 | 2.4 to 2.7 | 0.6 to 0.7 | 1.3 to 1.5 |
+| 1 s, `--live`: from the period's start | 1 | 0.47 | 0.14 | 0.5 |
+| A debug build, at a load of about 110 on 32 cores | 4 | 2.8 to 6.5 | 0.5 to 0.7 | 1.9 |
+| The same with k = 200 | 2 | 4.9 to 9.6 | 0.7 to 0.8 | 2.3 to 2.6 |
+| The same with gateway and client each pinned to a busy core | 4 | 6.4 to 11.1 | 0.8 to 1.2 | 2.0 to 3.4 |
 
-The first guess was that the window's round trips set the pace, but a wider one gained nothing. The client's own work is near 2 s, so a
-quiet machine will be close. At rest the gateway takes 5 to 6% of a core. Its peak was 126 MiB, and it never took a live area for dead.
+The first guess was that the window's round trips set the pace, but a wider one showed no steady gain. The client's own work does.
+At rest the gateway takes 2 to 6% of a core, and it never took a live area for dead. TLS is not measured at this size:
+the one try ended in a segmentation fault of the Python process that runs c104, which was not traced.
