@@ -40,6 +40,7 @@ Here a replica on an empty disk must rejoin with no order, as it did in 0.3.0.
 - An empty replica that is unsure of the only cluster that it hears must still answer it, or a stale config would hold up a start of all. This was found by reading.
 - Raft's first report of its members is blank, and replaced what the census had found. A removed replica's word got through in that moment.
 - At an upgrade, an empty replica took a sleeper's unnamed log for a second cluster, and the rest waited for it. This was found by reading.
+- With a replica cut off, each try waited out two timeouts where it had one. An override of two replicas then sometimes outlasted its 10 s, as `wrong-clock-start-skips-cycles.py --cut --fast` showed. An override now uses the census just taken.
 - **Wrong guess:** that an identity would end all four bugs. It ends one. The census ends another, giving way a third, and the clock's has nothing to do with it.
 
 ## The price

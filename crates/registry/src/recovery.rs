@@ -211,12 +211,17 @@ impl Recovery {
     }
 
     async fn recover_log(&self) -> io::Result<()> {
-        let mut next_report = Instant::now() + REPORT_EVERY;
+        let (mut next_report, mut before_override) = (Instant::now() + REPORT_EVERY, None);
+        let is_forced = || self.forced.load(Ordering::Relaxed);
         loop {
             let turn = self.starting.lock().await;
-            let forced = self.forced.load(Ordering::Relaxed);
             self.peers.unsettle();
-            let mut census = self.belonging.census(Census::is_settled).await;
+            // A silent replica costs a census and a round a timeout each, and an override can't wait for both.
+            let mut census = match before_override.take().filter(|_| is_forced()) {
+                Some(census) => census,
+                None => self.belonging.census(Census::is_settled).await,
+            };
+            let forced = is_forced();
             let entered = self.belonging.enter(&mut census, forced).await?;
             let round = match entered {
                 Ok(_) => Ok(self.ask_around(&census).await),
@@ -240,6 +245,7 @@ impl Recovery {
                     Err(unsure) => self.report_unsure(&census, unsure),
                 }
             }
+            before_override = (!forced).then_some(census);
             sleep(RETRY).await;
         }
     }
