@@ -6,6 +6,7 @@
 //! told apart, the registry's stays in force, with an alarm.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use inbox::{Arrival, File};
@@ -32,6 +33,8 @@ pub struct Receipt {
     origin: Origin,
     /// What the folder had before, the latest first. The registry may never have had those.
     earlier: Vec<Digest>,
+    /// The times in which a file may have come and been replaced unseen, the latest first.
+    unseen: Vec<Range<SystemTime>>,
     /// The date of the last delivery that is known to have come before it.
     after: Option<Timestamp>,
     /// By the replicas' clocks, once those are known.
@@ -99,6 +102,12 @@ impl Receipt {
             return same.clone();
         }
         let seen = seen.filter(|it| it.at <= at);
+        let gap = last
+            .filter(|_| !was_watched)
+            .map(|it| it.came_at..file.delivered.min(at));
+        let unseen = gap
+            .into_iter()
+            .chain(last.into_iter().flat_map(|it| it.unseen.clone()));
         Self {
             digest,
             modified: file.delivered,
@@ -109,6 +118,7 @@ impl Receipt {
                 (false, Some(since)) => Origin::Inherited { since },
             },
             earlier: last.map(Self::contents).unwrap_or_default(),
+            unseen: unseen.take(EARLIER_KEPT).collect(),
             after: (seen.map(|it| it.dated)).max(last.and_then(|it| it.dated)),
             dated: None,
         }
@@ -134,6 +144,7 @@ impl Receipt {
             came_at: now.1,
             origin,
             earlier: self.contents(),
+            unseen: self.unseen.clone(),
             after: known.files.get(name).map(|it| it.dated).max(self.dated),
             dated: None,
         })
@@ -214,7 +225,9 @@ impl Receipt {
             let is_sure = self.origin == Saved || saved.dated.duration_since(now.0) < FAR_AHEAD;
             return if is_sure { Superseded } else { Doubtful };
         }
-        let is_former = self.digest.is_none() || self.is_former(name, version);
+        let is_former = self.digest.is_none()
+            || self.is_former(name, version)
+            || self.unseen.iter().any(|it| it.contains(&self.modified));
         let predates = |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0);
         let is_older = predates(self.modified);
         match self.origin {

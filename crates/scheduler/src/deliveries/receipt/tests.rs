@@ -193,3 +193,14 @@ fn a_return_to_a_former_file_whose_receipt_is_lost_raises_an_alarm() {
     scheduler.receipt = Some(Receipt::of_file(&file, arrival, None, None, since));
     assert_eq!(scheduler.sync(&mut registry, 4), Some(Standing::Doubtful));
 }
+
+#[test]
+fn a_file_that_was_replaced_unseen_does_not_come_back_with_a_backup() {
+    let (mut scheduler, mut registry) = settled();
+    scheduler.get((4, 40), 40, false, false);
+    assert_eq!(scheduler.sync(&mut registry, 41), Some(Standing::InForce));
+    scheduler.get((5, 50), 50, true, false);
+    scheduler.sync(&mut registry, 51);
+    scheduler.get((3, 30), 60, true, false);
+    assert_eq!(scheduler.sync(&mut registry, 61), Some(Standing::Doubtful));
+}
