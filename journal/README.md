@@ -46,6 +46,8 @@ The [docs](../README.md) describe the present.
 | Areas | [area](area.md) | The area process |
 | | [station](station.md) | The station as a state machine |
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
+| | [standby-inputs](standby-inputs.md) | Which of two copies has the newer inputs |
+| | [gateway](gateway.md) | Which side controls which data, and what vouches for a valid output |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
@@ -58,6 +60,7 @@ The [docs](../README.md) describe the present.
 | | [registry](registry.md) | Payloads beside the log, and bursts |
 | | [horizon](horizon.md) | Moving old history to object stores |
 | | [accounts](accounts.md) | Metered means, the alarm on a miss, and the rule of payment |
+| | [identity](identity.md) | Which cluster a replica is of |
 | | [patches](patches.md) | Sharing a calm cycle's periods |
 | | [recovery](recovery.md) | Old and empty disks |
 | | [elections](elections.md) | Failover |

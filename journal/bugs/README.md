@@ -11,18 +11,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [takeover-overdraws-batteries](takeover-overdraws-batteries.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | open |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | open |
-| [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | open |
-| [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | open |
-| [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
-| [late-commit-publishes](late-commit-publishes.md) | 3 | open |
+| [late-commit-publishes](late-commit-publishes.md) | 3 | open, and no fix is possible |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [new-machine-exits-once](new-machine-exits-once.md) | 3 | open |
-| [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | open |
-| [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | open |
 | [slight-lack-of-reserve-stands](slight-lack-of-reserve-stands.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
@@ -296,6 +290,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fast-clock-overdraws](fast-clock-overdraws.md) | 2 | fixed |
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
 | [feasible-day-refused](feasible-day-refused.md) | 2 | fixed |
+| [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | fixed |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
@@ -334,6 +329,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-reading-undoes-fast-meter](late-reading-undoes-fast-meter.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
+| [listed-regulator-unchecked](listed-regulator-unchecked.md) | 2 | fixed |
 | [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
 | [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
 | [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
@@ -418,6 +414,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rigid-line-collapses-period](rigid-line-collapses-period.md) | 2 | fixed |
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
+| [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
@@ -459,6 +456,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
 | [tx-self-loop](tx-self-loop.md) | 2 | fixed |
 | [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
+| [unseen-file-undoes-delivery](unseen-file-undoes-delivery.md) | 2 | fixed |
 | [unwritten-landmark-vouches](unwritten-landmark-vouches.md) | 2 | fixed |
 | [upgrade-drops-running](upgrade-drops-running.md) | 2 | fixed |
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
@@ -467,6 +465,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
+| [absurd-meter-believed](absurd-meter-believed.md) | 3 | fixed |
 | [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
 | [accept-installs-future-certificate](accept-installs-future-certificate.md) | 3 | fixed |
 | [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed |
@@ -474,12 +473,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
+| [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | fixed |
 | [clock-step-ages-inputs](clock-step-ages-inputs.md) | 3 | fixed |
 | [clocks-set-forward-delay-gate](clocks-set-forward-delay-gate.md) | 3 | fixed |
 | [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
+| [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | fixed |
 | [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | fixed |
 | [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | fixed |
 | [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
@@ -526,6 +527,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
+| [last-tap-ends-set](last-tap-ends-set.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
 | [load-edit-pins-charger](load-edit-pins-charger.md) | 3 | fixed |
@@ -533,14 +535,18 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
 | [lossless-transformer-refused](lossless-transformer-refused.md) | 3 | fixed |
+| [lost-standby-still-counted](lost-standby-still-counted.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
 | [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
+| [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
+| [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
 | [old-summary-newer-forecast-refused](old-summary-newer-forecast-refused.md) | 3 | fixed |
 | [older-forecast-replaces-kept-rows](older-forecast-replaces-kept-rows.md) | 3 | fixed |
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
+| [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
 | [override-then-rollback-waits](override-then-rollback-waits.md) | 3 | fixed |
 | [past-fallback-draws-todays-summary](past-fallback-draws-todays-summary.md) | 3 | fixed |
@@ -586,6 +592,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |
 | [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | fixed |
+| [twins-count-as-a-loop](twins-count-as-a-loop.md) | 3 | fixed |
 | [twins-take-turns](twins-take-turns.md) | 3 | fixed |
 | [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
 | [unanswered-start-idles-batteries](unanswered-start-idles-batteries.md) | 3 | fixed |
@@ -599,3 +606,4 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [watch-misses-delay](watch-misses-delay.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
 | [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |
+| [wiped-while-comparing-clocks](wiped-while-comparing-clocks.md) | 3 | fixed |
