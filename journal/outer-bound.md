@@ -268,6 +268,7 @@ The other changes were each tried on 16 to 22 strained areas, in every third per
 | corners grouped by their w, so that most need no test of their side and no second visit | moving the caps had been a quarter of the pass. 0.3.0's bounds are still found again | yes |
 | caps moved once a stage, twice as far | 0.01 more error | yes |
 | one stage in a street grid, if it closes a quarter of the gap | a stage less, for about 0.4 | yes |
+| rounds without the subtrees that have no device, whose power and voltage limits go to the bus that they hang from | 18% off the pass on nine foreign areas, and 1% on ten of ours. No mean error moved by over 0.04. We had expected half on the foreign ones | yes |
 | the steps' sizes in every second round | a tenth faster, and `mixed-stores` 7.7 for 7.0 | no |
 | stages of four rounds | a third fewer rounds, 0.1 more, and the city's worst period 12.8 for 6.6 | no |
 | twice the least gain, and a room that must fall by 30% | a fifth fewer stages, 0.1 more, and the city's worst 12.4 | no |

@@ -105,10 +105,7 @@ impl Bounds for Bounder<'_> {
 
 impl<'a> Bounder<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        Self::with_laterals(day, LATERAL_SHARE).map(|it| Self {
-            care: Care::Usual,
-            ..it
-        })
+        Self::with_care(day, LATERAL_SHARE, Care::Usual)
     }
 
     /// One whose careful pass starts sooner and goes on longer, as it did up to 0.3.0.
@@ -122,10 +119,14 @@ impl<'a> Bounder<'a> {
     }
 
     fn with_laterals(day: &'a Day, share: f64) -> Result<Self, Unproven> {
+        Self::with_care(day, share, Care::Patient)
+    }
+
+    fn with_care(day: &'a Day, share: f64, care: Care) -> Result<Self, Unproven> {
         Ok(Self {
             day,
-            lines: Lines::new(day, share)?,
-            care: Care::Patient,
+            lines: Lines::new(day, share, care)?,
+            care,
             level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),

@@ -27,6 +27,7 @@ use grid::lanes::dispatch;
 use grid::{Complex, Day};
 
 use super::ceilings::mesh::{Shares, shares};
+use super::search::care::Care;
 use laterals::Laterals;
 use limits::{buses, ends};
 pub use line::{Bus, End, Line, Path, ROUNDING, least, up};
@@ -47,6 +48,8 @@ pub struct Lines {
     pub core: Sweep,
     /// How many lines the trunk has, with the core. The rest are in laterals.
     pub trunk_lines: usize,
+    /// How many the careful pass's rounds visit. The rest have no device below them.
+    busy_lines: usize,
     pub laterals: Laterals,
     /// It has no laterals, and its first pass spares no round.
     pub is_thorough: bool,
@@ -65,7 +68,7 @@ pub struct Lines {
     pub idle: Complex,
 }
 
-/// The trunk, or the whole network: its lines, and how many devices are at their buses.
+/// The trunk, or more of the network: its lines, and how many devices are at their buses.
 #[derive(Clone, Copy)]
 pub struct Part<'a> {
     pub lines: &'a [Line],
@@ -83,7 +86,7 @@ impl Part<'_> {
 
 impl Lines {
     /// The laterals may have this `share` of the losses.
-    pub fn new(day: &Day, share: f64) -> Result<Self, Unproven> {
+    pub fn new(day: &Day, share: f64, care: Care) -> Result<Self, Unproven> {
         let (circuit, core_buses) = (Circuit::new(day), day.network.core);
         let core_lines = (circuit.links).partition_point(|link| link.high < core_buses);
         let directed = arrange(&circuit.links, core_lines, core_buses);
@@ -103,8 +106,12 @@ impl Lines {
         let mut lines: Vec<Line> = directed.iter().enumerate().map(line).collect();
         let mut ends = ends(day, &circuit, &directed, &buses, &mut lines);
         let mut ranges = Range::of_all(day);
-        let trunk_lines =
-            trunk::arrange((day, &ranges), (&mut lines, &mut ends), core_lines, share);
+        let [trunk_lines, busy_lines] = trunk::arrange(
+            (day, &ranges),
+            (&mut lines, &mut ends),
+            core_lines,
+            (share, care == Care::Usual),
+        );
         let feeds: Vec<usize> = (0..lines.len())
             .filter(|&line| lines[line].parent == 0)
             .collect();
@@ -125,6 +132,7 @@ impl Lines {
             laterals,
             range_of_device,
             trunk_lines,
+            busy_lines,
             ranges,
             is_thorough: share == 0.0,
             core,
@@ -150,6 +158,17 @@ impl Lines {
     #[inline(always)]
     pub fn whole(&self) -> Part<'_> {
         self.part(self.lines.len(), self.ranges.len())
+    }
+
+    /// All but the [idle](Self::idle) lines.
+    #[inline(always)]
+    pub fn busy(&self) -> Part<'_> {
+        self.part(self.busy_lines, self.ranges.len())
+    }
+
+    #[inline(always)]
+    pub fn idle(&self) -> &[Line] {
+        &self.lines[self.busy_lines..]
     }
 
     #[inline(always)]

@@ -6,20 +6,26 @@ use super::reach::Range;
 use super::{End, Line};
 
 /// Puts the trunk's lines first, and counts them. The laterals may have this `share` of the losses that the devices could cause.
+/// If it `parts_idle`, their lines with no device below go last, and the second count leaves those out.
 pub fn arrange(
     (day, ranges): (&Day, &[Range]),
     (lines, ends): (&mut [Line], &mut [[End; 2]]),
     core_lines: usize,
-    share: f64,
-) -> usize {
+    (share, parts_idle): (f64, bool),
+) -> [usize; 2] {
     let is_lateral = laterals(
         day,
         ranges,
         &lines[lines.len() + 1 - day.network.buses.len()..],
         share,
     );
+    let mut is_idle = Vec::from_iter(is_lateral.iter().map(|&it| it && parts_idle));
+    ranges.iter().for_each(|range| is_idle[range.bus] = false);
+    for line in lines[core_lines..].iter().rev() {
+        is_idle[line.parent] &= is_idle[line.child];
+    }
     let slots = Vec::from_iter(lines.iter().map(|line| line.slot));
-    lines[core_lines..].sort_by_key(|line| is_lateral[line.child]);
+    lines[core_lines..].sort_by_key(|line| (is_lateral[line.child], is_idle[line.child]));
     let mut line_of_slot = vec![0; lines.len() + 1];
     for (index, line) in lines.iter().enumerate() {
         line_of_slot[line.slot] = index;
@@ -27,7 +33,7 @@ pub fn arrange(
     for end in ends.as_flattened_mut() {
         end.line = line_of_slot[slots[end.line]];
     }
-    lines.partition_point(|line| !is_lateral[line.child])
+    [is_lateral, is_idle].map(|is_later| lines.partition_point(|line| !is_later[line.child]))
 }
 
 /// For each bus, whether it is in a lateral.

@@ -6,6 +6,7 @@
 
 pub mod aims;
 pub mod care;
+mod idle;
 pub mod refine;
 mod state;
 mod steps;

@@ -11,6 +11,7 @@ use certificate::exact::{self, along, conj_over, fused};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::care::Care;
+use super::idle::Idle;
 use super::steps::{DEVICE_PACE, Steps};
 use super::{Search, terms};
 use crate::bound::sum::Sum;
@@ -37,6 +38,7 @@ const FIRST_TOTAL_PRICE: f32 = 1.1;
 #[derive(Clone, Debug)]
 pub struct Refiner {
     care: Care,
+    idle: Idle,
     steps: Steps,
     direction: C32s,
     round: usize,
@@ -56,6 +58,7 @@ impl Refiner {
     pub fn new(lines: &Lines, care: Care) -> Self {
         Self {
             care,
+            idle: Idle::new(lines),
             steps: Steps::new(lines),
             direction: C32s::ZERO,
             round: 0,
@@ -113,6 +116,7 @@ impl Refiner {
         hints: &[Hinted],
     ) {
         search.start(simd, (problem, problem.lines.whole()), hints);
+        self.idle.start(simd, problem.lines, search);
         (self.round, self.decay) = (0, 1.0);
         let (lines, prices) = (problem.lines, &mut search.prices);
         for (line, price) in self.current_prices.iter_mut().enumerate() {
@@ -137,7 +141,7 @@ impl Refiner {
 
     /// The feed's losses become a curvature, so the interface's price makes up for their tangent.
     #[inline(always)]
-    fn reprice<S: Simd>(&self, simd: S, search: &mut Search, problem: &Problem, loops: &Loops) {
+    fn reprice<S: Simd>(&mut self, simd: S, search: &mut Search, problem: &Problem, loops: &Loops) {
         let (lines, prices) = (problem.lines, &mut search.prices);
         if let Some(feed) = lines.feed {
             let losses = terms(simd, prices, (feed, &lines.lines[feed]), None)
@@ -146,7 +150,21 @@ impl Refiner {
             let slope = prices.flows[lines.lines[feed].slot].load(simd) * (losses * 2.0);
             prices.power[0].store(slope - self.direction.load(simd));
         }
-        search.reprice(simd, (problem, lines.whole()), Some(loops), true);
+        // The first round finds what the idle lines add, and a bound needs their prices.
+        let is_whole = self.round == 1 || self.round.is_multiple_of(ROUNDS);
+        match is_whole {
+            true => self.idle.unfold(simd, &mut search.voltage_prices),
+            false => self.idle.stand_in(simd, search),
+        }
+        let part = if is_whole {
+            lines.whole()
+        } else {
+            lines.busy()
+        };
+        search.reprice(simd, (problem, part), Some(loops), true);
+        if is_whole {
+            self.idle.fold(simd, lines, search);
+        }
     }
 
     /// Moves each device along its price, and the state after them.
@@ -173,15 +191,18 @@ impl Refiner {
             outputs[range.device].store(moved);
             powers[range.bus].accumulate(moved - before);
         }
-        for (current, (power, voltage)) in zip(&mut *currents, zip(&*powers, &state.voltages)) {
-            current.store(conj_over(power.load(simd), voltage.load(simd)));
+        for bus in lines.busy().buses() {
+            currents[bus].store(conj_over(
+                powers[bus].load(simd),
+                state.voltages[bus].load(simd),
+            ));
         }
         for (line, excess) in zip(&lines.lines, &self.excesses).skip(lines.core_lines) {
             let lost = C32::splat(simd, -line.impedance) * excess.load(simd);
             currents[line.parent]
                 .accumulate(conj_over(lost, state.voltages[line.parent].load(simd)));
         }
-        state.round(simd, (lines, lines.whole()), currents, true);
+        state.round(simd, (lines, lines.busy()), currents, true);
     }
 
     /// Moves the price of each limit by its excess.
@@ -193,21 +214,18 @@ impl Refiner {
             simd,
             problem,
             (state, &prices.flows),
-            &search.voltage_prices,
+            (&search.voltage_prices, &self.idle.limits),
         );
 
-        let own = zip(
-            zip(&state.voltages, &mut state.squares),
-            &mut search.voltage_prices,
-        );
-        for ((bus, step), ((voltage, before), price)) in
-            zip(zip(&lines.buses, &self.steps.voltages), own).skip(1)
-        {
-            let (square, step) = (exact::square(voltage.load(simd)), step.load(simd));
+        for bus in lines.busy().tree.iter().map(|line| line.child) {
+            let (before, price) = (&mut state.squares[bus], &mut search.voltage_prices[bus]);
+            let square = exact::square(state.voltages[bus].load(simd));
+            let ([least, most], step) =
+                (self.idle.limits[bus], self.steps.voltages[bus].load(simd));
             // Looking one round ahead keeps the steps from circling.
             let ahead = square * 2.0 - before.load(simd);
-            let above = fused(ahead - bus.squares[1], step, price.load(simd)).max(0.0);
-            let below = fused(ahead - bus.squares[0], step, price.load(simd)).min(0.0);
+            let above = fused(ahead - most, step, price.load(simd)).max(0.0);
+            let below = fused(ahead - least, step, price.load(simd)).min(0.0);
             price.store(above + below);
             before.store(square);
         }

@@ -61,18 +61,19 @@ impl Steps {
         simd: S,
         problem: &Problem,
         (state, own): (&State, &[C32s]),
-        prices: &[F32s],
+        (prices, limits): (&[F32s], &[[f32; 2]]),
     ) {
         let (lines, zero) = (problem.lines, F32::splat(simd, 0.0));
         let (voltages, flows, tree) = (
             &mut self.voltages[..],
             &mut self.flows[..],
-            lines.whole().tree,
+            lines.busy().tree,
         );
-        for (index, bus) in lines.buses.iter().enumerate() {
+        for index in lines.busy().buses() {
+            let [least, most] = limits[index];
             let ahead =
                 square(state.voltages[index].load(simd)) * 2.0 - state.squares[index].load(simd);
-            let excess = (ahead - bus.squares[1]).max(-ahead + bus.squares[0]);
+            let excess = (ahead - most).max(-ahead + least);
             let is_pushing = excess.max(prices[index].load(simd).abs()).simd_gt(0.0);
             voltages[index].store(is_pushing.select(zero + self.depths[index].recip(), zero));
         }
@@ -104,7 +105,8 @@ impl Steps {
             voltages[line.child].store(fused(flow, 2.0 * line.length, above));
         }
 
-        for (moved, depth) in voltages.iter_mut().zip(&self.depths) {
+        for line in tree {
+            let (moved, depth) = (&mut voltages[line.child], self.depths[line.child]);
             moved.store((moved.load(simd).max(LEAST_VOLTAGE) * (depth / VOLTAGE_PACE)).recip());
         }
     }

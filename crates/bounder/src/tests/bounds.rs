@@ -20,7 +20,7 @@ use crate::{Bounder, Hint, Hinted, LANES, Lines, Loops, MOST_STAGES, Problem};
 fn short_loops_price_each_line_as_the_trees_loops_do() {
     let mut shortened = 0;
     for seed in 0..SEEDS {
-        let lines = Lines::new(&random_day(seed, 1), 0.0).unwrap();
+        let lines = Lines::new(&random_day(seed, 1), 0.0, Care::Patient).unwrap();
         let prices = Vec::from_iter((0..lines.loops.len()).map(|it| F32s::splat((1 << it) as f32)));
         let by_line = |paths: &[Vec<(usize, f32)>], prices: &[F32s]| {
             let mut sums = vec![0.0; lines.core_lines];
@@ -91,11 +91,11 @@ fn no_price_in_a_lateral_cuts_off_a_state_and_many_bounds_touch_one() {
 
 #[test]
 fn a_bound_does_not_depend_on_those_found_before_it() {
-    for seed in 0..SEEDS {
+    for (seed, care) in (0..SEEDS).flat_map(|it| [(it, Care::Usual), (it, Care::Patient)]) {
         let (day, samples) = strained(seed, 20, [0.05, 0.02]);
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let [used, fresh] =
-            [(); 2].map(|()| Bounder::with_laterals(&day, SHARES[seed as usize % 3]).unwrap());
+            [(); 2].map(|()| Bounder::with_care(&day, SHARES[seed as usize % 3], care).unwrap());
         let period = day.period(0);
         let bounds = |bounder: &Bounder, hints: &[(Hint, &[Complex32])]| {
             let problem = bounder.problem(&period, &[], 0.0);
@@ -194,7 +194,7 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() 
 /// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.
 #[test]
 fn a_priced_limit_adds_its_bound_outside_the_long_sum() {
-    let lines = Lines::new(&random_day(1, 1), 0.0).unwrap();
+    let lines = Lines::new(&random_day(1, 1), 0.0, Care::Patient).unwrap();
     let (mut prices, end) = (Prices::new(&lines), &lines.ends[0][0]);
     prices.price_limit(3, end, 2.0);
     assert_eq!(prices.constant(3), 2.0 * f64::from(end.bound));
