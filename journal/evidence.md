@@ -60,3 +60,12 @@ Over a whole period, 44% of the columns repeat another. These are kB a period fo
 An entropy coder would read several times as slowly after the gate, by our estimate, and wasn't built. The rest of a page was a third of it or more. Its edges and prices now have 16 bits, and its lists name repeated numbers.
 
 Positions of 124 steps in place of 248 took off only another 7%. They also cost one area 0.5% of its set and a quarter more proofs, so we kept 248.
+
+## Half, with fewer witnesses
+
+A page of a 1,900-bus area had 70 kB: witnesses 42, lists 12, index 5, triangulation 6 and hints 2. `zstd` now takes the lists, the index and the triangulation together.
+By a model with `zlib`, that is 8 kB less. It would take as much off the witnesses, but a verification would then have to expand three times as many bytes.
+With 38 witnesses a period for 54, evidence is **0.48 of 0.3.0's** over 32 areas, from 0.26 to 0.54. Earlier pages of version 7 have another mark, and still read.
+
+Packing takes 0.57 of its time, for the same form. Four dispatches' bytes cross the prover's own transposition in one number, a hash finds repeated columns before the sort,
+and only a column's first 64 dispatches choose its neighbour.
