@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::clock::Answers;
 use super::inputs::{SAVED_SWITCHES, Switch, TIE_SWITCHES};
+use super::record::Entry;
 use super::state::{Event, Job, TICK};
 use super::{Jobs, Station, lock};
 use crate::agent::{Setting, Site};
@@ -146,6 +147,10 @@ impl Station {
             }
             Job::Save(entries, record) => {
                 self.pair.iter().for_each(|it| it.note(&entries, &record));
+                // A start takes the saved forecast to be no older than the record's rows.
+                if entries.iter().any(|it| matches!(it, Entry::Sheets(_))) {
+                    self.folder.save();
+                }
                 let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
                 self.post
                     .send(Event::Saved(saved.map_err(|it| it.to_string())));

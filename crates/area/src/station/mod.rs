@@ -83,6 +83,8 @@ pub trait Folder: Send + Sync + 'static {
     fn take_in(self: Arc<Self>);
     /// Judges the refused files again.
     fn reconsider(self: Arc<Self>);
+    /// Returns once a restart can bring back no older files than those in force.
+    fn save(&self);
     /// As [`Inbox::impose`].
     fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String>;
 
@@ -101,6 +103,11 @@ impl Folder for Inbox<Reader> {
 
     fn reconsider(self: Arc<Self>) {
         self.judge_again();
+    }
+
+    fn save(&self) {
+        // A failure removes the older files, and is reported.
+        self.sync().ok();
     }
 
     fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {

@@ -64,6 +64,9 @@ impl Folder for Inbox {
         self.take_in();
     }
 
+    /// They are saved as they come into force.
+    fn save(&self) {}
+
     fn can_read(&self, name: &str) -> bool {
         self.host.machine().folder.contains_key(name)
     }

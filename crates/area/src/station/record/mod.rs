@@ -78,6 +78,8 @@ pub struct Record {
     /// The rows that stand for each live period.
     pub told: BTreeMap<Timestamp, Arc<Told>>,
     pub account: Account,
+    /// The end of the last gap with a sign that the plant followed other outputs than the account has.
+    pub astray_until: Option<Timestamp>,
     pub gauges: Arc<Gauges>,
     pub recall: Recall,
     /// Those that the registry has yet to take, in order.
@@ -131,6 +133,7 @@ pub enum Entry {
     Foreign(bool),
     Marks(Marks),
     Proved(Arc<Proved>),
+    Astray(Timestamp),
 }
 
 impl Default for Record {
@@ -142,6 +145,7 @@ impl Default for Record {
             orders: Vec::new(),
             told: BTreeMap::new(),
             account: Account::default(),
+            astray_until: None,
             gauges: Arc::default(),
             recall: Recall::default(),
             switches: Vec::new(),
@@ -174,6 +178,7 @@ impl Record {
             Entry::Told(start, None) => drop(self.told.remove(&start)),
             Entry::Booked { start, from, gains } => self.account.book(start, from, gains),
             Entry::Gaps(gaps) => self.account.gaps = gaps,
+            Entry::Astray(until) => self.astray_until = self.astray_until.max(Some(until)),
             Entry::Summed(time) => self.account.sum_up(time),
             Entry::LongAgo(gains, gaps) => self.account.long_ago = (gains, gaps),
             Entry::Gauges(gauges) => self.gauges = gauges,
@@ -222,6 +227,7 @@ impl Record {
         let told = self.told.iter();
         entries.extend(told.map(|(start, rows)| Entry::Told(*start, Some(rows.clone()))));
         entries.extend(self.account.entries().chain(self.recall.entries()));
+        entries.extend(self.astray_until.map(Entry::Astray));
         entries.extend(self.active.map(Entry::Active));
         entries.push(Entry::Until(self.until));
         entries

@@ -1,5 +1,6 @@
 //! What is left of a period that has begun.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use grid::{Complex, Conditions, Day, Kind};
@@ -15,6 +16,8 @@ pub struct Rest {
     pub passed: Option<f64>,
     /// Those of the outputs that stand for it.
     pub standing: Arc<Gains>,
+    /// The stores that have not been read since the record was shown to have missed outputs.
+    pub astray: BTreeSet<String>,
 }
 
 impl Rest {
@@ -26,10 +29,12 @@ impl Rest {
         Some(other)
     }
 
-    /// The same with each store where the record expects it, if any is in doubt.
+    /// The same with each store where the record expects it, if any is in doubt. Of those that are
+    /// astray, it expects nothing.
     pub fn as_recorded(&self) -> Option<Self> {
         let mut other = (!self.case.conditions.spreads.is_empty()).then(|| self.clone())?;
-        Arc::make_mut(&mut other.case.conditions).spreads.clear();
+        let spreads = &mut Arc::make_mut(&mut other.case.conditions).spreads;
+        spreads.retain(|id, _| self.astray.contains(id));
         other.case.day = other.case.area.day(&other.case.conditions).ok()?.into();
         Some(other)
     }

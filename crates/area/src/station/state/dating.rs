@@ -12,8 +12,8 @@ use jiff::Timestamp;
 use summary::Digest;
 
 use super::State;
-use crate::station::inputs::{Inputs, absence};
-use crate::station::record::{Entry, Mark, Marks, Record};
+use crate::station::inputs::{FORECAST, Inputs, absence};
+use crate::station::record::{Entry, Mark, Marks, Recall, Record};
 
 /// How much later a change is at least than the one that it replaces, whatever the clocks have done.
 const INSTANT: Duration = Duration::from_micros(1);
@@ -117,6 +117,10 @@ impl State {
         self.mark_changes();
         if let Ok(inputs) = self.revision.value.clone() {
             self.find_missed(&inputs);
+            // The next forecast may have dropped rows that the missed one changed.
+            if self.dating.missed.contains_key(FORECAST) && !self.is_waiting() {
+                self.note(Recall::forget(Some(&inputs)));
+            }
             if self.role.is_confirmed && self.dating.missed.is_empty() {
                 self.vouch(&inputs);
             }

@@ -65,7 +65,11 @@ impl State {
             .time()
             .duration_since(case.day.start)
             .div_duration_f64(PERIOD);
+        let is_astray =
+            |id: &&String| self.record.gauges.newest(id).map(|it| it.0) < self.record.astray_until;
+        let astray = case.conditions.spreads.keys().filter(is_astray);
         Rest {
+            astray: astray.cloned().collect(),
             passed: Some(passed).filter(|it| is_live && 0.0 < *it && *it < 1.0),
             standing: self.record.account.last_gains(case.day.start),
             case,

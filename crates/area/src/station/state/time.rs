@@ -85,7 +85,7 @@ impl State {
                 .chain(back)
                 .min()
             {
-                self.add_gap(since..self.time());
+                self.add_gap(since..self.time(), true);
             }
         }
         self.date_readings();

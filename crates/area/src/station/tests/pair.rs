@@ -271,6 +271,27 @@ async fn a_copy_that_has_missed_an_input_does_no_work_until_it_comes() {
 }
 
 #[tokio::test]
+async fn a_copy_that_has_missed_a_forecast_keeps_no_row_of_its_older_one() {
+    let Copies {
+        active, standby, ..
+    } = Copies::in_step("id").await;
+    let newer = forecast([0.5; 20]);
+    active.put("profiles.csv", &newer);
+    active.guard();
+    let witnessed = active.station.next_inputs(&[]).await;
+    standby.station.hear_inputs(&witnessed);
+    standby.station.take_over(2, 0).await;
+    assert!(standby.study(&setting(1)).study.is_err());
+    standby.put(
+        "profiles.csv",
+        &newer.replace(&format!("{},0.5\n", start()), ""),
+    );
+    assert!(standby.study(&setting(1)).study.is_ok());
+    let cause = (standby.station).step(|it| it.case_to_follow(&setting(0), None).err());
+    assert!(cause.is_some_and(|it| it.contains("has no row")));
+}
+
+#[tokio::test]
 async fn a_successor_inherits_the_summary_unless_its_input_differs() {
     let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
     let (proof, standby) = (copies.active.pass(-2.0).await, &copies.standby);

@@ -241,3 +241,27 @@ async fn a_period_whose_row_is_dropped_keeps_its_outputs_whatever_is_rerated() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_kill_before_the_inputs_are_saved_brings_back_no_older_row() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.pass_fallback(1.5).await;
+    plant.go_to(0, 1.0);
+    plant.study();
+    plant.rig.inbox.sync().unwrap();
+    // The inbox's own saves come to nothing, as if they were slow.
+    let [saved, aside] = ["in-force", "aside"].map(|it| plant.rig.station.config.state.join(it));
+    fs::rename(&saved, &aside).unwrap();
+    fs::write(&saved, "").unwrap();
+    plant.load.insert(0, 2.5);
+    plant.forecast(0);
+    plant.forecast(1);
+    std::thread::sleep(Duration::from_millis(100));
+    fs::remove_file(&saved).unwrap();
+    fs::rename(aside, saved).ok();
+    plant.rig.guard();
+    assert!(plant.is_scheduled(0) && plant.loading(0, false) < 1.0);
+    plant.restart();
+    assert!(plant.is_scheduled(0));
+    assert!(plant.loading(0, false) < 1.0);
+}

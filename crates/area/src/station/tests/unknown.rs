@@ -453,3 +453,44 @@ async fn outputs_that_prevent_an_overload_outlast_a_stop_that_puts_their_charge_
     plant.read();
     assert!(plant.rig.guard().is_none() && plant.is_scheduled(0));
 }
+
+#[tokio::test]
+async fn they_outlast_a_takeover_in_step_but_no_sign_that_the_record_has_missed_outputs() {
+    let mut kept = Vec::new();
+    for cause in ["in step", "behind", "another ran", "copied", "other files"] {
+        let mut plant = Plant::new([0.09; 2], [0.0; 2]);
+        plant.load.insert(0, 2.6);
+        plant.forecast(-1);
+        plant.pass_fallback(1.97).await;
+        plant.go_to(0, 1.0);
+        let is_takeover = matches!(cause, "in step" | "behind");
+        if is_takeover {
+            plant.rig.station.stand_by("another is active".into());
+            plant.rig.station.post.send(Event::Mirrored(Vec::new()));
+            plant.rig.guard();
+        }
+        plant.run_unwatched(at(0, if cause == "in step" { 1.4 } else { 2.0 }));
+        plant.registry.incarnation += 1;
+        match cause {
+            "another ran" => plant.registry.incarnation += 1,
+            "copied" => super::wire::copy_journal(&plant.rig, &plant.rig),
+            "other files" => fs::remove_file(plant.rig.station.outputs.join("now.csv")).unwrap(),
+            _ => plant.rig.station.take_over(2, 0).await,
+        }
+        if is_takeover {
+            plant.study();
+            plant.rig.guard();
+        }
+        plant.restart();
+        kept.extend((!plant.orders(0).is_empty()).then_some(cause));
+
+        // After a reading, a plain stop costs no outputs.
+        plant.mwh = [0.085; 2];
+        plant.read();
+        plant.wait(PATIENCE);
+        plant.run_unwatched(at(0, 3.0));
+        plant.restart();
+        assert!(plant.loading(0, false) < 1.0, "{cause}");
+    }
+    assert_eq!(kept, ["in step"]);
+}
