@@ -259,7 +259,7 @@ fn write_firsts(folder: &Path, name: &str, all: &[&Output]) -> io::Result<()> {
     Draft::new(folder, name, "draft", &table.finish()?)?.finish()
 }
 
-fn rounded(output: Complex) -> [f64; 2] {
+pub fn rounded(output: Complex) -> [f64; 2] {
     [output.re, output.im].map(|it| (it * 1e9).round() / 1e9 + 0.0)
 }
 

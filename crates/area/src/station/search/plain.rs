@@ -5,6 +5,7 @@ use certificate::{ALLOWED_MISS, Dispatch, Judge};
 use grid::{Complex, Day};
 
 use super::first::{First, pinned};
+use crate::station::outputs::rounded;
 
 /// Outputs that break a limit by up to this many times the least count as being as safe. Of those,
 /// the nearest to the exchange are taken.
@@ -131,7 +132,14 @@ fn swing(day: &Day, judge: &Judge, outputs: &[Complex]) -> Option<[[f64; 2]; 2]>
 
 /// The safest outputs on the line between those for the ends.
 fn safest_between(day: &Day, judge: &Judge, dispatch: &Dispatch) -> Vec<Complex> {
-    let pairs = dispatch.at_end(0).iter().zip(dispatch.at_end(1));
+    // A restart has the ends only as they were written, and must find the same outputs from those.
+    let base = day.network.base_mva;
+    let written = |output: &Complex| {
+        let [p, q] = rounded(output * base);
+        Complex::new(p, q) / base
+    };
+    let [low, high] = [0, 1].map(|end| dispatch.at_end(end).iter().map(written));
+    let pairs = low.zip(high);
     let at =
         |share: f64| Vec::from_iter(pairs.clone().map(|(low, high)| low + (high - low) * share));
     let (mut from, mut to) = (0.0, 1.0);
