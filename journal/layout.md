@@ -19,6 +19,8 @@ Figures are for three samples: 8 generated areas with forecast errors, 8 without
 | Facets give less of a shallow sag to the poles | Generated areas gain about 1.2% of size, for 0.4% of value. That pays for the row above. The others gain 0.15% |
 | Inner rings three times as loose, unless the proof pulls them | Without that exception, `long-lv` lost up to 6% of its value |
 | A strained boundary, and the first period's, are finer | `wide-band` and `long-lv` gain 0.5 to 0.9% of size |
+| No side counts as sagging by over a tenth of its length | One bad proof had cost `wide-band` the probes at its tip. Its worst period's error was over 10% in seven of eight runs, and is in one of 24 with any such bound |
+| A boundary of over 30 probes gives 32 hints | `wide-band`'s median error falls from 5.2 to 4.7% |
 | A pole's slower tries start from its first, and give up sooner. The contest for firm power has one dispatch | About a tenth of all steps |
 | Gaps, barriers and sections a little looser | 2 to 5% of the tracer's work each, for under 0.05% of size |
 | The share that facets give goes smoothly with the network's resistance, and not by its centre | Nothing that we could measure |

@@ -5,9 +5,10 @@ use grid::Day;
 use tracer::Prices;
 
 /// Hints are proved in batches. A second one takes about 0.4% of the region's diameter off the
-/// error, which is worth its time only on a small network.
+/// error, which is worth its time only on a small network, or where the boundary needs many probes.
 const BATCH: usize = 16;
 const SMALL_BUSES: usize = 600;
+const STRAINED_PROBES: usize = 30;
 
 /// The hint from one lane's prices, if they have a direction.
 ///
@@ -31,6 +32,6 @@ pub fn hint(prices: Prices) -> Option<Hint> {
 }
 
 /// How many of the boundary's witnesses should have hints.
-pub fn most_hints(day: &Day) -> usize {
-    BATCH * (1 + usize::from(day.network.buses.len() <= SMALL_BUSES))
+pub fn most_hints(day: &Day, boundary: usize) -> usize {
+    BATCH * (1 + usize::from(day.network.buses.len() <= SMALL_BUSES || boundary > STRAINED_PROBES))
 }

@@ -29,7 +29,7 @@ impl Layout {
         batches.map(|(ring, probes)| (Arc::make_mut(ring), probes))
     }
 
-    pub(super) fn boundary(&self) -> &[Probe] {
+    pub fn boundary(&self) -> &[Probe] {
         let count = (self.probes).partition_point(|probe| probe.level + 1 == self.levels);
         &self.probes[..count]
     }

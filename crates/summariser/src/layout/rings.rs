@@ -7,11 +7,13 @@ use super::{Layout, Probe};
 
 /// A side shorter than this share of the diameter won't sag less for being split.
 const SHORTEST_SIDE: f64 = 0.06;
+/// No side counts as sagging by more than this share of its length, or one bad proof would cost a tip its probes.
+const DEEPEST_SAG: f64 = 0.1;
 /// How far a probe may lie within its neighbours' chord, as a share of the diameter. On the boundary it is of the width.
 const DEEPEST_HOLLOW: f64 = 0.01;
 const DEEPEST_IN_BOUNDARY: f64 = 0.008;
-/// The tolerances that one side may seem to leave out before the period is traced again.
-const MOST_MISSED: f64 = 1.0;
+/// The tolerances that the sides may seem to leave out. The period is traced again if one has more than its share, or a whole one.
+const MOST_MISSED: f64 = 16.0;
 /// In spreading probes, a straight side counts as turning by this much, since losses bend it.
 const LEAST_TURN: f64 = 0.2;
 
@@ -129,7 +131,7 @@ impl Layout {
         let typical = dot(self.loss, outward).max(-0.5 * dot(self.loss, outward)) / 4.0;
         let length = length(chord);
         let found = if length > SHORTEST_SIDE * self.diameter {
-            dent * length
+            (dent * length).min(DEEPEST_SAG)
         } else {
             0.0
         };
@@ -138,7 +140,8 @@ impl Layout {
 
     /// Whether the boundary seems to have a corner that no probe has found.
     pub fn misses_corner(&self, ring: &[usize]) -> bool {
-        let most = MOST_MISSED * self.tolerance * self.area(ring).max(0.01 * self.diameter.powi(2));
+        let share = self.tolerance * (MOST_MISSED / ring.len() as f64).min(1.0);
+        let most = share * self.area(ring).max(0.01 * self.diameter.powi(2));
         sides(ring).any(|[tail, head]| beyond(&self.probes[tail], &self.probes[head]) > most)
     }
 }

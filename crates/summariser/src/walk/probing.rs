@@ -53,7 +53,8 @@ impl Walker<'_> {
                 .contest
                 .hold(&mut self.across.tracer, periods, &powers);
         }
-        let hinted = self.leg.stance.layout.spread(outer::most_hints(day));
+        let layout = &self.leg.stance.layout;
+        let hinted = layout.spread(outer::most_hints(day, layout.boundary().len()));
         for (batch, probes) in self.leg.stance.layout.batches() {
             meter.pulse()?;
             // Only the boundary sets the coverage.
