@@ -19,6 +19,9 @@ const LEAST_GAIN: f64 = 0.0015;
 const UNSETTLED: f64 = 0.003;
 /// For this many stages, such prices may even stray further.
 const ERRATIC_STAGES: usize = 2;
+/// In a street grid they take up to this many to move the gap at all, which is to below this share of itself.
+const WAITING_STAGES: usize = 5;
+const UNMOVED: f64 = 0.85;
 /// In a street grid, a first stage that leaves less than this share of the gap has done nearly all that any will.
 const SETTLED_GRID: f64 = 0.75;
 
@@ -58,6 +61,8 @@ pub struct Progress<'a> {
     strain: Strain,
     outline: &'a Polygon,
     stages: usize,
+    /// The first gap, if the first stage left a street grid's prices unsettled.
+    awaited: Option<f64>,
     /// After the last stage: the hull's area, its gap, and that stage's bounds.
     area: f64,
     gap: f64,
@@ -71,6 +76,7 @@ impl<'a> Progress<'a> {
             strain,
             outline,
             stages: 0,
+            awaited: None,
             area: hull.area(),
             gap: gap(hull, outline).0,
             curves: Vec::new(),
@@ -91,19 +97,25 @@ impl<'a> Progress<'a> {
         self.stages += 1;
         let is_settling =
             room > UNSETTLED * diameter && (room < last_room || self.stages <= ERRATIC_STAGES);
+        if self.stages == 1 && self.strain == Strain::StreetGrid && is_settling {
+            self.awaited = Some(self.gap);
+        }
+        let is_waiting =
+            self.stages < WAITING_STAGES && self.awaited.is_some_and(|it| left > UNMOVED * it);
         let is_wide = self.strain == Strain::WideBand;
         let may_close = match self.care {
             Care::Patient => left > WIDE_GAP * diameter || is_wide && self.stages < WIDE_STAGES,
             Care::Usual
                 if self.strain == Strain::StreetGrid
                     && self.stages == 1
+                    && !is_settling
                     && left < SETTLED_GRID * self.gap =>
             {
                 return false;
             }
             Care::Usual => {
                 let is_closing = self.gap - left > LEAST_GAIN * diameter;
-                left > LEAST_GAPS[1] * diameter && (is_closing || is_settling)
+                left > LEAST_GAPS[1] * diameter && (is_closing || is_settling || is_waiting)
                     || is_wide && self.stages < ERRATIC_STAGES
             }
         };
