@@ -1,0 +1,44 @@
+"""The room that the stated forecast errors take at each limit, to first order."""
+
+import casadi as ca
+import numpy as np
+from scipy.sparse.linalg import splu
+
+from .area import Area
+from .model import Program, Snapshot
+from .network import Floats
+
+
+class Room:
+    """Moves one snapshot's limits in by what the worst errors do to some solution."""
+
+    def __init__(self, program: Program, area: Area, period: int, snapshot: Snapshot) -> None:
+        self._area, self._period, self._limits = area, period, snapshot.limits
+        parts = [snapshot.p, snapshot.real, snapshot.imag]
+        self._read = ca.Function("read", [program.variables.vector()], parts)
+        factors = splu(area.network.admittance()[1:, 1:].tocsc())
+        rows = snapshot.limits.rows[:, 1:].toarray().astype(complex)
+        self._responses = factors.solve(rows.T, "T").T.astype(np.complex64)
+        self._sizes = abs(self._responses)
+        self._below = self._above = np.zeros(len(rows))
+
+    def fit(self, solution: ca.DM) -> None:
+        area, period = self._area, self._period
+        p, real, imag = (np.array(part).ravel() for part in self._read(solution))
+        voltages = real + 1j * imag
+        lacks = area.shortfalls(np.tile(p.astype(complex), (period + 1, 1)))[period, 1:]
+        plants = np.flatnonzero(lacks)
+        turns = np.exp(-1j * np.angle(self._limits.rows @ voltages))
+        currents = -lacks[plants] / voltages[1:][plants].conj()
+        moves = (turns[:, None] * self._responses[:, plants] * currents).real
+        by_loads = self._sizes @ (area.load_errors[period] / abs(voltages))[1:]
+        self._below = by_loads - np.minimum(moves, 0).sum(axis=1)
+        self._above = by_loads + np.maximum(moves, 0).sum(axis=1)
+
+    def leave(self, lower: Floats, upper: Floats) -> None:
+        """Changes the bounds of a program's constraints."""
+        own = slice(self._limits.first, self._limits.first + len(self._above))
+        floors = np.sqrt(np.maximum(lower[own], 0)) + self._below
+        lower[own] = np.where(lower[own] > 0, floors**2, lower[own])
+        upper[own] = np.maximum(np.sqrt(upper[own]) - self._above, 0) ** 2
+        upper[own] = np.maximum(upper[own], lower[own])
