@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Times the optimiser on PGLib-OPF's national grids, with ramps and every branch's outage.
 
-Each day is solved twice, with no cluster: as a first cycle, and from that one's guards with loads
-that differ by up to 1%. As in a scheduler, a solve hurries after 30 s.
+Each day is solved twice, with no cluster: as a first cycle, and as the next one with loads that
+differ by up to 1%. As in a scheduler, a solve hurries after 30 s.
 """
 
 import argparse
+import resource
 import subprocess
 import sys
 from pathlib import Path
@@ -50,6 +51,8 @@ def main() -> None:
         subprocess.run(
             [replay, fleet, fleet / "summaries", "--repeats=2", "--hurry-s=30"], check=True
         )
+        peak_kb = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss
+        print(f"peak memory so far: {peak_kb * 1024 / 1e9:.1f} GB", flush=True)
 
 
 if __name__ == "__main__":

@@ -47,10 +47,7 @@ A guard for each generator and contingency would be millions, so they share one 
 
 ## Left
 
-- **With ramps too, national days are [far too slow](../docs/figures/scheduler.md#national-grids).** They kept about 10 of 32 cores busy, which tuning on four had hidden. The likeliest cause is the ramps' band, which one thread factors:
-  at the high barriers that guards start from, nearly every ramp is held. That is not yet measured.
+- [National grids](national.md) needed more.
 - Where power is free the optimum is flat, a guard drifts as the voltages wander, and the solve takes more rounds. True slopes in the voltages would mend that.
 - The limit that prevents a collapse can be 20% too low.
-- A day on which one contingency must give way is solved twice, in every cycle.
-- If planned outages leave two live parts, only the larger is studied.
-- The plans are still solved after the gate, and the plain solve is no faster.
+- A day on which one contingency must give way is solved twice, in every cycle, unless the grid is large.

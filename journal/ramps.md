@@ -34,7 +34,7 @@ Letting a period that lags aim higher took the solve on plan from 23 steps to 21
 
 ## Where the joined solve starts
 
-Periods are first solved alone, which is robust and leaves a schedule in hand. They are joined from their iterates at some barrier. The band is factored on one core, in about 2.3 m³ operations a period for m ramps.
+Periods are first solved alone, which is robust and leaves a schedule in hand. They are joined from their iterates at some barrier. The band [was](national.md) factored on one core, in about 2.3 m³ operations a period for m ramps.
 
 | barrier, in MW, on 2,869 buses, 24 periods, 3% | held in the first four steps | steps on plan | band's work |
 | --- | --- | --- | --- |

@@ -68,7 +68,7 @@ pub fn optimise_from(
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
-        let lost = set_watches(crew, grid, rules, &mut outlooks);
+        let last = set_watches(crew, grid, rules, &mut outlooks);
         let once = |outlooks: &[Conditions]| {
             let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
             outlooks
@@ -76,14 +76,15 @@ pub fn optimise_from(
                 .flat_map(|it| &it.watch)
                 .for_each(|it| it.set_restless(false));
             let mut on_plan = None;
-            let (first, prices) = straight::solve(&day, haste).unwrap_or_else(|| {
-                let (plans, warm) = day.on_plan(haste);
-                let prices = on_plan.insert(plans.clone()).prices();
-                (
-                    search(&day, &prices, Standing::new(plans), warm, haste),
-                    prices,
-                )
-            });
+            let (first, prices) =
+                straight::solve(&day, last.is_near_plan, haste).unwrap_or_else(|| {
+                    let (plans, warm) = day.on_plan(haste);
+                    let prices = on_plan.insert(plans.clone()).prices();
+                    (
+                        search(&day, &prices, Standing::new(plans), warm, haste),
+                        prices,
+                    )
+                });
             let mut answer = Answer::new(first);
             if !answer.schedule().is_lawful() {
                 lessen_violation(&day, areas, (on_plan, prices), &mut answer, leads, haste);
@@ -100,7 +101,7 @@ pub fn optimise_from(
                 || best
                     .security
                     .unsecured()
-                    .any(|it| !lost.contains(&it.contingency));
+                    .any(|it| !last.unsecured.contains(&it.contingency));
             for _ in 0..MOST_CONCESSIONS {
                 if !has_conceded || haste() > Haste::None {
                     break;

@@ -95,6 +95,7 @@ pub type Hurry<'a> = &'a (dyn Fn() -> Haste + Sync);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
     /// The lower bound proves that 99.96% of the possible savings are kept, or on a hard day 99.4%.
+    /// On a large grid with ramps or contingencies it is 99%.
     Optimal,
     /// It ran out of time or steps, or stopped gaining, with no violation that it could avoid.
     /// The costs show how far from the optimum it may be.

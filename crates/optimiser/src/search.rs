@@ -13,9 +13,12 @@ use crate::{Ending, Haste, Hurry};
 
 const MOST_STEPS: usize = 70;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
-const PATIENT_STEPS: usize = 36;
+/// The second is for a [straight](crate::straight) solve, whose proofs are dear.
+const PATIENT_STEPS: [usize; 2] = [36, 64];
 const STEPS_A_LATE_PROOF: usize = 6;
-/// In haste it does so once the gap is this share of the penalty, which is then near being proven.
+/// The most steps for which a proof waits for more than the gap.
+const MOST_WAITS: usize = 6;
+/// In haste it looks for one once the gap is this share of the penalty, which is then near being proven.
 const HASTY_GAP: f64 = 0.5 * PENALTY_LEFT;
 /// The fewest steps before each attempt at a proof.
 const STEPS_BEFORE_PROOFS: [usize; 10] = [1, 1, 2, 2, 3, 4, 5, 6, 7, 8];
@@ -31,7 +34,7 @@ const REVIEW_FALL: f64 = 0.1;
 /// Within this share of the cost, two reviews should be enough.
 const LATE_GAP: f64 = 1e-3;
 /// Guards that an earlier schedule left wait for this share of the cost, or this multiple of the wanted gap.
-const TAUGHT_GAP: [f64; 2] = [1e-4, 30.0];
+const TAUGHT_GAP: [f64; 2] = [1e-3, 30.0];
 /// Within this share, the flows have all but stopped moving.
 const CALM_GAP: f64 = 3e-5;
 /// The most times that they may put off a proof, and that a whole check may put off the end.
@@ -132,7 +135,9 @@ enum Halt {
 impl Search {
     fn run(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
-        if !self.standing.is_empty() {
+        if self.standing.is_empty() {
+            multiple = 1.0;
+        } else {
             self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
         }
         let mut failures = 0;
@@ -222,6 +227,9 @@ impl Search {
         }
         *last = gap;
         self.late_reviews += usize::from(wants_proof || gap <= LATE_GAP * joint.cost.abs());
+        if self.late_reviews > 0 {
+            joint.defer_collapses();
+        }
         let is_changed = joint.review(self.late_reviews > 2, haste);
         self.reviews += usize::from(is_changed && wants_proof);
         self.is_calm = !is_changed;
@@ -236,7 +244,7 @@ impl Search {
         gap_multiple: f64,
         haste: Hurry,
     ) -> Halt {
-        let mut before = joint.steps;
+        let (mut before, mut waits) = (joint.steps, 0..MOST_WAITS);
         while joint.steps < self.most_steps() {
             if let Some(halt) = self.heed(haste(), joint) {
                 return halt;
@@ -255,8 +263,8 @@ impl Search {
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
             let is_ready = gap <= self.wanted_gap
                 && taken >= fewest_steps
-                && joint.unresolved() <= 0.5 * self.wanted_gap;
-            let is_due = steps >= PATIENT_STEPS
+                && (joint.unresolved() <= 0.5 * self.wanted_gap || waits.next().is_none());
+            let is_due = steps >= PATIENT_STEPS[usize::from(joint.is_unplanned())]
                 || self.haste > Haste::None && gap <= HASTY_GAP * joint.penalty();
             let wants_proof = is_ready || (is_due && taken >= STEPS_A_LATE_PROOF);
             match (wants_proof, self.review(joint, gap, wants_proof, haste)) {

@@ -6,8 +6,8 @@ use crate::day::Candidate;
 use crate::joint::Bound;
 use crate::network::PENALTY_LEFT;
 
-/// The share of the possible savings that may be left unproven: at first, and on a hard day.
-pub const SAVINGS_LEFT: [f64; 2] = [4e-4, 6e-3];
+/// The share of the possible savings that may be left unproven: at first, on a hard day, and where they are understated.
+pub const SAVINGS_LEFT: [f64; 3] = [4e-4, 6e-3, 1e-2];
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
 /// Below this share of the whole cost, differences are rounding.
@@ -34,11 +34,12 @@ impl Standing {
     pub fn new(on_plan: Candidate) -> Self {
         Self {
             cost_on_plan: on_plan.cost,
+            savings_left: SAVINGS_LEFT[if on_plan.periods.is_empty() { 2 } else { 0 }],
             best: on_plan,
             lawful: None,
             proven: None,
             bound: Bound::NONE,
-            savings_left: SAVINGS_LEFT[0],
+
             incumbent: None,
             strictness: 1.0,
             is_guarded: false,
@@ -75,7 +76,7 @@ impl Standing {
     }
 
     pub fn ask_for_less(&mut self) {
-        self.savings_left = SAVINGS_LEFT[1];
+        self.savings_left = self.savings_left.max(SAVINGS_LEFT[1]);
     }
 
     /// Returns whether the search may end.

@@ -6,6 +6,7 @@
 use grid::Complex;
 use grid::matpower::Case;
 use optimiser::GridState;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use summary::{Schedule, Security, Violation};
 
@@ -123,7 +124,7 @@ pub fn encode(
             Element { labels, changes }
         };
         (listing.elements)(case)
-            .into_iter()
+            .into_par_iter()
             .enumerate()
             .map(element)
             .collect()

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use ledger::{AreaStatus, Cycle, Frozen, FrozenArea, Standing};
 use optimiser::TEAM;
 use protocol::Client;
@@ -25,8 +25,9 @@ use crate::time::Time;
 /// cheapest to prepare many at a time, but the last few must not wait.
 const PAUSE_AN_AREA: Duration = Duration::from_millis(2);
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
-/// With a clock, it solves in this last stretch before the gate. Any sooner, areas would still change.
-const LAST_STRETCH: SignedDuration = SignedDuration::from_secs(5);
+/// With a clock, it solves in the last stretch before the gate. Any sooner, areas would still change.
+/// That is this long, or this multiple of the last solve.
+const LAST_STRETCH: (Duration, u32) = (Duration::from_secs(5), 2);
 
 pub struct Lookout {
     pub client: Client,
@@ -114,7 +115,8 @@ impl Lookout {
 
     /// When the last stretch begins, if that is still to come.
     async fn last_stretch(&self, cycle: &Cycle) -> Option<Timestamp> {
-        let begins = self.clock.as_ref()?.closes(cycle) - LAST_STRETCH;
+        let stretch = LAST_STRETCH.0.max(LAST_STRETCH.1 * self.solver.last_took());
+        let begins = self.clock.as_ref()?.closes(cycle) - stretch;
         (self.time.now().await < begins).then_some(begins)
     }
 }

@@ -24,6 +24,8 @@ pub struct Solver {
     threads: usize,
     ahead: Mutex<Ahead>,
     leads: Arc<Leads>,
+    /// How long the last solve took that wasn't stopped.
+    taken: Arc<Mutex<Duration>>,
     /// The latest solve watches this, and stops its search when it is dropped.
     latest: Mutex<Arc<()>>,
 }
@@ -58,6 +60,7 @@ impl Solver {
             threads,
             ahead,
             leads: Arc::default(),
+            taken: Arc::default(),
             latest: Mutex::default(),
         }
     }
@@ -105,6 +108,10 @@ impl Solver {
             .await
     }
 
+    pub fn last_took(&self) -> Duration {
+        *self.taken.lock().expect("no holder panics")
+    }
+
     fn close(&self, cycle: u64) -> Option<Job> {
         let mut ahead = self.ahead();
         ahead.closed = cycle;
@@ -121,6 +128,7 @@ impl Solver {
             frozen: frozen.clone(),
             result,
         };
+        let taken = self.taken.clone();
         tokio::spawn(async move {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
             let given = tokio::try_join!(
@@ -128,9 +136,15 @@ impl Solver {
                 recall.before(&frozen.cycle, &inputs)
             );
             spawn_blocking(move || {
+                let is_first = std::cell::Cell::new(true);
                 let solve = |haste: Hurry| match &given {
                     Ok((sets, earlier)) => {
-                        plan::plan(&inputs, &frozen, sets, (earlier, &leads), threads, haste)
+                        let plan =
+                            plan::plan(&inputs, &frozen, sets, (earlier, &leads), threads, haste);
+                        if haste() < Haste::Cancelled && is_first.replace(false) {
+                            *taken.lock().expect("no holder panics") = began.elapsed();
+                        }
+                        plan
                     }
                     Err(error) => Err(anyhow!("{error:#}")),
                 };

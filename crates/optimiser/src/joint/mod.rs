@@ -126,7 +126,13 @@ impl<'a> Joint<'a> {
         let mut of_grid = Gap::of_all(&reaches);
         of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
         let predicted = Gap::of_all(self.teams.iter().flat_map(|it| &it.predicted)).plus(of_grid);
-        let limits = self.limits();
+        let (error, most_rounds) = self.limits();
+        let leeway = if self.is_unplanned() {
+            self.pace.leeway
+        } else {
+            1.0
+        };
+        let limits = (leeway * error, most_rounds);
         let rounds = reconcile(&self.teams, &mut self.periods, &mut self.changes, limits);
 
         let is_concave = self.periods.iter().any(|period| period.grid.is_concave());

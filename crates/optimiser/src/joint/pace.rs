@@ -15,6 +15,9 @@ const WANTED_ROUNDS: f64 = 4.0;
 const ERROR: f64 = 30.0;
 /// A larger fleet than this gets that much for each such part of it, or rounds would grow with it.
 const AREAS_AN_ERROR: f64 = 250.0;
+/// The leeway is this share of the gap over the wanted one, up to the second.
+const LEEWAY_SHARE: f64 = 0.3;
+const MOST_LEEWAY: f64 = 10.0;
 /// A failed proof divides the error by this.
 const TIGHTENING: f64 = 5.0;
 /// The most rounds in one search: at first, near the end, and after a failed proof. The next step
@@ -28,6 +31,8 @@ pub struct Pace {
     pub most_rounds: usize,
     /// In barriers.
     pub error: f64,
+    /// How many times that a step may leave, where rounds are dear.
+    pub leeway: f64,
 }
 
 impl Pace {
@@ -35,6 +40,7 @@ impl Pace {
         Self {
             damping: DAMPINGS[0],
             most_rounds: MOST_ROUNDS[0],
+            leeway: MOST_LEEWAY,
             error: ERROR * (areas as f64 / AREAS_AN_ERROR).max(1.0),
         }
     }
@@ -52,6 +58,7 @@ impl Pace {
     /// Takes the gap, as a multiple of the wanted one.
     pub fn approach(&mut self, distance: f64) {
         self.damping = self.damping.max(LAST_DAMPING / distance.max(2.0));
+        self.leeway = (LEEWAY_SHARE * distance).clamp(1.0, MOST_LEEWAY);
         if distance <= NEAR_THE_END {
             self.most_rounds = self.most_rounds.max(MOST_ROUNDS[1]);
         }

@@ -5,7 +5,24 @@ use std::collections::BTreeSet;
 use super::Joint;
 use crate::Hurry;
 
+/// So many periods may be followed before another cycle can mend them.
+const IMMINENT: usize = 2;
+
 impl Joint<'_> {
+    /// On a large grid, a collapse that is found from now on is guarded against only in the next cycle, unless it is imminent.
+    /// Each would take about twenty more steps, and some period nearly always has one.
+    pub fn defer_collapses(&self) {
+        let day = self.roster.day;
+        let later = day
+            .outlooks
+            .iter()
+            .skip(IMMINENT)
+            .filter(|_| day.model.grid.is_large());
+        later
+            .flat_map(|it| &it.watch)
+            .for_each(|it| it.defer_transfers());
+    }
+
     /// Returns whether the guards changed enough to move the optimum. Until they are restless, each period also checks what any other guards against.
     pub fn review(&mut self, is_restless: bool, haste: Hurry) -> bool {
         let day = self.roster.day;

@@ -19,6 +19,10 @@ impl Joint<'_> {
         });
     }
 
+    pub fn is_unplanned(&self) -> bool {
+        self.unplanned.is_some()
+    }
+
     /// What the areas would cost on plan, and would pay for that much more exchange at the present prices.
     pub(super) fn bill_on_plan(
         &self,

@@ -333,9 +333,14 @@ impl GridIterate<'_> {
             if let Some(rating) = branch.rating {
                 state.note(Kind::Overload, loading_mva(ends) - rating, element);
             }
-            for turns in &flows.turns {
-                state.note(Kind::Angle, turns.limit.value.0[lane], element);
-            }
+            let [first, second] = branch
+                .buses
+                .map(|bus| self.nodes[bus / LANES].angle.0[bus % LANES]);
+            state.note(
+                Kind::Angle,
+                flows.live.0[lane] * branch.angle_excess_mw(first - second),
+                element,
+            );
             if branch.is_reversed {
                 ends.reverse();
             }

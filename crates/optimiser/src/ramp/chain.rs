@@ -25,12 +25,19 @@ const MOST_LOOSENED_STEPS: usize = 40;
 pub struct Chain<'c, 'a> {
     periods: Vec<&'c mut GridIterate<'a>>,
     ramps: &'c mut Ramps<'a>,
+    /// Whether it aims as low as a step of the whole day does.
+    is_bold: bool,
 }
 
 impl<'c, 'a> Chain<'c, 'a> {
     pub fn new(periods: &'c mut [impl Period<'a>], ramps: &'c mut Ramps<'a>) -> Self {
         let periods = periods.iter_mut().map(Period::grid).collect();
-        Self { periods, ramps }
+        let is_bold = ramps.day.model.grid.is_large();
+        Self {
+            periods,
+            ramps,
+            is_bold,
+        }
     }
 
     fn each<R: Send>(&mut self, work: impl Fn(&mut GridIterate<'a>) -> R + Sync) -> Vec<R> {
@@ -159,7 +166,11 @@ impl<'c, 'a> Chain<'c, 'a> {
     fn improve(&mut self, wanted_gap: f64) -> (Gap, f64) {
         self.factor();
         let predictors = self.direction(&vec![Aim::default(); self.periods.len()]);
-        let target = Gap::of_all(&predictors).target(wanted_gap);
+        let target = if self.is_bold {
+            Gap::of_all(&predictors).bold_target(wanted_gap)
+        } else {
+            Gap::of_all(&predictors).target(wanted_gap)
+        };
         let aims = predictors.iter().zip(&self.periods);
         let aims = aims.map(|(reach, period)| corrector(reach, target.max(period.least_barrier)));
         self.advance(&Vec::from_iter(aims))

@@ -21,8 +21,16 @@ const LOOSENING: f64 = 1.005;
 pub struct Legacy {
     /// By period and island.
     pub periods: Vec<Vec<Carried>>,
-    /// The names of those that were not secured.
+    pub hindsight: Hindsight,
+}
+
+/// How the last cycle's solve ended.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Hindsight {
+    /// The names of the contingencies that it could not secure.
     pub unsecured: BTreeSet<String>,
+    /// Whether the areas saved so little that they hardly moved the prices.
+    pub is_near_plan: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,19 +109,25 @@ impl Carried {
             Subject::Flow(..) => it.share(point) > NOTED,
             subject => matches!(subject, Subject::Need(_)),
         };
-        let fits = learnt.fitted.values().filter(matters).map(|it| Packed {
-            key: it.key,
-            terms: it
-                .fit
-                .terms
-                .iter()
-                .map(|it| (it.0, it.1.map(single)))
-                .collect(),
-            offset: single(it.fit.offset),
-            radius: it.radius.map(|it| it as f32),
-            least_share: it.least_share as f32,
-            weight: (keeps_concessions && it.is_conceded() && is_lost(it)).then_some(it.weight),
-        });
+        let deferred = learnt.deferred.iter().flat_map(|it| it.values());
+        let fits = learnt
+            .fitted
+            .values()
+            .chain(deferred)
+            .filter(matters)
+            .map(|it| Packed {
+                key: it.key,
+                terms: it
+                    .fit
+                    .terms
+                    .iter()
+                    .map(|it| (it.0, it.1.map(single)))
+                    .collect(),
+                offset: single(it.fit.offset),
+                radius: it.radius.map(|it| it as f32),
+                least_share: it.least_share as f32,
+                weight: (keeps_concessions && it.is_conceded() && is_lost(it)).then_some(it.weight),
+            });
         Self {
             suspects: learnt.suspects.iter().copied().collect(),
             fits: fits.collect(),

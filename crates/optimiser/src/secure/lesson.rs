@@ -224,6 +224,10 @@ impl Lesson<'_> {
             .take(MOST_TRANSFERS)
         {
             for guard in transfers(point, sweep, contingency) {
+                if let Some(deferred) = &mut self.learnt.deferred {
+                    deferred.insert(guard.key, guard);
+                    continue;
+                }
                 self.news.surprise += guard.excess(guard.fit.at(point)).max(0.0);
                 fitted.insert(guard.key, guard);
             }

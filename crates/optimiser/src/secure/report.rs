@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use summary::{Loading, Security, Split, Trouble, Verdict};
 
-use super::carry::{self, Carried, Legacy};
+use super::carry::{self, Carried, Hindsight, Legacy};
 use super::check::{AS_IT_WAS, Checked, Hit, LISTED, MOST_LISTED, SECURE, loading, rating};
 
 use crate::day::{Candidate, Day};
@@ -12,6 +12,8 @@ use crate::outage::Point;
 
 /// A large grid keeps its concessions from cycle to cycle, but each period's are decided afresh once it is this near.
 const RETRIED_PERIOD: u32 = 8;
+/// As a share of the cost.
+const SLIGHT_SAVINGS: f64 = 1e-3;
 
 /// One period's part, or one of its islands'.
 #[derive(Default)]
@@ -39,7 +41,7 @@ fn gravity(trouble: &Trouble) -> f64 {
 }
 
 /// Takes a schedule that has been [audited](super::audit).
-pub fn report(day: &Day, schedule: &Candidate) -> Security {
+pub fn report(day: &Day, schedule: &Candidate, savings: f64) -> Security {
     let (model, contingencies) = (&day.model, &day.model.rules.contingencies);
     if contingencies.is_empty() || !schedule.is_balanced {
         return Security::default();
@@ -75,10 +77,13 @@ pub fn report(day: &Day, schedule: &Candidate) -> Security {
     };
     let legacy = Legacy {
         periods: carried,
-        unsecured: security
-            .unsecured()
-            .map(|it| it.contingency.clone())
-            .collect(),
+        hindsight: Hindsight {
+            unsecured: security
+                .unsecured()
+                .map(|it| it.contingency.clone())
+                .collect(),
+            is_near_plan: savings < SLIGHT_SAVINGS * schedule.cost.abs(),
+        },
     };
     security.carried = carry::encode(model.grid, model.rules, &legacy);
     security

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use grid::Complex;
 
-use super::carry::Legacy;
+use super::carry::{Hindsight, Legacy};
 use super::lesson::suspects;
 use super::watch::SLIGHT_WORK;
 use super::{Review, Watch, carry};
@@ -17,7 +17,7 @@ use crate::transmission::Conditions;
 use crate::{GridState, Haste, Hurry, Rules, Transmission};
 
 /// The plans are searched for suspects when their gaps have fallen to these shares of their costs.
-/// With the last cycle's guards, only the last search is needed.
+/// With the last cycle's guards, only the last search is needed, and a large grid does without the first.
 const SCOUTING_GAPS: [f64; 3] = [0.3, 0.02, 5e-4];
 /// The most reviews of a period after that.
 const MOST_REVIEWS: usize = 5;
@@ -27,15 +27,14 @@ const MOST_SCOUTS: usize = 8;
 const AS_PAID: f64 = 1.2;
 
 /// Gives each period a watch, if there are contingencies, with what the last cycle's had learnt.
-/// Returns the names of those that it could not secure.
 pub fn set_watches(
     crew: &Crew,
     grid: &Transmission,
     rules: &Rules,
     outlooks: &mut [Conditions],
-) -> BTreeSet<String> {
+) -> Hindsight {
     if rules.contingencies.is_empty() {
-        return BTreeSet::new();
+        return Hindsight::default();
     }
     let states = crew.map(&*outlooks, |it| {
         let is_fed = Vec::from_iter(grid.islands(it).iter().map(Option::is_some));
@@ -57,7 +56,7 @@ pub fn set_watches(
     let (
         Legacy {
             periods: carried,
-            unsecured,
+            hindsight,
         },
         idle,
     ) = (
@@ -73,7 +72,7 @@ pub fn set_watches(
         }
         outlook.watch = Some(watch.into());
     });
-    unsecured
+    hindsight
 }
 
 /// Solves each period on its own, until its guards foresee what its suspects do.
@@ -127,7 +126,7 @@ pub fn scout_plans<'a>(
     let rounds = if day.is_taught() {
         SCOUTING_GAPS.len() - 1
     } else {
-        0
+        usize::from(model.grid.is_large())
     }..SCOUTING_GAPS.len();
 
     for round in rounds.take_while(|_| haste() < Haste::Utmost) {

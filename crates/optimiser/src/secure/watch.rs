@@ -30,6 +30,8 @@ pub(super) struct Learnt {
     pub noted: Option<BTreeSet<Subject>>,
     /// Whether they are still changing when the solve should be near its end.
     pub is_restless: bool,
+    /// If it is too late to take them in, the new limits on transfers that are left to the next cycle.
+    pub deferred: Option<BTreeMap<Key, Guard>>,
     /// In order of their keys.
     pub guards: Arc<[Guard]>,
 }
@@ -42,6 +44,7 @@ impl Learnt {
         self.fitted
             .values()
             .filter(is_passed)
+            .chain(self.deferred.iter().flat_map(BTreeMap::values))
             .map(|it| it.key.0)
             .collect()
     }
@@ -92,6 +95,12 @@ impl Watch {
         self.learnt()
             .iter_mut()
             .for_each(|it| it.is_restless = is_restless);
+    }
+
+    pub fn defer_transfers(&self) {
+        self.learnt()
+            .iter_mut()
+            .for_each(|it| _ = it.deferred.get_or_insert_default());
     }
 
     /// The contingencies that have guards, some more than once.

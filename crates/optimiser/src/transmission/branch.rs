@@ -21,6 +21,8 @@ pub struct Branch {
     pub rating: Option<f64>,
     /// The least and the most that the first end may lead by, in radians.
     angle_limits: [Option<f64>; 2],
+    /// Whether the solve can do without them.
+    pub are_angles_implied: bool,
     /// The logarithm of the first end's voltage over the second's, when it carries nothing.
     pub log_tap: Complex,
     pub own: [Complex; 2],
@@ -75,6 +77,7 @@ impl Branch {
             is_reversed,
             rating,
             angle_limits: ends.map(|end| branch.angle_limits_degrees[end].map(radians)),
+            are_angles_implied: false,
             log_tap: Complex::new(
                 sign * branch.tap().norm().ln(),
                 radians(branch.shift_degrees),
@@ -87,6 +90,26 @@ impl Branch {
     /// About the MW that it carries for each radian across it.
     pub fn stiffness(&self) -> f64 {
         self.across[0].norm()
+    }
+
+    /// Whether it must be overloaded, or a voltage out of these ranges, before its angle can pass a limit.
+    pub fn rating_implies_angles(&self, ranges: [[f64; 2]; 2]) -> bool {
+        let rooms = self.angle_limits.iter().zip([-1.0, 1.0]);
+        let rooms = rooms.filter_map(|(limit, sign)| Some(sign * ((*limit)? - self.log_tap.im)));
+        let chord = 2.0 * (0.5 * rooms.fold(1.0, f64::min)).sin();
+        let idle = |(end, sign): (usize, f64)| {
+            (self.own[end] + self.across[end] * (sign * self.log_tap).exp().conj()).norm()
+                * ranges[end][1].powi(2)
+        };
+        let least = self.stiffness() * ranges[0][0] * ranges[1][0] * chord
+            - idle((0, -1.0)).max(idle((1, 1.0)));
+        self.rating.is_some_and(|mva| least > mva)
+    }
+
+    /// The MW that it drives past its limits when its first end leads by this much.
+    pub fn angle_excess_mw(&self, angle: f64) -> f64 {
+        let [least, most] = self.angle_limits.map(|it| it.unwrap_or(angle));
+        self.stiffness() * (least - angle).max(angle - most)
     }
 
     /// The MW that it loses with 1 pu across it.
@@ -114,7 +137,9 @@ impl Branches {
                 most: of_each(branches, |b| slope(b) * b.angle_limits[side].unwrap_or(0.0)),
             }
         };
-        let is_limited = branches.iter().any(|b| b.angle_limits != [None; 2]);
+        let is_limited = branches
+            .iter()
+            .any(|b| b.angle_limits != [None; 2] && !b.are_angles_implied);
         let sides = [(0, -1.0), (1, 1.0)].into_iter().filter(|_| is_limited);
         Self {
             angle_limits: sides.map(angle_limits).collect(),
@@ -129,4 +154,41 @@ impl Branches {
             per_rating: by_lane(|lane| rating(lane).map_or(0.0, f64::recip)),
         }
     }
+}
+
+#[test]
+fn a_rating_that_implies_the_angles_is_passed_wherever_they_are() {
+    use rand::{Rng, SeedableRng};
+    let (mut random, mut implied) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), 0);
+    for ends in [[0, 1], [1, 0]].repeat(1000) {
+        let mut any = |least: f64, most: f64| random.random_range(least..most);
+        let row = matpower::Branch {
+            impedance: Complex::new(any(0.0, 0.1), any(0.01, 0.3)),
+            charging: any(0.0, 1.0),
+            ratio: any(0.9, 1.1),
+            shift_degrees: any(-20.0, 20.0),
+            rate_mva: any(10.0, 400.0),
+            angle_limits_degrees: [Some(any(-50.0, -1.0)), Some(any(1.0, 50.0))],
+            ..Default::default()
+        };
+        let it = Branch::new(0, ends, &row, 100.0).unwrap();
+        for angle in it
+            .angle_limits
+            .into_iter()
+            .flatten()
+            .filter(|_| it.rating_implies_angles([[0.9, 1.1]; 2]))
+        {
+            let at = [
+                Complex::from_polar(any(0.9, 0.95), angle),
+                any(0.9, 0.95).into(),
+            ];
+            let mva = |end: usize| {
+                (it.own[end] * at[end].norm_sqr() + it.across[end] * at[end] * at[1 - end].conj())
+                    .norm()
+            };
+            assert!(mva(0).max(mva(1)) > row.rate_mva, "{row:?}");
+            implied += 1;
+        }
+    }
+    assert!((500..3500).contains(&implied), "{implied}");
 }

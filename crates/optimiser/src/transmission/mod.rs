@@ -98,7 +98,13 @@ impl Transmission {
         for (row, branch) in in_service() {
             let ends = [branch.from, branch.to].map(number);
             match Branch::new(row, ends, branch, case.base_mva) {
-                Ok(branch) => branches.push(branch),
+                Ok(mut branch) => {
+                    // They are a quarter of a period's bytes, which counts once those outgrow the cache.
+                    let ranges = branch.buses.map(|bus| [buses[bus].v_min, buses[bus].v_max]);
+                    branch.are_angles_implied =
+                        buses.len() >= LARGE && branch.rating_implies_angles(ranges);
+                    branches.push(branch);
+                }
                 Err(cause) => refuse(format!("branch {}", row + 1), cause),
             }
         }

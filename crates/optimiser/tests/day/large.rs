@@ -1,6 +1,6 @@
 //! Large grids, whose plans aren't solved. Idle buses make a small one large, and change nothing else.
 
-use flexgate_optimiser::{Ending, Haste};
+use flexgate_optimiser::{Ending, Haste, Outlook};
 use grid::Complex;
 use grid::matpower::{Branch, Bus};
 use rayon::prelude::*;
@@ -9,7 +9,7 @@ use summary::Trouble;
 use crate::ac::check_stated_violations;
 use crate::fleet::{Fleet, assert_near};
 use crate::haste::hurried;
-use crate::secure::{dilemma, meshed};
+use crate::secure::{dilemma, meshed, weak_lines};
 
 fn enlarged(mut fleet: Fleet, at: usize) -> Fleet {
     let case = &mut fleet.case;
@@ -98,4 +98,19 @@ fn once_time_is_spent_the_periods_are_not_joined_and_the_ramps_that_they_pass_ar
     fleet.rules.ramps.iter_mut().for_each(|it| it.mw = 1.0);
     assert_eq!(fleet.solve().violations.ramp_mw, 0.0);
     assert!(hurried(&fleet, Haste::Overdue, 0).0.violations.ramp_mw > 1.0);
+}
+
+#[test]
+fn a_collapse_that_is_found_late_waits_for_a_later_cycle_only_if_it_is_not_imminent() {
+    let mut fleet = enlarged(weak_lines(), 0);
+    fleet.members.clear();
+    fleet.outlooks = vec![Outlook::intact(0.5); 4];
+    let mut last = fleet.solve().security;
+    fleet.outlooks = vec![Outlook::intact(2.5); 4];
+    for _cycle in 0..4 {
+        fleet.rules.carried = Some((last.carried, 0));
+        last = fleet.solve().security;
+        assert!(last.loadings.iter().all(|it| it.period >= 2), "{last:?}");
+    }
+    assert_eq!(last.unsecured().next(), None);
 }

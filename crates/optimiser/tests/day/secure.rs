@@ -438,8 +438,8 @@ fn nor_does_a_loss_of_more_plant_than_the_rest_can_make_up() {
     assert_eq!(unsecured, ["[][0, 1][]"]);
 }
 
-#[test]
-fn a_transfer_is_held_to_what_still_leaves_a_power_flow() {
+/// Either of two weak lines would collapse under the cheapest dispatch.
+pub fn weak_lines() -> Fleet {
     let mut fleet = double_line(1e4);
     fleet.outlooks = vec![Outlook::intact(2.0)];
     for branch in &mut fleet.case.branches {
@@ -451,6 +451,12 @@ fn a_transfer_is_held_to_what_still_leaves_a_power_flow() {
         ..plant(1, 200.0, 25.0)
     };
     fleet.case.generators.push(local);
+    fleet
+}
+
+#[test]
+fn a_transfer_is_held_to_what_still_leaves_a_power_flow() {
+    let mut fleet = weak_lines();
     let (outcome, trips) = (fleet.solve(), fleet.rules.contingencies.remove(0));
     assert!(aftermath(&fleet, &fleet.solve(), 0, &trips).is_none());
     assert!(aftermath(&fleet, &outcome, 0, &trips).is_some());
