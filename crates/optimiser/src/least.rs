@@ -14,7 +14,7 @@ use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::network::{CLEAR_SHARE, reference_prices, weighed};
 use crate::search::search;
-use crate::secure::{audit, concede, forget_concessions, set_watches};
+use crate::secure::{audit, concede, forget_concessions, mend, set_watches};
 use crate::standing::Standing;
 use crate::starts::Starts;
 use crate::straight;
@@ -90,6 +90,7 @@ pub fn optimise_from(
                 lessen_violation(&day, areas, (on_plan, prices), &mut answer, leads, haste);
             }
             audit(&day, answer.schedule_mut(), haste);
+            mend(&day, answer.schedule_mut(), haste);
 
             let has_conceded = concede(&day, answer.schedule());
             (answer.into_outcome(&day, areas), has_conceded)

@@ -47,6 +47,8 @@ pub struct Dispatch {
     pub site_prices: Vec<Complex>,
     /// What every contingency would do to each island, if that is known.
     pub checked: Option<Arc<[Checked]>>,
+    /// The MVA of that which its guards had not foreseen.
+    pub surprise: f64,
 }
 
 impl Dispatch {
@@ -264,6 +266,7 @@ impl<'a> GridIterate<'a> {
             generation_cost: self.generation_cost(),
             insecurity: self.insecurity(),
             checked: None,
+            surprise: 0.0,
             lower_bound: self.lower_bound(),
             gain_from_losses: self.gain_from_losses(),
             is_balanced,

@@ -190,6 +190,7 @@ pub fn audit(day: &Day, schedule: &mut Candidate, haste: Hurry) -> Vec<f64> {
         // It may be older than the guards, which then foresee what it never paid for.
         let paid = dispatch.insecurity / model.penalties.insecure_per_mva;
         let surprise = news.surprise.max(news.excess - AS_PAID * paid);
+        dispatch.surprise = surprise;
         dispatch.charge_insecurity(surprise * model.penalties.insecure_per_mva);
         surprise
     });

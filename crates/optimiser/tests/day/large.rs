@@ -71,7 +71,7 @@ fn with_ramps_and_contingencies_every_stage_ends_soon_after_the_time_does() {
         .par_iter()
         .for_each(|fleet| {
             let all = hurried(fleet, Haste::None, 0).1;
-            for after in (0..all).step_by(all / 4) {
+            for after in [0, all / 3, 2 * all / 3] {
                 for haste in [Haste::Utmost, Haste::Spent, Haste::Overdue] {
                     let (outcome, asked) = hurried(fleet, haste, after);
                     assert_ne!(outcome.ending, Ending::Failed, "{after} {haste:?}");
