@@ -33,3 +33,9 @@ and a share of the installed power would hide 3 MW at night. So the area declare
 
 Paying for the setpoint unless the miss passes the allowance would pay for nothing wherever the allowance is larger than the move. So the metered move is paid, up to what was asked. An operator bears its own forecast error.
 Figures are rounded before they are multiplied, so that a row can be checked from its own cells, and totals are sums of whole cents.
+
+## What a model tester found
+
+We had let a reading count only if it was the newest. But live readings resume before anyone has dug out a gap, so no gap could be filled. The ledger now keeps the missing periods of the last week.
+The gateway also passed on only its newest reading, so an area that was down for a third of a period showed 2.33 MW for a true 1.96. It now keeps those that the area hasn't taken.
+Its own script matched six drills' statements. From skipped cycles, 4,000 rows took 0.05 s and 1.4 million 5.2 s. No large statement of real cycles was timed.

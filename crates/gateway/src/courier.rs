@@ -14,6 +14,8 @@ use crate::points::{Input, Signal};
 const REPEAT_S: i64 = 10;
 /// Charges come this long after each multiple of their interval, to keep clear of the usual gate.
 const CHARGE_LAG_S: i64 = 60;
+/// As many as the registry takes at once.
+const MOST_SAMPLES: usize = 4000;
 const OVERDUE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -55,6 +57,9 @@ pub struct Courier {
     meter_every_s: i64,
     charge_every_s: i64,
     rounds: [Round; 5],
+    /// A meter reading for each interval since the last that the area took. Its payment rests on them all.
+    samples: BTreeMap<i64, (Timestamp, [f64; 2])>,
+    metered_until: Timestamp,
 }
 
 impl Courier {
@@ -65,6 +70,21 @@ impl Courier {
             meter_every_s: config.meter_every_s.into(),
             charge_every_s: config.charge_every_s.into(),
             rounds: Default::default(),
+            samples: BTreeMap::new(),
+            metered_until: Timestamp::MIN,
+        }
+    }
+
+    /// Notes the meter, whether or not any copy can be reached.
+    pub fn sample(&mut self, time: Timestamp) {
+        if let Some(Readings::Meter(rows)) =
+            self.readings(Lot::Meter, &self.members(Lot::Meter, time))
+            && rows[0].0 > self.metered_until
+        {
+            (self.samples.entry(time.as_second() / self.meter_every_s)).or_insert(rows[0]);
+            if self.samples.len() == MOST_SAMPLES {
+                self.samples.pop_first();
+            }
         }
     }
 
@@ -125,7 +145,7 @@ impl Courier {
                 };
                 members.iter().find(|it| is_news(it))?;
             }
-            let parcel = Parcel {
+            let mut parcel = Parcel {
                 readings: self.readings(lot, &members)?,
                 gauges: members.iter().map(|it| (it.0, it.1.changes)).collect(),
                 lot,
@@ -137,6 +157,13 @@ impl Courier {
                     && (&it.readings, &it.gauges) == (&parcel.readings, &parcel.gauges)
             });
             let is_idle = is_repeat && round.refusal.is_none() && !NETWORK.contains(&lot);
+            if let Readings::Meter(rows) = &mut parcel.readings {
+                let newest = rows[0].0;
+                rows.splice(
+                    ..0,
+                    self.samples.values().copied().filter(|it| it.0 < newest),
+                );
+            }
             (!is_idle).then_some(parcel)
         })
     }
@@ -174,7 +201,7 @@ impl Courier {
                         .filter(|it| it.1.point.signal == Signal::In(half));
                     parts.map(|it| it.2.value).sum()
                 };
-                Readings::Meter(newest, [Input::MeterP, Input::MeterQ].map(total))
+                Readings::Meter(vec![(newest, [Input::MeterP, Input::MeterQ].map(total))])
             }
             Lot::Charges => {
                 Readings::Charges(named.map(|it| (it.0, it.1.time, it.1.value)).collect())
@@ -220,7 +247,7 @@ impl Courier {
     }
 
     /// `None` says that the area didn't answer.
-    pub fn sign(&mut self, parcel: Parcel, receipt: Option<Receipt>, now: Instant) {
+    pub fn sign(&mut self, mut parcel: Parcel, receipt: Option<Receipt>, now: Instant) {
         let round = &mut self.rounds[parcel.lot as usize];
         let Some(Ok(passed_over)) = receipt else {
             round.refusal = receipt.and_then(Result::err).or(round.refusal.take());
@@ -229,6 +256,11 @@ impl Courier {
         };
         for &(place, changes) in &parcel.gauges {
             self.gauges[place].note_delivered(changes);
+        }
+        if let Readings::Meter(rows) = &mut parcel.readings {
+            rows.drain(..rows.len() - 1);
+            self.metered_until = rows[0].0;
+            self.samples.retain(|_, it| it.0 > rows[0].0);
         }
         *round = Round {
             last: Some(parcel),

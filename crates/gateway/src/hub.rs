@@ -67,7 +67,8 @@ impl Area {
     }
 
     /// The next delivery, and the copy that gets it.
-    pub fn due(&self, now: Instant) -> Option<(usize, Parcel)> {
+    pub fn due(&mut self, now: Instant) -> Option<(usize, Parcel)> {
+        self.courier.sample(self.copies.time(now));
         let (sight, time) = (self.copies.active(now)?, self.copies.time(now));
         Some((sight.copy, self.courier.due(&sight.picture, time, now)?))
     }

@@ -45,6 +45,10 @@ fn instant(text: &str, zone: &TimeZone) -> Result<Timestamp> {
     }
     let wrong = |_| anyhow!("{text:?} is not like 2027-03-28 or 2027-03-28T06:00");
     let local: DateTime = text.parse().map_err(wrong)?;
+    // In some zones the clocks change at midnight.
+    if local == local.start_of_day() {
+        return Ok(zone.to_timestamp(local)?);
+    }
     let unclear = |_| anyhow!("the clocks change at {text}, so give its offset, such as +01:00");
     (zone.to_ambiguous_timestamp(local).unambiguous()).map_err(unclear)
 }

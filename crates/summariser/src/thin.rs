@@ -140,7 +140,8 @@ impl<'a> Thin<'a> {
                 best = Some((worth(attempt.length, nudge), rung, attempt));
             }
             let next = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
-            let is_last = nudge >= most || nudge < FREE_NUDGE_MVA;
+            // Only a swing may buy length with a tolerance: rounding alone must keep its own small.
+            let is_last = nudge >= most || nudge.min(ROOM_FOR_SWING * swing) < FREE_NUDGE_MVA;
             if let Some((_, rung, mut attempt)) =
                 best.take_if(|it| is_last || it.0 >= worth(enough, next))
             {

@@ -13,18 +13,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
-use jiff::Timestamp;
-use ledger::{AreaView, Fallback, Limits, Metering, Rule};
+use ledger::{AreaView, Fallback, Limits, MeterReading, Metering, Rule};
 use protocol::{Client, Error, Session};
 use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
-pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
+pub use site::{Files, Input, MeterRows, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};
 
 /// The pause after a call or a write fails for a reason that time may cure.
 const RETRY: Duration = Duration::from_millis(500);
 const HUNG_AFTER: Duration = Duration::from_secs(30);
+
+/// The last reading that the registry answered, and the limits that the area then had.
+type Declared = (Fallback, Option<Limits>);
 
 struct Agent<'a, S> {
     area: &'a str,
@@ -41,9 +43,8 @@ struct Agent<'a, S> {
     settled: watch::Sender<u64>,
     /// The last cycle whose gate it saw closed and, once that wait is over, any schedule that came.
     awaited: watch::Sender<(u64, Option<Option<Delivery>>)>,
-    /// The last reading that the registry answered, and the limits that the area then had.
-    /// Locked while it declares another.
-    declared: Mutex<Option<(Fallback, Option<Limits>)>>,
+    /// With the rows that the registry has taken. Locked while it declares another.
+    declared: Mutex<(Option<Declared>, MeterRows)>,
 }
 
 /// Runs an area until it must stop, because it may not call, or a twin has taken over and it is no standby.
@@ -178,29 +179,32 @@ impl<S: Site> Agent<'_, S> {
 
     /// Returns once the registry has the newest usable meter reading.
     async fn declare_newest(&self) -> Result<(), Error> {
-        let mut declared = self.declared.lock().await;
+        let (declared, sent) = &mut *self.declared.lock().await;
         let view = self.view();
         let Some(reading) = self.site.fallback(&Setting::of(&view)).await else {
             return Ok(());
         };
         // New limits may let in a reading that the old ones refused.
         let newest = Some((reading.clone(), view.status.terms.limits));
-        if newest == *declared {
+        let history = self.site.meter_history().await;
+        let earlier = history.range(..reading.metered_at);
+        let earlier = earlier.filter(|(at, exchange)| sent.get(at) != Some(exchange));
+        let earlier = Vec::from_iter(earlier.map(|(&at, &exchange)| MeterReading { at, exchange }));
+        // A reading that was refused would be again.
+        if newest == *declared && (earlier.is_empty() || !sent.contains_key(&reading.metered_at)) {
             return Ok(());
         }
-        // Until this process has declared one, the registry's date may be only an enrolment's.
-        let sent = declared
-            .as_ref()
-            .map_or(Timestamp::MIN, |it| it.0.metered_at);
-        let earlier =
-            (self.site).readings_between(sent.min(view.status.metered_at), reading.metered_at);
-        let metering = Metering {
-            earlier: earlier.await,
-            drift_mva: self.site.drift_mva(),
-        };
+        let drift_mva = self.site.drift_mva();
+        let metering = Metering { earlier, drift_mva };
         let declare = || (self.session).declare_reading(reading.clone(), metering.clone());
         let outcome = persist(declare).await;
         *declared = newest;
+        if outcome.is_ok() {
+            *sent = history
+                .range(..=reading.metered_at)
+                .map(|(at, it)| (*at, *it))
+                .collect();
+        }
         (self.site).fallback_refused(outcome.as_ref().err().map(Error::to_string));
         survive(outcome).map(drop)
     }

@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{AreaView, Cycle, Fallback, MeterReading, Terms, Tie, Verdict, Verification};
+use ledger::{AreaView, Cycle, Fallback, Terms, Tie, Verdict, Verification};
 use serde::{Deserialize, Serialize};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 
 use crate::Saved;
+
+pub type MeterRows = BTreeMap<Timestamp, [f64; 2]>;
 
 /// What the registry decides about the network to be studied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -285,13 +288,9 @@ pub trait Site: Send + Sync {
     /// The exchange as last metered, with whichever tie sections it held.
     fn fallback(&self, setting: &Setting) -> impl Future<Output = Option<Fallback>> + Send;
 
-    /// The meter's readings between two others, oldest first.
-    fn readings_between(
-        &self,
-        _after: Timestamp,
-        _before: Timestamp,
-    ) -> impl Future<Output = Vec<MeterReading>> + Send {
-        async { Vec::new() }
+    /// The meter's recent readings.
+    fn meter_history(&self) -> impl Future<Output = Arc<MeterRows>> + Send {
+        async { Arc::default() }
     }
 
     /// How far its stated forecast errors can now move the exchange, if it knows.

@@ -4,29 +4,27 @@
 //! every switch, so it alone says which sections the reading holds.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use grid::{Conditions, Day};
 use jiff::Timestamp;
-use ledger::{Fallback, MAX_READINGS, MeterReading};
+use ledger::{Fallback, MAX_READINGS};
 
 use super::Station;
 use super::inputs::{self, Inputs, METER, Reading};
 use super::state::{Event, State};
-use crate::agent::Setting;
+use crate::agent::{MeterRows, Setting};
 use crate::turns::Urgency;
 
-/// The newest rows of this file and of those before it. It has the last word on the time that it spans.
-pub(super) fn history(
-    before: Option<&Inputs>,
-    rows: &BTreeMap<Timestamp, [f64; 2]>,
-) -> BTreeMap<Timestamp, [f64; 2]> {
-    let first = rows.keys().next().unwrap_or(&Timestamp::MAX);
+/// This file's rows and, as far as there is room, those of the files before it that aren't dated after them.
+pub(super) fn history(before: Option<&Inputs>, rows: &MeterRows) -> MeterRows {
+    let last = rows.keys().next_back().unwrap_or(&Timestamp::MAX);
     let older = before
         .into_iter()
-        .flat_map(|it| it.meter_history.range(..first));
-    let newest = older.chain(rows).rev().take(MAX_READINGS);
-    newest.map(|(time, exchange)| (*time, *exchange)).collect()
+        .flat_map(|it| it.meter_history.range(..last));
+    let older = older.filter(|it| !rows.contains_key(it.0));
+    let kept = older.chain(rows).rev().take(MAX_READINGS);
+    kept.map(|(time, exchange)| (*time, *exchange)).collect()
 }
 
 /// How far the stated errors can move the exchange in the day's first period, losses aside.
@@ -41,17 +39,13 @@ pub(super) fn drift_mva(day: &Day) -> f64 {
 }
 
 impl Station {
-    /// Those strictly between the two times. It blocks.
-    pub(super) fn readings(&self, after: Timestamp, before: Timestamp) -> Vec<MeterReading> {
+    /// It blocks.
+    pub(super) fn recent_readings(&self) -> Arc<MeterRows> {
         let revision = self.step(State::revision);
-        let rows = match revision.value.as_deref() {
+        match revision.value.as_deref() {
             Ok(inputs) => inputs.meter_history.clone(),
             Err(_) => history(None, &inputs::meter(&revision.files).unwrap_or_default()).into(),
-        };
-        let between = rows.range(..before).filter(|it| *it.0 > after);
-        between
-            .map(|(&at, &exchange)| MeterReading { at, exchange })
-            .collect()
+        }
     }
 
     /// Gives the same answer until the reading changes. It blocks.

@@ -393,13 +393,8 @@ impl Site for Arc<Station> {
             .await
     }
 
-    async fn readings_between(
-        &self,
-        after: Timestamp,
-        before: Timestamp,
-    ) -> Vec<ledger::MeterReading> {
-        self.blocking(move |station| station.readings(after, before))
-            .await
+    async fn meter_history(&self) -> Arc<crate::agent::MeterRows> {
+        self.blocking(|station| station.recent_readings()).await
     }
 
     fn drift_mva(&self) -> Option<f64> {

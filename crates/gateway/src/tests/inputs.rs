@@ -83,7 +83,7 @@ fn a_meter_is_delivered_only_while_all_of_its_parts_are_believed() {
         let mut rig = Rig::new();
         (1..=2).for_each(|it| rig.set(it, Value::Number(4.0)));
         rig.report(rig.object(3, value, flags, age_s));
-        let expected = is_believed.then(|| Readings::Meter(rig.time(), [2.0, 1.0]));
+        let expected = is_believed.then(|| Readings::Meter(vec![(rig.time(), [2.0, 1.0])]));
         assert_eq!(
             rig.after(10),
             expected.as_slice(),
@@ -102,6 +102,19 @@ fn a_reading_is_delivered_again_only_to_a_new_incarnation_and_not_once_its_link_
     assert_eq!(rig.deliver(0, 2, Ok(Vec::new())), first);
     drop(Poller::new(&rig.hub, &[1], Duration::MAX, rig.now));
     assert_eq!(rig.deliver(0, 3, Ok(Vec::new())), []);
+}
+
+#[test]
+fn an_area_that_was_down_gets_the_readings_that_it_missed() {
+    let (mut rig, mut missed) = (Rig::new(), Vec::new());
+    for _ in 0..3 {
+        rig.meter();
+        missed.push((rig.time(), [2.0, 4.0]));
+        assert!(rig.hub.lock().areas[0].due(rig.now).is_none());
+        rig.now += Duration::from_secs(10);
+    }
+    assert_eq!(rig.after(0), [Readings::Meter(missed)]);
+    assert_eq!(rig.after(10), []);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! Areas send readings, and the means are made here, so that no restart or takeover splits one.
 
+mod gaps;
 mod misses;
 mod statement;
 mod tally;
@@ -14,6 +15,7 @@ use summary::{PERIOD, Part, Period, Prices};
 
 use crate::record::Step;
 use crate::{Cycle, Declare, EventKind, Frozen, Ledger, Outcome, Record, Reply};
+use gaps::Gaps;
 use misses::Misses;
 pub use statement::{Course, Line, statement};
 pub use tally::MeterReading;
@@ -93,6 +95,7 @@ pub(crate) struct Accounts {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Account {
     tally: Option<Tally>,
+    gaps: Gaps,
     drift_mva: Option<f64>,
     misses: Misses,
 }
@@ -145,11 +148,14 @@ impl Ledger {
             it.at < at && limits.admit(&it.exchange) && !it.exchange.iter().any(|x| x.is_nan())
         };
         let earlier = metering.earlier.into_iter().filter(is_sound);
-        for reading in earlier.chain([MeterReading { at, exchange }]) {
-            if let Some(start) = reading.period(present.start)
+        let mut readings = Vec::from_iter(earlier.chain([MeterReading { at, exchange }]));
+        readings.sort_by_key(|it| it.at);
+        let period = |it: &MeterReading| it.period(present.start);
+        for readings in readings.chunk_by(|a, b| period(a) == period(b)) {
+            if let Some(start) = period(&readings[0])
                 && let Some(cycle) = self.cycle_at(start, &present)
             {
-                self.take_reading(id, Tally::new(cycle, start, reading), step);
+                self.take_readings(id, (cycle, start), readings, step);
             }
         }
         Ok(Reply::Done)
@@ -160,18 +166,36 @@ impl Ledger {
         Some(present.number - starts.position(|start| *start <= time)? as u64)
     }
 
-    fn take_reading(&mut self, id: &str, new: Tally, step: &mut Step) {
-        match &mut self.account(id).tally {
-            Some(tally) if new.last.at < tally.last.at => {}
-            Some(tally) if (tally.cycle, tally.start) == (new.cycle, new.start) => {
-                tally.add(new.last)
+    /// They are of one period, and in order.
+    fn take_readings(
+        &mut self,
+        id: &str,
+        (cycle, start): (u64, Timestamp),
+        readings: &[MeterReading],
+        step: &mut Step,
+    ) {
+        let mut new = Tally::new(cycle, start, readings[0]);
+        new.extend(readings);
+        let oldest = self
+            .accounts
+            .starts
+            .front()
+            .copied()
+            .unwrap_or(Timestamp::MIN);
+        let Account { tally, gaps, .. } = self.account(id);
+        match tally {
+            Some(tally) if start < tally.start => {
+                step.records
+                    .extend(gaps.fill(start).then(|| new.record(id)));
             }
-            // Its cycle opened late, after the period had begun.
-            Some(tally) if tally.start == new.start => {
-                tally.add(new.last);
-                (tally.cycle, tally.is_filed) = (new.cycle, false);
+            Some(tally) if start == tally.start => {
+                tally.extend(readings);
+                // Its cycle may have opened late, after the period had begun.
+                tally.is_filed &= std::mem::replace(&mut tally.cycle, cycle) == cycle;
             }
             _ => {
+                let since = tally.as_ref().map_or(oldest, |it| it.start + PERIOD);
+                gaps.add(since..start, oldest);
                 self.file(id, |_| true, step);
                 self.account(id).tally = Some(new);
             }
@@ -187,12 +211,7 @@ impl Ledger {
             return;
         };
         tally.is_filed = true;
-        step.records.push(Record::Metered(Metered {
-            cycle: tally.cycle,
-            area: id.into(),
-            start: tally.start,
-            mean: tally.mean(),
-        }));
+        step.records.push(tally.record(id));
         let had_alarm = misses.alarm().is_some();
         misses.judge(tally.start, tally.mean(), drift_mva);
         let alarm = misses.alarm();

@@ -97,10 +97,12 @@ impl Booking {
         mean: Option<[f64; 2]>,
     ) -> Line {
         // Rounded first, so that anyone can work out a payment from its line alone.
-        let to_watts = |exchange: [f64; 2]| exchange.map(|it| (it * 1e6).round() / 1e6);
-        let plan = self.target.and_then(|it| it.plan).map(to_watts);
-        let setpoint = self.target.map(|it| to_watts(it.setpoint));
-        let metered = mean.map(to_watts);
+        let rounded = |pair: [f64; 2]| pair.map(|it| (it * 1e6).round() / 1e6);
+        let plan = self.target.and_then(|it| it.plan).map(rounded);
+        let setpoint = self.target.map(|it| rounded(it.setpoint));
+        let metered = mean.map(rounded);
+        let [price_per_mwh, price_per_mvarh] =
+            rounded([self.prices.per_mwh, self.prices.per_mvarh]);
         let course = match (setpoint, plan, verdict) {
             (None, ..) => Course::Skipped,
             (_, None, _) => Course::Fallback,
@@ -126,10 +128,10 @@ impl Booking {
             plan,
             setpoint,
             metered,
-            price_per_mwh: self.prices.per_mwh,
-            price_per_mvarh: self.prices.per_mvarh,
-            payment: pay(0, self.prices.per_mwh),
-            payment_q: pay(1, self.prices.per_mvarh),
+            price_per_mwh,
+            price_per_mvarh,
+            payment: pay(0, price_per_mwh),
+            payment_q: pay(1, price_per_mvarh),
         }
     }
 }

@@ -4,6 +4,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
 
+use crate::{Metered, Record};
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MeterReading {
     pub at: Timestamp,
@@ -45,8 +47,22 @@ impl Tally {
         }
     }
 
-    /// One with the last one's date corrects it.
-    pub fn add(&mut self, reading: MeterReading) {
+    /// One with the last one's date corrects it, and an older one is passed over.
+    pub fn extend(&mut self, readings: &[MeterReading]) {
+        let known = readings.partition_point(|it| it.at < self.last.at);
+        readings[known..].iter().for_each(|it| self.add(*it));
+    }
+
+    pub fn record(&self, area: &str) -> Record {
+        Record::Metered(Metered {
+            cycle: self.cycle,
+            area: area.into(),
+            start: self.start,
+            mean: self.mean(),
+        })
+    }
+
+    fn add(&mut self, reading: MeterReading) {
         if reading.at > self.last.at {
             let share = (self.last.at.duration_since(self.start)).div_duration_f64(PERIOD);
             (self.sum, self.share) = (self.sum_until(share), share);

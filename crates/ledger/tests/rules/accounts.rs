@@ -255,6 +255,24 @@ fn a_wild_reading_is_left_out_and_costs_no_fallback() {
 }
 
 #[test]
+fn a_late_reading_fills_a_missing_period_and_changes_no_other() {
+    let mut story = Story::new();
+    (0..5).for_each(|_| story.cycle(None, [0.0; 2], None));
+    let row = |seconds, mw| (seconds, [mw, 0.0]);
+    story.read(&[row(1800, 2.0), row(4500, 5.0)]);
+    story.read(&[
+        row(300, 4.0),
+        row(900, 1.0),
+        row(1800, 9.0),
+        row(3600, 4.0),
+        row(4500, 5.0),
+    ]);
+    story.read(&[row(900, 9.0), row(4500, 5.0)]);
+    let means = Vec::from_iter(story.lines().iter().map(|it| Some(it.metered?[0])));
+    assert_eq!(means, [Some(2.0), Some(2.0), None, Some(4.0), Some(5.0)]);
+}
+
+#[test]
 fn an_older_log_leaves_no_accounts() {
     let mut story = Story::new();
     let declare = Declare {

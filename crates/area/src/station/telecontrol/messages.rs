@@ -38,7 +38,8 @@ impl Request {
 /// They replace their own rows of a live input, and leave the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Readings {
-    Meter(Timestamp, [f64; 2]),
+    /// Oldest first.
+    Meter(Vec<(Timestamp, [f64; 2])>),
     Charges(Vec<(String, Timestamp, f64)>),
     /// Whether each branch is closed.
     Breakers(Vec<(String, bool)>),

@@ -37,7 +37,10 @@ impl Station {
             passed_over: Vec::new(),
         };
         match readings {
-            Readings::Meter(time, exchange) => amendment.meter(date(time), exchange, date(now)),
+            Readings::Meter(rows) => amendment.meter(
+                rows.into_iter().map(|it| (date(it.0), it.1)).collect(),
+                date(now),
+            ),
             Readings::Charges(rows) => amendment.charges(&rows, date),
             Readings::Breakers(rows) => check(SWITCHING).and_then(|()| amendment.breakers(&rows)),
             Readings::Outages(rows) => check(OUTAGES).and_then(|()| amendment.outages(rows)),
@@ -62,14 +65,16 @@ impl Amendment<'_> {
         self.inbox.deliver(file, &write().expect("it is in memory"))
     }
 
-    fn meter(&self, time: Timestamp, [p, q]: [f64; 2], now: Timestamp) -> Result<(), String> {
+    fn meter(&self, rows: crate::agent::MeterRows, now: Timestamp) -> Result<(), String> {
+        let time = *rows.keys().next_back().ok_or("there is no reading")?;
         // A second gateway may have overtaken this one.
         let mut standing = self.inputs.meter.keys();
         if standing.any(|it| time < *it && *it <= now + CLOCK_ERROR) {
             return Ok(());
         }
-        let row = [Cell::Time(time), Cell::Number(p), Cell::Number(q)];
-        self.deliver(METER, ["time", "p_mw", "q_mvar"], [row])
+        let row =
+            |(time, [p, q]): (_, [f64; 2])| [Cell::Time(time), Cell::Number(p), Cell::Number(q)];
+        self.deliver(METER, ["time", "p_mw", "q_mvar"], rows.into_iter().map(row))
     }
 
     fn charges(
