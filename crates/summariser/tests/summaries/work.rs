@@ -29,8 +29,8 @@ fn day_of(files: &AreaFiles, periods: usize) -> Day {
         .unwrap()
 }
 
-fn generated(kind: AreaKind) -> Day {
-    let mut spec = AreaSpec::of_kind(kind, 5, 300);
+fn generated(kind: AreaKind, buses: usize) -> Day {
+    let mut spec = AreaSpec::of_kind(kind, 5, buses);
     spec.forecast_error = Some(ForecastError {
         load: 0.05,
         solar: 0.1,
@@ -43,7 +43,7 @@ macro_rules! bounded {
     ($($name:ident: $kind:ident, $steps:expr, $proofs:expr;)*) => {$(
         #[test]
         fn $name() {
-            within(&generated(AreaKind::$kind), $steps, $proofs);
+            within(&generated(AreaKind::$kind, 300), $steps, $proofs);
         }
     )*};
 }
@@ -60,6 +60,11 @@ bounded! {
     lattice: Lattice, 850, 120;
     few_devices: FewDevices, 450, 104;
     depots: Depots, 1350, 110;
+}
+
+#[test]
+fn a_heavy_street_grid_with_forecast_errors_is_seldom_retried() {
+    within(&generated(AreaKind::CityMesh, 900), 2500, 128);
 }
 
 #[test]
