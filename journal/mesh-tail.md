@@ -25,7 +25,17 @@ The tracer left a third less room for forecast error than the proof set aside. S
 
 In all, with the new layout and the shorter careful pass, on one thread with AVX2. Each pair ran side by side:
 
-@@TABLE
+| area | buses | CPU s | times `urban` in 0.3.0, run beside it | steps | proofs | size |
+| --- | --- | --- | --- | --- | --- | --- |
+| a125 | 2,245 | 33.1 to 13.1 | 8.2 | 3,552 to 1,826 | 176 to 117 | +5.7% |
+| a257 | 2,774 | 23.2 to 15.8 | 11.0 | 2,417 to 2,078 | 134 to 106 | +1.4% |
+| a250 | 1,487 | 13.6 to 5.1 | 4.1 | 2,704 to 1,239 | 166 to 101 | +2.4% |
+| a street grid with no stated error | 2,836 | 19.2 to 9.0 | 7.3 | 1,361 to 1,379 | 107 to 106 | +0.3% |
+| a lattice of 322 loops | 1,770 | 10.8 to 6.5 | 4.9 | 783 to 601 | 106 to 97 | −0.5% |
+
+That is one run each, and the aim was 8 times. We then gave street grids one batch of hints again. With two, a257's mean `error_mva` was 4.25, and with one 3.03.
+
+In one period of a344, the set went from 85% of the true region's largest convex part to 93%. Its `error_mva` there is 1.70, of which the stated errors really take at most 0.28.
 
 ## What failed
 
@@ -51,4 +61,4 @@ No kernel of the proof has over 8% of such an area. Much more needs fewer edges 
   for each loop would not, but the verifier would need them too.
 - **Dense lattices.** Each difference of voltages costs a step for every neighbour, so a sweep costs as much as factoring. Skipping steps hardly helps, since any current needs the widest fronts.
   A dense response for each watched rating would.
-- **`outer` ignores forecast error**, so `error_mva` counts what the errors really cost. `referee coverage` now prints that part.
+- **`outer` ignores forecast error**, so `error_mva` counts what the errors really cost. `referee coverage` now prints that part. We measured it only in that one period.

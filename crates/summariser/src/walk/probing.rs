@@ -54,7 +54,13 @@ impl Walker<'_> {
                 .hold(&mut self.across.tracer, periods, &powers);
         }
         let layout = &self.leg.stance.layout;
-        let hinted = layout.spread(outer::most_hints(day, layout.boundary().len()));
+        // With more hints, the aims of a street grid's one careful stage crowd together.
+        let probes = if self.job.is_meshed() {
+            0
+        } else {
+            layout.boundary().len()
+        };
+        let hinted = layout.spread(outer::most_hints(day, probes));
         for (batch, probes) in self.leg.stance.layout.batches() {
             meter.pulse()?;
             // Only the boundary sets the coverage.
