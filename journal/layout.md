@@ -53,4 +53,10 @@ They are only 55% of the solves' time, though. Poles have 16%, the posts 14%, se
 
 A setpoint on the edge calls for three searches, which mostly can't reach it. Each built the tracer's model for all 96 periods, up to five times, and judged a dozen blends at each of several aims.
 The model is now for one period. A quick search ends once the tracer's own exchange falls short too, and leaves more room only if the judge has refused something.
-Those two took 16 such setpoints in seven areas from 3.0 s to 1.1 s. No miss grew by over 0.02 MVA, and every exact answer stayed exact. The model's gain was not measured by itself.
+Those two took about 16 such setpoints in six areas from 3.0 s to 1.6 s, in single runs. Leaving out the last blends too gave 1.0 s, but plain outputs then missed by up to 0.02 MVA more, so only the search that needs an exact answer does that. The model's gain was not measured by itself.
+
+## What it costs
+
+Against the commit before this work, size is −0.29% on generated areas without errors, and −0.12% on the other generator's. With errors it is +0.39%, but calibrated reserves, which came at the same time, gave about 0.7% of that.
+Single periods lose up to about 1.2%. With their real stores, `tiny`, `rural`, `meshed`, `long-lv` and `mixed-stores` lose 0.5 to 0.8%.
+`referee coverage` is 0.984 to 0.987 on the four samples. On `weak-feeders` it fell from 0.963 to 0.955.

@@ -125,7 +125,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, reach: Reach) -> Result<Sa
             judge,
             model,
             is_single,
-            is_hasty: reach < Reach::Borrowed,
+            reach,
             lead: lead.flatten().unwrap_or_default(),
             was_refused,
         };
@@ -256,8 +256,8 @@ struct Search<'a> {
     model: Model,
     /// Whether one dispatch must serve the whole band.
     is_single: bool,
-    /// Whether it ends once an aim is out of reach, or comes hardly any nearer.
-    is_hasty: bool,
+    /// Short of the furthest, it ends once an aim is out of reach, or comes hardly any nearer.
+    reach: Reach,
     /// How far beside the target it aims first.
     lead: Complex,
     /// Set once the judge refuses the lane that aims straight at the target.
@@ -324,6 +324,7 @@ impl Search<'_> {
         };
         let (mut tracer, mut ring) = (Tracer::new(&self.model), Ring::default());
         let (mut aim, mut found, mut best) = (target + self.lead, Vec::new(), None);
+        let is_hasty = self.reach < Reach::Borrowed;
         let near = HELPER_REACH * range * day.network.base_mva;
         let mut hopeless = far(day, figures);
         for _ in 0..MOST_AIMS {
@@ -346,16 +347,17 @@ impl Search<'_> {
             let is_out_of_reach = |short: Complex| {
                 short.norm() > near && dot(target - first.exchange, short) > near * short.norm()
             };
-            if self.is_hasty && is_straight && short.is_some_and(is_out_of_reach) {
+            let is_last = is_hasty && is_straight && short.is_some_and(is_out_of_reach);
+            if is_last && self.reach == Reach::Ends {
                 return Ok(first);
             }
             let trimmed = trim(self.judge, target, first, &mut found);
             let miss = target - trimmed.exchange;
             (aim, best) = (aim + miss, Some(trimmed));
-            if miss.norm() <= ALLOWED_MISS || miss.norm() > hopeless {
+            if is_last || miss.norm() <= ALLOWED_MISS || miss.norm() > hopeless {
                 break;
             }
-            if self.is_hasty && miss.norm() > near {
+            if is_hasty && miss.norm() > near {
                 hopeless = STALLED * miss.norm();
             }
         }
