@@ -48,6 +48,11 @@ A joined step on 1,354 buses passes over each period's iterate eleven times and 
 - One check of 9,241 buses is 150 CPU-s on Zen 5. Under 20 s would need a third of the steps as well.
 - Steps are short where one guard's price crosses from nothing to its penalty. A period could take such steps alone.
 
+## Left
+
+A whole day of 9,241 buses still doesn't converge in a minute, though eight of its periods do. With 96, we expect that some period always has a late surprise, and holds up the rest. The congested day of 2,869 buses takes 54 steps, where 16 of its periods take 21.
+Letting such a period catch up alone, and checking only that one again, is the next thing to try.
+
 ## The plain solve
 
 On the same 380 summaries, in turn on 32 cores, it took 0.52 to 0.62 s, and 0.3.0's took 0.55 to 0.66. So the optimiser is no slower. **It was not halved.**
@@ -58,3 +63,4 @@ Its 23 steps take 16 ms each, on 16 threads or 32. The bound takes 87 ms more, s
 Joining the plans never hurried, and the last check always ran. Now the day's steps end at half of the time to publish, settling at three quarters, and the check at seven eighths.
 What is unchecked then is named. Before, a hurried check called a hard contingency one with no power flow, which could be false.
 Only each period's own solve on plan can't be cut short, since there is no schedule without it. If guards keep it from balancing, it does without them.
+On eight overloaded cores, 9,241 buses with 280 s to publish had a schedule after 247. It was the worst kind: a ramp was passed by 976 MW, and no contingency counted as secured.

@@ -1,7 +1,10 @@
 # slight-lack-of-reserve-stands
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a tester (a model), on 2 of 12 grids with tight ramps.
 - **How it showed:** The first cycle published the plans, with up to 0.28 MW of reserve missing for five contingencies. They were named, and the next cycle secured them.
-- **Cause:** Probably that the final check charges a schedule only for its worst generator's excess, which can be less than securing it costs. Not confirmed.
+- **Cause:** With ramps, the plans are solved before their guards are exact. They could then look cheaper than any secure schedule, or stand because the whole day's steps broke down.
+- **Fix:** A schedule that costs less than the bound gives way. One that is left with a surprise is solved again with the areas held. Both grids are now secure.
+- **Cost:** Up to four more solves of the grid. The second grid's steps still break down, so its first cycle saves nothing.
+- **Test:** None of its own. The tester's two grids were run again.

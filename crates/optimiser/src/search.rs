@@ -153,10 +153,12 @@ impl Search {
             if halt == Halt::Abandoned {
                 break;
             }
-            if self.standing.is_empty() && self.haste >= Haste::Spent {
-                *self.standing.best_mut() = day
-                    .plans()
-                    .with_periods(day.slopes.charge(&day.model, day.plans_apart(haste)));
+            let best = self.standing.best_mut();
+            if joint.is_unplanned() && self.haste >= Haste::Spent && !best.is_lawful() {
+                let plans = joint.last_resort(haste);
+                if (!plans.is_balanced, plans.cost) < (!best.is_balanced, best.cost) {
+                    *best = plans;
+                }
             }
             let has_time = || !self.standing.is_balanced() || pressed() < Haste::Overdue;
             let Some(found) = joint.settle(&has_time) else {

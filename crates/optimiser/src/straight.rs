@@ -58,7 +58,9 @@ fn head_start<'a>(
     let (mut periods, prices): (Vec<_>, Vec<_>) = each.into_iter().unzip();
     let mut ramps = day.slopes.can_bind.then(|| Ramps::new(day, &mut periods));
     if let Some(ramps) = &mut ramps {
-        Chain::new(&mut periods, ramps).approach(JOINED[usize::from(is_near_plan)], haste);
+        Chain::new(&mut periods, ramps).approach(JOINED[usize::from(is_near_plan)], &|| {
+            haste() < Haste::Utmost
+        });
     }
     (
         Warm {

@@ -1,13 +1,18 @@
-//! The least that the plans would cost, in a solve that goes [straight](crate::straight) to the whole day.
+//! What stands for the plans in a solve that goes [straight](crate::straight) to the whole day.
 
 use grid::Complex;
 
 use super::Joint;
+use crate::day::Candidate;
+use crate::ramp::{Chain, Foothold, Footing};
+use crate::{Haste, Hurry};
 
 pub struct Unplanned {
     /// On plan: each period's exchanges, and what the areas cost.
     exchanges: Vec<Vec<Complex>>,
     of_areas: f64,
+    /// The grid before the areas moved.
+    footing: Footing,
 }
 
 impl Joint<'_> {
@@ -16,7 +21,32 @@ impl Joint<'_> {
         self.unplanned = Some(Unplanned {
             exchanges: day.exchanges_with(&[]),
             of_areas: day.plans().of_areas,
+            footing: Foothold::of_each(
+                day.crew,
+                &mut self.periods.all,
+                self.periods.ramps.as_ref(),
+            ),
         });
+    }
+
+    /// The plans after all, for when time is short: within the ramps if that can still be done, and else each period alone.
+    pub fn last_resort(&mut self, haste: Hurry) -> Candidate {
+        let day = self.roster.day;
+        let apart = day.plans_apart(haste);
+        let joined = self
+            .periods
+            .ramps
+            .as_mut()
+            .zip(self.unplanned.as_ref())
+            .and_then(|(ramps, plans)| {
+                Chain::new(&mut self.periods.all, ramps).finish_from(
+                    &plans.footing,
+                    &plans.exchanges,
+                    &|| haste() < Haste::Spent,
+                )
+            });
+        day.plans()
+            .with_periods(day.slopes.charge(&day.model, joined.unwrap_or(apart)))
     }
 
     pub fn is_unplanned(&self) -> bool {

@@ -7,7 +7,6 @@ use crate::barrier::{Aim, Gap, Reach};
 
 use crate::joint::{Joint, corrector};
 use crate::network::{Dispatch, GridIterate};
-use crate::{Haste, Hurry};
 
 const MOST_STEPS: usize = 100;
 const BOUNDARY_SHARE: f64 = 0.99;
@@ -15,6 +14,8 @@ const BOUNDARY_SHARE: f64 = 0.99;
 const TOLERANCE: f64 = 2e-3;
 /// It has jammed after this many steps in a row in which some period goes less than this share of the way.
 const JAM: (usize, f64) = (5, 0.05);
+/// With little time left, the gap may be this share of the cost.
+const HURRIED_GAP: f64 = 1e-3;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const SETTLING: (usize, f64) = (6, 0.2);
 /// It then starts again at this multiple of the barrier, and goes on to this share of it.
@@ -81,15 +82,15 @@ impl<'c, 'a> Chain<'c, 'a> {
         (false, warm)
     }
 
-    /// Steps until the gap is within this share of the cost.
-    pub fn approach(&mut self, share: f64, haste: Hurry) {
-        for _ in (0..MOST_STEPS).take_while(|_| haste() < Haste::Utmost) {
-            let gap = self.improve(self.still_to_go()).0.after;
-            if !gap.is_finite() || gap < share * self.each(|it| it.cost().abs()).iter().sum::<f64>()
-            {
-                break;
+    /// Steps until the gap is within this share of the cost, and returns the barrier there.
+    pub fn approach(&mut self, share: f64, has_time: &dyn Fn() -> bool) -> Option<f64> {
+        for _ in (0..MOST_STEPS).take_while(|_| has_time()) {
+            let gap = Some(self.improve(self.still_to_go()).0).filter(|it| it.after.is_finite())?;
+            if gap.after < share * self.each(|it| it.cost().abs()).iter().sum::<f64>() {
+                return Some(gap.mean());
             }
         }
+        None
     }
 
     /// Damped steps close the gap without nearing the optimum, so it must wait for them.
@@ -113,17 +114,38 @@ impl<'c, 'a> Chain<'c, 'a> {
         barrier: f64,
         has_time: &dyn Fn() -> bool,
     ) -> Option<Vec<Dispatch>> {
+        self.and_back(|it| it.balance(exchanges, barrier, has_time))
+    }
+
+    /// The same from an earlier footing, which had these exchanges.
+    pub fn finish_from(
+        mut self,
+        footing: &Footing,
+        exchanges: &[Vec<Complex>],
+        has_time: &dyn Fn() -> bool,
+    ) -> Option<Vec<Dispatch>> {
+        self.and_back(|it| {
+            it.go_back(footing);
+            it.each(|period| period.elasticities.fill([0.0; 3]));
+            let barrier = it.approach(HURRIED_GAP, has_time);
+            barrier.is_some_and(|barrier| it.balance(exchanges, barrier, has_time))
+        })
+    }
+
+    fn and_back(&mut self, is_solved: impl FnOnce(&mut Self) -> bool) -> Option<Vec<Dispatch>> {
         let footing = self.footing();
-        let found = self
-            .balance(exchanges, barrier, has_time)
-            .then(|| self.dispatches());
-        let each = self.periods.iter_mut().zip(&footing);
+        let found = is_solved(self).then(|| self.dispatches());
+        self.go_back(&footing);
+        found
+    }
+
+    fn go_back(&mut self, footing: &Footing) {
+        let each = self.periods.iter_mut().zip(footing);
         self.ramps
             .day
             .crew
             .map(each, |(period, foothold)| period.go_back(&foothold.grid));
-        self.ramps.load(&mut self.periods, &footing);
-        found
+        self.ramps.load(&mut self.periods, footing);
     }
 
     fn balance(

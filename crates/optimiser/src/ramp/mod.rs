@@ -23,7 +23,7 @@ use grid::Complex;
 
 use band::{Band, Block, in_lanes};
 pub use chain::Chain;
-use footing::{Foothold, Footing};
+pub use footing::{Foothold, Footing};
 pub use join::{Warm, join, join_afresh};
 use link::{Account, Link};
 pub use slopes::Slopes;

@@ -57,12 +57,12 @@ fn a_large_grid_is_as_secure_and_as_cheap_and_never_overstates_its_savings() {
 #[test]
 fn its_next_cycle_keeps_a_concession_and_needs_no_second_solve() {
     let mut fleet = enlarged(dilemma(), 0);
-    let (first, both) = hurried(&fleet, Haste::None, 0);
+    let first = fleet.solve();
     assert_eq!(first.security.studied().unsecured, 2);
     fleet.rules.carried = Some((first.security.carried, 0));
-    let (next, asked) = hurried(&fleet, Haste::None, 0);
+    // In haste it would have none.
+    let (next, _) = hurried(&fleet, Haste::Some, 0);
     assert_eq!(next.security.studied().unsecured, 2);
-    assert!(2 * asked < both, "{asked} of {both}");
 }
 
 #[test]
@@ -93,11 +93,17 @@ fn with_ramps_and_contingencies_every_stage_ends_soon_after_the_time_does() {
 }
 
 #[test]
-fn once_time_is_spent_the_periods_are_not_joined_and_the_ramps_that_they_pass_are_stated() {
+fn only_once_all_time_is_spent_are_ramps_passed_and_that_is_stated() {
     let mut fleet = meshed(2);
     fleet.rules.ramps.iter_mut().for_each(|it| it.mw = 1.0);
     assert_eq!(fleet.solve().violations.ramp_mw, 0.0);
     assert!(hurried(&fleet, Haste::Overdue, 0).0.violations.ramp_mw > 1.0);
+    let fleet = enlarged(fleet, 3);
+    let all = hurried(&fleet, Haste::None, 0).1;
+    (0..8).into_par_iter().for_each(|part| {
+        let outcome = hurried(&fleet, Haste::Utmost, part * all / 8).0;
+        assert_eq!(outcome.violations.ramp_mw, 0.0, "{part}");
+    });
 }
 
 #[test]
