@@ -277,6 +277,11 @@ impl Day {
         self.band[0].midpoint(self.band[1])
     }
 
+    /// Whether the limits must leave room for injections that nobody knows: forecast errors, or switched shunts.
+    pub fn has_doubts(&self) -> bool {
+        self.forecast_error != ForecastError::default() || !self.network.switched.is_empty()
+    }
+
     /// The same with only its first period.
     pub fn first_period(&self) -> Self {
         let mut day = self.clone();

@@ -51,9 +51,9 @@ pub fn firmly(checker: &Checker, period: usize) -> usize {
 
 /// The same for another run of the day. With no room to leave, nothing has changed the `first`'s.
 pub fn model_again(checker: &Checker, first: &Arc<tracer::Model>) -> Arc<tracer::Model> {
-    match checker.day().forecast_error == Default::default() {
-        true => first.clone(),
-        false => model(checker).into(),
+    match checker.day().has_doubts() {
+        false => first.clone(),
+        true => model(checker).into(),
     }
 }
 
@@ -65,7 +65,7 @@ pub fn leave(
     raise: f64,
 ) {
     let day = checker.day();
-    if day.forecast_error == Default::default() {
+    if !day.has_doubts() {
         return;
     }
     // Each with the tracer's number for it.
@@ -130,7 +130,7 @@ pub fn sift(checker: &Checker, centres: &mut [Option<Arc<Traced>>]) {
 
 fn has_room(checker: &Checker, prover: &mut Prover, period: usize, centre: &Traced) -> bool {
     centre.slack() > SURE_SLACK
-        || checker.day().forecast_error == Default::default()
+        || !checker.day().has_doubts()
         || is_proved(checker, prover, period, centre)
 }
 

@@ -11,6 +11,10 @@ pub enum Unproven {
     NoPowerFlow(usize),
     #[error("the network is too near voltage collapse")]
     NearCollapse,
+    #[error(
+        "the Q(U) and P(U) curves in or behind its loops are too steep to prove, or it is too near voltage collapse"
+    )]
+    TooSteep,
     #[error("the central dispatch leaves no room at {name}")]
     Centre { limit: Limit, name: String },
     #[error("witness {0} is not pulled far enough towards the centre")]

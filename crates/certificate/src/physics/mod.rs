@@ -103,7 +103,13 @@ impl<'a> Prover<'a> {
                 return Ok(proof.with_pulls(|_| pull));
             }
         }
-        Err(Unproven::NearCollapse)
+        let has_ramps = period.responses.iter().any(|it| !it.ramps.is_empty());
+        Err(
+            match has_ramps && self.space.tube.couplings.reaches_a_mesh {
+                true => Unproven::TooSteep,
+                false => Unproven::NearCollapse,
+            },
+        )
     }
 
     /// What the last proof set aside for forecast error, once. `None` if it failed, or the day states no error.

@@ -33,8 +33,8 @@ impl Reserves {
     /// For one period. `None` if the day states no error.
     pub fn new(checker: &Checker, period: usize) -> Option<Self> {
         let (day, case) = (checker.day(), (period, checker.is_firm(period)));
-        let has_error = day.forecast_error != Default::default();
-        has_error.then(|| Self::of(day, &checker.model().pieces(), &[case]))
+        day.has_doubts()
+            .then(|| Self::of(day, &checker.model().pieces(), &[case]))
     }
 
     pub fn of_first_period(day: &Day, model: &Model) -> Self {
