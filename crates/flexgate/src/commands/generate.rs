@@ -28,7 +28,7 @@ pub struct Args {
     /// The forecast errors that every area states, as shares, or `none`
     #[arg(long, value_name = "LOAD,SOLAR", default_value = "0.05,0.1", value_parser = stated_error)]
     forecast_error: StatedError,
-    /// Put most plants on a Q(P) or Q(U) curve, have some loads follow the voltage, and have line regulators move
+    /// Put half of the plants on a Q(P) curve and some large ones on Q(U), have some loads follow the voltage, and have line regulators move
     #[arg(long)]
     responding: bool,
     /// Build the fleet around these area folders, in place of generated areas

@@ -209,16 +209,21 @@ fn vary(device: &mut Device, stores: Stores, random: &mut impl Rng) {
     }
 }
 
+/// A plant of this size is at medium voltage.
+const LARGE_MW: f64 = 0.2;
 const CONTROL_COLUMNS: [&str; 4] = ["q_of_p", "q_of_u", "const_i_p", "const_z_q"];
 
 /// A quarter of the plants absorb from half power on, down to a power factor of 0.95. Another quarter
-/// keep a fixed one, and a third follow IEEE 1547's Q(U). A quarter of the loads follow the voltage.
+/// keep a fixed one, and the large ones of a third quarter follow IEEE 1547's Q(U).
+/// A quarter of the loads follow the voltage.
 fn controls(device: &Device) -> [String; 4] {
     let [half, full, q] = [0.5, 1.0, 0.3287].map(|it| rounded(it * device.mw));
     let mut cells = <[String; 4]>::default();
     match (device.kind.is_weather(), device.node % 4) {
         (true, 1) => cells[0] = format!("{half}:0 {full}:-{q}"),
-        (true, 2) => cells[1] = format!("0.92:{q} 0.98:0 1.02:0 1.08:-{q}"),
+        (true, 2) if device.mw >= LARGE_MW => {
+            cells[1] = format!("0.92:{q} 0.98:0 1.02:0 1.08:-{q}")
+        }
         (true, 3) => cells[0] = "0.97 absorbing".to_owned(),
         (false, 2) if device.kind == Kind::Load && device.mw > 0.0 => {
             cells[2..].fill("1".to_owned())

@@ -11,10 +11,15 @@ use super::sources::{GAP, NOISE, Sources, only};
 use super::sum::{Interval, Span, Sum, interval};
 use crate::physics::lanes::{FORMULA_ROUNDING, LANES, UNIT, add_multiple, fused, size};
 use crate::physics::model::Model;
+use crate::physics::skeleton::CENTRE;
 use crate::physics::tube::{Above, Coupling, Place, Scene, Slope, Tube};
 
 /// More than rounding moves the distance between two voltages, as a share of the highest.
 const BLUR: f32 = 8.0 * UNIT as f32;
+
+/// The verifier finds the gaps afresh between the pulled witnesses. So a term counts as straddling a knee if a pull
+/// of this much could make it. A larger one brings enough of the spokes' gaps with it.
+const SMALL_PULL: f32 = 0.2;
 
 /// Lists are in the order of the period's responses.
 #[derive(Clone, Debug, Default)]
@@ -54,6 +59,11 @@ impl Responses {
                 false => ((a - b).abs() + blur, 0.25),
             };
             let hull = [a.min(b).min(c.min(d)) - blur, a.max(b).max(c.max(d)) + blur];
+            let [one, other] = voltages[0].map(|it| it.0[CENTRE]);
+            let hull = [
+                fused((hull[0] - one.min(other)).max(0.0), -SMALL_PULL, hull[0]),
+                fused((hull[1] - one.max(other)).min(0.0), -SMALL_PULL, hull[1]),
+            ];
             // Across the band, the higher of two voltages is at least this, and the lower at most that.
             let [higher, lower] = match of_edges {
                 true => [a.min(b).max(c.min(d)) - blur, a.max(b).min(c.max(d)) + blur],
