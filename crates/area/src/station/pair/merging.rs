@@ -31,7 +31,9 @@ impl Station {
                 dates.remove(name);
             }
         }
-        let taken = RefCell::new(dates.clone());
+        let names = files.keys().chain(dates.keys());
+        let taken = BTreeMap::from_iter(names.map(|it| (it.clone(), dates.get(it).copied())));
+        let taken = RefCell::new(taken);
         let stays = |name: &str, file: &File| {
             let is_in = |it: &Files, name| it.get(name).is_some_and(|it| it.bytes == file.bytes);
             let is_spent = name == TIE_SWITCHES

@@ -65,13 +65,14 @@ impl Dating {
         self.is_due = true;
     }
 
-    pub fn end_merge(&mut self, taken: Vec<(Option<File>, String, Timestamp)>) {
+    /// A file that was shipped with no date gets none here, or it would pass for a new delivery.
+    pub fn end_merge(&mut self, taken: Vec<(Option<File>, String, Option<Timestamp>)>) {
         for (file, name, at) in taken {
             let mark = self.marks.entry(name.clone()).or_default();
             // Each shipment dates the same change a little differently.
-            if file.as_ref() != self.marked.get(&name) || mark.at < Some(at - FINISHING) {
+            if file.as_ref() != self.marked.get(&name) || mark.at < at.map(|it| it - FINISHING) {
                 mark.file = file.map(|it| (Digest::of(&it.bytes), it.delivered));
-                mark.at = Some(at);
+                mark.at = at;
                 self.marked.remove(&name);
             }
         }

@@ -32,7 +32,7 @@ pub enum Event {
     /// Its files are about to be put in force.
     Merging,
     /// These have been, or have been removed, each with its name and date.
-    Merged(Vec<(Option<inbox::File>, String, Timestamp)>),
+    Merged(Vec<(Option<inbox::File>, String, Option<Timestamp>)>),
     /// What the registry knows of the inputs.
     Witnessed(Witnessed),
     Proved(Arc<Proved>),

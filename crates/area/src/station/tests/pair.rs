@@ -271,6 +271,32 @@ async fn a_copy_that_has_missed_an_input_does_no_work_until_it_comes() {
 }
 
 #[tokio::test]
+async fn two_copies_that_have_both_missed_an_input_go_on_knowing_it() {
+    let copies = Copies::new(Rig::with_readings(), Rig::with_readings()).await;
+    let both = [&copies.standby, &copies.active];
+    for (rig, outages) in both.into_iter().zip(["id", "id\n"]) {
+        rig.put("outages.csv", outages);
+        rig.guard();
+    }
+    // The rigs' clocks differ by the time that each took to start.
+    let newer = (
+        jiff::Timestamp::now() + Duration::from_mins(1),
+        Digest::of(b"another"),
+    );
+    let witnessed = postcard::to_stdvec(&BTreeMap::from([("outages.csv", newer)])).unwrap();
+    for rig in both {
+        rig.station.hear_inputs(&witnessed);
+        rig.guard();
+    }
+    copies
+        .ship_until(|it| outages(it).is_some_and(|it| it == outages(&copies.active).unwrap()))
+        .await;
+    copies.standby.station.take_over(2, 0).await;
+    assert!(copies.standby.digest().is_err());
+    assert!(copies.standby.status().alarms().contains_key("outages.csv"));
+}
+
+#[tokio::test]
 async fn a_copy_that_has_missed_a_forecast_keeps_no_row_of_its_older_one() {
     let Copies {
         active, standby, ..
