@@ -46,4 +46,4 @@ Here a replica on an empty disk must rejoin with no order, as it did in 0.3.0.
 ## The price
 
 Each start takes one more round trip. A spare copies nothing until it is added. An empty replica that two clusters claim answers neither, where it answered whichever spoke first.
-Nor does an unnamed one answer a cluster whose best log is a stranger's. A start of all then waits until the odd disk is emptied, as the log says.
+Nor does an unnamed one answer a cluster whose best log is a stranger's. A start of all then waits for an override, or until a trial's disk is emptied, as the log says ([why it must](bugs/override-turns-empty-replica-away.md)).

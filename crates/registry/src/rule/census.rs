@@ -51,6 +51,10 @@ pub enum Unsure {
         "replicas {0} and {1} hold the histories of two clusters: empty the state folder of any that is from a trial"
     )]
     TwoClusters(ReplicaId, ReplicaId),
+    #[error(
+        "replica {0} has the best log, and none that this one knew has heard of it: if it was added while this one was away, run `admin force-join` at replica {0}, or empty this one's state folder if replica {0} serves already. Empty that of replica {0} only if it is from a trial"
+    )]
+    Stranger(ReplicaId),
 }
 
 pub struct Census {
@@ -128,8 +132,12 @@ impl Census {
         // At an upgrade, one that missed a change of members will go with the rest.
         let lags = |id: &ReplicaId, other: &ReplicaId| {
             let (own, other) = (&self.cards[id], &self.cards[other]);
+            // A log is named as its replica joins, and those that it still needs must not turn away then.
+            let is_followed = other.cluster == Some(own.answer.cluster);
+            let is_overridden =
+                other.answer.has_begun_anew() && other.cluster.is_some_and(|it| !it.is_minted());
             own.is_unnamed
-                && other.is_unnamed
+                && (other.is_unnamed || is_followed || is_overridden)
                 && own.answer.last < other.answer.last
                 && other.answer.members.contains(id)
         };
@@ -192,7 +200,7 @@ impl Census {
         let vouches = |(&id, it): (_, &Card)| own.answer.knows(id) && it.answer.knows(holder);
         match forced || own.cluster == Some(cluster) || self.cards.iter().any(vouches) {
             true => Ok(cluster),
-            false => Err(Unsure::TwoClusters(holder, self.me)),
+            false => Err(Unsure::Stranger(holder)),
         }
     }
 

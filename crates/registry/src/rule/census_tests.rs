@@ -182,3 +182,26 @@ fn of_two_identities_from_one_order_to_form_just_one_gives_way() {
     let with_history = minted(served(LIVE - 1, &[1, 2, 3], false));
     assert!(stays(&with_history, &one) && !stays(&one, &with_history));
 }
+
+#[test]
+fn an_empty_replica_turns_to_no_sleeper_when_the_best_log_takes_its_name() {
+    let sleeper = Card {
+        is_unnamed: true,
+        ..named(served(0, &[1, 2, 3], false))
+    };
+    let mut best = named(served(0, &[1, 3, 4], true));
+    best.answer.last.as_mut().unwrap().index += 1;
+    let (mut following, mut overridden) = (sleeper.clone(), best.clone());
+    following.answer.cluster = best.cluster.unwrap();
+    overridden.answer.ballot = best.answer.ballot.in_a_new_era(0);
+    for forced in [false, true] {
+        let verdict = |one, four| {
+            census(&Card::default(), &[1, 4], &[(&[1], one), (&[4], four)]).verdict(forced)
+        };
+        assert_eq!(verdict(&sleeper, &overridden), enters(&best));
+        assert_eq!(verdict(&following, &best), enters(&best));
+        // Otherwise it has run under that name without them, as a trial would have.
+        let unsure = verdict(&sleeper, &best);
+        assert!(matches!(unsure, Err(Unsure::TwoClusters(..))));
+    }
+}

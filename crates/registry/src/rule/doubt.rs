@@ -21,7 +21,7 @@ pub enum Doubt {
 
 impl Answer {
     /// Whether it is in an era that has no entry yet.
-    fn has_begun_anew(&self) -> bool {
+    pub(super) fn has_begun_anew(&self) -> bool {
         self.era().is_some_and(|era| era < self.ballot.era())
     }
 

@@ -142,3 +142,67 @@ fn an_upgrade_outlasts_a_lost_disk_beside_one_that_slept_through_a_change_of_mem
     assert!(members.iter().all(|it| serves_within(&mut world, it, LONG)));
     assert_clean(world);
 }
+
+const AFTER_THE_REPLACEMENT: [&str; 3] = [REPLICAS[0], REPLICAS[2], REPLICAS[3]];
+
+/// Replica 1 sleeps while 4 replaces 2. All then stop for the upgrade, and 3 loses its disk.
+fn a_sleeper_and_a_lost_disk() -> (World, Vec<ledger::Ended>) {
+    let mut world = world(87, 3);
+    world.kill(REPLICAS[0], Loss::Unsynced);
+    add_replica(&mut world, 4).unwrap();
+    remove_replica(&mut world, 2).unwrap();
+    world.kill(REPLICAS[1], Loss::Wipe);
+    world.run_cycle().unwrap();
+    let published = cycles(&mut world);
+    unname(&mut world, &AFTER_THE_REPLACEMENT);
+    world.kill(REPLICAS[2], Loss::Wipe);
+    (world, published)
+}
+
+/// The next test shows why it takes an override.
+#[test]
+fn an_upgrade_outlasts_a_lost_disk_beside_one_that_slept_through_a_replacement() {
+    let members = AFTER_THE_REPLACEMENT;
+    for are_configs_stale in [true, false] {
+        let (mut world, published) = a_sleeper_and_a_lost_disk();
+        for name in members {
+            if !are_configs_stale {
+                world.config(name).remove(&2);
+                world.config(name).insert(4, REPLICAS[3].into());
+            }
+            world.start(name);
+        }
+        force_join(&mut world, REPLICAS[3]);
+        assert!(members.iter().all(|it| serves_within(&mut world, it, LONG)));
+        assert_eq!(cycles(&mut world), published);
+        assert_clean(world);
+    }
+}
+
+/// The three that start have the same disks as above. But 4 replaced 2 only in a rehearsal on copies.
+#[test]
+fn a_sleeper_and_a_lost_disk_follow_no_rehearsal_of_a_replacement() {
+    let (rehearsal, _) = a_sleeper_and_a_lost_disk();
+    let mut live = world(87, 3);
+    live.kill(REPLICAS[0], Loss::Unsynced);
+    for _ in 0..2 {
+        live.run_cycle().unwrap();
+    }
+    let published = cycles(&mut live);
+    unname(&mut live, &REPLICAS[..3]);
+    live.kill(REPLICAS[2], Loss::Wipe);
+    live.add_spare(4);
+    for name in AFTER_THE_REPLACEMENT {
+        live.swap_disk(name, rehearsal.disk(name));
+        live.start(name);
+    }
+    for name in AFTER_THE_REPLACEMENT {
+        assert!(!serves_within(&mut live, name, LONG));
+    }
+    live.kill(REPLICAS[3], Loss::Wipe);
+    live.start(REPLICAS[1]);
+    for name in &REPLICAS[..3] {
+        assert!(serves_within(&mut live, name, LONG));
+    }
+    assert_eq!(cycles(&mut live), published);
+}
