@@ -166,9 +166,9 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() 
         Polygon(corners.map(|(p, q)| Complex::new(p, q)).into())
     };
     // Each stage leaves a tip, and its bound passes some way beyond that.
-    let goes_on = |care, stages: &[(f64, f64)]| {
+    let goes_on_in = |strain, care, stages: &[(f64, f64)]| {
         let outline = spiked(0.0);
-        let mut progress = Progress::new(care, Strain::StreetGrid, &spiked(0.2), &outline);
+        let mut progress = Progress::new(care, strain, &spiked(0.2), &outline);
         let stage = |&(tip, room): &(f64, f64)| {
             let curve = Curve {
                 direction: Complex::I,
@@ -180,6 +180,7 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() 
         };
         Vec::from_iter(stages.iter().map(stage))
     };
+    let goes_on = |care, stages: &[(f64, f64)]| goes_on_in(Strain::StreetGrid, care, stages);
     let stalled = [(0.2, 0.0), (0.07, 0.0), (0.07, 0.0), (0.04, 0.0)];
     assert_eq!(goes_on(Care::Patient, &stalled), [true, true, true, false]);
     assert_eq!(
@@ -188,7 +189,16 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() 
     );
     assert_eq!(goes_on(Care::Usual, &[(0.1, 0.0)]), [false]);
     let nearing = [(0.2, 0.1), (0.2, 0.15), (0.2, 0.02), (0.2, 0.02)];
-    assert_eq!(goes_on(Care::Usual, &nearing), [true, true, true, false]);
+    assert_eq!(
+        goes_on_in(Strain::Ordinary, Care::Usual, &nearing),
+        [true, true, true, false]
+    );
+    // A street grid's prices get a stage more to move the gap.
+    let waiting = [&nearing[..], &nearing[3..]].concat();
+    assert_eq!(
+        goes_on(Care::Usual, &waiting),
+        [true, true, true, true, false]
+    );
 }
 
 /// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.
