@@ -24,6 +24,7 @@ The [docs](../README.md) describe the present.
 | | [proof-speed](proof-speed.md) | The proof's time with forecast errors, and why low-voltage grids weren't reduced |
 | | [forecast-error](forecast-error.md) | How forecast error is bounded |
 | | [responding](responding.md) | Q(P) curves, and regulators inside an area |
+| | [responses](responses.md) | Injections that follow their voltage |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |
@@ -43,6 +44,9 @@ The [docs](../README.md) describe the present.
 | | [thin-sets](thin-sets.md) | Sets with no inside |
 | | [threads](threads.md) | One summary on any number of threads |
 | | [cliffs](cliffs.md) | Areas that took many times the usual work |
+| | [layout](layout.md) | Fewer witnesses, placed by a shortest path |
+| | [mesh-tail](mesh-tail.md) | Street grids with forecast errors |
+| | [flat-profile](flat-profile.md) | What limits a storm, and why its time resists cuts |
 | Areas | [area](area.md) | The area process |
 | | [station](station.md) | The station as a state machine |
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
@@ -76,6 +80,8 @@ The [docs](../README.md) describe the present.
 | | [schedule-findings](schedule-findings.md) | What a schedule says of itself |
 | | [shared-inputs](shared-inputs.md) | One set of inputs for both schedulers |
 | | [ramps](ramps.md) | A banded coupling, and where the first period ramps from |
+| | [national](national.md) | Ramps and N-1 on national grids, and the deadline |
+| | [no-margin](no-margin.md) | Why a schedule keeps no room for an area's tolerance |
 | | [contingencies](contingencies.md) | Preventive N-1 in AC |
 | | [both-solve](both-solve.md) | Whether the standby solves too |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |

@@ -22,8 +22,9 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Clients | An idle console lost the cluster when all its replicas were replaced within seconds. With 40 s between them it followed | Seen |
 | | A revoked console at times calls a replica "not answering", probably as its connection is closed in mid-call | Seen |
 | Scheduler | With 380 small areas on 6,470 buses, a drill published after 77 s on 32 cores, at just the cost on plan | Seen |
-| | It keeps no room for an area's `tolerance_mva`, which regulators can raise to 0.8 MVA | Reading |
-| | If planned outages leave two live parts, only the larger is studied, yet the schedule calls itself secure | Seen |
-| | `study` takes a meter reading of 1e9 MW, and ignores a misnamed file | Seen |
-| Standby | An empty one passes `/health` for its first 15 s. One area of 70 had outputs on only one machine at a takeover | Seen |
+| | With tight ramps on one small grid, the whole day's steps became NaN, so its first cycle was secure but saved nothing | Seen |
+| Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
+| | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
+| Replicas | 1,200 clients on three overloaded cores cost 77 CPU seconds a cycle, which may be a storm of retries | Seen |
+| Standby | An empty one passes `/health` for its first 15 s | Seen |
 | History | An area of 0.3.0 stalls if it is fetching an old schedule as every store goes down | Reading |

@@ -11,13 +11,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [takeover-overdraws-batteries](takeover-overdraws-batteries.md) | 1 | open |
+| [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
-| [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | open |
+| [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
+| [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
+| [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open, and no fix is possible |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [slight-lack-of-reserve-stands](slight-lack-of-reserve-stands.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -158,6 +159,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
 | [replica-signs-into-pair](replica-signs-into-pair.md) | 1 | fixed |
+| [restart-brings-back-old-row](restart-brings-back-old-row.md) | 1 | fixed |
 | [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
 | [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
 | [restart-forgets-forecast-before](restart-forgets-forecast-before.md) | 1 | fixed |
@@ -214,10 +216,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [switched-in-battery-keeps-old-charge](switched-in-battery-keeps-old-charge.md) | 1 | fixed |
 | [switched-spare-counts-as-regulating](switched-spare-counts-as-regulating.md) | 1 | fixed |
 | [switching-row-shifts](switching-row-shifts.md) | 1 | fixed |
+| [takeover-overdraws-batteries](takeover-overdraws-batteries.md) | 1 | fixed |
 | [taps-run-out](taps-run-out.md) | 1 | fixed |
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
+| [two-stale-copies-forget](two-stale-copies-forget.md) | 1 | fixed |
 | [unkeepable-supply-breaks-grid](unkeepable-supply-breaks-grid.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
 | [unknown-plant-taken-for-chp](unknown-plant-taken-for-chp.md) | 1 | fixed |
@@ -367,6 +371,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outer-leaves-out-last-tap](outer-leaves-out-last-tap.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
+| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
@@ -415,6 +420,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
+| [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
@@ -574,6 +580,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
+| [slight-lack-of-reserve-stands](slight-lack-of-reserve-stands.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [slow-links-close-gate-early](slow-links-close-gate-early.md) | 3 | fixed |
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
