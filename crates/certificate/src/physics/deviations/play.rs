@@ -18,6 +18,8 @@ impl Follower {
         if !model.day.network.has_play() {
             return 0.0;
         }
+        // Two solutions have no misfit between them, and the last proof's must not change this one's bits.
+        self.sweeper.responses.misfit = 0.0;
         let mut sweep = |given: &[Span], found: &mut Deviations| {
             let sources = Sources {
                 model,
