@@ -15,11 +15,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
+| [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open, and no fix is possible |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
+| [verifier-refuses-curves](verifier-refuses-curves.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
@@ -395,7 +397,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
-| [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
@@ -556,6 +557,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
 | [override-then-rollback-waits](override-then-rollback-waits.md) | 3 | fixed |
 | [past-fallback-draws-todays-summary](past-fallback-draws-todays-summary.md) | 3 | fixed |
+| [play-keeps-last-misfit](play-keeps-last-misfit.md) | 3 | fixed |
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
