@@ -57,12 +57,15 @@ fn a_large_grid_is_as_secure_and_as_cheap_and_never_overstates_its_savings() {
 #[test]
 fn its_next_cycle_keeps_a_concession_and_needs_no_second_solve() {
     let mut fleet = enlarged(dilemma(), 0);
-    let first = fleet.solve();
+    let (first, both) = hurried(&fleet, Haste::None, 0);
     assert_eq!(first.security.studied().unsecured, 2);
     fleet.rules.carried = Some((first.security.carried, 0));
     // In haste it would have none.
     let (next, _) = hurried(&fleet, Haste::Some, 0);
     assert_eq!(next.security.studied().unsecured, 2);
+    let (calm, asked) = hurried(&fleet, Haste::None, 0);
+    assert_eq!(calm.security.studied().unsecured, 2);
+    assert!(2 * asked < both, "{asked} of {both}");
 }
 
 #[test]
