@@ -36,7 +36,7 @@ Both ends are fuzzed with frames that are nearly right. The fuzzer is seeded, an
 
 ## Measurements
 
-`tests/bugs/gateway/whole-day.py` ran 96 live cycles of three small areas, with the clocks jumping over the waits. It killed the gateway 18 times,
+`tests/bugs/soak/whole-day.py` ran 96 live cycles of three small areas, with the clocks jumping over the waits. It killed the gateway 18 times,
 and killed or paused an area 24 times. All 288 results passed, and none of over 500,000 sightings of a valid output was stale.
 
 A handover of a small area left its outputs invalid for about 30 ms, since the old copy stops vouching before the new one has written.

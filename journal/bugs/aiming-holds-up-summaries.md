@@ -2,7 +2,7 @@
 
 State: fixed. Rank 3.
 
-- **Found by:** model developers, with several runs of `tests/bugs/history/soak.py` on a few cores.
+- **Found by:** model developers, with several runs of `tests/bugs/soak/soak.py` on a few cores.
 - **How it showed:** An area had no summary 20 s after the faults ended (seeds 14, 91110, 91111, 91204 and 91210). Summaries waited up to 26 s behind as many as 160 searches for outputs.
   It was then shown with no fault. Four areas share one core, and 20 gates are closed early. Three have fallbacks that they can't hold, and a new forecast twice a second.
   The fourth, which takes 0.3 s for a summary in a calm, had none after 25 s, three times of three.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The scheduler waited out any delay, though its deadline stayed at the period's start.
 - **Fix:** A delay ends when only the time to publish is left.
 - **Cost:** Such a delay is shorter than the administrator asked, and `admin delay` doesn't know that.
-- **Test:** `tests/bugs/suspects/allowed-delay-skips-cycle.py`, which shows the bug on `0e0760a`. Also `a_delay_leaves_the_time_to_publish`, which tests new code, so it was not seen to fail.
+- **Test:** `tests/bugs/schedules/allowed-delay-skips-cycle.py`, which shows the bug on `0e0760a`. Also `a_delay_leaves_the_time_to_publish`, which tests new code, so it was not seen to fail.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A copy was judged by its length.
 - **Fix:** The archived pages are checked, and copied again if `state` has them whole.
 - **Cost:** Reading a day's pages from the archive each cycle.
-- **Test:** `tests/bugs/operator/archive-keeps-damage.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/inputs/archive-keeps-damage.py`, which shows the bug on `0e0760a`.

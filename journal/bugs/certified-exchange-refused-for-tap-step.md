@@ -11,4 +11,4 @@ State: fixed. Rank 2.
   and failed in between. So a step's size is limited, the other busbars are also tried half way, and the busbar at risk is first left still.
 - **Cost:** No coverage: the sets are unchanged, and so is the referee's coverage of the four sample areas. With a shared exchange, `dispatch` searches each period at up to 14 more sets of voltages for three busbars, and 8 for two.
   The trim is a search, with no proof that it always succeeds. Where it doesn't, `dispatch` refuses, as before.
-- **Test:** `no_certified_exchange_is_refused_for_a_tap_step` in `crates/summariser/tests/summaries/shared_exchange.rs`, seen to fail without the fix, and `tests/bugs/sets/certified-exchange-refused-for-tap-step.py`.
+- **Test:** `no_certified_exchange_is_refused_for_a_tap_step` in `crates/summariser/tests/summaries/shared_exchange.rs`, seen to fail without the fix, and `tests/bugs/networks/certified-exchange-refused-for-tap-step.py`.

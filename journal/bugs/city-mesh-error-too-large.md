@@ -10,4 +10,4 @@ State: fixed. Rank 3.
   A gate waits only on the coarse summary, or on a full one of up to 16 periods, which took 6.9 s of CPU for 5.5 in development builds. So only input in the last seconds before a gate is at new risk.
   The coarse one took 0.9 s both now and on `0e0760a`. With stated errors it took 2.2 to 2.8 s for 1.1 to 1.8, for reasons that were not traced.
   In a live area with those errors, a forecast 15 s before the gate had its coarse summary saved after 2.3 s, and after 2.9 s on `0e0760a`. Each ran once, on a busy machine.
-- **Test:** `the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer` in `crates/bounder/src/tests/bounds.rs`, and `tests/bugs/sets/city-mesh-error-too-large.py`. The Rust test failed with the fix taken out.
+- **Test:** `the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer` in `crates/bounder/src/tests/bounds.rs`, and `tests/bugs/certify/city-mesh-error-too-large.py`. The Rust test failed with the fix taken out.

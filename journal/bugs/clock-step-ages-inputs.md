@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Ages were read off the machine's clock.
 - **Fix:** From the first look at a file, its age grows by the steady clock. A step counts only as far as the replicas confirm it, as after a suspend.
 - **Cost:** None. A new process knows only the files' own dates, so a restart after a step needs new deliveries.
-- **Test:** `tests/bugs/area/clock-step-ages-inputs.py`, and a test in `crates/area/src/station/ages.rs`.
+- **Test:** `tests/bugs/outputs/clock-step-ages-inputs.py`, and a test in `crates/area/src/station/ages.rs`.

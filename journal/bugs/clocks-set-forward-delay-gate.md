@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The replicas' stamps lag for a moment then. The scheduler kept that lag for a period, took the cycle to have only just opened, and so gave the areas another minute.
 - **Fix:** The wait for a late cycle allows only for a lag that is there now. The deadline still allows for a past one, which could skip the cycle.
 - **Cost:** A late cycle that was opened by a slow replica, which has since been put right, doesn't get its minute.
-- **Test:** `tests/bugs/area/area-runs-through-restore.py`, unchanged, which failed without the fix.
+- **Test:** `tests/bugs/outputs/area-runs-through-restore.py`, unchanged, which failed without the fix.

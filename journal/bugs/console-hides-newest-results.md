@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The page listed the last 20 to arrive.
 - **Fix:** It lists those of the 20 cycles up to the area's newest result, by cycle.
 - **Cost:** None.
-- **Test:** `tests/bugs/area/console-hides-newest-results.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/reports/console-hides-newest-results.py`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** It said so only after the registry had taken the withdrawal.
 - **Fix:** A withdrawal that goes unanswered for 5 s shows in `uncertified`.
 - **Cost:** `/health` also fails while a cut keeps a stale summary from being withdrawn.
-- **Test:** `tests/bugs/files/cut-off-area-hides-stale-input.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/inputs/cut-off-area-hides-stale-input.py`, which shows the bug on `0e0760a`.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Only a withdrawal noticed a cut.
 - **Fix:** A check of the clock that no replica answers raises a warning, which fails `/health`.
 - **Cost:** It can take a minute, and a trial makes no such checks.
-- **Test:** `tests/bugs/area/cut-off-area-stays-healthy.py`, which shows the bug on the build before the fix.
+- **Test:** `tests/bugs/outputs/cut-off-area-stays-healthy.py`, which shows the bug on the build before the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Its relief was dearer than the ordinary penalty, and the stricter solves failed through [the fixed give](spur-outage-no-schedule.md).
 - **Fix:** The solve has its own unit of money, and the give shrinks in proportion to the price. A last solve has penalties 1,500 times the dearest area's price. Capping prices proved needless, and the area is never dropped for its price.
 - **Cost:** None.
-- **Test:** `tests/bugs/gate/dear-area-spoils-all.py`, which shows the bug on `0e0760a`. The seeded days have dear areas too.
+- **Test:** `tests/bugs/schedules/dear-area-spoils-all.py`, which shows the bug on `0e0760a`. The seeded days have dear areas too.

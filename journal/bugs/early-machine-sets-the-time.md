@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** After 5 s the scheduler let one replica's clock do, checked only against its own, which was the same clock. It then kept that time in every tie.
 - **Fix:** A lone replica counts with the time that it has agreed with the others, and only if one of their clocks bore that out. `Ping` says whether one did.
 - **Cost:** One more field in `Health`. A scheduler that starts with one replica in reach, whose time no other bears out, closes no gate until it hears a second. It warns.
-- **Test:** `tests/bugs/gate/early-machine-sets-the-time.py`.
+- **Test:** `tests/bugs/schedules/early-machine-sets-the-time.py`.

@@ -8,4 +8,4 @@ State: fixed. Rank 3.
 - **Fix:** Boots travel with their cluster's name, and a replica with no name keeps to the first that it hears. It asks any other cluster without boots, so it still waits while it hears two.
   If only the other is left, it drops the boots that it has and draws a new one, as a restart would.
 - **Cost:** While it waits, it is silent to one of the two clusters.
-- **Test:** `tests/bugs/history/empty-replica-relays-trial.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/serving/empty-replica-relays-trial.py`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The process ended before the streams ran again.
 - **Fix:** An area with a local API serves on for a second after it has withdrawn.
 - **Cost:** That second. A subscriber that is slower still misses the event.
-- **Test:** `tests/bugs/area/events-miss-last-withdrawal.py`, which shows the bug on the build before the fix.
+- **Test:** `tests/bugs/outputs/events-miss-last-withdrawal.py`, which shows the bug on the build before the fix.

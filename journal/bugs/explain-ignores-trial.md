@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** It made the day as a live area would, so a reading dated at the cycle's start was in the future.
 - **Fix:** It reads `trial`, as the area does.
 - **Cost:** None.
-- **Test:** `tests/bugs/area/explain-ignores-trial.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/reports/explain-ignores-trial.py`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** It looked only for the area's own fallbacks.
 - **Fix:** It also prints the last skip, with its cause.
 - **Cost:** None.
-- **Test:** `tests/bugs/area/explain-misses-skip.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/reports/explain-misses-skip.py`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The sentence was older than `unscheduled` outputs.
 - **Fix:** It says that the area didn't follow that schedule, which is all that the registry knows. Quotes are no longer escaped, there or in `status`.
 - **Cost:** None.
-- **Test:** `tests/bugs/area/explain-says-it-held.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/reports/explain-says-it-held.py`, seen to fail without the fix.

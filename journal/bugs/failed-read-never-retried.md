@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The file's stamp was saved though the read had failed.
 - **Fix:** Only a read that worked is remembered. A certificate whose read failed is read again too.
 - **Cost:** None.
-- **Test:** `tests/bugs/stress/failed-read-never-retried.py`, which shows the bug on `0e0760a`. The certificate has no test.
+- **Test:** `tests/bugs/inputs/failed-read-never-retried.py`, which shows the bug on `0e0760a`. The certificate has no test.

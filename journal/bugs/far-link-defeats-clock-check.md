@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The first check of the clock got 0.5 s, with the handshake.
 - **Fix:** At a start it gets the 2 s that any replica has to answer.
 - **Cost:** None. On a link that is slower still, the batteries idle until they are read.
-- **Test:** `tests/bugs/area/far-link-defeats-clock-check.py`.
+- **Test:** `tests/bugs/outputs/far-link-defeats-clock-check.py`.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Each ping was given up after 400 ms, so it never learned the time.
 - **Fix:** It waits three times as long as the last ping took, up to 5 s, and warns while it has no time.
 - **Cost:** None.
-- **Test:** `tests/bugs/gate/far-scheduler-idle.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/schedules/far-scheduler-idle.py`, which shows the bug on `0e0760a`.

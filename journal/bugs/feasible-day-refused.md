@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The local search for centres missed the window. The last resort took only the stores' outputs from the set without those limits, at the window's edge, and then searched for centres again.
 - **Fix:** It takes the whole dispatch as a centre if that search fails, and then tries a day deep inside the window. It now runs for an area with no stores too.
 - **Cost:** A refusal for a limit takes longer where the exchange has limits.
-- **Test:** `tests/bugs/sets/feasible-day-refused.py`. The tester's other three areas were not run.
+- **Test:** `tests/bugs/certify/feasible-day-refused.py`. The tester's other three areas were not run.

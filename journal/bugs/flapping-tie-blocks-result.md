@@ -9,4 +9,4 @@ State: fixed. Rank 2.
 - **Cost:** Log version 5. Such a cycle has no outputs, as before.
 - **Test:** `crates/ledger/tests/rules/transcripts/readings_and_disputes.txt`. The file failed when its commands were given the rules of log
   version 4; it stops at its first wrong line, so later lines were not seen to fail one by one.
-  `tests/bugs/suspects/flapping-tie-blocks-result.py` has the area's part.
+  `tests/bugs/orders/flapping-tie-blocks-result.py` has the area's part.

@@ -8,4 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** As in `leader-clock-denies-all`. Where no other clock confirms the time, the answer is `unavailable`.
 - **Cost:** None.
 - **Test:** That bug's test, `one_clock_alone_gives_no_final_denial` in `crates/protocol/src/grpc/dates.rs` (new with the function, so not seen to
-  fail), and `tests/bugs/clients/follower-clock-denies-client.py`.
+  fail), and `tests/bugs/serving/follower-clock-denies-client.py`.

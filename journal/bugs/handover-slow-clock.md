@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** It revokes those that were issued before this machine's time.
 - **Fix:** It is refused while that clock is over 5 s behind every replica that answers. Taking the registry's time would have revoked the buyer's certificate too, if the same machine signed it.
 - **Cost:** One round of pings. `admin revoke` is never held up so: it also names each certificate that the authority's folder records.
-- **Test:** `tests/bugs/history/handover-slow-clock.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/reports/handover-slow-clock.py`, seen to fail without the fix.

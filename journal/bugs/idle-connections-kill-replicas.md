@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The port accepted without limit before the handshake.
 - **Fix:** Connections that have shown no valid certificate share a quarter of the open files, and clients share half (`protocol/src/room.rs`). When a share is full, the oldest of the address or identity with the most is closed. A plain cap would have let strangers keep everyone else out.
 - **Cost:** With few open files and very many clients behind one address, a handshake may be closed and made again.
-- **Test:** `tests/bugs/stress/idle-connections-kill-replicas.py`, which failed on `0e0760a`. The unit test in `room.rs` is of new code, so it was not seen to fail.
+- **Test:** `tests/bugs/serving/idle-connections-kill-replicas.py`, which failed on `0e0760a`. The unit test in `room.rs` is of new code, so it was not seen to fail.

@@ -8,4 +8,4 @@ State: fixed. Rank 3.
 - **Fix:** The last tries give resting stores 99% and 99.8% of it. The battery now gets a summary with 1.45 MWh, and none with 1.44.
 - **Cost:** Two more searches before a refusal. [The limit](../../docs/internals/thin-sets.md) has only moved: a proof needs room at every limit, so some margin must stay. Stores that must also shift energy still get 95% at most,
   and a need that varies is still booked at its peak. Play by period would change the evidence and the checker, and was not tried.
-- **Test:** `a_day_that_needs_nearly_all_of_a_stores_charge_is_certified` in `crates/summariser/tests/summaries/play.rs`, and `tests/bugs/sets/last-of-the-charge-refused.py`, which failed before the fix.
+- **Test:** `a_day_that_needs_nearly_all_of_a_stores_charge_is_certified` in `crates/summariser/tests/summaries/play.rs`, and `tests/bugs/certify/last-of-the-charge-refused.py`, which failed before the fix.

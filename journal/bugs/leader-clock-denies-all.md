@@ -10,4 +10,4 @@ State: fixed. Rank 1.
   replaced, as in `unreachable-leader`.
 - **Cost:** None. A replica that starts with such a clock, or is cut off for 10 s, stays out until its clock is set, as it did before.
 - **Test:** `certificates_are_judged_by_the_agreed_time_and_not_by_the_machines` in `crates/protocol/tests/tls.rs` fails when calls go by the
-  machine's clock. Only real processes have a clock to move, so `tests/bugs/clients/leader-clock-denies-all.py` stays.
+  machine's clock. Only real processes have a clock to move, so `tests/bugs/serving/leader-clock-denies-all.py` stays.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** `Health` didn't say who votes.
 - **Fix:** It lists the voters. `status` marks a replica that isn't one, and there is a gauge to alert on. Its `/health` still passes.
 - **Cost:** None.
-- **Test:** `tests/bugs/suspects/learner-looks-like-voter.py`, which showed the bug on `0e0760a`.
+- **Test:** `tests/bugs/saved/learner-looks-like-voter.py`, which showed the bug on `0e0760a`.

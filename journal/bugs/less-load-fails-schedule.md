@@ -9,4 +9,4 @@ State: fixed. Rank 1.
   within the errors too. `dispatch` does so only if the proof no longer holds, since mended outputs have no proved room for error.
 - **Cost:** A schedule that truly fails is followed once or twice more. The search is [local, and goes period by period](../../docs/internals/certificate.md#new-input), so it can still miss outputs that exist.
   It leaves no room for error at a limit that binds, so such a first period can still fail.
-- **Test:** `a_changed_load_that_the_devices_can_make_up_for_is_carried` in `crates/summariser/tests/summaries/cycles.rs`, seen to fail without the fix. `tests/bugs/area/less-load-fails-schedule.py` is the tester's.
+- **Test:** `a_changed_load_that_the_devices_can_make_up_for_is_carried` in `crates/summariser/tests/summaries/cycles.rs`, seen to fail without the fix. `tests/bugs/networks/less-load-fails-schedule.py` is the tester's.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** A replica gives out its boots before it checks that the call is for its number. A rehearsal has the live cluster's name and numbers, so its starts pass for rivals.
 - **Fix:** A replica checks the number before it takes or gives any boots.
 - **Cost:** None.
-- **Test:** `tests/bugs/history/listed-rehearsal-stops-live.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/serving/listed-rehearsal-stops-live.py`, seen to fail without the fix.

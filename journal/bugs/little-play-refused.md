@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Play was tried only if no plain centre exists. Here a near battery's Q just holds the bus, by swinging the exchange, so the run fails later.
 - **Fix:** A coarse or a full run that is refused as too rigid tries again with play. If that fails too, the first refusal stands.
 - **Cost:** Such a refusal takes longer where there are stores and a band. A day that is saved this way keeps no proof for the next cycle.
-- **Test:** `a_day_that_needs_only_a_little_play_is_certified` in `crates/summariser/tests/summaries/play.rs`, seen to fail without the fix, and `tests/bugs/sets/little-play-refused.py`.
+- **Test:** `a_day_that_needs_only_a_little_play_is_certified` in `crates/summariser/tests/summaries/play.rs`, seen to fail without the fix, and `tests/bugs/outputs/little-play-refused.py`.

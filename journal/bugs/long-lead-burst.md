@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Only a skip caught up, and a late cycle was published.
 - **Fix:** A gate stays open for a minute after its cycle opens, if that leaves the time to publish.
 - **Cost:** Catching up takes a minute a cycle.
-- **Test:** `tests/bugs/gate/long-lead-burst.py`, which shows the bug on `0e0760a`. Also `a_gate_that_opens_overdue_leaves_the_areas_a_minute`, which tests new code, so it was not seen to fail.
+- **Test:** `tests/bugs/schedules/long-lead-burst.py`, which shows the bug on `0e0760a`. Also `a_gate_that_opens_overdue_leaves_the_areas_a_minute`, which tests new code, so it was not seen to fail.

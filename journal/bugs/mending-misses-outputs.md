@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A frame allows each store energy, so a new efficiency changed the power of every blend. The outputs that had been proved were never tried. We had guessed that it needed a search over the whole day.
 - **Fix:** Where a series fails, it is tried again with the blends read at the efficiencies that the evidence holds. The stores are judged at their new ones.
 - **Cost:** A failure takes twice as long after such a change. Evidence from before version 7 holds no efficiencies, and gets no such try. Mending is still a local search, period by period. The tester's 7,216 series were not run again.
-- **Test:** `tests/bugs/sets/mending-misses-outputs.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/certify/mending-misses-outputs.py`, seen to fail without the fix.

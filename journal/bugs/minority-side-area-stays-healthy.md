@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Any answer to a ping counted.
 - **Fix:** One must come from a replica that serves. Until it does, the area asks each second.
 - **Cost:** An election at the moment of a ping fails `/health` for a second or so.
-- **Test:** `tests/bugs/area/minority-side-area-stays-healthy.py`.
+- **Test:** `tests/bugs/outputs/minority-side-area-stays-healthy.py`.

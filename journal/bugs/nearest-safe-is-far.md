@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The search stopped far short of the tap step's guard, and the outputs that `hold` borrows from a summary counted only if they made the fallback exactly.
 - **Fix:** They count whenever the judge accepts them and they miss by less. Why the search stops short wasn't looked into.
 - **Cost:** None: that summary was made already.
-- **Test:** `tests/bugs/sets/nearest-safe-is-far.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/networks/nearest-safe-is-far.py`, seen to fail without the fix.

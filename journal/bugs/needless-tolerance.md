@@ -9,4 +9,4 @@ State: open. Rank 3.
 - **Fix:** None. Settling the witnesses' flows 200 times further left the allowance and the tolerance as they were. It needs the flow that reaches a mesh's root in `f64`, and a noise that
   moves the mesh's voltages but not that flow.
 - **Cost:** None. The declared tolerance is true.
-- **Test:** `tests/bugs/sets/needless-tolerance.py`, an expected failure that may hold by chance.
+- **Test:** `tests/bugs/certify/needless-tolerance.py`, an expected failure that may hold by chance.

@@ -9,4 +9,4 @@ State: fixed. Rank 2.
 - **Fix:** A replica compares clocks while it starts. When it dials, a time before either certificate's issue, or past the end of its own, gives way to the later issue. If its own has really expired, the far end refuses it.
   One span is left: see [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md).
 - **Cost:** A replica whose own certificate has expired will dial one whose certificate has too.
-- **Test:** `a_replica_dials_whatever_its_clock_says_but_no_peer_whose_certificate_ends_first` in `crates/protocol/tests/tls.rs`, seen to fail without the fix. Also `tests/bugs/history/one-clock-blocks-power-up.py`.
+- **Test:** `a_replica_dials_whatever_its_clock_says_but_no_peer_whose_certificate_ends_first` in `crates/protocol/tests/tls.rs`, seen to fail without the fix. Also `tests/bugs/serving/one-clock-blocks-power-up.py`.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** One replica that agreed ended the check.
 - **Fix:** Every check asks them all. One that agrees only lets the outputs go on meanwhile.
 - **Cost:** A ping a minute from each area to every replica.
-- **Test:** `tests/bugs/area/one-replica-confirms-wrong-clock.py`, which shows the bug on the build before the fix.
+- **Test:** `tests/bugs/outputs/one-replica-confirms-wrong-clock.py`, which shows the bug on the build before the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The search doesn't know those limits, and aimed only at the setpoint. Fixed outputs for it swing past them as the voltage moves.
 - **Fix:** If that finds nothing, it aims inside the limits by that swing. This alone did nothing, since the tracer aims a single dispatch at the band's low end. The first aim now allows for that.
 - **Cost:** A second search where the first fails. The room is an estimate, which [lacked two parts](plain-outputs-lack-room.md).
-- **Test:** `tests/bugs/sets/band-ends-pass-exchange-limit.py --plain`, seen to fail without the fix.
+- **Test:** `tests/bugs/certify/band-ends-pass-exchange-limit.py --plain`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** To overlook the loss, verification put the plant's most back to what was proved, but not its least, which had fallen with the sun. Blends then asked less of the plant, and the stores made up for it.
 - **Fix:** Its least is put back too. The output is still capped at what the plant has, before the limits are judged.
 - **Cost:** None.
-- **Test:** `a_plant_below_its_least_may_lack_its_error_without_moving_a_store` in `crates/summariser/tests/summaries/forecast_error.rs`, seen to fail without the fix. `tests/bugs/area/plant-below-least-fails-schedule.py` is the tester's.
+- **Test:** `a_plant_below_its_least_may_lack_its_error_without_moving_a_store` in `crates/summariser/tests/summaries/forecast_error.rs`, seen to fail without the fix. `tests/bugs/networks/plant-below-least-fails-schedule.py` is the tester's.

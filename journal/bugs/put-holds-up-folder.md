@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A delivery held the folder's lock over two syncs.
 - **Fix:** The draft is synced before the lock is taken, and the folder after it is released.
 - **Cost:** A file that is refused costs a sync too. One `PUT` still waits for the sync of another.
-- **Test:** `tests/bugs/area/put-holds-up-folder.py`, which showed the bug before the fix.
+- **Test:** `tests/bugs/inputs/put-holds-up-folder.py`, which showed the bug before the fix.

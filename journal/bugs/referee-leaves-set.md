@@ -11,4 +11,4 @@ State: fixed. Rank 3.
   Of 24 runs' draws on the two worst areas, four had failed. After it none of 32 did, and none left the set by 1e-9.
   Later, 29 runs on four named areas and 24 on random ones with two batteries all gave a verdict.
 - **Cost:** None.
-- **Test:** `tests/bugs/sets/referee-leaves-set.py` and `tools/referee/test_polytope.py`, both seen to fail without the fix. The second imitates the solver: the hostile areas that looped were not run again.
+- **Test:** `tests/bugs/networks/referee-leaves-set.py` and `tools/referee/test_polytope.py`, both seen to fail without the fix. The second imitates the solver: the hostile areas that looped were not run again.

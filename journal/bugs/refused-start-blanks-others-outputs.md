@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The fix of `revoked-area-keeps-outputs` withdraws the outputs after any failed start, and didn't ask whose they were.
 - **Fix:** It touches only folders that have its own mark, or none. If its certificate can't be read, it goes by the mark of its `state`.
 - **Cost:** None.
-- **Test:** `tests/bugs/area/refused-start-blanks-others-outputs.py`, which showed the bug before the fix.
+- **Test:** `tests/bugs/inputs/refused-start-blanks-others-outputs.py`, which showed the bug before the fix.

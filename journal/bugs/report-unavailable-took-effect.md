@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A replica's own retry found a repeat, and the failure of the read that follows was passed on as it was.
 - **Fix:** That failure is `unknown`.
 - **Cost:** None.
-- **Test:** `tests/bugs/history/report-unavailable-took-effect.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/orders/report-unavailable-took-effect.py`, which shows the bug on `0e0760a`.

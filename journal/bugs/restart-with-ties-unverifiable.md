@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** What the registry had saved was known only in memory, and verification didn't wait for it to be confirmed.
 - **Fix:** The view itself now says which switches are known. A result also waits, for up to 5 s, for a switch that is really new.
 - **Cost:** None.
-- **Test:** `tests/bugs/suspects/restart-with-ties-unverifiable.py`, which shows the bug on `0e0760a`. It needs real delays.
+- **Test:** `tests/bugs/orders/restart-with-ties-unverifiable.py`, which shows the bug on `0e0760a`. It needs real delays.

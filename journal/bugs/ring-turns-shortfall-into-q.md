@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A mesh passed on only a disc, so half of a shortfall in P counted as drift in Q.
 - **Fix:** The drift's sweep keeps its box through a mesh ([the argument](../../docs/internals/certificate.md#forecast-error)).
 - **Cost:** One more pass over a mesh's buses in each proof.
-- **Test:** `tests/bugs/sets/ring-turns-shortfall-into-q.py`. `the_worst_error_moves_the_exchange_no_further_than_its_drift` in `crates/certificate/tests/shapes` holds the new bound against the worst error.
+- **Test:** `tests/bugs/certify/ring-turns-shortfall-into-q.py`. `the_worst_error_moves_the_exchange_no_further_than_its_drift` in `crates/certificate/tests/shapes` holds the new bound against the worst error.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** It wrote only cycles above the last that it had written.
 - **Fix:** It follows the last cycle's number and schedule ID, whichever way they change.
 - **Cost:** None.
-- **Test:** `tests/bugs/operator/scheduler-keeps-lost-outputs.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/schedules/scheduler-keeps-lost-outputs.py`, which shows the bug on `0e0760a`.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A scheduler and a replica on that machine gave it two of three votes.
 - **Fix:** The scheduler's clock has no vote among several replicas. A tie goes to the time that has run on without a jump.
 - **Cost:** If a scheduler starts while one replica of three is down and another is slow, gates are late until the third is back. Two clocks alone cannot show which is right.
-- **Test:** `tests/bugs/suspects/shared-clock-skips-cycles.py`, which shows the bug on `0e0760a`. Also `crates/scheduler/src/time.rs`, which tests new code, so it was not seen to fail.
+- **Test:** `tests/bugs/schedules/shared-clock-skips-cycles.py`, which shows the bug on `0e0760a`. Also `crates/scheduler/src/time.rs`, which tests new code, so it was not seen to fail.

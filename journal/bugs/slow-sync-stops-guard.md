@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The guard's one loop also synced the state.
 - **Fix:** Each sync, and the writing of a whole day, is a job of its own (`station/guard.rs`).
 - **Cost:** On a slow disk, a kill may lose the last booking, and batteries then idle until they are read.
-- **Test:** `tests/bugs/area/slow-sync-stops-guard.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/outputs/slow-sync-stops-guard.py`, which shows the bug on `0e0760a`.

@@ -11,6 +11,6 @@ State: fixed. Rank 2.
   A margin alone failed: `dispatch` had to refuse certified exchanges in 11 of 27 random substations.
 - **Cost:** In 29 random substations with a shared exchange, the set lost 2% at the median and 13% at worst. Of 120, two are refused, since a capacitor widens a step past their band.
   `dispatch` follows the series twice more for each such busbar. It then [refused some certified exchanges](certified-exchange-refused-for-tap-step.md).
-- **Test:** `crates/summariser/tests/summaries/tap_steps.rs`. `tests/bugs/sets/split-trade-jumps-band.py` adds resistance and load. The tests of the set, `dispatch` and the judge were seen to fail without the fix.
+- **Test:** `crates/summariser/tests/summaries/tap_steps.rs`. `tests/bugs/networks/split-trade-jumps-band.py` adds resistance and load. The tests of the set, `dispatch` and the judge were seen to fail without the fix.
   `a_running_area_has_outputs_that_pass_for_every_setpoint` was later seen to fail too, on "the tap step of trafo 0", with the judge kept and both the guard's room for the swing and the probes' one dispatch undone.
   In a run by hand on the fix's last draft, pandapower's tap controller came to rest within the band in all 118 random substations that got a set. Before the fix, it failed to in 11 of 30.

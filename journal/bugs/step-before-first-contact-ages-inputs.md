@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** A file's age went by the steady clock only once it was in force. By the slow clock this reading was in the future, so it was refused at first, and taken after the step.
 - **Fix:** The steady count starts when a file is first parsed, whether or not it is taken.
 - **Cost:** None.
-- **Test:** `tests/bugs/area/step-before-first-contact-ages-inputs.py`, seen to fail without the fix.
+- **Test:** `tests/bugs/outputs/step-before-first-contact-ages-inputs.py`, seen to fail without the fix.

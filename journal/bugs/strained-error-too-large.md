@@ -8,4 +8,4 @@ State: fixed. Rank 3.
 - **Fix:** A wide band always gets two careful passes of at least five stages, and the second starts from each hint's other end. The error is then 7.2% on 1 to 12 threads, and 8.7% on 16.
   More stages alone, or a second pass from the same end, left 10.7% on 16.
 - **Cost:** None that a busy machine showed.
-- **Test:** `tests/bugs/sets/strained-error-too-large.py`.
+- **Test:** `tests/bugs/certify/strained-error-too-large.py`.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A cache answered before the row's age was looked at.
 - **Fix:** The age is looked at first.
 - **Cost:** None.
-- **Test:** `tests/bugs/files/stuck-meter-never-refused.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/orders/stuck-meter-never-refused.py`, which shows the bug on `0e0760a`.

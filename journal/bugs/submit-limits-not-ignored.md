@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** They were checked with the other terms.
 - **Fix:** The replica drops them before the log.
 - **Cost:** None.
-- **Test:** `tests/bugs/clients/submit-limits-not-ignored.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/orders/submit-limits-not-ignored.py`, which shows the bug on `0e0760a`.

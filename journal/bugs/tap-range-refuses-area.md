@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The end of the taps is a large disc whose edge passes near zero. The tracer took any flow under a tenth of a limit to be safe, and so never watched it.
 - **Fix:** A line's sure current has no such floor. The floor remains only as the scale of the search.
 - **Cost:** None measured.
-- **Test:** `tests/bugs/sets/tap-range-refuses-area.py`.
+- **Test:** `tests/bugs/networks/tap-range-refuses-area.py`.

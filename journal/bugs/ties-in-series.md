@@ -10,4 +10,4 @@ State: fixed. Rank 2.
   Not mended: while the inner tie is with a neighbour and the outer is not, no area's network has the outer section.
 - **Cost:** An area with two ties or more builds one more network for each tie and reading.
 - **Test:** `a_section_behind_another_counts_once_whichever_ties_are_closed` in `crates/area/src/enrolment.rs`, not run without the fix.
-  `tests/bugs/gate/ties-in-series.py` shows the bug on `0e0760a`.
+  `tests/bugs/orders/ties-in-series.py` shows the bug on `0e0760a`.

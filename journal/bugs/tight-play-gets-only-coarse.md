@@ -10,4 +10,4 @@ State: fixed. Rank 3.
   A steep floor for the distant centre changed no verdict in 800 areas, and was taken out. No bound changed: the checker proves whatever the search finds.
 - **Cost:** Such a day's stores may have only 5% of their headroom left for `energy_use`. [Days that need still more](last-of-the-charge-refused.md) are refused.
 - **Test:** `a_day_that_needs_nearly_all_of_a_stores_charge_is_certified` and `a_centre_that_swings_for_a_little_slack_does_not_cost_the_set` in `crates/summariser/tests/summaries/play.rs`. One of them failed with each part of the fix taken out.
-  `tests/bugs/sets/tight-play-gets-only-coarse.py` has the reviewer's meshed area, which is now certified, as are all 10 of 400 random ones that had got that message.
+  `tests/bugs/certify/tight-play-gets-only-coarse.py` has the reviewer's meshed area, which is now certified, as are all 10 of 400 random ones that had got that message.

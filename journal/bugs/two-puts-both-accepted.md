@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The lock was dropped between saving a file and putting it in force.
 - **Fix:** It is held until the file is in force.
 - **Cost:** None.
-- **Test:** `crates/inbox/tests/inbox.rs`, `of_two_files_that_are_valid_only_apart_one_is_refused`, which would catch the race only by chance. `tests/bugs/suspects/two-puts-both-accepted.py`, which shows the bug on `0e0760a`.
+- **Test:** `crates/inbox/tests/inbox.rs`, `of_two_files_that_are_valid_only_apart_one_is_refused`, which would catch the race only by chance. `tests/bugs/inputs/two-puts-both-accepted.py`, which shows the bug on `0e0760a`.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The loops that retry only logged.
 - **Fix:** A proof, the status, the inputs and the archive each set `fault` while they can't be written.
 - **Cost:** None.
-- **Test:** `tests/bugs/stress/unsaved-proof-no-fault.py`, which shows the bug on `0e0760a`.
+- **Test:** `tests/bugs/inputs/unsaved-proof-no-fault.py`, which shows the bug on `0e0760a`.

@@ -9,4 +9,4 @@ State: fixed. Rank 1.
 - **Fix:** A void ballot is looked for every 100 ms until it is given up (`Peers::void_ballot`).
 - **Cost:** That race costs 0.1 s more than an election.
 - **Test:** `a_void_ballot_is_reported_until_it_is_given_up` in `crates/registry/src/peers/tests.rs` fails without the fix. The simulation did not
-  meet the race in 5,200 double starts without the fix, so `tests/bugs/history/void-leader.py` stays.
+  meet the race in 5,200 double starts without the fix, so `tests/bugs/serving/void-leader.py` stays.

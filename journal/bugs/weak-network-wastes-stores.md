@@ -9,4 +9,4 @@ State: open. Rank 3.
 - **Fix:** None. [Eight other ways to place the poles](../weak-poles.md) and [their pace](../storage-pace.md) were measured before, and the best were kept. What is left is cells of their own for the poles.
   That is a new argument in the checker and a new evidence format, and was not tried.
 - **Cost:** None. The set is safe.
-- **Test:** `tests/bugs/sets/weak-network-wastes-stores.py`, an expected failure.
+- **Test:** `tests/bugs/certify/weak-network-wastes-stores.py`, an expected failure.

@@ -11,4 +11,4 @@ State: open. Rank 3.
   What is left is the proof's test itself, which lets no entry between two ranks be positive. With the figures in that page, an exact test of a spoke would need a margin of 0.006 pu, where this one needs 0.05.
   That is a new argument for every cell, and was not tried.
 - **Cost:** None. The set is safe, and `error_mva` is true.
-- **Test:** `tests/bugs/sets/worst-area-too-cautious.py`, an expected failure.
+- **Test:** `tests/bugs/certify/worst-area-too-cautious.py`, an expected failure.
