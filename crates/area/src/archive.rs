@@ -168,8 +168,8 @@ pub fn reprove_with(file: &Path, options: Options) -> anyhow::Result<(Verdict, D
 
 /// The same for a proof that this build made, whose outer bound must be confirmed too.
 #[cfg(test)]
-pub fn reprove(file: &Path) -> anyhow::Result<(certificate::Certified, grid::Standing, Digest)> {
+pub fn reprove(file: &Path) -> anyhow::Result<(certificate::Certified, grid::Validity, Digest)> {
     let (verdict, digest) = reprove_with(file, Options::default())?;
     ensure!(verdict.outer == recheck::Outer::Confirmed, verdict.outer);
-    Ok((verdict.certified, verdict.standing, digest))
+    Ok((verdict.certified, verdict.validity, digest))
 }

@@ -36,10 +36,10 @@ impl Proving {
 /// word makes the set safe, since anyone can store an easier day.
 pub fn conclude(verdict: &Verdict) -> anyhow::Result<()> {
     anyhow::ensure!(
-        verdict.standing != grid::Standing::Untied,
+        verdict.validity != grid::Validity::Untied,
         "its set holds for the day in its evidence, but not for the area's files as they are read today"
     );
-    if let Some(caveat) = verdict.standing.caveat() {
+    if let Some(caveat) = verdict.validity.caveat() {
         eprintln!("warning: {caveat}");
     }
     if verdict.outer != Outer::Confirmed {

@@ -84,7 +84,7 @@ impl From<Edition> for Basis {
 
 /// What a stored proof is worth today.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Validity {
     Current,
     /// Its set holds, but its outer bound is of a day that allows less than the files do.
     Understated,
@@ -116,22 +116,22 @@ impl AreaFiles {
     }
 
     /// Runs `prove` on the day that a proof was made for, which alone decides whether it holds. If the
-    /// files mean another day now, that one decides its standing.
+    /// files mean another day now, that one decides its validity.
     pub fn prove_stored<T, E: From<crate::Error>>(
         &self,
         basis: impl Into<Basis>,
         conditions: &Conditions,
         prove: impl Fn(&Day) -> Result<T, E>,
-    ) -> Result<(T, Standing), E> {
+    ) -> Result<(T, Validity), E> {
         let basis = basis.into();
         let then = self.day_of(&basis, conditions)?;
         let proved = prove(&then)?;
         if basis == Edition::Current.into() {
-            return Ok((proved, Standing::Current));
+            return Ok((proved, Validity::Current));
         }
         let lapsed = match basis {
-            Basis::Reading(_) => Standing::Outdated,
-            Basis::Day(_) => Standing::Untied,
+            Basis::Reading(_) => Validity::Outdated,
+            Basis::Day(_) => Validity::Untied,
         };
         let Ok(now) = self.day_as(Edition::Current, conditions) else {
             return Ok((proved, lapsed));
@@ -151,8 +151,8 @@ impl AreaFiles {
             _ => false,
         };
         Ok(match is_understated {
-            true => (proved, Standing::Understated),
-            false => (again.unwrap_or(proved), Standing::Current),
+            true => (proved, Validity::Understated),
+            false => (again.unwrap_or(proved), Validity::Current),
         })
     }
 }
@@ -216,7 +216,7 @@ impl Day {
     }
 }
 
-impl Standing {
+impl Validity {
     /// What to tell whoever relies on the proof.
     pub fn caveat(self) -> Option<&'static str> {
         match self {

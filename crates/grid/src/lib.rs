@@ -51,7 +51,7 @@ use curve::Law;
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;
-pub use edition::{Basis, Edition, Standing};
+pub use edition::{Basis, Edition, Validity};
 pub use elements::{Elements, Identity, Reference};
 pub use error::{Error, Problem, Problems, Result, some_of};
 pub use exchange::ExchangeLimits;

@@ -6,10 +6,10 @@ use grid::{Complex, PERIOD_HOURS};
 use summary::Costs;
 
 use crate::day::{Candidate, Day};
+use crate::incumbent::SAVINGS_LEFT;
 use crate::network::Model;
 use crate::search::Found;
 use crate::secure::report;
-use crate::standing::SAVINGS_LEFT;
 use crate::{Area, Ending, Outcome, Violations};
 
 pub struct Answer {

@@ -12,10 +12,10 @@ use crate::area::grouped;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
+use crate::incumbent::Incumbent;
 use crate::network::{CLEAR_SHARE, reference_prices, weighed};
 use crate::search::search;
 use crate::secure::{audit, concede, forget_concessions, mend, set_watches};
-use crate::standing::Standing;
 use crate::starts::Starts;
 use crate::straight;
 
@@ -81,7 +81,7 @@ pub fn optimise_from(
                     let (plans, warm) = day.on_plan(haste);
                     let prices = on_plan.insert(plans.clone()).prices();
                     (
-                        search(&day, &prices, Standing::new(plans), warm, haste),
+                        search(&day, &prices, Incumbent::new(plans), warm, haste),
                         prices,
                     )
                 });
@@ -184,9 +184,10 @@ fn lessen_violation(
     let cost_on_plan = on_plan.as_ref().map_or_else(unplanned, |it| it.cost);
     for round in 0..=DISTANT_ROUNDS {
         let (held, iterates) = starts.schedule(haste);
-        let standing = Standing::strict(held, cost_on_plan, raised(answer.schedule()), strictness);
+        let incumbent =
+            Incumbent::strict(held, cost_on_plan, raised(answer.schedule()), strictness);
         answer.consider(
-            search(&strict, &site_prices, standing, iterates, haste),
+            search(&strict, &site_prices, incumbent, iterates, haste),
             &strict.model,
             ordinary,
         );

@@ -16,6 +16,7 @@ mod day;
 mod dense;
 mod direction;
 mod distant;
+mod incumbent;
 mod joint;
 mod lanes;
 mod leads;
@@ -29,7 +30,6 @@ mod roster;
 mod search;
 mod secure;
 mod sparse;
-mod standing;
 mod starts;
 mod straight;
 

@@ -3,12 +3,12 @@
 use grid::Complex;
 
 use crate::day::{Candidate, Day};
+use crate::incumbent::Incumbent;
 use crate::joint::{Bound, Joint};
 use crate::network::PENALTY_LEFT;
 use crate::ramp::Warm;
 use crate::roster::Roster;
 use crate::secure::audit;
-use crate::standing::Standing;
 use crate::{Ending, Haste, Hurry};
 
 const MOST_STEPS: usize = 70;
@@ -57,26 +57,26 @@ pub struct Found {
     pub rounds: usize,
 }
 
-/// Tries to better what is standing, from a warm start for each period. The prices set what stored energy is worth.
+/// Tries to better the incumbent, from a warm start for each period. The prices set what stored energy is worth.
 pub fn search(
     day: &Day,
     prices: &[Vec<Complex>],
-    mut standing: Standing,
+    mut incumbent: Incumbent,
     starts: Warm,
     haste: Hurry,
 ) -> Found {
     let roster = Roster::new(day, prices);
     let is_taught = starts.is_taught;
     let mut joint = Joint::new(&roster, starts);
-    if standing.is_empty() {
+    if incumbent.is_empty() {
         joint.do_without_plans();
     }
-    standing.bound_by(|best| joint.first_bound(best));
+    incumbent.bound_by(|best| joint.first_bound(best));
     if day.is_guarded() {
-        standing.allow_for_guards();
+        incumbent.allow_for_guards();
     }
     let mut search = Search {
-        standing,
+        incumbent,
         wanted_gap: 0.0,
         areas: day.flexible.len(),
         haste: Haste::None,
@@ -89,8 +89,8 @@ pub fn search(
         audited: None,
     };
     search.run(day, &mut joint, haste);
-    let cost_on_plan = search.standing.cost_on_plan;
-    let (ending, best, bound) = search.standing.finish();
+    let cost_on_plan = search.incumbent.cost_on_plan;
+    let (ending, best, bound) = search.incumbent.finish();
     Found {
         ending,
         best,
@@ -108,7 +108,7 @@ pub fn search(
 }
 
 struct Search {
-    standing: Standing,
+    incumbent: Incumbent,
     wanted_gap: f64,
     /// How many are flexible.
     areas: usize,
@@ -135,10 +135,10 @@ enum Halt {
 impl Search {
     fn run(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
-        if self.standing.is_empty() {
+        if self.incumbent.is_empty() {
             multiple = 1.0;
         } else {
-            self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
+            self.wanted_gap = multiple * self.incumbent.allowance(self.incumbent.cost_on_plan);
         }
         let mut failures = 0;
         // Settling ramps and checking contingencies take as long as many steps, and must be left that time.
@@ -153,21 +153,21 @@ impl Search {
             if halt == Halt::Abandoned {
                 break;
             }
-            let best = self.standing.best_mut();
+            let best = self.incumbent.best_mut();
             if joint.is_unplanned() && self.haste >= Haste::Spent && !best.is_lawful() {
                 let plans = joint.last_resort(haste);
                 if (!plans.is_balanced, plans.cost) < (!best.is_balanced, best.cost) {
                     *best = plans;
                 }
             }
-            let has_time = || !self.standing.is_balanced() || pressed() < Haste::Overdue;
+            let has_time = || !self.incumbent.is_balanced() || pressed() < Haste::Overdue;
             let Some(found) = joint.settle(&has_time) else {
                 break;
             };
-            let allowance = self.standing.allowance(joint.cost);
+            let allowance = self.incumbent.allowance(joint.cost);
             let bound = joint.lower_bound(allowance);
-            let is_done = self.standing.update(found, bound);
-            let is_enough = self.haste > Haste::None && self.standing.is_solved();
+            let is_done = self.incumbent.update(found, bound);
+            let is_enough = self.haste > Haste::None && self.incumbent.is_solved();
             let may_end = is_done || is_enough || joint.steps >= self.most_steps();
             if halt == Halt::LastProof || may_end && self.passes_audit(day, joint, haste) {
                 break;
@@ -189,10 +189,10 @@ impl Search {
         if self.reviewed_gap.is_none() {
             return true;
         }
-        let surprises = audit(day, self.standing.best_mut(), haste);
+        let surprises = audit(day, self.incumbent.best_mut(), haste);
         let surprise: f64 = surprises.iter().sum();
         // Settling can stray where power is free, so an earlier schedule may be the more secure.
-        let best = self.standing.best_mut();
+        let best = self.incumbent.best_mut();
         if let Some(earlier) = self
             .audited
             .take()
@@ -257,12 +257,12 @@ impl Search {
             }
             let (steps, taken) = (joint.steps, joint.steps - before);
             if steps >= LATE_STEPS && steps * self.areas >= LATE_AREA_STEPS {
-                self.standing.ask_for_less();
+                self.incumbent.ask_for_less();
             }
             joint
                 .cost_on_plan()
-                .inspect(|it| self.standing.cost_on_plan = *it);
-            self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
+                .inspect(|it| self.incumbent.cost_on_plan = *it);
+            self.wanted_gap = gap_multiple * self.incumbent.allowance(joint.cost);
             let is_ready = gap <= self.wanted_gap
                 && taken >= fewest_steps
                 && (joint.unresolved() <= 0.5 * self.wanted_gap || waits.next().is_none());
@@ -287,14 +287,14 @@ impl Search {
         if haste == Haste::Cancelled {
             return Some(Halt::Abandoned);
         }
-        if haste >= Haste::Spent && (self.standing.is_balanced() || self.standing.is_empty()) {
+        if haste >= Haste::Spent && (self.incumbent.is_balanced() || self.incumbent.is_empty()) {
             return Some(if joint.steps > 0 {
                 Halt::LastProof
             } else {
                 Halt::Abandoned
             });
         }
-        let has_one = self.standing.is_solved()
+        let has_one = self.incumbent.is_solved()
             || joint.steps > 0 && joint.settle(&|| true).is_some_and(|it| it.is_lawful());
         has_one.then_some(Halt::LastProof)
     }

@@ -6,11 +6,11 @@
 use grid::Complex;
 
 use crate::day::{Candidate, Day};
+use crate::incumbent::Incumbent;
 use crate::network::Bold;
 use crate::ramp::{Chain, Ramps, Warm};
 use crate::search::{Found, search};
 use crate::secure::scout_plans;
-use crate::standing::Standing;
 use crate::{Haste, Hurry};
 
 /// Gaps, as shares of the cost: to which each period is solved alone, and then within its ramps.
@@ -26,7 +26,7 @@ pub fn solve(day: &Day, is_near_plan: bool, haste: Hurry) -> Option<(Found, Vec<
         return None;
     }
     let (warm, prices) = head_start(day, is_near_plan, haste);
-    let found = search(day, &prices, Standing::new(Candidate::none()), warm, haste);
+    let found = search(day, &prices, Incumbent::new(Candidate::none()), warm, haste);
     found.best.is_balanced.then_some((found, prices))
 }
 

@@ -7,14 +7,14 @@
 mod outer;
 
 use certificate::{Certified, Evidence, Method, Rejected, check_by};
-use grid::{AreaFiles, Basis, Conditions, Standing};
+use grid::{AreaFiles, Basis, Conditions, Validity};
 use summary::Summary;
 
 pub use outer::{Outer, check_outer};
 
 pub struct Verdict {
     pub certified: Certified,
-    pub standing: Standing,
+    pub validity: Validity,
     pub outer: Outer,
 }
 
@@ -52,7 +52,7 @@ pub fn prove(
     (summary, evidence): (&Summary, &Evidence),
     Options { method, progress }: Options,
 ) -> Result<Verdict, Error> {
-    let ((certified, day), standing) = files.prove_stored(basis, conditions, |day| {
+    let ((certified, day), validity) = files.prove_stored(basis, conditions, |day| {
         check_area(day, summary)?;
         let progress = |done| progress(done, day.periods);
         let certified = check_by(method, day, summary.clone(), evidence.clone(), &progress)?;
@@ -60,7 +60,7 @@ pub fn prove(
     })?;
     Ok(Verdict {
         certified,
-        standing,
+        validity,
         outer: check_outer(&day, summary, evidence)?,
     })
 }

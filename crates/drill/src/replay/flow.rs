@@ -17,7 +17,7 @@ const LOSSES: f64 = 0.5;
 
 /// One period's setpoint, and how much more than [`MISS`] its summary lets it be missed by.
 #[derive(Clone, Copy, Debug)]
-pub struct Aim {
+pub struct Wanted {
     pub exchange: Complex,
     pub tolerance_mva: f64,
 }
@@ -27,7 +27,7 @@ pub fn carry(
     area: &Area,
     branches: BTreeMap<usize, bool>,
     periods: &[Outputs],
-    aims: &[Aim],
+    aims: &[Wanted],
 ) -> Result<()> {
     ensure!(
         periods.len() <= aims.len(),
@@ -80,7 +80,7 @@ pub fn keep_band(area: &Area, branches: BTreeMap<usize, bool>, outputs: &Outputs
     Ok(())
 }
 
-fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<()> {
+fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Wanted) -> Result<()> {
     ensure!(outputs.time == day.time(index), "a period is left out");
     let (period, base) = (day.period(index), day.network.base_mva);
     let mut unused = outputs.by_id.clone();
@@ -183,7 +183,7 @@ mod tests {
                 .collect(),
             ..Outputs::default()
         };
-        let aim = Aim {
+        let aim = Wanted {
             exchange: setpoint_mw.into(),
             tolerance_mva: 0.0,
         };

@@ -23,7 +23,7 @@ use crate::control::Control;
 use crate::events::{Change, Switch};
 use crate::fleet::Fleet;
 use crate::readback::{AREAS_AT_ONCE, payload};
-use flow::Aim;
+use flow::Wanted;
 use outputs::Input;
 
 /// How long areas get to catch up with their input, once nothing is in their way.
@@ -64,7 +64,7 @@ struct Gate {
     /// Each tie's true feeder.
     feeders: Vec<usize>,
     /// Each area's setpoints, once they have been read.
-    aims: Vec<Vec<Aim>>,
+    aims: Vec<Vec<Wanted>>,
 }
 
 impl Replay {
@@ -180,7 +180,7 @@ impl Replay {
                 .map(|bytes| Summary::decode(bytes.as_ref()))
                 .transpose()?;
             let periods = summary.map(|it| it.periods).unwrap_or_default();
-            let aim = |(index, point): (usize, &Vec<f64>)| Aim {
+            let aim = |(index, point): (usize, &Vec<f64>)| Wanted {
                 exchange: Complex::new(point[0], point[1]),
                 tolerance_mva: periods
                     .get(index)

@@ -1,7 +1,7 @@
 //! `flexgate check`.
 
 use anstream::println;
-use grid::Standing;
+use grid::Validity;
 use recheck::Outer;
 
 use crate::proving::{Proving, conclude};
@@ -19,7 +19,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let verdict = args.proving.run(|options| args.folders.prove(options))?;
     conclude(&verdict)?;
     println!("Proved {}", saved::describe(verdict.certified.summary()));
-    if (verdict.outer, verdict.standing) == (Outer::Confirmed, Standing::Current) {
+    if (verdict.outer, verdict.validity) == (Outer::Confirmed, Validity::Current) {
         println!("Its {}", verdict.outer);
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! Whatever holds equipment or a limit is modelled or refused by name, unless it changes nothing.
 
-use flexgate_grid::{Area, Edition, Error, Standing};
+use flexgate_grid::{Area, Edition, Error, Validity};
 use serde_json::{Value, json};
 
 use crate::net::{Net, town};
@@ -331,12 +331,12 @@ fn a_stored_proof_gets_the_day_that_the_first_release_read() {
     let periods = all_periods(&area);
     assert_eq!(
         files.prove_stored(Edition::First, &periods, lowest),
-        Ok(((0.5, 0), Standing::Outdated))
+        Ok(((0.5, 0), Validity::Outdated))
     );
     let files = town().area().files();
     assert_eq!(
         files.prove_stored(Edition::Second, &periods, lowest),
-        Ok(((0.9, 0), Standing::Current))
+        Ok(((0.9, 0), Validity::Current))
     );
 }
 
@@ -357,7 +357,7 @@ fn a_stored_proof_is_never_tried_under_another_edition() {
     }
     assert_eq!(
         files.prove_stored(Edition::First, &periods, needs_no_limit),
-        Ok(((), Standing::Outdated))
+        Ok(((), Validity::Outdated))
     );
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 use tokio::sync::watch;
 
-use super::receipt::{Now, Receipt, Sighting, Standing};
+use super::receipt::{Now, Precedence, Receipt, Sighting};
 use crate::Inputs;
 use crate::inputs::InputReader;
 use crate::time::Time;
@@ -125,18 +125,18 @@ impl Desk {
 impl State {
     pub fn having(
         &self,
-        standing: Standing,
+        precedence: Precedence,
         now: Now,
     ) -> impl Iterator<Item = (&String, &Receipt)> {
         let receipts = self.receipts.own.iter().filter(|_| self.files.is_some());
         let version = &self.shared.version;
-        receipts.filter(move |(name, it)| it.standing(name, version, now) == standing)
+        receipts.filter(move |(name, it)| it.precedence(name, version, now) == precedence)
     }
 
     /// The registry's set with as many of the due files as fit, and the dates of all that are due.
     pub fn proposal(&self, now: Now) -> (Snapshot<Inputs>, BTreeMap<String, Timestamp>) {
         let (mut files, mut dates) = (self.shared.set.files.clone(), BTreeMap::new());
-        for (name, receipt) in self.having(Standing::Due, now) {
+        for (name, receipt) in self.having(Precedence::Due, now) {
             match self.files.as_ref().and_then(|it| it.get(name)) {
                 Some(file) => files.insert(name.clone(), undated(&file.bytes)),
                 None => files.remove(name),
@@ -149,7 +149,7 @@ impl State {
     fn effect(&self, name: &str, sent: Option<Digest>, now: Now) -> Effect {
         let version = &self.shared.version;
         let receipt = self.receipts.own.get(name).filter(|it| it.digest == sent);
-        if receipt.is_some_and(|it| it.standing(name, version, now) == Standing::Due) {
+        if receipt.is_some_and(|it| it.precedence(name, version, now) == Precedence::Due) {
             Effect::Pending("accepted, but only this scheduler has it until the registry takes it")
         } else if receipt.is_some_and(Receipt::was_saved)
             || version.files.get(name).is_some_and(|it| it.digest == sent)
@@ -247,7 +247,7 @@ impl Reader for Desk {
 
     fn replaced(&self, name: &str) -> Option<Arc<[u8]>> {
         let state = self.state();
-        let is_due = (state.having(Standing::Due, self.now())).any(|it| it.0 == name);
+        let is_due = (state.having(Precedence::Due, self.now())).any(|it| it.0 == name);
         let file = state.shared.set.files.get(name).filter(|_| !is_due);
         file.map(|it| it.bytes.clone())
     }

@@ -30,7 +30,7 @@ use crate::inputs::{CASE, InputReader, LISTS};
 use crate::time::Time;
 use desk::Receipts;
 pub use desk::{Desk, Shared, undated};
-use receipt::Standing;
+use receipt::Precedence;
 
 const RECEIPTS: &str = "receipts";
 const FORMAT: Format = Format {
@@ -318,7 +318,7 @@ impl Deliveries {
         let snapshot = self.inbox.snapshot();
         let state = self.desk().state();
         let mut causes = state.misfits.clone();
-        for (name, receipt) in state.having(Standing::Doubtful, self.desk().now()) {
+        for (name, receipt) in state.having(Precedence::Doubtful, self.desk().now()) {
             let saved = &state.shared.version.files[name];
             let what = match receipt.digest {
                 Some(_) => "the one here may be an old copy",

@@ -56,7 +56,7 @@ enum Origin {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Standing {
+pub enum Precedence {
     InForce,
     /// The registry should have it.
     Due,
@@ -132,10 +132,12 @@ impl Receipt {
         known: &Version,
         now: Now,
     ) -> Option<Self> {
-        let origin = match self.standing(name, known, now) {
-            Standing::InForce | Standing::Due if was_watched => Origin::Watched,
-            Standing::Doubtful => return None,
-            Standing::Superseded if matches!(self.origin, Origin::Inherited { .. }) => return None,
+        let origin = match self.precedence(name, known, now) {
+            Precedence::InForce | Precedence::Due if was_watched => Origin::Watched,
+            Precedence::Doubtful => return None,
+            Precedence::Superseded if matches!(self.origin, Origin::Inherited { .. }) => {
+                return None;
+            }
             _ => Origin::Found,
         };
         Some(Self {
@@ -168,7 +170,7 @@ impl Receipt {
     /// Notes that the registry has it, if so. It is due again if a restore takes the registry back.
     pub fn settle(&mut self, name: &str, version: &Version, now: Now) {
         if let Some(saved) = version.files.get(name)
-            && self.standing(name, version, now) == Standing::InForce
+            && self.precedence(name, version, now) == Precedence::InForce
         {
             (self.origin, self.dated) = (Origin::Saved, Some(saved.dated.min(self.date(now))));
         }
@@ -200,7 +202,7 @@ impl Receipt {
 
     /// Whether it is a delivery on its way to the registry, which `next` couldn't undo once it is there.
     pub fn outranks(&self, next: &Self, name: &str, version: &Version, now: Now) -> bool {
-        let is_due = |it: &Self, version| it.standing(name, version, now) == Standing::Due;
+        let is_due = |it: &Self, version| it.precedence(name, version, now) == Precedence::Due;
         let mut delivered = version.clone();
         let file = delivered.files.entry(name.into()).or_default();
         (file.digest, file.dated) = (self.digest, self.date(now));
@@ -210,8 +212,8 @@ impl Receipt {
             && !(is_due(next, version) && is_due(next, &delivered))
     }
 
-    pub fn standing(&self, name: &str, version: &Version, now: Now) -> Standing {
-        use {Origin::*, Standing::*};
+    pub fn precedence(&self, name: &str, version: &Version, now: Now) -> Precedence {
+        use {Origin::*, Precedence::*};
         let Some(saved) = version.files.get(name) else {
             return self.digest.map_or(InForce, |_| Due);
         };

@@ -2,7 +2,7 @@
 
 use certificate::{Certified, Evidence, Method, Rejected, Spool, check_by};
 use flexgate_summariser::{Run, Settings, WarmStart};
-use grid::{Area, AreaFiles, Basis, Conditions, Day, PERIOD, Standing};
+use grid::{Area, AreaFiles, Basis, Conditions, Day, PERIOD, Validity};
 use recheck::{Outer, Verdict, check_outer};
 use summary::{Digest, Facets, Summary};
 use synthetic::{AreaKind, AreaSpec};
@@ -105,17 +105,17 @@ fn an_outer_bound_that_is_not_confirmed_leaves_the_set_proved() {
 #[test]
 fn a_proof_holds_for_its_own_day_however_its_files_are_read_later() {
     let (summary, evidence) = full(&feeder::day_of(&rated(3.0))).unwrap().into_parts();
-    let standing = |files: &AreaFiles| {
+    let validity = |files: &AreaFiles| {
         let verdict = prove(files, &summary, &evidence.clone().read_from(files)).unwrap();
-        (verdict.standing, verdict.outer == Outer::Confirmed)
+        (verdict.validity, verdict.outer == Outer::Confirmed)
     };
-    assert_eq!(standing(&rated(3.0)), (Standing::Current, true));
-    assert_eq!(standing(&rated(2.5)), (Standing::Untied, true));
+    assert_eq!(validity(&rated(3.0)), (Validity::Current, true));
+    assert_eq!(validity(&rated(2.5)), (Validity::Untied, true));
     // The area can carry more than that release knew.
-    assert_eq!(standing(&rated(4.0)), (Standing::Current, false));
+    assert_eq!(validity(&rated(4.0)), (Validity::Current, false));
     let refused = rated(-1.0);
     assert!(Area::parse(&refused).is_err());
-    assert_eq!(standing(&refused), (Standing::Untied, true));
+    assert_eq!(validity(&refused), (Validity::Untied, true));
 }
 
 #[test]

@@ -27,7 +27,7 @@ use current::with_reserve;
 pub use multipliers::{Multipliers, Site};
 use price::REACH;
 pub use price::Verdict;
-use price::{Aim, Price};
+use price::{Margins, Price};
 use watched::Watched;
 
 /// `g` for each unit of squared voltage.
@@ -53,7 +53,7 @@ pub struct Voltage {
 /// The limits being watched at one end of the band.
 #[derive(Default)]
 pub struct Limits {
-    pub aim: Aim,
+    pub aim: Margins,
     /// As in the model's periods, for each lane's own.
     reserves: Vec<[F32s; 3]>,
     periods: Option<[usize; LANES]>,
@@ -82,7 +82,7 @@ impl Limits {
     /// Takes each lane's aim, and stops watching anything.
     pub fn prepare(&mut self, model: &Model, plans: &[Plan; LANES], calibration: &Calibration) {
         let each = |value: fn(&Plan) -> f32| F32s(plans.each_ref().map(value));
-        self.aim = Aim {
+        self.aim = Margins {
             voltage: each(|plan| plan.voltage_aim),
             current: each(|plan| plan.current_aim),
             lift: each(|plan| plan.lift),

@@ -24,7 +24,7 @@ const MOST_ADDED: f32 = 0.25;
 
 /// How each lane treats the limits.
 #[derive(Clone, Copy, Default)]
-pub struct Aim {
+pub struct Margins {
     /// How far inside each kind of limit to aim, in units of `g`.
     pub voltage: F32s,
     pub current: F32s,
@@ -38,7 +38,7 @@ pub struct Aim {
     pub barrier: F32s,
 }
 
-impl Aim {
+impl Margins {
     /// The least slack of limits that are at most `excess` past their aims.
     #[inline(always)]
     pub fn slack_within<S: Simd>(&self, excess: F32<S>) -> F32<S> {
@@ -76,7 +76,7 @@ impl Price {
     #[inline(always)]
     pub fn linearise<S: Simd>(
         &mut self,
-        aim: &Aim,
+        aim: &Margins,
         verdict: &mut Verdict,
         excess: F32<S>,
         slack: F32<S>,

@@ -16,7 +16,7 @@ use crate::station::record::Entry;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with a [`Standing`].
+    /// Answered with a [`CopyStatus`].
     Ask,
     /// The incarnation that began with one of these tokens gives way, so its silence need not be waited for.
     /// This summary may stay current.
@@ -47,7 +47,7 @@ pub enum Role {
 pub type Freshness = (u64, u64, (Timestamp, u64), [Option<Timestamp>; 2]);
 
 #[derive(Serialize, Deserialize)]
-pub struct Standing {
+pub struct CopyStatus {
     pub role: Role,
     /// Where it reaches the other copy.
     pub peer: String,
@@ -135,7 +135,7 @@ impl Remote {
         postcard::from_bytes::<Result<T, String>>(&reply)?.map_err(|it| anyhow!(it))
     }
 
-    pub(super) async fn ask(&self) -> Result<Standing> {
+    pub(super) async fn ask(&self) -> Result<CopyStatus> {
         self.call(Request::Ask).await
     }
 }

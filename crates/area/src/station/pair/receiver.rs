@@ -8,7 +8,7 @@ use bytes::Bytes;
 use inbox::{File, Files};
 use serde::Serialize;
 
-use super::messages::{Delivery, Request, Role, Standing, Update};
+use super::messages::{CopyStatus, Delivery, Request, Role, Update};
 use super::sender::ALARM_AFTER;
 use super::{Pair, RECENT};
 use crate::station::record::Entry;
@@ -53,7 +53,7 @@ impl Station {
             return encode::<()>(Err(anyhow!("it can't read this version's requests")));
         };
         match request {
-            Request::Ask => encode(Ok(self.standing(&pair))),
+            Request::Ask => encode(Ok(self.copy_status(&pair))),
             Request::GiveWay(tokens, keeps) => encode(pair.check_waiting().map(|_| {
                 *lock(&pair.keeps) = keeps;
                 *lock(&pair.given) = Some((tokio::time::Instant::now(), tokens));
@@ -83,10 +83,10 @@ impl Station {
             .contains_key(grid::AreaFiles::SETTINGS)
     }
 
-    fn standing(&self, pair: &Pair) -> Standing {
+    fn copy_status(&self, pair: &Pair) -> CopyStatus {
         let (status, role) = (self.status.borrow().clone(), *pair.role.borrow());
         let proved = pair.outbox.borrow().0.proved.as_ref().map(|it| it.digest);
-        Standing {
+        CopyStatus {
             role,
             peer: pair.other.address.clone(),
             is_candidate: self.has_inputs()

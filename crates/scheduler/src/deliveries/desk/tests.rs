@@ -62,8 +62,8 @@ fn an_old_folder_undoes_no_delivery_that_is_on_its_way() {
 
     inbox.judge_again();
     let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
-    assert_eq!(state.having(Standing::Due, now).count(), 0);
-    assert_eq!(state.having(Standing::Doubtful, now).count(), 1);
+    assert_eq!(state.having(Precedence::Due, now).count(), 0);
+    assert_eq!(state.having(Precedence::Doubtful, now).count(), 1);
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn a_file_that_the_registry_never_had_is_doubted_in_an_old_folder_with_new_dates
             *state.shared.set.files[CASE].bytes != *case.as_bytes(),
             is_old
         );
-        let mut doubted = state.having(Standing::Doubtful, now);
+        let mut doubted = state.having(Precedence::Doubtful, now);
         assert_eq!(doubted.any(|it| it.0 == CASE), is_old);
     }
 }

@@ -15,7 +15,7 @@ const COST_RESOLUTION: f64 = 1e-9;
 /// The cost on plan is only known to this share, so savings of a few times that are none.
 const PLAN_RESOLUTION: f64 = 2e-7;
 
-pub struct Standing {
+pub struct Incumbent {
     pub cost_on_plan: f64,
     best: Candidate,
     /// The cheapest that has no violation, if `best` has one.
@@ -30,7 +30,7 @@ pub struct Standing {
     is_guarded: bool,
 }
 
-impl Standing {
+impl Incumbent {
     pub fn new(on_plan: Candidate) -> Self {
         Self {
             cost_on_plan: on_plan.cost,
