@@ -1,10 +1,8 @@
 //! Finds values for a summary's further columns, given only a series of exchanges.
 
 use certificate::{POLES, USE};
-
+use linear::Rows;
 use summary::Summary;
-
-use crate::rows::Rows;
 
 /// Among equally near series, prefer the one that moves the stores least.
 const THRIFT: f64 = 1e-6;

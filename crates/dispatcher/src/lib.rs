@@ -11,7 +11,6 @@ mod fit;
 mod follow;
 mod lane;
 mod mend;
-mod rows;
 mod search;
 mod trade;
 mod trim;

@@ -3,8 +3,7 @@
 //! It solves linear programs over power flows. No proof covers what it finds, so the caller judges that.
 
 use grid::{Complex, Day, Period};
-
-use crate::rows::Rows;
+use linear::Rows;
 
 /// The devices are moved in so many clusters of neighbours, each tried in turn. Stores have their own.
 const CLUSTERS: [usize; 2] = [1, 12];

@@ -4,8 +4,6 @@
 //! it goes in the same four directions, and reads off what stops it: the limits that have a price,
 //! the stores that run out, and the devices at their ratings.
 
-mod reach;
-
 use std::fmt;
 
 use grid::{Complex, Day, Kind, Period};
@@ -72,7 +70,7 @@ pub fn sides(day: &Day, summary: Option<&Summary>, index: usize) -> Vec<Side> {
         let in_mw = |witness: &Witness| witness.exchange.map(|x| x * day.network.base_mva);
         let possible = (witness.status != Status::Infeasible).then(|| in_mw(witness));
         let exchange =
-            summary.and_then(|it| reach::furthest(&it.periods, &it.links, index, direction));
+            summary.and_then(|it| linear::furthest(&it.periods, &it.links, index, direction));
         let along = |[p, q]: [f64; 2]| p * direction[0] + q * direction[1];
         // The tracer knows nothing of the limits on the exchange itself.
         let is_past = |(normal, bound): &(Complex, f64)| {
@@ -88,7 +86,7 @@ pub fn sides(day: &Day, summary: Option<&Summary>, index: usize) -> Vec<Side> {
             let (reached, most) = (along(exchange?), along(possible?));
             // Sides come in opposite pairs.
             let width = most - along(in_mw(&witnesses[lane ^ 1]));
-            let alone = reach::furthest(&summary?.periods[index..=index], &[], 0, direction);
+            let alone = linear::furthest(&summary?.periods[index..=index], &[], 0, direction);
             let is_linked = alone.is_none_or(|alone| along(alone) > reached.midpoint(most));
             let cause = match (passed.is_empty(), is_linked) {
                 (false, _) => Shortfall::Interface,

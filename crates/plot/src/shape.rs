@@ -1,14 +1,11 @@
 //! From facets to polygons in (P, Q). These are for looking at: nothing is certified by them.
 
 use grid::Complex;
-use microlp::{ComparisonOp, OptimizationDirection, Problem};
 use summary::polygon::Polygon;
 use summary::{Facets, Period};
 
 pub type Point = [f64; 2];
 
-/// Stands in for infinity where facets leave a side open.
-const FAR: f64 = 1e6;
 /// Ends the search for corners on a set that is nearly round.
 const MOST_CORNERS: usize = 200;
 
@@ -28,16 +25,7 @@ fn corners(polygon: &Polygon) -> Vec<Point> {
 
 /// The point that goes furthest in a direction, with the further columns free and links left aside.
 pub fn furthest(period: &Period, direction: Point) -> Option<Point> {
-    let mut problem = Problem::new(OptimizationDirection::Maximize);
-    let columns: Vec<_> = (0..period.columns.len())
-        .map(|column| problem.add_var(*direction.get(column).unwrap_or(&0.0), (-FAR, FAR)))
-        .collect();
-    for (normal, bound) in period.facets.iter() {
-        let terms = columns.iter().copied().zip(normal.iter().copied());
-        problem.add_constraint(terms.filter(|term| term.1 != 0.0), ComparisonOp::Le, bound);
-    }
-    let solution = problem.solve().ok()?.into_solution().ok()?;
-    Some([0, 1].map(|axis| solution.var_value(columns[axis])))
+    linear::furthest(std::slice::from_ref(period), &[], 0, direction)
 }
 
 /// The polygon of every (P, Q) that meets the period's facets for some further columns.

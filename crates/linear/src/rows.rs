@@ -1,7 +1,9 @@
 //! A linear program.
 
 use clarabel::algebra::CscMatrix;
-use clarabel::solver::{DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT};
+use clarabel::solver::{
+    DefaultSettings, DefaultSolution, DefaultSolver, IPSolver, NonnegativeConeT, SolverStatus,
+};
 
 /// The constraints `A x <= b` of a sparse linear program.
 #[derive(Default)]
@@ -33,6 +35,17 @@ impl Rows {
 
     /// The solver's last iterate, which the caller must check.
     pub fn minimise(&self, costs: &[f64], gap: f64) -> Option<Vec<f64>> {
+        let point = self.solve(costs, gap)?.x;
+        point.iter().all(|it| it.is_finite()).then_some(point)
+    }
+
+    /// `None` if no point keeps the rows, or none is cheapest.
+    pub fn optimum(&self, costs: &[f64]) -> Option<Vec<f64>> {
+        let DefaultSolution { status, x, .. } = self.solve(costs, 1e-8)?;
+        matches!(status, SolverStatus::Solved | SolverStatus::AlmostSolved).then_some(x)
+    }
+
+    fn solve(&self, costs: &[f64], gap: f64) -> Option<DefaultSolution<f64>> {
         let (height, width) = (self.bounds.len(), costs.len());
         let matrix = CscMatrix::new_from_triplets(
             height,
@@ -51,10 +64,6 @@ impl Rows {
         let mut solver =
             DefaultSolver::new(&quadratic, costs, &matrix, &self.bounds, &cones, settings).ok()?;
         solver.solve();
-        let solution = solver.solution.x;
-        solution
-            .iter()
-            .all(|value| value.is_finite())
-            .then_some(solution)
+        Some(solver.solution)
     }
 }
