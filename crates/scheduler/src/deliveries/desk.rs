@@ -176,12 +176,18 @@ impl State {
             .then_some(since)
             .flatten();
         let (receipts, known) = (&mut self.receipts.own, &self.shared.version);
+        let dates = self.arrivals.iter().map(|(name, it)| (name, it.0));
+        let copied_at = match self.files {
+            None => Receipt::copies(receipts, files, dates.collect()),
+            Some(_) => Vec::new(),
+        };
         let before = self.files.replace(files.clone()).unwrap_or_default();
         for (name, file) in files.iter().filter(|it| before.get(it.0) != Some(it.1)) {
             let (last, seen) = (receipts.get(name), self.receipts.seen.get(name).copied());
             let receipt = Receipt::of_file(file, arrival(name, file), last, seen, since);
             receipts.insert(name.clone(), receipt);
         }
+        Receipt::doubt(receipts, &copied_at);
         let is_gone =
             |name: &String, it: &mut Receipt| it.digest.is_some() && !files.contains_key(name);
         for (name, last) in Vec::from_iter(receipts.extract_if(.., is_gone)) {

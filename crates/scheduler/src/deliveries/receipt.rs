@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use inbox::{Arrival, File};
+use inbox::{Arrival, File, Files};
 use jiff::{SignedDuration, Timestamp};
 use ledger::Inputs as Version;
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,7 @@ enum Origin {
     Inherited { since: SystemTime },
     /// The registry has had it.
     Saved,
-    /// It was found beside an old file that had been given a new date, so its own date says nothing.
+    /// It was found in a folder that may have been copied with new dates, so its own says nothing.
     Copied,
 }
 
@@ -184,6 +184,29 @@ impl Receipt {
             it.origin == Origin::Found && is_replaced && it.is_former(name, version)
         });
         let copied_at = Vec::from_iter(redated.map(|it| it.1.modified));
+        Self::doubt(folder, &copied_at);
+    }
+
+    /// When the folder may have been copied while its scheduler was down: a delivery leaves the other
+    /// files' `dates` alone, and a copy doesn't.
+    pub fn copies(
+        folder: &BTreeMap<String, Self>,
+        files: &Files,
+        dates: BTreeMap<&String, SystemTime>,
+    ) -> Vec<SystemTime> {
+        let is_kept = |(name, it): (&String, &Self)| dates.get(name) == Some(&it.modified);
+        if !folder.iter().any(is_kept) {
+            return dates.into_values().collect();
+        }
+        let redated = files.iter().filter(|(name, file)| {
+            folder.get(*name).is_some_and(|it| {
+                it.modified != file.delivered && it.digest == Some(Digest::of(&file.bytes))
+            })
+        });
+        redated.map(|it| it.1.delivered).collect()
+    }
+
+    pub fn doubt(folder: &mut BTreeMap<String, Self>, copied_at: &[SystemTime]) {
         for it in folder.values_mut().filter(|it| it.origin == Origin::Found) {
             let is_near = |at: &SystemTime| (*at - TOGETHER..*at + TOGETHER).contains(&it.modified);
             if copied_at.iter().any(is_near) {

@@ -104,3 +104,38 @@ fn a_file_that_the_registry_never_had_is_doubted_in_an_old_folder_with_new_dates
         assert_eq!(doubted.any(|it| it.0 == CASE), is_old);
     }
 }
+
+#[test]
+fn an_unknown_file_is_a_delivery_only_if_the_stopped_folder_kept_its_other_dates() {
+    for redated in [&[][..], &[OUTAGES], &[OUTAGES, "interfaces.csv"]] {
+        for is_rest_removed in [false, true] {
+            let (root, inbox) = settled();
+            let (before, live) = (inbox.reader().state().clone(), root.path().join("live"));
+            drop(inbox);
+            std::thread::sleep(Duration::from_millis(50));
+            let case = fs::read_to_string(live.join(CASE)).unwrap() + "% another\n";
+            fs::write(live.join(CASE), &case).unwrap();
+            for (name, path) in [OUTAGES, "interfaces.csv"].map(|it| (it, live.join(it))) {
+                if redated.contains(&name) {
+                    fs::write(&path, fs::read(&path).unwrap()).unwrap();
+                } else if is_rest_removed {
+                    fs::remove_file(path).unwrap();
+                }
+            }
+            let desk = Desk::new(before.receipts, Time::default());
+            desk.learn(before.shared);
+            let inbox = Inbox::open(&live, root.path(), desk);
+            save(inbox.reader());
+            let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
+            let is_delivery = redated.is_empty() && !is_rest_removed;
+            let is_in_force = *state.shared.set.files[CASE].bytes == *case.as_bytes();
+            let is_doubted = (state.having(Precedence::Doubtful, now)).any(|it| it.0 == CASE);
+            let found = (is_in_force, is_doubted);
+            assert_eq!(
+                found,
+                (is_delivery, !is_delivery),
+                "{redated:?} {is_rest_removed}"
+            );
+        }
+    }
+}
