@@ -1,5 +1,5 @@
-//! Runs the shell blocks of the deployment and operations guides as they stand, on free ports, and
-//! then reads back what happened at every gate.
+//! Runs the manual's commands on free ports, by the scripts in `deployment/`, and then reads back what
+//! happened at every gate.
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -12,24 +12,20 @@ use ledger::{EventKind, Verdict};
 use protocol::{Client, Connection, Span};
 use summary::FallbackReason;
 
-const GUIDES: [&str; 2] = [
-    include_str!("../../../docs/deployment.md"),
-    include_str!("../../../docs/operations.md"),
-];
+const READER: &str = include_str!("deployment/reader.sh");
+const PATHS: &str = include_str!("deployment/paths.sh");
+const TRIAL: &str = include_str!("deployment/trial.sh");
+const STANDBY: &str = include_str!("deployment/standby.sh");
+const OPERATIONS: &str = include_str!("deployment/operations.sh");
 /// Only so that a stuck script ends with its log.
 const STUCK: Duration = Duration::from_mins(10);
 
-fn script(guides: &[&str]) -> String {
-    let blocks = guides
-        .iter()
-        .flat_map(|guide| guide.split("```sh\n").skip(1));
-    let script: String = blocks.map(|it| it.split("```").next().unwrap()).collect();
-    // The guides use ports 7401 to 7407. These lie below the range that the kernel hands out.
+/// The guides use ports 7401 to 7407. This gives other tens, below the range that the kernel hands out.
+fn free_tens(from: u16) -> u16 {
     let is_free =
         |tens: &u16| (1..=7).all(|n| TcpListener::bind(("127.0.0.1", tens * 10 + n)).is_ok());
-    let first = 1000 * guides.len() as u16 + (std::process::id() % 900) as u16;
-    let tens = (first..).find(is_free).unwrap();
-    script.replace("127.0.0.1:740", &format!("127.0.0.1:{tens}"))
+    let first = from + (std::process::id() % 600) as u16;
+    (first..).find(is_free).unwrap()
 }
 
 /// The shell. Dropping it ends everything that it started.
@@ -43,12 +39,14 @@ impl Drop for Session {
     }
 }
 
-fn follow_the_guides(guides: &[&str], top: &Path) -> Session {
+fn follow_the_guides(scripts: &[&str], ports: u16, top: &Path) -> Session {
     let program = Path::new(env!("CARGO_BIN_EXE_flexgate"));
     let folder = program.parent().unwrap().display();
     let log = File::create(top.join("session")).unwrap();
     let shell = Command::new("bash")
-        .args(["-euc", &script(guides)])
+        .args(["-euc", &format!("{READER}{}", scripts.concat())])
+        .env("DOCS", concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs"))
+        .env("PORTS", free_tens(ports).to_string())
         .env(
             "PATH",
             format!("{folder}:{}", std::env::var("PATH").unwrap()),
@@ -65,8 +63,8 @@ fn follow_the_guides(guides: &[&str], top: &Path) -> Session {
     }
     // A test's output is shown only if it fails.
     for log in [
-        "op01/log",
-        "op02/log",
+        "a001/log",
+        "a002/log",
         "scheduler-1/log",
         "registry-1/log",
         "session",
@@ -79,11 +77,18 @@ fn follow_the_guides(guides: &[&str], top: &Path) -> Session {
     session
 }
 
-/// That section's blocks are marked otherwise, since the operations guide goes on without them.
+#[test]
+fn both_paths_reach_a_verified_schedule_word_for_word() {
+    let top = tempfile::tempdir().unwrap();
+    let _session = follow_the_guides(&[PATHS], 2400, top.path());
+    let said = fs::read_to_string(top.path().join("session")).unwrap();
+    assert!(said.contains("with 0 of 1 areas on fallback"));
+}
+
 #[test]
 fn a_standby_takes_over_and_hands_back_as_written() {
     let top = tempfile::tempdir().unwrap();
-    let _session = follow_the_guides(&[&GUIDES[0].replace("```bash", "```sh")], top.path());
+    let _session = follow_the_guides(&[TRIAL, STANDBY], 1000, top.path());
     let said = fs::read_to_string(top.path().join("session")).unwrap();
     assert!(said.contains("a001: handed over"));
 }
@@ -92,7 +97,7 @@ fn a_standby_takes_over_and_hands_back_as_written() {
 async fn the_guides_work_as_written_and_no_gate_is_missed() {
     let top = tempfile::tempdir().unwrap();
     let top = top.path();
-    let _session = follow_the_guides(&GUIDES, top);
+    let _session = follow_the_guides(&[TRIAL, OPERATIONS], 1700, top);
     let said = fs::read_to_string(top.join("session")).unwrap();
     for line in [
         "ok  the setpoints of 2 areas meet every facet and link",
