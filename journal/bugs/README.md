@@ -15,7 +15,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
-| [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open, and no fix is possible |
@@ -397,6 +396,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
+| [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
