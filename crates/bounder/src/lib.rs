@@ -20,14 +20,14 @@ mod search;
 #[cfg(test)]
 mod tests;
 
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use certificate::outer::{Bounds, Curbed, Hint, Hinted};
 use certificate::physics::Unproven;
-use certificate::{Checker, Rejected};
+use certificate::{Checker, Last, Rejected};
 use grid::lanes::fearless_simd::dispatch;
 use grid::lanes::{F32s, Level, level};
-use grid::{Complex, Day, Period};
+use grid::{Complex, Day, Period, Response};
 use summary::polygon::{Polygon, dot};
 
 use network::Lines;
@@ -60,7 +60,7 @@ fn of_lane<'a>(hints: &[Hinted<'a>], lane: usize) -> Hinted<'a> {
 #[derive(Debug)]
 pub struct Bounder<'a> {
     day: &'a Day,
-    lines: Lines,
+    lines: Arc<Lines>,
     care: Care,
 
     /// Every instruction set gets the same bits, so that `check` finds a summary's bound again at once.
@@ -123,9 +123,14 @@ impl<'a> Bounder<'a> {
     }
 
     fn with_care(day: &'a Day, share: f64, care: Care) -> Result<Self, Unproven> {
+        type Key = ([u8; 32], Vec<Response>, f64, Care);
+        static LAST: Last<Key, Lines> = Last::empty();
+        let (digest, responses) = (day.lasting_digest(), day.responses(0));
+        // Nothing that the key leaves out may go into them.
+        let build = || Lines::new(&day.lasting(), &responses, share, care).map(Arc::new);
         Ok(Self {
             day,
-            lines: Lines::new(day, share, care)?,
+            lines: LAST.or_build((digest, responses.clone(), share, care), build)?,
             care,
             level: level(),
             rooted: OnceLock::new(),

@@ -18,6 +18,7 @@ mod figures;
 mod flows;
 mod frame;
 mod halves;
+mod last;
 pub mod outer;
 mod packed;
 mod peaks;
@@ -30,7 +31,8 @@ mod witness;
 use summary::{Encoded, Summary};
 
 pub use checker::{
-    Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenTriangulation, Stage, least_use,
+    Checker, Draft, FREE_NUDGE_MVA, KnownPlans, Planned, ProvenPeriod, ProvenTriangulation, Stage,
+    least_use,
 };
 pub use decoder::Decoder;
 pub use devices::{Devices, Spent, lawful};
@@ -43,6 +45,7 @@ pub use fallback::{Dispatch, Judge, holds};
 pub use figures::Rates;
 pub use flows::{Breach, Case, Flows, LANES};
 pub use frame::{Frame, Leeway, Patterns};
+pub use last::Last;
 pub use packed::{Packed, Unpacked};
 pub use recheck::{Hints, Method, Record, check, check_by, is_first_provers};
 pub use spool::Spool;

@@ -112,15 +112,23 @@ impl Day {
                 injections[load.bus].accumulate(power);
             }
         });
-        for device in &self.devices {
+        dispatch!(simd => for device in &self.devices {
             let injection = &mut injections[device.bus];
-            let series = device.store.map_or(&[][..], |it| &self.stores[it].plan);
+            let stored = (device.store).map(|it| F64s(periods.map(|period| self.stores[it].plan[period])));
+            let is_unheld = device.kind.is_weather() && !self.is_held_firm;
+            if device.plans_no_reactive() && (stored.is_some() || is_unheld) {
+                injection.re.accumulate(match stored {
+                    Some(plans) => plans.load(simd),
+                    None => (columns[device.profile].load(simd) * device.power.re).min(device.p_max),
+                });
+                continue;
+            }
             for (lane, row) in rows.into_iter().enumerate() {
-                let plan =
-                    device.planned(self.firm_range(device, row), row, |_| series[periods[lane]]);
+                let stored = |_| stored.map_or(0.0, |it| it.0[lane]);
+                let plan = device.planned(self.firm_range(device, row), row, stored);
                 injection.set_lane(lane, injection.lane(lane) + plan);
             }
-        }
+        });
     }
 
     /// [`Self::solve`] for up to eight sets of outputs, each with its interface voltage. Each flow comes
@@ -215,6 +223,18 @@ impl Day {
         };
         self.profiles.iter().enumerate().map(digest).collect()
     }
+
+    /// For each period, a hash. Where two are equal, in any two days, so are their plans' power flows.
+    pub fn plan_digests(&self) -> Vec<[u8; 32]> {
+        let (lasting, mut words) = (self.lasting_digest(), Vec::new());
+        let digest = |(period, row): (usize, &Vec<f64>)| {
+            words.clear();
+            words.extend(self.stores.iter().map(|it| it.plan[period].to_le_bytes()));
+            words.extend(row.iter().map(|it| it.to_le_bytes()));
+            blake3::keyed_hash(&lasting, words.as_flattened()).into()
+        };
+        self.profiles.iter().enumerate().map(digest).collect()
+    }
 }
 
 #[cfg(test)]
@@ -302,6 +322,8 @@ engine,2,chp,1,0.3,1.2,,,,h,i,0.1
                 other.period_digests()[1] == day.period_digests()[1],
                 is_same
             );
+            let has_same_plan = other.plan_digests()[1] == day.plan_digests()[1];
+            assert!(!has_same_plan || other.period(1) == day.period(1));
             is_same
         };
         let mut plans = 0;
@@ -313,6 +335,7 @@ engine,2,chp,1,0.3,1.2,,,,h,i,0.1
             plans >= 3,
             "the battery, the charger and the machine have one"
         );
+        assert!(check(&|day| day.stores[0].plan[1] += 0.01));
         assert!(!check(&|day| day.forecast_error.load = 0.06));
         assert!(!check(&|day| day.forecast_error.solar = 0.2));
         assert!(!check(&|day| day.loads[0].power *= 2.0));

@@ -224,6 +224,12 @@ impl Flexible {
         Complex::new(p, self.planned_reactive([p, most], profiles))
     }
 
+    /// Whether its planned reactive power is sure to be zero in every period.
+    #[inline(always)]
+    pub(crate) fn plans_no_reactive(&self) -> bool {
+        self.power.im == 0.0 && self.curve.is_none() && (self.q_min..=self.q_max).contains(&0.0)
+    }
+
     /// Its planned reactive power, less whatever its rating leaves no room for beside `p`.
     #[inline(always)]
     fn planned_reactive(&self, [p, p_max]: [f64; 2], profiles: &[f64]) -> f64 {
@@ -568,11 +574,11 @@ impl Day {
         );
         digest_of(&(
             terms,
-            network,
+            network.digest(),
             split_busbars,
             &flow.factor.no_load,
-            devices,
-            loads,
+            devices.digest(),
+            loads.digest(),
         ))
     }
 

@@ -65,7 +65,7 @@ pub use regulator::Regulator;
 pub use response::{Ramp, Response, Rule};
 pub use shared::Shared;
 pub use store::Store;
-pub use stored::StoredDay;
+pub use stored::{StoredDay, StoredPart};
 pub use switched::Switched;
 pub use text::read_file;
 

@@ -1,13 +1,34 @@
 //! A value that its copies share until one of them is changed.
 
+use std::fmt;
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Serialize, Serializer};
 
+use crate::day::digest_of;
+
 /// An area holds several days at once, and makes a few more in every cycle, all of one wiring.
-#[derive(Debug, PartialEq)]
-pub struct Shared<T>(Arc<T>);
+pub struct Shared<T>(Arc<(T, OnceLock<[u8; 32]>)>);
+
+impl<T: Serialize> Shared<T> {
+    /// A hash of the value as it is now. Its copies share that too.
+    pub(crate) fn digest(&self) -> [u8; 32] {
+        *self.0.1.get_or_init(|| digest_of(self))
+    }
+}
+
+impl<T: fmt::Debug> fmt::Debug for Shared<T> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        T::fmt(self, out)
+    }
+}
+
+impl<T: PartialEq> PartialEq for Shared<T> {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
 
 impl<T> Clone for Shared<T> {
     fn clone(&self) -> Self {
@@ -17,7 +38,7 @@ impl<T> Clone for Shared<T> {
 
 impl<T> From<T> for Shared<T> {
     fn from(value: T) -> Self {
-        Self(value.into())
+        Self((value, OnceLock::new()).into())
     }
 }
 
@@ -26,13 +47,15 @@ impl<T> Deref for Shared<T> {
 
     #[inline(always)]
     fn deref(&self) -> &T {
-        &self.0
+        &self.0.0
     }
 }
 
 impl<T: Clone> DerefMut for Shared<T> {
     fn deref_mut(&mut self) -> &mut T {
-        Arc::make_mut(&mut self.0)
+        let (value, digest) = Arc::make_mut(&mut self.0);
+        digest.take();
+        value
     }
 }
 
@@ -42,7 +65,7 @@ impl<'a, T> IntoIterator for &'a Shared<Vec<T>> {
 
     #[inline(always)]
     fn into_iter(self) -> Self::IntoIter {
-        self.0.iter()
+        self.iter()
     }
 }
 

@@ -1,9 +1,10 @@
 //! Traces one witness in each of many periods, sixteen periods at a time.
 
 use grid::Limit;
-use tracer::{LANES, Model, Ring, Seed, Status, Task, Tracer, Witness};
+use tracer::{LANES, Ring, Seed, Status, Task, Tracer, Witness};
 
 use crate::Error;
+use crate::model::Model;
 use crate::progress::Meter;
 
 /// A witness that breaks a limit by more than this is not worth pulling back within it.
@@ -23,7 +24,9 @@ impl Traced {
 }
 
 pub struct Across<'a> {
+    /// Whoever uses it directly must first open the periods.
     pub tracer: Tracer<'a>,
+    pub model: &'a Model<'a>,
     pub meter: &'a Meter<'a>,
 }
 
@@ -34,9 +37,10 @@ impl Drop for Across<'_> {
 }
 
 impl<'a> Across<'a> {
-    pub fn new(model: &'a Model, meter: &'a Meter<'a>) -> Self {
+    pub fn new(model: &'a Model<'a>, meter: &'a Meter<'a>) -> Self {
         Self {
-            tracer: Tracer::new(model),
+            tracer: Tracer::new(&model.search),
+            model,
             meter,
         }
     }
@@ -47,6 +51,7 @@ impl<'a> Across<'a> {
         seeds: &mut [Seed],
         tasks: &[(usize, Task)],
     ) -> Result<Vec<Witness>, Error> {
+        self.model.open(tasks.iter().map(|it| it.1.period));
         let (mut ring, mut found) = (Ring::default(), Vec::new());
         for batch in tasks.chunks(LANES) {
             self.meter.pulse()?;
@@ -70,13 +75,15 @@ impl<'a> Across<'a> {
         periods: &[usize],
         task: impl Fn(usize) -> Task<'t>,
     ) -> Result<Vec<Traced>, Error> {
+        let tasks = Vec::from_iter(periods.iter().map(|&period| task(period)));
+        self.model.open(tasks.iter().map(|it| it.period));
         let run = periods.len().div_ceil(LANES);
         let mut ring = Ring::default();
         let mut found = Vec::new();
         for step in 0..run {
             self.meter.pulse()?;
             let places = (step..periods.len()).step_by(run);
-            let tasks: Vec<Task> = places.clone().map(|place| task(periods[place])).collect();
+            let tasks: Vec<Task> = places.clone().map(|place| tasks[place]).collect();
             let witnesses = self.tracer.trace(&mut ring, &tasks);
             for (lane, (place, witness)) in places.zip(witnesses).enumerate() {
                 found.push((

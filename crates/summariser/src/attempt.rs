@@ -1,7 +1,7 @@
 //! Takes a period's sketch to a proof, giving up as little of it as the checker needs.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 use certificate::physics::Prover;
 use certificate::{
@@ -31,6 +31,9 @@ const MOST_SHRINKS: i32 = 11;
 /// Hears of each triangulation that is proved, with its sketch.
 pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Triangulation);
 
+/// Each period's [price](Drafts::price), once some period has needed its own. Few do.
+pub type Prices = OnceLock<Vec<f64>>;
+
 /// The attempts over a run of periods.
 pub struct Attempts<'a> {
     pub drafts: Drafts<'a>,
@@ -41,8 +44,7 @@ pub struct Attempts<'a> {
 pub struct Drafts<'a> {
     run: &'a Run<'a>,
     frames: &'a [Frame],
-    /// Few periods need them. Frames that overrun a store have none, and the checker will say so.
-    accounts: OnceCell<Option<Accounts>>,
+    prices: &'a Prices,
     pub prover: Prover<'a>,
     /// The share of the day's energy that each period may need, even on plan.
     own_use: f64,
@@ -111,11 +113,16 @@ pub enum Setback {
 }
 
 impl<'a> Attempts<'a> {
-    pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64) -> Self {
+    pub fn new(
+        run: &'a Run<'a>,
+        frames: &'a [Frame],
+        prices: &'a Prices,
+        standing_use: f64,
+    ) -> Self {
         let drafts = Drafts {
             run,
             frames,
-            accounts: OnceCell::new(),
+            prices,
             prover: Prover::new(run.checker.model()),
             own_use: standing_use / run.day.periods as f64,
             spare_use: SPARE_USE,
@@ -198,9 +205,13 @@ impl<'a> Attempts<'a> {
 impl Drafts<'_> {
     /// The share of the day's energy that a unit of a period's `energy_use` takes.
     pub fn price(&self, period: usize) -> f64 {
-        let open = || Accounts::open(self.run.day, &self.frames.iter().collect::<Vec<_>>()).ok();
-        let accounts = self.accounts.get_or_init(open).as_ref();
-        accounts.map_or(1.0, |it| it.price(period))
+        let all = || {
+            // Frames that overrun a store have no accounts, and the checker will say so.
+            let accounts = Accounts::open(self.run.day, &Vec::from_iter(self.frames));
+            let price = |period| accounts.as_ref().map_or(1.0, |it| it.price(period));
+            (0..self.frames.len()).map(price).collect()
+        };
+        self.prices.get_or_init(all)[period]
     }
 
     /// Whether a point can be proved as a centre, with nothing round it.

@@ -10,6 +10,7 @@ use tracer::{Goal, Margin, Status, Task, Witness};
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::interface::Interface;
+use crate::model::firmly;
 use crate::reserves::{self, Reserves, SURE_SLACK};
 
 /// A centre with less slack than this makes its period troubled.
@@ -151,7 +152,7 @@ pub fn low(
         store_power: &held[period],
         one_dispatch: true,
         margin,
-        ..Task::new(reserves::firmly(checker, period), goal)
+        ..Task::new(firmly(checker, period), goal)
     })?;
     let is_roomy =
         |low: &Traced| low.witness.status != Status::Infeasible && low.slack() > LOW_SLACK;

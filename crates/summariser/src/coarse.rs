@@ -70,7 +70,8 @@ impl Run<'_> {
         keys.dedup();
         let boundaries = self.trace_boundaries(&keys)?;
 
-        let mut attempts = Attempts::new(self, &self.frames, STANDING_USE);
+        let prices = Default::default();
+        let mut attempts = Attempts::new(self, &self.frames, &prices, STANDING_USE);
         let mut proven = Vec::new();
         for period in 0..day.periods {
             self.meter.pulse()?;

@@ -7,12 +7,13 @@ use certificate::Checker;
 use certificate::physics::Prover;
 use grid::{Day, Flexible, narrow};
 use num_complex::Complex32;
-use tracer::{Goal, Model, Status, Task};
+use tracer::{Goal, Status, Task};
 
 use crate::across::{Across, Traced};
 use crate::centres::{self, LEAST_SLACK};
+use crate::model::{Model, firmly};
 use crate::progress::Meter;
-use crate::{Error, WarmStart, reserves};
+use crate::{Error, WarmStart};
 
 /// A centre with this much slack carries a set that is worth the plants' whole range.
 const ENOUGH_SLACK: f64 = 0.04;
@@ -42,8 +43,10 @@ pub fn choose(
     if open.is_empty() {
         return Ok(());
     }
-    let planned = |period: usize| Vec::from_iter(day.stores.iter().map(|it| it.plan[period]));
-    let plans = Vec::from_iter((0..day.periods).map(planned));
+    let mut plans = vec![Vec::new(); day.periods];
+    for &period in &open {
+        plans[period].extend(day.stores.iter().map(|it| it.plan[period]));
+    }
     let congested = congested(checker, &mut Across::new(model, meter), &open, &plans)?;
     hold(checker, model, &congested, true);
     open.retain(|period| !congested.contains(period));
@@ -82,17 +85,16 @@ fn congested(
     plans: &[Vec<f64>],
 ) -> Result<Vec<usize>, Error> {
     let powers = centres::fixed_powers(periods, plans);
-    let mut export = |number: &dyn Fn(usize) -> usize| {
-        across.trace(periods, |period| Task {
-            store_power: &powers[period],
-            one_dispatch: true,
-            hasty: true,
-            ..Task::new(number(period), Goal::Support([-1.0, 0.0]))
-        })
-    };
-    let whole = export(&|period| period)?;
-    let firm = export(&|period| reserves::firmly(checker, period))?;
-    let mut gains = whole.iter().zip(&firm).map(|(whole, firm)| {
+    let copies = periods.iter().map(|&period| firmly(checker, period));
+    let numbers = Vec::from_iter(periods.iter().copied().chain(copies));
+    let exports = across.trace(&numbers, |number| Task {
+        store_power: &powers[number % powers.len()],
+        one_dispatch: true,
+        hasty: true,
+        ..Task::new(number, Goal::Support([-1.0, 0.0]))
+    })?;
+    let (whole, firm) = exports.split_at(periods.len());
+    let mut gains = whole.iter().zip(firm).map(|(whole, firm)| {
         firm.witness.status != Status::Infeasible
             && firm.witness.exchange[0] < whole.witness.exchange[0]
     });
@@ -139,5 +141,5 @@ fn hold(checker: &mut Checker, model: &mut Model, periods: &[usize], is_firm: bo
     for &period in periods {
         checker.hold_firm(period, is_firm);
     }
-    reserves::leave(checker, model, periods.iter().copied(), 1.0);
+    model.leave(checker, periods, 1.0);
 }

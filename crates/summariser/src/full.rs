@@ -54,6 +54,7 @@ impl Pending<'_> {
             run,
             tolerance: self.settings.tolerance,
             frames: &self.frames,
+            prices: &Default::default(),
             levels: self.levels,
             outlines: &warm.outlines,
             endings: &warm.endings,

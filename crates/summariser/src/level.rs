@@ -77,6 +77,12 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                     let later = (day.periods - 1 - period) as f64;
                     least = least.max(end_charge(store) - END_PACE * member.power * later);
                 }
+                if surplus == 0.0
+                    && (least..=store.energy_max[period]).contains(&(energy - resting))
+                {
+                    (*output, energy) = (begun(index, period), energy - resting);
+                    continue;
+                }
                 // Until it is clear of its limit, it leaves its class no `energy_use`.
                 let headroom = match surplus < 0.0 {
                     true => energy - resting - store.energy_min[0],

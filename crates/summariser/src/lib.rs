@@ -26,6 +26,7 @@ mod interface;
 mod join;
 mod layout;
 mod level;
+mod model;
 mod outer;
 mod pace;
 mod play;

@@ -122,6 +122,7 @@ pub fn usual_shares(day: &Day, across: &mut Across) -> Result<Vec<f64>, Error> {
     if periods.is_empty() || !day.stores.iter().any(is_battery) {
         return Ok(vec![1.0; day.stores.len()]);
     }
+    across.model.open(periods.iter().copied());
     let both_ways = |&period: &usize| [false, true].map(|way| Wish::new(day, period, way));
     let wishes: Vec<Wish> = periods.iter().flat_map(both_ways).collect();
     let (mut margin, mut witnesses) = (margin(day), Vec::new());

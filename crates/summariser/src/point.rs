@@ -98,7 +98,10 @@ impl<'a> Scribe<'a> {
 /// Each device's step between positions. Small devices' rounding errors average out.
 pub fn steps(day: &Day) -> Vec<f32> {
     let mut sizes = vec![0.0; day.devices.len()];
-    for period in (0..day.periods).step_by(8).map(|period| day.period(period)) {
+    for period in (0..day.periods)
+        .step_by(8)
+        .map(|period| day.period_on_forecast(period))
+    {
         for (index, (size, device)) in sizes.iter_mut().zip(&day.devices).enumerate() {
             *size = (period.p_max[index] - period.p_min[index])
                 .max(device.q_max - device.q_min)

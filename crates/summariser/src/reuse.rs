@@ -5,7 +5,7 @@
 
 use std::iter::repeat;
 
-use certificate::{Checker, Frame, ProvenPeriod};
+use certificate::{Checker, Frame, KnownPlans, ProvenPeriod};
 use grid::{Day, Flexible, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
@@ -29,6 +29,7 @@ pub struct WarmStart {
     usual: (Timestamp, Vec<Flexible>, Vec<f64>),
     levelling: Vec<Vec<f64>>,
     centres: Vec<Known>,
+    pub(crate) plans: KnownPlans,
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
     /// Where each period's probes stood, which still helps once its forecast has changed.
     pub(crate) outlines: Vec<Option<Trail>>,

@@ -2,12 +2,14 @@
 
 use std::sync::{Arc, OnceLock};
 
-use certificate::{Certified, Checker, Frame, Role, Spool};
+use bounder::Bounder;
+use certificate::{Certified, Checker, Frame, Rejected, Role, Spool};
 use grid::Day;
 
 use crate::across::{Across, Traced};
 use crate::centres::{Centre, Known};
 use crate::classes::Fleet;
+use crate::model::Model;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
 use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, play, reserves};
@@ -19,7 +21,7 @@ const ROUNDED_SLACK: f64 = 0.1;
 pub struct Run<'a> {
     pub(crate) day: &'a Day,
     pub(crate) checker: Arc<Checker<'a>>,
-    pub(crate) model: Arc<tracer::Model>,
+    pub(crate) model: Model<'a>,
     pub(crate) meter: Arc<Meter<'a>>,
     pub(crate) fleet: Fleet,
     /// For each period, the dispatch with most slack.
@@ -51,9 +53,10 @@ impl<'a> Run<'a> {
         progress: &'a dyn Progress,
         warm: &mut WarmStart,
     ) -> Result<Self, Error> {
-        let mut checker = bounder::checker(day)?.spooling_to(spool);
+        let bounder = Bounder::new(day).map_err(Rejected::from)?;
+        let mut checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool);
         let meter = Arc::new(Meter::new(progress, day.periods));
-        let mut model = reserves::model(&checker);
+        let mut model = Model::new(&checker);
         firm::choose(&mut checker, &mut model, &meter, warm)?;
         let checker = Arc::new(checker);
         Self::prepare(checker.clone(), model, meter.clone(), warm)
@@ -69,7 +72,7 @@ impl<'a> Run<'a> {
     /// A day whose stores may follow the voltage even in a centre, if that gives every period one.
     fn with_play(checker: Arc<Checker<'a>>, meter: Arc<Meter<'a>>) -> Result<Option<Self>, Error> {
         let day = checker.day();
-        let model = Arc::new(reserves::model(&checker));
+        let model = Model::new(&checker);
         let played = play::find(&checker, &mut Across::new(&model, &meter))?;
         Ok(played.map(|play::Played { frames, centres }| Self {
             low: vec![None; day.periods],
@@ -117,7 +120,7 @@ impl<'a> Run<'a> {
             return Err(refusal);
         }
         let mut checker = bounder::checker(refused.day())?.spooling_to(refused.spool().clone());
-        let mut model = reserves::model(&checker);
+        let mut model = Model::new(&checker);
         firm::hold_all(&mut checker, &mut model);
         *warm = WarmStart::default();
         Self::prepare(checker.into(), model, meter.again().into(), warm)
@@ -125,24 +128,20 @@ impl<'a> Run<'a> {
 
     fn prepare(
         checker: Arc<Checker<'a>>,
-        model: tracer::Model,
+        model: Model<'a>,
         meter: Arc<Meter<'a>>,
         warm: &mut WarmStart,
     ) -> Result<Self, Error> {
-        let (day, model) = (checker.day(), Arc::new(model));
+        let day = checker.day();
         let find = || pace::usual_shares(day, &mut Across::new(&model, &meter));
         let mut fleet = Fleet::new(day, warm.usual_shares(day, find)?);
         fleet.begun = warm.levelling(&checker);
         let has_classes = !fleet.patterns.is_empty();
         let known = warm.take_centres(&checker);
         match Self::with(fleet, &known, model, checker.clone(), meter.clone()) {
-            Err(Error::Infeasible { .. }) if has_classes => Self::with(
-                Fleet::default(),
-                &[],
-                reserves::model(&checker).into(),
-                checker,
-                meter,
-            ),
+            Err(Error::Infeasible { .. }) if has_classes => {
+                Self::with(Fleet::default(), &[], Model::new(&checker), checker, meter)
+            }
             outcome => outcome,
         }
     }
@@ -155,7 +154,7 @@ impl<'a> Run<'a> {
             Self::with(
                 Fleet::default(),
                 &Vec::from_iter(known),
-                reserves::model_again(&self.checker, &self.model),
+                Model::new(&self.checker),
                 self.checker.clone(),
                 self.meter.clone(),
             )
@@ -174,7 +173,7 @@ impl<'a> Run<'a> {
     fn with(
         fleet: Fleet,
         known: &[Option<Known>],
-        mut model: Arc<tracer::Model>,
+        mut model: Model<'a>,
         checker: Arc<Checker<'a>>,
         meter: Arc<Meter<'a>>,
     ) -> Result<Self, Error> {

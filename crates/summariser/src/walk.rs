@@ -14,13 +14,14 @@ use jiff::Timestamp;
 use tracer::Calibration;
 
 use crate::across::Across;
-use crate::attempt::{Attempt, Attempts, SPARE_USE};
+use crate::attempt::{Attempt, Attempts, Prices, SPARE_USE};
 use crate::centres::Centre;
 use crate::layout::{Layout, Outline, Pace};
+use crate::model::firmly;
 use crate::point::{Point, Scribe};
 use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
-use crate::{Error, Run, reserves};
+use crate::{Error, Run};
 use contest::Contest;
 use probing::learn;
 use retries::{LEG_RETRIES, Tries, Usual};
@@ -68,6 +69,7 @@ pub type Trail = (Outline, Option<Usual>, Centre);
 pub struct Ending {
     time: Timestamp,
     calibration: Calibration,
+    contest: Contest,
     layout: Layout,
     usual: Option<Usual>,
     is_weak: bool,
@@ -80,6 +82,7 @@ pub struct Job<'a> {
     pub run: &'a Run<'a>,
     pub tolerance: f64,
     pub frames: &'a [Frame],
+    pub prices: &'a Prices,
     pub levels: Vec<f32>,
     /// For each period, where the last run's probes stood at about that time.
     pub outlines: &'a [Option<Trail>],
@@ -122,6 +125,7 @@ impl Job<'_> {
     /// No period knows what the others draw of the spare use, so each takes what it needs. If that is too
     /// much in all, those that need most are proved again with none. The first is spared, since it is followed.
     pub fn walk(&self, periods: &[usize], threads: usize) -> Result<Vec<Walked>, Error> {
+        self.run.model.open(periods.iter().copied());
         let mut left = SPARE_USE * periods.len() as f64 / self.run.day.periods as f64;
         let mut walked = self.share(periods, left, threads).map_err(|failure| {
             // A long walk starts in the middle, but a fault in every period is best told of the first.
@@ -212,7 +216,7 @@ struct Walker<'a> {
 
 impl<'a> Walker<'a> {
     fn new(job: &'a Job<'a>, leg: Leg, tools: Option<Tools<'a>>) -> Self {
-        let mut attempts = Attempts::new(job.run, job.frames, STANDING_USE);
+        let mut attempts = Attempts::new(job.run, job.frames, job.prices, STANDING_USE);
         let (across, prover) = tools.unzip();
         if let Some(prover) = prover {
             attempts.drafts.prover = prover;
@@ -270,6 +274,7 @@ impl<'a> Walker<'a> {
         let ending = (period == 0 || period + 1 == run.day.periods).then(|| Ending {
             time: run.day.time(period),
             calibration: stance.calibration.clone(),
+            contest: stance.contest.verdict(),
             layout: stance.layout.clone(),
             usual: stance.usual,
             is_weak: stance.is_weak,
@@ -313,6 +318,7 @@ impl<'a> Walker<'a> {
         };
         if let Some(ending) = self.job.endings.iter().flatten().rfind(is_near) {
             (self.gap, self.leg.stance.count) = (gap(ending), ending.count);
+            self.leg.stance.contest = ending.contest.clone();
             (self.leg.stance.layout, self.leg.stance.usual, self.is_first) =
                 (ending.layout.clone(), ending.usual, false);
         }
@@ -432,10 +438,11 @@ impl<'a> Walker<'a> {
     fn calibrate(&mut self, period: usize) {
         let (run, stance) = (self.job.run, &mut self.leg.stance);
         if let Some(room) = self.attempts.drafts.prover.room() {
-            let periods = [reserves::firmly(&run.checker, period), period];
-            stance.calibration = run
-                .model
-                .calibrate(&stance.calibration, periods, |limit| room.at(limit));
+            let periods = [firmly(&run.checker, period), period];
+            stance.calibration =
+                run.model
+                    .search
+                    .calibrate(&stance.calibration, periods, |limit| room.at(limit));
             self.across.tracer.calibrate(&stance.calibration);
         }
     }

@@ -32,7 +32,7 @@ mod tree;
 mod walk;
 mod witnesses;
 
-pub use model::{Calibration, Model};
+pub use model::{Calibration, Model, Period};
 pub use outputs::Outputs;
 pub use ring::{Ring, Seed};
 pub use task::{End, Goal, Margin, Multiplier, Prices, Pull, Status, Task, Witness};

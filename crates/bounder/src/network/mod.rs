@@ -24,7 +24,7 @@ use certificate::physics::circuit::{Circuit, Terminal};
 use certificate::physics::disc::Disc;
 use certificate::physics::sweep::Sweep;
 use grid::lanes::dispatch;
-use grid::{Complex, Day};
+use grid::{Complex, Day, Response};
 
 use super::ceilings::mesh::{Shares, shares};
 use super::search::care::Care;
@@ -85,8 +85,13 @@ impl Part<'_> {
 }
 
 impl Lines {
-    /// The laterals may have this `share` of the losses.
-    pub fn new(day: &Day, share: f64, care: Care) -> Result<Self, Unproven> {
+    /// The laterals may have this `share` of the losses, with the `responses` of any one period.
+    pub fn new(
+        day: &Day,
+        responses: &[Response],
+        share: f64,
+        care: Care,
+    ) -> Result<Self, Unproven> {
         let (circuit, core_buses) = (Circuit::new(day), day.network.core);
         let core_lines = (circuit.links).partition_point(|link| link.high < core_buses);
         let directed = arrange(&circuit.links, core_lines, core_buses);
@@ -105,7 +110,7 @@ impl Lines {
         };
         let mut lines: Vec<Line> = directed.iter().enumerate().map(line).collect();
         let mut ends = ends(day, &circuit, &directed, &buses, &mut lines);
-        let mut ranges = Range::of_all(day);
+        let mut ranges = Range::of_all(day, responses);
         let [trunk_lines, busy_lines] = trunk::arrange(
             (day, &ranges),
             (&mut lines, &mut ends),

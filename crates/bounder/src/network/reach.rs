@@ -31,7 +31,7 @@ pub struct Range {
 
 impl Range {
     /// With each device's usual power, in place of a period's.
-    pub fn of_all(day: &Day) -> Vec<Self> {
+    pub fn of_all(day: &Day, responses: &[Response]) -> Vec<Self> {
         let range = |(index, device): (usize, &grid::Flexible)| {
             let range = Self {
                 device: index,
@@ -54,9 +54,9 @@ impl Range {
                 rating: f32::INFINITY,
                 ..Self::default()
             };
-            free.round_response(day, &response)
+            free.round_response(day, response)
         };
-        let responses = day.responses(0).into_iter().zip(day.devices.len()..);
+        let responses = responses.iter().zip(day.devices.len()..);
         (day.devices.iter().enumerate().map(range))
             .chain(responses.map(response))
             .collect()

@@ -20,7 +20,7 @@ use crate::{Bounder, Hint, Hinted, LANES, Lines, Loops, MOST_STAGES, Problem};
 fn short_loops_price_each_line_as_the_trees_loops_do() {
     let mut shortened = 0;
     for seed in 0..SEEDS {
-        let lines = Lines::new(&random_day(seed, 1), 0.0, Care::Patient).unwrap();
+        let lines = Lines::new(&random_day(seed, 1), &[], 0.0, Care::Patient).unwrap();
         let prices = Vec::from_iter((0..lines.loops.len()).map(|it| F32s::splat((1 << it) as f32)));
         let by_line = |paths: &[Vec<(usize, f32)>], prices: &[F32s]| {
             let mut sums = vec![0.0; lines.core_lines];
@@ -204,7 +204,7 @@ fn the_careful_pass_goes_on_while_a_wide_gap_closes_or_its_bounds_come_nearer() 
 /// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.
 #[test]
 fn a_priced_limit_adds_its_bound_outside_the_long_sum() {
-    let lines = Lines::new(&random_day(1, 1), 0.0, Care::Patient).unwrap();
+    let lines = Lines::new(&random_day(1, 1), &[], 0.0, Care::Patient).unwrap();
     let (mut prices, end) = (Prices::new(&lines), &lines.ends[0][0]);
     prices.price_limit(3, end, 2.0);
     assert_eq!(prices.constant(3), 2.0 * f64::from(end.bound));

@@ -1,6 +1,6 @@
 //! Joins proven periods into a summary.
 
-use grid::{Complex, StoredDay};
+use grid::Complex;
 use summary::{Encoded, Facets, JsonFormat, Quality, Summary};
 
 use super::{Checker, ProvenPeriod};
@@ -70,17 +70,20 @@ impl Checker<'_> {
 
     /// A period that was carried from an earlier cycle lends its copy of the wiring, if that is the same.
     fn store_day(&self, periods: &[ProvenPeriod]) -> [Blob; 2] {
-        let StoredDay([wiring, cycle]) = self.day.stored();
-        let newest = periods.iter().rev().find_map(|it| it.wiring.get());
-        let lent = newest.filter(|it| it.read().is_some_and(|bytes| *bytes == *wiring));
-        let wiring = lent.cloned().unwrap_or_else(|| {
-            let own = self.spool.put(wiring);
+        let [wiring, cycle] = self.day.stored_parts();
+        let (digest, newest) = (
+            wiring.digest(),
+            periods.iter().rev().find_map(|it| it.wiring.get()),
+        );
+        let lent = newest.filter(|it| it.0 == digest && it.1.read().is_some());
+        let wiring = lent.map(|it| it.1.clone()).unwrap_or_else(|| {
+            let own = self.spool.put(wiring.compressed());
             for period in periods {
-                period.wiring.get_or_init(|| own.clone());
+                period.wiring.get_or_init(|| (digest, own.clone()));
             }
             own
         });
-        [wiring, self.spool.put(cycle)]
+        [wiring, self.spool.put(cycle.compressed())]
     }
 
     fn publish(

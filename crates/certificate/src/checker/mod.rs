@@ -28,7 +28,7 @@ pub(crate) use certify::rows;
 pub use draft::Draft;
 use outer::Outer;
 pub(crate) use outer::hinted_outputs;
-pub use plan::Planned;
+pub use plan::{KnownPlans, Planned};
 pub(crate) use plan::{most_nudge_mva, plans};
 pub use stage::{ProvenTriangulation, Stage};
 
@@ -42,8 +42,8 @@ pub struct ProvenPeriod {
     frame: Frame,
     is_firm: bool,
     page: Blob,
-    /// The stored wiring of its day, if that was written while it was part of a summary.
-    wiring: Arc<OnceLock<Blob>>,
+    /// The stored wiring of its day and its hash, if that was written while it was part of a summary.
+    wiring: Arc<OnceLock<([u8; 32], Blob)>>,
     facets: Vec<Facet>,
     outer: Outer,
     /// For each pole.
@@ -78,6 +78,15 @@ impl ProvenPeriod {
 
 impl<'a> Checker<'a> {
     pub fn new(day: &'a Day, bounder: impl Bounds + 'a) -> Result<Self, Rejected> {
+        Self::after(day, bounder, &mut KnownPlans::default())
+    }
+
+    /// The same, with no power flow for a plan that is `known`. Those then become this day's.
+    pub fn after(
+        day: &'a Day,
+        bounder: impl Bounds + 'a,
+        known: &mut KnownPlans,
+    ) -> Result<Self, Rejected> {
         let efficiencies = day.stores.iter().flat_map(|it| it.efficiency.to_le_bytes());
         let efficiencies = Digest::of(&Vec::from_iter(efficiencies));
         let input = |figures| Digest::of([efficiencies.0, figures].as_flattened());
@@ -86,7 +95,7 @@ impl<'a> Checker<'a> {
             model: Model::new(day)?,
             bounder: Box::new(bounder),
             curbed: curbed(day, CHARGE_NOISE),
-            plans: plans(day),
+            plans: known.move_to(day),
             band_rooms: vec![
                 OnceLock::new();
                 day.periods * usize::from(day.may_ever_near_exchange_limit())

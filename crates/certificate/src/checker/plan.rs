@@ -1,5 +1,7 @@
 //! What the area exchanges with every device on its plan.
 
+use std::collections::BTreeMap;
+
 use grid::{Complex, Day};
 
 use super::FREE_NUDGE_MVA;
@@ -16,8 +18,29 @@ pub struct Planned {
     pub is_feasible: bool,
 }
 
+/// The last day's plans, each under a hash of all that it depends on.
+#[derive(Clone, Debug, Default)]
+pub struct KnownPlans(BTreeMap<[u8; 32], Planned>);
+
+impl KnownPlans {
+    /// Moves on to a day, and returns each period's plan.
+    pub(super) fn move_to(&mut self, day: &Day) -> Vec<Planned> {
+        let keys = day.plan_digests();
+        let new = Vec::from_iter((0..day.periods).filter(|&it| !self.0.contains_key(&keys[it])));
+        let mut found = solve(day, &new).into_iter();
+        let either = |key| self.0.get(key).copied().or_else(|| found.next());
+        let plans = Vec::from_iter(keys.iter().filter_map(either));
+        self.0 = keys.into_iter().zip(plans.iter().copied()).collect();
+        plans
+    }
+}
+
 /// Each period's.
 pub fn plans(day: &Day) -> Vec<Planned> {
+    solve(day, &Vec::from_iter(0..day.periods))
+}
+
+fn solve(day: &Day, periods: &[usize]) -> Vec<Planned> {
     let mut flows = Flows::new(day, day.middle_voltage());
     let lossless = |period| {
         let figures = day.period(period);
@@ -25,18 +48,19 @@ pub fn plans(day: &Day) -> Vec<Planned> {
     };
     // Each lane has a stretch of the day, so that its flows start from their neighbours'.
     let (stretch, mut plans) = (
-        day.periods.div_ceil(LANES),
-        vec![Planned::default(); day.periods],
+        periods.len().div_ceil(LANES),
+        vec![Planned::default(); periods.len()],
     );
     for step in 0..stretch {
-        let periods = std::array::from_fn(|lane| (lane * stretch + step).min(day.periods - 1));
+        let places: [_; LANES] =
+            std::array::from_fn(|lane| (lane * stretch + step).min(periods.len() - 1));
         let found = flows
-            .solve_plans(periods)
+            .solve_plans(places.map(|place| periods[place]))
             .into_iter()
             .zip(flows.worst_limits());
-        for (period, (exchange, worst)) in periods.into_iter().zip(found) {
-            plans[period] = Planned {
-                exchange: exchange.unwrap_or_else(|| lossless(period)),
+        for (place, (exchange, worst)) in places.into_iter().zip(found) {
+            plans[place] = Planned {
+                exchange: exchange.unwrap_or_else(|| lossless(periods[place])),
                 is_feasible: exchange.is_some() && worst.amount < 0.0,
             };
         }

@@ -7,6 +7,9 @@ use grid::Day;
 use super::PerClass;
 use crate::Patterns;
 
+/// So many stores go through the day together. Their figures for a period fill a cache line.
+const TILE: usize = 8;
+
 /// For each side and period, how far its baseline leaves each store from that energy limit.
 pub struct Headroom(pub [Vec<Vec<f64>>; 2]);
 
@@ -15,12 +18,19 @@ impl Headroom {
     pub fn new(day: &Day, baselines: &[&[f64]]) -> Self {
         let table = || vec![vec![0.0; day.stores.len()]; baselines.len()];
         let (mut stocks, mut rooms) = (table(), table());
-        for (index, store) in day.stores.iter().enumerate() {
-            let mut energy = store.energy;
+        for (stores, first) in day.stores.chunks(TILE).zip((0..).step_by(TILE)) {
+            let mut energies: [f64; TILE] =
+                from_fn(|it| stores.get(it).map_or(0.0, |it| it.energy));
             for (period, baseline) in baselines.iter().enumerate() {
-                energy -= store.drain(baseline[index]);
-                stocks[period][index] = energy - store.energy_min[period];
-                rooms[period][index] = store.energy_max[period] - energy;
+                let sides = stocks[period][first..]
+                    .iter_mut()
+                    .zip(&mut rooms[period][first..]);
+                let stores = stores.iter().zip(&mut energies).zip(&baseline[first..]);
+                for (((store, energy), &output), (stock, room)) in stores.zip(sides) {
+                    *energy -= store.drain(output);
+                    *stock = *energy - store.energy_min[period];
+                    *room = store.energy_max[period] - *energy;
+                }
             }
         }
         Self([stocks, rooms])

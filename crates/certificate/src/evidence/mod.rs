@@ -176,7 +176,13 @@ impl Evidence {
         self.blobs().filter_map(Blob::file)
     }
 
-    /// Whether every page can still be read.
+    /// Whether every page can still be read, and has its checksum.
+    pub fn is_readable(&self) -> bool {
+        let mut buffer = Vec::new();
+        self.blobs().all(|it| it.read_into(&mut buffer).is_some())
+    }
+
+    /// Whether each has its hash too, which can't be forged.
     pub fn is_intact(&self) -> bool {
         self.blobs().all(Blob::is_intact)
     }

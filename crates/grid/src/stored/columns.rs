@@ -13,6 +13,20 @@ use crate::limits;
 #[derive(Default)]
 pub struct Columns(BTreeMap<String, ByteBuf>);
 
+/// One part of a stored day, before it is compressed. That is most of the work.
+pub struct StoredPart(Vec<u8>);
+
+impl StoredPart {
+    pub fn digest(&self) -> [u8; 32] {
+        blake3::hash(&self.0).into()
+    }
+
+    pub fn compressed(&self) -> Vec<u8> {
+        zstd::bulk::compress(&self.0, zstd::DEFAULT_COMPRESSION_LEVEL)
+            .expect("a vector accepts any bytes")
+    }
+}
+
 impl Columns {
     pub fn put<T: Serialize + Default + PartialEq>(&mut self, name: &str, values: &[&T]) {
         if values.iter().any(|&it| *it != T::default()) {
@@ -43,10 +57,8 @@ impl Columns {
         self.0.keys().next().map(String::as_str)
     }
 
-    pub fn pack(&self) -> Vec<u8> {
-        let bytes = postcard::to_stdvec(&self.0).expect("a vector accepts any bytes");
-        zstd::bulk::compress(&bytes, zstd::DEFAULT_COMPRESSION_LEVEL)
-            .expect("a vector accepts any bytes")
+    pub fn pack(&self) -> StoredPart {
+        StoredPart(postcard::to_stdvec(&self.0).expect("a vector accepts any bytes"))
     }
 
     /// Those of all the parts together.

@@ -20,6 +20,7 @@ use crate::{
     PowerFlow, Regulator, Result, Store, Switched, limits,
 };
 use columns::Columns;
+pub use columns::StoredPart;
 
 const NAME: &str = "the evidence's day";
 /// Far more than any table has, with the buses and branches that stand in for limits.
@@ -135,6 +136,10 @@ table!(EnergyLimits {
 
 impl Day {
     pub fn stored(&self) -> StoredDay {
+        StoredDay(self.stored_parts().map(|it| it.compressed()))
+    }
+
+    pub fn stored_parts(&self) -> [StoredPart; 2] {
         // Every field is named, so that a new one can't be forgotten.
         let Self {
             area,
@@ -212,7 +217,7 @@ impl Day {
             &Vec::from_iter(stores.iter().map(|it| it.limits)),
         );
         Table::put(&mut cycle, "forecast_error", &[*forecast_error]);
-        StoredDay([wiring.pack(), cycle.pack()])
+        [wiring.pack(), cycle.pack()]
     }
 }
 
@@ -398,7 +403,7 @@ mod tests {
     fn changed(change: impl FnOnce(&mut Columns)) -> Result<Day> {
         let mut columns = Columns::unpack(&random_day(1, 2).stored().0).unwrap();
         change(&mut columns);
-        StoredDay([columns.pack(), Columns::default().pack()]).day()
+        StoredDay([columns, Columns::default()].map(|it| it.pack().compressed())).day()
     }
 
     #[test]

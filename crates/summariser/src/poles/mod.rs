@@ -48,7 +48,7 @@ pub fn trace(
         return Ok(vec![Vec::new(); periods.len()]);
     }
     let setting = |&period: &usize| {
-        let (figures, frame) = (day.period(period), &frames[period]);
+        let (figures, frame) = (day.period_on_forecast(period), &frames[period]);
         Setting {
             period,
             leeway: frame.leeway(day, &figures),

@@ -8,7 +8,8 @@ use tracer::{Goal, LANES, Margin, Seed, Status, Task, Witness};
 
 use super::purpose::Purpose;
 use crate::across::Across;
-use crate::{Error, Run, centres, pace, reserves};
+use crate::model::firmly;
+use crate::{Error, Run, centres, pace};
 
 /// The shares of its rates that a pole may have. Most have the first, so that is tried alone.
 const PACES: [f32; 8] = [1.0, 0.95, 0.89, 0.8, 0.7, 0.58, 0.45, 0.31];
@@ -83,7 +84,7 @@ pub fn run_all(
                 ..margin
             };
             let period = match search.purpose.curtails {
-                true => reserves::firmly(&run.checker, period),
+                true => firmly(&run.checker, period),
                 false => period,
             };
             let task = Task {

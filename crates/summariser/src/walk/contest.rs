@@ -4,7 +4,8 @@
 //! export it depends on the network. So a few directions are traced both ways, and the others follow those.
 
 use certificate::polygon::dot;
-use grid::Complex;
+use grid::{Complex, PERIOD};
+use jiff::Timestamp;
 use tracer::{Goal, LANES, Ring, Status, Task, Tracer};
 
 use crate::layout::Probe;
@@ -12,12 +13,12 @@ use crate::layout::Probe;
 /// The boundary's directions that are tried, in degrees. An inner ring tries only the most export.
 const HEADINGS: [f64; 5] = [108.0, 144.0, 180.0, 216.0, 252.0];
 /// A verdict serves the periods that are nearer to it than this.
-const LASTS: usize = 7;
+const LASTS: i32 = 7;
 
 #[derive(Clone, Default)]
 pub struct Contest {
     ring: Ring,
-    period: usize,
+    time: Timestamp,
     entries: Vec<Entry>,
 }
 
@@ -29,9 +30,24 @@ struct Entry {
 }
 
 impl Contest {
-    /// Takes the tracer's numbers for a period and its firm copy, and the stores' powers at each level.
-    pub fn hold(&mut self, tracer: &mut Tracer, periods: [usize; 2], powers: &[Vec<[f64; 2]>]) {
-        if !self.entries.is_empty() && self.period.abs_diff(periods[0]) < LASTS {
+    /// Without its lanes, for the next run to go on with.
+    pub fn verdict(&self) -> Self {
+        Self {
+            ring: Ring::default(),
+            time: self.time,
+            entries: self.entries.clone(),
+        }
+    }
+
+    /// Takes a period's time, the tracer's numbers for it and its firm copy, and the stores' powers at each level.
+    pub fn hold(
+        &mut self,
+        tracer: &mut Tracer,
+        time: Timestamp,
+        periods: [usize; 2],
+        powers: &[Vec<[f64; 2]>],
+    ) {
+        if !self.entries.is_empty() && time.duration_since(self.time).abs() < PERIOD * LASTS {
             return;
         }
         let top = powers.len() - 1;
@@ -42,7 +58,7 @@ impl Contest {
             direction: Complex::cis(degrees.to_radians()),
             is_firm: true,
         };
-        (self.period, self.entries) = (periods[0], tried.map(entry).take(LANES / 2).collect());
+        (self.time, self.entries) = (time, tried.map(entry).take(LANES / 2).collect());
         let tasks = self.entries.iter().flat_map(|it| {
             periods.map(|period| Task {
                 store_power: &powers[it.level],

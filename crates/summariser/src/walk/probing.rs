@@ -8,9 +8,10 @@ use tracer::{Margin, Outputs, Task};
 use super::{Job, Walker};
 use crate::across::HOPELESS_SLACK;
 use crate::layout::{Layout, Probe};
+use crate::model::firmly;
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
-use crate::{Error, Run, outer, reserves};
+use crate::{Error, Run, outer};
 
 /// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
 const TOP_MARGIN: Margin = Margin {
@@ -46,12 +47,14 @@ impl Walker<'_> {
         let centre = sketch.centre.exchange / base;
         // Outputs that follow the voltage would trade power between busbars, which widens their tap steps.
         let is_steady = day.may_trade_across_steps() && sketch.centre.witness.ends.len() == 1;
-        let periods = [period, reserves::firmly(&self.job.run.checker, period)];
+        let periods = [period, firmly(&self.job.run.checker, period)];
         if periods[1] != period {
-            self.leg
-                .stance
-                .contest
-                .hold(&mut self.across.tracer, periods, &powers);
+            self.leg.stance.contest.hold(
+                &mut self.across.tracer,
+                day.time(period),
+                periods,
+                &powers,
+            );
         }
         let layout = &self.leg.stance.layout;
         // With more hints, the aims of a street grid's one careful stage crowd together.

@@ -1,21 +1,23 @@
 //! The most that each part of the network could draw or give in the whole day.
 
+use std::array::from_fn;
+
+use grid::lanes::{C32, F32s, dispatch, prelude::*};
 use grid::{Day, Response};
 use num_complex::Complex32;
 
 use super::lines::Line;
 use super::nodes::Nodes;
+use super::periods::p_ranges;
+use crate::LANES;
 
 /// A line can't reach its rating if this much of all that its subtree could draw or give is within it.
 const HEADROOM: f32 = 1.25;
 
-/// The extremes of the periods so far.
+/// The extremes of the day's periods.
 pub struct Extremes {
-    /// By node.
-    squared_demand: Vec<f32>,
-    /// The radius of the loads' error, by bus.
-    doubt: Vec<f64>,
-    squared_responses: Vec<f32>,
+    /// For each node, the size of what it draws whatever the devices do.
+    fixed: Vec<f32>,
     /// Each device's least and most P, in the day's order.
     pub p_range: Vec<Complex32>,
 }
@@ -33,48 +35,45 @@ pub struct Bounds {
 }
 
 impl Extremes {
-    pub fn new(day: &Day) -> Self {
-        Self {
-            squared_demand: vec![0.0; day.network.buses.len()],
-            doubt: vec![0.0; day.network.buses.len()],
-            squared_responses: vec![0.0; day.network.buses.len()],
-            p_range: vec![Complex32::new(f32::INFINITY, f32::NEG_INFINITY); day.devices.len()],
+    /// Takes each node's bus and what its shunt draws, and each period's responses.
+    pub fn new(day: &Day, nodes: &[(usize, Complex32)], responses: &[Vec<Response>]) -> Self {
+        // For each node, its squared demand and the radius of its loads' error.
+        let mut most = vec![[F32s::ZERO; 2]; nodes.len()];
+        for first in (0..day.periods).step_by(LANES) {
+            let loads = day.loads_in(from_fn(|lane| (first + lane).min(day.periods - 1)));
+            dispatch!(simd => for ([demand, doubt], &(bus, shunt)) in most.iter_mut().zip(nodes) {
+                let drawn = C32::splat(simd, shunt) - loads[bus].fixed.load(simd);
+                demand.store(demand.load(simd).max(drawn.norm_sqr()));
+                doubt.store(doubt.load(simd).max(loads[bus].uncertainty.load(simd)));
+            });
         }
-    }
-
-    pub fn allow_for(&mut self, day: &Day, responses: &[Response]) {
-        for response in responses {
+        let mut squared_responses = vec![0.0_f32; day.network.buses.len()];
+        for response in responses.iter().flatten() {
             let bus = &day.network.buses[response.bus];
             for voltage in [bus.v_min, bus.v_max] {
-                let most = &mut self.squared_responses[response.bus];
+                let most = &mut squared_responses[response.bus];
                 *most = most.max(response.at(voltage).norm_sqr() as f32);
             }
         }
-    }
-
-    pub fn include(&mut self, demand: &[Complex32], p_range: &[Complex32], doubt: &[f64]) {
-        for (most, demand) in self.squared_demand.iter_mut().zip(demand) {
-            *most = most.max(demand.norm_sqr());
+        let fixed = |(most, &(bus, _)): (&[F32s; 2], &(usize, Complex32))| {
+            let [squared_demand, doubt] = most.map(|it| it.0.into_iter().fold(0.0, f32::max));
+            squared_demand.sqrt() + doubt + squared_responses[bus].sqrt()
+        };
+        let mut p_range = p_ranges(day, 0);
+        for period in 1..day.periods {
+            for (widest, range) in p_range.iter_mut().zip(p_ranges(day, period)) {
+                *widest = Complex32::new(widest.re.min(range.re), widest.im.max(range.im));
+            }
         }
-        for (most, &radius) in self.doubt.iter_mut().zip(doubt) {
-            *most = most.max(radius);
-        }
-        for (widest, range) in self.p_range.iter_mut().zip(p_range) {
-            *widest = Complex32::new(widest.re.min(range.re), widest.im.max(range.im));
-        }
+        let fixed = most.iter().zip(nodes).map(fixed).collect();
+        Self { fixed, p_range }
     }
 }
 
 impl Bounds {
     pub fn new(day: &Day, nodes: &Nodes, extremes: &Extremes) -> Self {
         // Each node's power lies within a box, plus a disc.
-        let mut discs: Vec<f32> = (nodes.nodes.iter().zip(&extremes.squared_demand))
-            .map(|(node, most)| {
-                most.sqrt()
-                    + extremes.doubt[node.bus] as f32
-                    + extremes.squared_responses[node.bus].sqrt()
-            })
-            .collect();
+        let mut discs = extremes.fixed.clone();
         let mut boxes = vec![[Complex32::ZERO; 2]; discs.len()];
         for (device, widest) in day.devices.iter().zip(&extremes.p_range) {
             let [low, high] = &mut boxes[nodes.node_of[device.bus]];

@@ -14,10 +14,8 @@ const MOST_BEND: f32 = 1e-3;
 /// The most that could drop on the way to a dead end that is folded.
 const MOST_DROP: f32 = 2e-5;
 
-/// What is left of the trees.
+/// The nodes that are gone.
 pub struct Folded {
-    /// Each node's children. A folded node is nobody's.
-    pub children: Vec<Vec<usize>>,
     /// From the leaves up.
     folds: Vec<Fold>,
 }
@@ -31,8 +29,9 @@ struct Fold {
 }
 
 impl Folded {
-    /// Lengthens the lines in `nodes` that take another's place.
-    pub fn new(nodes: &mut Nodes, bounds: &Bounds) -> Self {
+    /// Lengthens the lines in `nodes` that take another's place. It also returns each node's children,
+    /// among which no folded node is.
+    pub fn new(nodes: &mut Nodes, bounds: &Bounds) -> (Self, Vec<Vec<usize>>) {
         let mut children = vec![Vec::new(); nodes.nodes.len()];
         let mut folds = Vec::new();
         for index in (nodes.trees..nodes.nodes.len()).rev() {
@@ -48,7 +47,7 @@ impl Folded {
             nodes.nodes[fold.below].shunt += node.shunt;
             folds.push(fold);
         }
-        Self { children, folds }
+        (Self { folds }, children)
     }
 
     /// Moves the folded nodes' demand to those that are left.

@@ -14,11 +14,13 @@ mod lines;
 mod nodes;
 mod pairs;
 mod partition;
+mod periods;
 mod reserves;
 mod sections;
 
-use grid::{Day, narrow};
-use num_complex::Complex32;
+use std::sync::OnceLock;
+
+use grid::Day;
 
 use crate::LANES;
 use crate::following;
@@ -32,6 +34,8 @@ pub(crate) use lines::{CoreLine, END_SITES, Line};
 use nodes::Node;
 pub(crate) use nodes::{MeshNodes, Nodes};
 pub(crate) use pairs::Pairs;
+pub use periods::Period;
+use periods::Periods;
 pub use reserves::Calibration;
 use sections::Sections;
 pub(crate) use sections::{Member, Section};
@@ -65,7 +69,7 @@ pub struct Model {
     pub(crate) curves: Vec<Option<Box<grid::Curve>>>,
     /// The sections that regulators hold.
     pub(crate) held: Vec<usize>,
-    pub(crate) periods: Vec<Period>,
+    pub(crate) periods: Periods,
     /// For each of the day's periods.
     pub(crate) responses: Vec<Vec<grid::Response>>,
     pub(crate) response_sites: Vec<following::Site>,
@@ -77,43 +81,30 @@ pub struct Model {
     pub(crate) carried_share: f32,
 }
 
-#[derive(Clone)]
-pub(crate) struct Period {
-    /// The day's period that it is, or is a copy of.
-    pub origin: usize,
-    /// What each member's fixed loads and shunts draw.
-    pub demand: Pairs,
-    /// Each device's least and most P.
-    pub p_range: Pairs,
-    /// For each current limit's place, the squared voltage to keep free above the floors and below the
-    /// ceilings there, and the loading. Empty if there is nothing to keep.
-    pub reserves: Vec<[f32; 3]>,
-}
-
 impl Model {
-    /// Takes about as long as reading every period of the day once.
+    /// With every period open. That takes about as long as reading each once.
     pub fn new(day: &Day) -> Self {
+        let model = Self::closed(day);
+        (0..day.periods).for_each(|period| model.open(period, model.read(day, period)));
+        model
+    }
+
+    /// With no period [open](Self::open). It suits them all, whichever are opened.
+    pub fn closed(day: &Day) -> Self {
         let mut nodes = Nodes::new(day);
         let usual_voltage = day.middle_voltage().powi(2) as f32;
-        let mut extremes = Extremes::new(day);
-        let mut responses = Vec::new();
-        let read = |period| {
-            let period = day.offered(period);
-            let figures = Figures::new(day, &period, &nodes, usual_voltage);
-            extremes.include(&figures.demand, &figures.p_range, &period.uncertainty);
-            extremes.allow_for(day, &period.responses);
-            responses.push(period.responses);
-            figures
-        };
-        let figures: Vec<Figures> = (0..day.periods).map(read).collect();
+        let own = |node: &Node| (node.bus, node.shunt * usual_voltage);
+        let shunts = Vec::from_iter(nodes.nodes.iter().map(own));
+        let responses = Vec::from_iter((0..day.periods).map(|period| day.responses(period)));
+        let extremes = Extremes::new(day, &shunts, &responses);
         let bounds = Bounds::new(day, &nodes, &extremes);
-        let folded = Folded::new(&mut nodes, &bounds);
+        let (folded, children) = Folded::new(&mut nodes, &bounds);
         let Sections {
             sections,
             members,
             nodes: member_nodes,
             loaded: lines,
-        } = Sections::new(day, &nodes, &folded.children, &bounds);
+        } = Sections::new(day, &nodes, &children, &bounds);
         let buses: Vec<usize> = member_nodes
             .iter()
             .map(|&node| nodes.nodes[node].bus)
@@ -125,20 +116,6 @@ impl Model {
             &extremes.p_range,
             bounds.whole_flexibility,
         );
-        let arrange = |(origin, mut figures): (usize, Figures)| {
-            folded.share_out(&mut figures.demand);
-            Period {
-                origin,
-                demand: Pairs::new(member_nodes.iter().map(|&node| figures.demand[node])),
-                p_range: Pairs::new(
-                    devices
-                        .iter()
-                        .map(|device| figures.p_range[device.index as usize]),
-                ),
-                reserves: Vec::new(),
-            }
-        };
-        let periods = figures.into_iter().enumerate().map(arrange).collect();
         let mut node_members = vec![0; nodes.nodes.len()];
         for (member, &node) in member_nodes.iter().enumerate() {
             node_members[node] = member;
@@ -183,32 +160,15 @@ impl Model {
             meshes,
             limbs,
             ties,
-            periods,
+            periods: Periods {
+                open: vec![OnceLock::new(); 2 * day.periods],
+                nodes: shunts,
+                folded,
+                member_nodes,
+            },
             band: day.band.map(|voltage| (voltage * voltage) as f32),
             usual_voltage,
         }
-    }
-
-    /// Adds a copy of a period, which may get other ranges and reserves. Returns its number.
-    pub fn copy_period(&mut self, period: usize) -> usize {
-        self.periods.push(self.periods[period].clone());
-        self.periods.len() - 1
-    }
-
-    /// Gives each of the day's devices another `range` of power in a period. None may be wider than the day's.
-    pub fn restrict(&mut self, period: usize, range: impl Fn(usize) -> [f32; 2]) {
-        let before = self.periods[period].p_range.all();
-        let ranges = self.devices.iter().zip(before).map(|(device, before)| {
-            let range = range(device.index as usize);
-            // It stays above the knee of its curve.
-            if device.has_curve {
-                range.map(|it| it.max(before[0]))
-            } else {
-                range
-            }
-        });
-        self.periods[period].p_range =
-            Pairs::new(ranges.map(|[low, high]| Complex32::new(low, high)));
     }
 
     /// The first lane's period and the one other, if the lanes have no more and both have the same loads.
@@ -246,32 +206,6 @@ impl Model {
         match place.checked_sub(self.sections.len()) {
             Some(link) => self.links[link],
             None => (place, self.sections[place].rating),
-        }
-    }
-}
-
-/// A period, before it is put in the model's order.
-struct Figures {
-    /// By node.
-    demand: Vec<Complex32>,
-    /// Each device's least and most P, in the day's order.
-    p_range: Vec<Complex32>,
-}
-
-impl Figures {
-    fn new(day: &Day, period: &grid::Period, nodes: &Nodes, usual_voltage: f32) -> Self {
-        let demand = |node: &Node| node.shunt * usual_voltage - narrow(period.fixed[node.bus]);
-        let ranges = period
-            .p_min
-            .iter()
-            .zip(&period.p_max)
-            .zip(day.devices.iter());
-        let ranges = ranges.map(|((&least, &most), device)| {
-            Complex32::new(device.least_offered(least, most) as f32, most as f32)
-        });
-        Self {
-            demand: nodes.nodes.iter().map(demand).collect(),
-            p_range: ranges.collect(),
         }
     }
 }

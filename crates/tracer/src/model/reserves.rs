@@ -5,7 +5,7 @@ use std::sync::Arc;
 use grid::Limit;
 use grid::lanes::F32s;
 
-use super::{Model, Section};
+use super::{Model, Period, Section};
 use crate::LANES;
 
 /// A factor beyond these says more about its own period than about the estimate.
@@ -18,14 +18,22 @@ pub struct Calibration(pub(crate) Arc<[[[f32; 2]; 3]]>);
 impl Model {
     /// Makes the witnesses of some periods leave `raise` times the `room` at each limit, beyond their margins.
     /// That has a period in each lane, in per unit for a voltage and as a share of the rating for a current.
-    pub fn reserve<'a>(&mut self, periods: &[usize], raise: f32, room: impl Fn(Limit) -> &'a F32s) {
+    pub fn leave<'a>(&self, periods: &mut [Period], raise: f32, room: impl Fn(Limit) -> &'a F32s) {
         let places = self.by_place(|limit| room(limit).0);
-        for (lane, &period) in periods.iter().enumerate() {
-            let mut reserves = vec![[0.0; 3]; places.len().next_multiple_of(LANES)];
-            for (own, place) in reserves.iter_mut().zip(&places) {
+        for (lane, period) in periods.iter_mut().enumerate() {
+            period.reserves = vec![[0.0; 3]; places.len().next_multiple_of(LANES)];
+            for (own, place) in period.reserves.iter_mut().zip(&places) {
                 *own = place.each_ref().map(|it| raise * it[lane]);
             }
-            self.periods[period].reserves = reserves;
+        }
+    }
+
+    /// The same for periods that are open, by their numbers.
+    pub fn reserve<'a>(&mut self, numbers: &[usize], raise: f32, room: impl Fn(Limit) -> &'a F32s) {
+        let mut periods = Vec::from_iter(numbers.iter().map(|&it| self.periods[it].clone()));
+        self.leave(&mut periods, raise, room);
+        for (&number, period) in numbers.iter().zip(periods) {
+            self.periods.open[number] = period.into();
         }
     }
 

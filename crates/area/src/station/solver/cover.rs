@@ -30,14 +30,14 @@ impl Cover {
 
     pub fn proved(case: &Case, full: Certified) -> Self {
         Self {
-            certified: Some(parts(&full)),
+            certified: Some(full.into_parts()),
             ..Self::new(case)
         }
     }
 
     /// Returns false if a reading that came meanwhile is outside it. The full one may do better.
     pub fn take_coarse(&mut self, coarse: &Certified) -> bool {
-        let coarse = parts(coarse);
+        let coarse = (coarse.summary().clone(), coarse.evidence().clone());
         let holds = self.covered.0 == self.case.digest || proves(&coarse, &self.covered.1);
         if holds && self.certified.is_none() {
             self.certified = Some(coarse);
@@ -84,10 +84,6 @@ impl Solver {
             ..Cover::new(case)
         });
     }
-}
-
-fn parts(certified: &Certified) -> (Summary, Evidence) {
-    (certified.summary().clone(), certified.evidence().clone())
 }
 
 fn proves((summary, evidence): &(Summary, Evidence), day: &Day) -> bool {

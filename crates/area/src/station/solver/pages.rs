@@ -52,7 +52,7 @@ impl Pages {
     /// Returns once another process could read all of it, even after a power cut. It blocks.
     pub fn secure(&self, evidence: &Evidence) -> anyhow::Result<()> {
         let files = BTreeSet::from_iter(evidence.files());
-        if !(files.iter().all(|file| file.exists()) && evidence.is_intact()) {
+        if !(files.iter().all(|file| file.exists()) && evidence.is_readable()) {
             return Err(Damaged.into());
         }
         let folder = (!files.is_empty()).then_some(&*self.folder);

@@ -26,7 +26,7 @@ mod trunk;
 mod writer;
 
 use std::ops::{Deref, Range};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use grid::lanes::C32s;
 use grid::{Complex, Day, narrow};
@@ -34,6 +34,7 @@ use num_complex::Complex32;
 
 use super::error::Unproven;
 use super::lanes::{FORMULA_ROUNDING, LANES, UNIT};
+use crate::Last;
 pub use bundle::Bundle;
 pub use chains::{Lateral, Line, UNLIKENESS};
 use circuit::Circuit;
@@ -117,18 +118,10 @@ pub struct Tables {
 }
 
 impl<'a> Model<'a> {
-    /// An area needs the same tables for every summary and verification, so the last are kept.
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        static LAST: Mutex<Option<([u8; 32], Arc<Tables>)>> = Mutex::new(None);
-        let last = || LAST.lock().unwrap_or_else(PoisonError::into_inner);
-        let digest = day.lasting_digest();
-        let kept = last().clone().filter(|it| it.0 == digest);
-        let tables = match kept {
-            Some((_, tables)) => tables,
-            // Nothing that the digest leaves out may go into them.
-            None => Self::build(&day.lasting(), true)?,
-        };
-        *last() = Some((digest, tables.clone()));
+        static LAST: Last<[u8; 32], Tables> = Last::empty();
+        // Nothing that the digest leaves out may go into them.
+        let tables = LAST.or_build(day.lasting_digest(), || Self::build(&day.lasting(), true))?;
         Ok(Self { day, tables })
     }
 
