@@ -17,8 +17,8 @@ pub struct Answer {
     cost_on_plan: f64,
     /// The ordinary solve shows only that relief would cost more than its penalty.
     is_violation_proven: bool,
-    strict_solves: usize,
-    /// Whether one of those found it.
+    pub is_search_put_off: bool,
+    /// Whether a strict solve found it.
     is_strict: bool,
 }
 
@@ -28,7 +28,7 @@ impl Answer {
             cost_on_plan: found.cost_on_plan,
             found,
             is_violation_proven: false,
-            strict_solves: 0,
+            is_search_put_off: false,
             is_strict: false,
         }
     }
@@ -42,16 +42,16 @@ impl Answer {
     }
 
     /// Takes a strict solve's schedule if it has clearly less violation, and otherwise only its proof.
-    pub fn consider(&mut self, strict: Found, model: &Model, ordinary: &Model) {
+    pub fn consider(&mut self, strict: Found, model: &Model, ordinary: &Model, is_afar: bool) {
         let own = &mut self.found;
         own.steps += strict.steps;
         own.rounds += strict.rounds;
-        self.strict_solves += 1;
+
         let is_proven = matches!(strict.ending, Ending::Optimal | Ending::Stopped);
         let unproven = (strict.best.cost - strict.bound.cost) * model.money / ordinary.money;
         let best = strict.best.repriced(model, ordinary);
         // A distant dispatch can move a violation to where the published figures show more of it.
-        let is_distant = self.strict_solves > 1 && own.best.is_balanced;
+        let is_distant = is_afar && own.best.is_balanced;
         if !best.violates_less_than(&own.best) || is_distant && best.shows_more_than(&own.best) {
             self.is_violation_proven |= is_proven && !is_distant;
             return;
@@ -64,6 +64,11 @@ impl Answer {
         }
         (own.best, own.ending) = (best, strict.ending);
         (self.is_strict, self.is_violation_proven) = (true, is_proven);
+    }
+
+    /// Whether it has no violation, or one that is proven.
+    pub fn is_solved(&self) -> bool {
+        self.found.best.is_lawful() || self.is_violation_proven
     }
 
     pub fn savings(&self) -> f64 {
@@ -80,6 +85,8 @@ impl Answer {
     }
 
     pub fn into_outcome(self, day: &Day, areas: &[Area]) -> Outcome {
+        let is_solved = self.is_solved();
+        let is_search_put_off = self.is_search_put_off && !self.found.best.is_lawful();
         let (found, to_money) = (self.found, PERIOD_HOURS * day.model.money);
         let best = found.best;
         // A strict solve measures its savings at its own penalties, which make them look larger.
@@ -87,7 +94,7 @@ impl Answer {
         let is_loose = savings > 0.0 && best.cost - found.bound.cost > SAVINGS_LEFT[0] * savings;
         let ending = match found.ending {
             Ending::Failed => Ending::Failed,
-            _ if !best.is_lawful() && !self.is_violation_proven => Ending::Unproven,
+            _ if !is_solved => Ending::Unproven,
             Ending::Optimal if !(self.is_strict && is_loose) => Ending::Optimal,
             _ => Ending::Stopped,
         };
@@ -139,6 +146,7 @@ impl Answer {
             violations,
             security,
             doubtful_areas: found.doubtful_areas,
+            is_search_put_off,
             steps: found.steps,
             rounds: found.rounds,
         }

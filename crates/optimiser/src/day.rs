@@ -85,6 +85,19 @@ impl Candidate {
         }
     }
 
+    /// One that balances is better than any that doesn't, and else the cheaper.
+    pub fn is_better_than(&self, other: &Self) -> bool {
+        (!self.is_balanced, self.cost) < (!other.is_balanced, other.cost)
+    }
+
+    pub fn or_better(self, other: Self) -> Self {
+        if self.is_better_than(&other) {
+            self
+        } else {
+            other
+        }
+    }
+
     /// By period and site.
     pub fn prices(&self) -> Vec<Vec<Complex>> {
         self.periods
@@ -258,6 +271,17 @@ impl<'a> Day<'a> {
         watches.any(|it| !it.guards().is_empty())
     }
 
+    /// Whether the guards are fitted again only where they are unsafe.
+    pub fn set_restless(&self, is_restless: bool) {
+        let watches = self.outlooks.iter().flat_map(|it| &it.watch);
+        watches.for_each(|it| it.set_restless(is_restless));
+    }
+
+    /// Whether steps of the whole day are so dear that each period takes its last ones alone.
+    pub fn finishes_apart(&self) -> bool {
+        self.is_intricate() && self.model.grid.is_large()
+    }
+
     /// Each site's exchange in one period, from the fixed areas and these.
     pub fn exchanges<'p>(
         &self,
@@ -289,6 +313,11 @@ impl<'a> Day<'a> {
         self.is_guarded() || self.slopes.can_bind
     }
 
+    /// Guards leave the generators too little room to get within their ramps from where they would be without.
+    pub fn joins_afresh(&self) -> bool {
+        self.is_guarded() && self.slopes.can_bind
+    }
+
     /// What the flexible areas cost as near their plans as their sets allow, with no grid yet.
     pub fn plans(&self) -> Candidate {
         let costs = self
@@ -299,19 +328,24 @@ impl<'a> Day<'a> {
 
     /// The schedule that holds them there, and a warm start.
     pub fn on_plan(&self, haste: Hurry) -> (Candidate, Warm<'_>) {
-        let (held, exchanges) = (self.plans(), self.exchanges_with(&[]));
-        if self.is_guarded() && self.slopes.can_bind {
-            scout_plans(self, exchanges, 0.0, haste);
+        let held = self.plans();
+        if self.joins_afresh() {
+            scout_plans(self, 0.0, haste);
             return join_afresh(self, &held, &|| self.plans_apart(haste), haste);
         }
-        let solved = dispatch_securely(self, exchanges, Joint::warmth(self), haste);
+        let solved = dispatch_securely(self, Joint::warmth(self), haste);
         let (periods, starts) = solved.into_iter().unzip();
         join(self, held.with_periods(periods), starts, haste)
     }
 
+    /// Each period's conditions, with its exchanges on plan.
+    pub fn planned_periods(&self) -> impl Iterator<Item = (&'a Conditions<'a>, Vec<Complex>)> {
+        self.outlooks.iter().zip(self.exchanges_with(&[]))
+    }
+
     /// The quickest that balances: each period on plan and on its own, with its guards as they are.
     pub fn plans_apart(&self, haste: Hurry) -> Vec<Dispatch> {
-        let problems = self.outlooks.iter().zip(self.exchanges_with(&[]));
+        let problems = self.planned_periods();
         self.crew.map(problems, |(outlook, exchanges)| {
             dispatch_somehow(&self.model, outlook, &exchanges, haste)
         })
@@ -319,7 +353,7 @@ impl<'a> Day<'a> {
 
     /// Solves again each period in which the plans break a limit, if there is time.
     pub fn on_plan_again(&self, on_plan: Candidate, haste: Hurry) -> Option<Candidate> {
-        let problems = self.outlooks.iter().zip(self.exchanges_with(&[]));
+        let problems = self.planned_periods();
         let periods = self.crew.map(
             problems.zip(on_plan.periods),
             |((outlook, exchanges), was)| {

@@ -17,6 +17,8 @@ const PLAN_RESOLUTION: f64 = 2e-7;
 
 pub struct Incumbent {
     pub cost_on_plan: f64,
+    /// What the plans' own solve found for that, if there was one.
+    solved_on_plan: f64,
     best: Candidate,
     /// The cheapest that has no violation, if `best` has one.
     lawful: Option<Candidate>,
@@ -34,6 +36,11 @@ impl Incumbent {
     pub fn new(on_plan: Candidate) -> Self {
         Self {
             cost_on_plan: on_plan.cost,
+            solved_on_plan: if on_plan.periods.is_empty() {
+                f64::NEG_INFINITY
+            } else {
+                on_plan.cost
+            },
             savings_left: SAVINGS_LEFT[if on_plan.periods.is_empty() { 2 } else { 0 }],
             best: on_plan,
             lawful: None,
@@ -54,6 +61,7 @@ impl Incumbent {
     ) -> Self {
         Self {
             cost_on_plan,
+            solved_on_plan: cost_on_plan,
             incumbent: Some(incumbent),
             strictness,
             ..Self::new(first)
@@ -82,15 +90,15 @@ impl Incumbent {
     /// Returns whether the search may end.
     pub fn update(&mut self, mut other: Candidate, bound: Bound) -> bool {
         let mut progress = (bound.trusting - self.bound.trusting).max(0.0);
-        self.cost_on_plan = bound.on_plan.unwrap_or(self.cost_on_plan);
+        self.cost_on_plan = bound
+            .on_plan
+            .map_or(self.cost_on_plan, |it| it.max(self.solved_on_plan));
         let was_solved = self.is_solved();
         // Only a schedule that breaks guards which came after it can cost less than the bound.
         let is_outdated = self.is_guarded && other.is_lawful() && self.best.cost < bound.trusting;
         // Each bound is for its own linearisation, so a better schedule brings its own. A worse one
         // comes from an iterate that has strayed, and must not undo a proof.
-        if is_outdated
-            || (!other.is_balanced, other.cost) < (!self.best.is_balanced, self.best.cost)
-        {
+        if is_outdated || other.is_better_than(&self.best) {
             progress += (self.best.cost - other.cost).abs();
             std::mem::swap(&mut self.best, &mut other);
             let last = std::mem::replace(&mut self.bound, bound);
@@ -142,7 +150,7 @@ impl Incumbent {
         (self.savings_left * at_stake).max(COST_RESOLUTION * size)
     }
 
-    fn is_optimal(&self) -> bool {
+    pub fn is_optimal(&self) -> bool {
         let allowance = self.allowance(self.best.cost);
         self.is_solved() && self.best.cost - self.bound.cost <= allowance
     }

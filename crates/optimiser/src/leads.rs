@@ -11,13 +11,29 @@ use crate::transmission::Conditions;
 /// The best end of each period that was searched.
 pub(crate) type Ends = Vec<(Conditions<'static>, Saved)>;
 
+type Latest = Option<(Case, Arc<Ends>)>;
+
 #[derive(Default)]
 pub struct Leads {
-    latest: Mutex<Option<(Case, Arc<Ends>)>>,
-    rounds: AtomicU64,
+    latest: Arc<Mutex<Latest>>,
+    rounds: Arc<AtomicU64>,
+    is_at_leisure: bool,
 }
 
 impl Leads {
+    /// The same leads, for a solve that no gate waits for. Only that tries further starts on a large grid.
+    pub fn at_leisure(&self) -> Self {
+        Self {
+            latest: self.latest.clone(),
+            rounds: self.rounds.clone(),
+            is_at_leisure: true,
+        }
+    }
+
+    pub(crate) fn is_at_leisure(&self) -> bool {
+        self.is_at_leisure
+    }
+
     pub(crate) fn on(&self, case: &Case) -> Arc<Ends> {
         let latest = self.latest.lock().expect("no holder panics");
         let usable = latest.as_ref().filter(|it| it.0 == *case);

@@ -13,9 +13,10 @@ use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
-use crate::network::{CLEAR_SHARE, reference_prices, weighed};
+use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
+use crate::ramp::Warm;
 use crate::search::search;
-use crate::secure::{audit, concede, forget_concessions, mend, set_watches};
+use crate::secure::{Losses, audit, concede, forget_concessions, mend, set_watches};
 use crate::starts::Starts;
 use crate::straight;
 
@@ -71,14 +72,14 @@ pub fn optimise_from(
         let last = set_watches(crew, grid, rules, &mut outlooks);
         let once = |outlooks: &[Conditions]| {
             let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
-            outlooks
-                .iter()
-                .flat_map(|it| &it.watch)
-                .for_each(|it| it.set_restless(false));
-            let mut on_plan = None;
+            day.set_restless(false);
+            let (mut on_plan, mut saved) = (None, Vec::new());
             let (first, prices) =
                 straight::solve(&day, last.is_near_plan, haste).unwrap_or_else(|| {
                     let (plans, warm) = day.on_plan(haste);
+                    if !plans.is_lawful() && !day.is_intricate() {
+                        saved = crew.map(&warm.periods, GridIterate::save);
+                    }
                     let prices = on_plan.insert(plans.clone()).prices();
                     (
                         search(&day, &prices, Incumbent::new(plans), warm, haste),
@@ -87,16 +88,24 @@ pub fn optimise_from(
                 });
             let mut answer = Answer::new(first);
             if !answer.schedule().is_lawful() {
-                lessen_violation(&day, areas, (on_plan, prices), &mut answer, leads, haste);
+                lessen_violation(
+                    &day,
+                    areas,
+                    (on_plan, saved, prices),
+                    &mut answer,
+                    leads,
+                    haste,
+                );
             }
             audit(&day, answer.schedule_mut(), haste);
             mend(&day, answer.schedule_mut(), haste);
 
             let has_conceded = concede(&day, answer.schedule());
-            (answer.into_outcome(&day, areas), has_conceded)
+            let losses = Losses::of(answer.schedule());
+            (answer.into_outcome(&day, areas), losses, has_conceded)
         };
         let solve = |outlooks: &[Conditions]| {
-            let (mut best, mut has_conceded) = once(outlooks);
+            let (mut best, mut losses, mut has_conceded) = once(outlooks);
             // A large grid leaves that to the next cycle, unless the last one secured more.
             has_conceded &= !grid.is_large()
                 || best
@@ -107,13 +116,22 @@ pub fn optimise_from(
                 if !has_conceded || haste() > Haste::None {
                     break;
                 }
-                let (next, more) = once(outlooks);
+                let (next, lost, more) = once(outlooks);
                 let [before, after] = [&best, &next].map(|it| it.security.unsecured().count());
                 has_conceded = more && (after < before || !grid.is_large());
                 if is_more_secure(&next, &best) {
-                    best = next;
+                    (best, losses) = (next, lost);
                 } else {
                     forget_concessions(grid, rules, &mut best.security.carried);
+                }
+            }
+            if !grid.is_large()
+                && haste() == Haste::None
+                && losses.abandon((grid, rules), outlooks, &best.periods)
+            {
+                let next = once(outlooks).0;
+                if is_more_secure(&next, &best) {
+                    best = next;
                 }
             }
             best
@@ -133,10 +151,13 @@ pub fn optimise_from(
 
 fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
     let periods = |it: &Outcome| {
-        it.security
-            .unsecured()
-            .map(|it| it.unsecured_periods)
-            .sum::<u32>()
+        (
+            it.security
+                .unsecured()
+                .map(|it| it.unsecured_periods)
+                .sum::<u32>(),
+            it.security.unsecured().count(),
+        )
     };
     let is_as_lawful = weighed(&own.violations) <= (1.0 + CLEAR_SHARE) * weighed(&other.violations);
     own.ending != Ending::Failed && is_as_lawful && periods(own) < periods(other)
@@ -145,7 +166,7 @@ fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
 fn lessen_violation(
     day: &Day,
     areas: &[Area],
-    (on_plan, mut site_prices): (Option<Candidate>, Vec<Vec<Complex>>),
+    (on_plan, saved, mut site_prices): (Option<Candidate>, Vec<Saved>, Vec<Vec<Complex>>),
     answer: &mut Answer,
     leads: &Leads,
     haste: Hurry,
@@ -170,11 +191,16 @@ fn lessen_violation(
         strictness,
     );
     let raised = |it: &Candidate| it.clone().repriced(ordinary, &strict.model);
-    let Some(mut starts) = Starts::new(day, &strict, raised(answer.schedule()), haste) else {
+    let Some(mut starts) = Starts::new(day, &strict, raised(answer.schedule()), saved, haste)
+    else {
         return;
     };
     let has_followed = starts.follow_leads(leads, haste);
-    starts.try_others(haste);
+    // On a large grid each further start takes as long as the day itself.
+    let is_put_off = ordinary.grid.is_large() && !leads.is_at_leisure();
+    let further: Hurry = &|| haste().max(if is_put_off { Haste::Some } else { Haste::None });
+    answer.is_search_put_off = is_put_off;
+    starts.try_others(further);
     let (on_plan, unit) = (
         on_plan.as_ref().map(raised),
         ordinary.money / strict.model.money,
@@ -183,16 +209,24 @@ fn lessen_violation(
     let unplanned = || raised(answer.schedule()).cost + unit * answer.savings();
     let cost_on_plan = on_plan.as_ref().map_or_else(unplanned, |it| it.cost);
     for round in 0..=DISTANT_ROUNDS {
-        let (held, iterates) = starts.schedule(haste);
-        let incumbent =
-            Incumbent::strict(held, cost_on_plan, raised(answer.schedule()), strictness);
-        answer.consider(
-            search(&strict, &site_prices, incumbent, iterates, haste),
-            &strict.model,
-            ordinary,
-        );
+        for is_exact in [false, true] {
+            let (held, warm) = starts.schedule(haste);
+            let incumbent =
+                Incumbent::strict(held, cost_on_plan, raised(answer.schedule()), strictness);
+            let found = search(
+                &strict,
+                &site_prices,
+                incumbent,
+                Warm { is_exact, ..warm },
+                haste,
+            );
+            answer.consider(found, &strict.model, ordinary, round > 0);
+            if round > 0 || answer.is_solved() || further() > Haste::None {
+                break;
+            }
+        }
         if round == DISTANT_ROUNDS
-            || !starts.look_afar(raised(answer.schedule()), leads.next_round(), haste)
+            || !starts.look_afar(raised(answer.schedule()), leads.next_round(), further)
         {
             break;
         }

@@ -97,6 +97,16 @@ impl Hard {
         self.slack.0.iter().product::<f64>().ln()
     }
 
+    /// Raises each multiplier whose product is less than this.
+    #[inline(always)]
+    pub fn loosen<S: Simd>(&mut self, simd: S, least: f64) {
+        self.dual.store(
+            self.dual
+                .load(simd)
+                .max(self.slack.load(simd).recip() * least),
+        );
+    }
+
     /// The multiplier after a full step.
     #[inline(always)]
     pub fn next_dual<S: Simd>(&self, simd: S) -> F64<S> {
@@ -203,6 +213,19 @@ impl Soft {
                 .over
                 .repriced(scale, by_lane(|lane| (1.0 - share) * more(lane))),
             value: self.value,
+        }
+    }
+
+    /// Raises each slack whose product is less than this.
+    #[inline(always)]
+    pub fn loosen<S: Simd>(&mut self, simd: S, least: f64) {
+        let reciprocals = self.reciprocals(simd);
+        for (side, per_dual) in [&mut self.under, &mut self.over]
+            .into_iter()
+            .zip(reciprocals)
+        {
+            side.slack
+                .store(side.slack.load(simd).max(per_dual * least));
         }
     }
 

@@ -126,6 +126,8 @@ pub struct Outcome {
     pub security: Security,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
     pub doubtful_areas: Vec<usize>,
+    /// Whether it has a violation, and left further starts to a solve [at leisure](crate::Leads::at_leisure).
+    pub is_search_put_off: bool,
     /// Newton steps of the whole day in all solves, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,

@@ -8,7 +8,7 @@ use crate::joint::{Bound, Joint};
 use crate::network::PENALTY_LEFT;
 use crate::ramp::Warm;
 use crate::roster::Roster;
-use crate::secure::audit;
+use crate::secure::{audit, mend_apart};
 use crate::{Ending, Haste, Hurry};
 
 const MOST_STEPS: usize = 70;
@@ -28,15 +28,20 @@ const LATE_AREA_STEPS: usize = 10_000;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
 const GAP_MULTIPLES: [f64; 2] = [1.5, 0.7];
+/// A straight solve aims at the first multiple, since only the second share of its gap shows in a proof.
+const STRAIGHT_MULTIPLE: f64 = 2.0;
+const SHOWN_SHARE: f64 = 0.45;
 
 /// Guards are reviewed whenever the gap has fallen to this share of what it was, and before a proof.
 const REVIEW_FALL: f64 = 0.1;
 /// Within this share of the cost, two reviews should be enough.
 const LATE_GAP: f64 = 1e-3;
 /// Guards that an earlier schedule left wait for this share of the cost, or this multiple of the wanted gap.
-const TAUGHT_GAP: [f64; 2] = [1e-3, 30.0];
+const TAUGHT_GAP: [f64; 2] = [2e-2, 30.0];
 /// Within this share, the flows have all but stopped moving.
 const CALM_GAP: f64 = 3e-5;
+/// Within this multiple of the wanted gap, periods that finish apart leave their reviews until then.
+const LAST_REVIEW: f64 = 3.0;
 /// The most times that they may put off a proof, and that a whole check may put off the end.
 const MOST_REVIEWS: usize = 8;
 const MOST_AUDITS: usize = 4;
@@ -68,8 +73,8 @@ pub fn search(
     let roster = Roster::new(day, prices);
     let is_taught = starts.is_taught;
     let mut joint = Joint::new(&roster, starts);
-    if incumbent.is_empty() {
-        joint.do_without_plans();
+    if incumbent.is_empty() || day.is_guarded() {
+        joint.price_plans(incumbent.is_empty());
     }
     incumbent.bound_by(|best| joint.first_bound(best));
     if day.is_guarded() {
@@ -82,6 +87,7 @@ pub fn search(
         haste: Haste::None,
         reviewed_gap: day.is_guarded().then_some(0.0),
         is_taught,
+        finishes_apart: day.finishes_apart(),
         is_calm: false,
         late_reviews: 0,
         reviews: 0,
@@ -116,6 +122,7 @@ struct Search {
     /// If there are contingencies, the gap when the guards were last reviewed.
     reviewed_gap: Option<f64>,
     is_taught: bool,
+    finishes_apart: bool,
     is_calm: bool,
     late_reviews: usize,
     reviews: usize,
@@ -136,7 +143,7 @@ impl Search {
     fn run(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         if self.incumbent.is_empty() {
-            multiple = 1.0;
+            multiple = STRAIGHT_MULTIPLE;
         } else {
             self.wanted_gap = multiple * self.incumbent.allowance(self.incumbent.cost_on_plan);
         }
@@ -156,12 +163,12 @@ impl Search {
             let best = self.incumbent.best_mut();
             if joint.is_unplanned() && self.haste >= Haste::Spent && !best.is_lawful() {
                 let plans = joint.last_resort(haste);
-                if (!plans.is_balanced, plans.cost) < (!best.is_balanced, best.cost) {
+                if plans.is_better_than(best) {
                     *best = plans;
                 }
             }
             let has_time = || !self.incumbent.is_balanced() || pressed() < Haste::Overdue;
-            let Some(found) = joint.settle(&has_time) else {
+            let Some(found) = joint.settle(&has_time, haste) else {
                 break;
             };
             let allowance = self.incumbent.allowance(joint.cost);
@@ -191,6 +198,13 @@ impl Search {
         }
         let surprises = audit(day, self.incumbent.best_mut(), haste);
         let surprise: f64 = surprises.iter().sum();
+        if surprise > 0.0 && day.finishes_apart() {
+            let best = self.incumbent.best_mut();
+            mend_apart(day, best, haste);
+            if best.periods.iter().all(|it| it.surprise == 0.0) && self.incumbent.is_optimal() {
+                return true;
+            }
+        }
         // Settling can stray where power is free, so an earlier schedule may be the more secure.
         let best = self.incumbent.best_mut();
         if let Some(earlier) = self
@@ -223,7 +237,8 @@ impl Search {
             return true;
         }
         // So near the end, a calm review stays true. The audit would show if it hadn't.
-        let is_known = self.is_calm && *last <= CALM_GAP * joint.cost.abs();
+        let is_known = self.is_calm && *last <= CALM_GAP * joint.cost.abs()
+            || self.finishes_apart && self.late_reviews > 0 && gap < LAST_REVIEW * self.wanted_gap;
         if !wants_proof && gap > REVIEW_FALL * *last || is_known || self.reviews == MOST_REVIEWS {
             return true;
         }
@@ -263,13 +278,22 @@ impl Search {
                 .cost_on_plan()
                 .inspect(|it| self.incumbent.cost_on_plan = *it);
             self.wanted_gap = gap_multiple * self.incumbent.allowance(joint.cost);
+            let room = match joint.is_unplanned() {
+                true => SHOWN_SHARE * (self.wanted_gap - gap),
+                false => 0.5 * self.wanted_gap,
+            };
             let is_ready = gap <= self.wanted_gap
                 && taken >= fewest_steps
-                && (joint.unresolved() <= 0.5 * self.wanted_gap || waits.next().is_none());
+                && (joint.unresolved() <= room || waits.next().is_none());
             let is_due = steps >= PATIENT_STEPS[usize::from(joint.is_unplanned())]
                 || self.haste > Haste::None && gap <= HASTY_GAP * joint.penalty();
             let wants_proof = is_ready || (is_due && taken >= STEPS_A_LATE_PROOF);
-            match (wants_proof, self.review(joint, gap, wants_proof, haste)) {
+            // Periods that finish apart review their own guards as they do.
+            let is_last_review = wants_proof && !self.finishes_apart;
+            if wants_proof {
+                joint.defer_collapses();
+            }
+            match (wants_proof, self.review(joint, gap, is_last_review, haste)) {
                 (true, true) => return Halt::Proof,
                 (true, false) => before = steps,
                 _ => {}
@@ -295,7 +319,10 @@ impl Search {
             });
         }
         let has_one = self.incumbent.is_solved()
-            || joint.steps > 0 && joint.settle(&|| true).is_some_and(|it| it.is_lawful());
+            || joint.steps > 0
+                && joint
+                    .settle(&|| true, &|| haste)
+                    .is_some_and(|it| it.is_lawful());
         has_one.then_some(Halt::LastProof)
     }
 }

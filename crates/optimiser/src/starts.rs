@@ -7,7 +7,7 @@ use crate::day::{Candidate, Day};
 use crate::distant::distant_dispatches;
 use crate::joint::Joint;
 use crate::leads::Ends;
-use crate::network::{Saved, Solved, keep_better};
+use crate::network::{CLEAR_SHARE, GridIterate, Saved, Solved, keep_better};
 use crate::ramp::{Warm, join};
 use crate::{Haste, Hurry, Leads};
 
@@ -22,26 +22,37 @@ pub struct Starts<'a> {
     held: Candidate,
     exchanges: Vec<Vec<Complex>>,
     periods: Vec<Start<'a>>,
+    /// Each one's penalty before any further start.
+    first_penalties: Vec<f64>,
 }
 
 enum Start<'a> {
-    /// The period kept its limits at the ordinary penalties, and starts where it did then.
-    Lawful(Box<Saved>),
+    /// The period kept its limits at the ordinary penalties, and starts where it did then, unless all start flat.
+    Lawful(Option<Box<Saved>>),
     /// The best end so far.
     Searched(Box<Solved<'a>>),
 }
 
 impl<'a> Starts<'a> {
-    /// Gives up once the time is spent.
-    pub fn new(ordinary: &Day, day: &'a Day<'a>, held: Candidate, haste: Hurry) -> Option<Self> {
+    /// `saved` has each period's warm start on plan, if those were kept. Gives up once the time is spent.
+    pub fn new(
+        ordinary: &Day,
+        day: &'a Day<'a>,
+        held: Candidate,
+        saved: Vec<Saved>,
+        haste: Hurry,
+    ) -> Option<Self> {
         let held = held.apart(&day.model);
         let [planned, exchanges] = [&[][..], &held.moved].map(|moved| day.exchanges_with(moved));
         let warmth = Joint::warmth(day);
-        let start = |period: usize| {
+        let start = |(period, saved): (usize, Option<Saved>)| {
             let (outlook, now) = (&day.outlooks[period], &held.periods[period]);
             let mild = |exchanges| ordinary.model.dispatch(outlook, exchanges, warmth).1.save();
             if now.is_lawful() {
-                return Start::Lawful(mild(&planned[period]).into());
+                let is_wanted = !day.joins_afresh();
+                return Start::Lawful(
+                    is_wanted.then(|| saved.unwrap_or_else(|| mild(&planned[period])).into()),
+                );
             }
             let exchanges = &exchanges[period];
             let mut best = day.model.dispatch(outlook, exchanges, warmth);
@@ -54,11 +65,18 @@ impl<'a> Starts<'a> {
             }
             Start::Searched(best.into())
         };
-        let periods = day.crew.map(0..exchanges.len(), |period| {
+        let mut saved = saved.into_iter();
+        let each = (0..exchanges.len()).map(|period| (period, saved.next()));
+        let periods = day.crew.map(each, |period| {
             (haste() < Haste::Spent).then(|| start(period))
         });
-        let periods = periods.into_iter().collect::<Option<_>>()?;
+        let periods: Vec<_> = periods.into_iter().collect::<Option<_>>()?;
+        let penalty = |start: &Start| match start {
+            Start::Searched(best) if best.0.is_balanced => best.0.penalty,
+            _ => f64::INFINITY,
+        };
         Some(Self {
+            first_penalties: periods.iter().map(penalty).collect(),
             day,
             held,
             exchanges,
@@ -123,10 +141,11 @@ impl<'a> Starts<'a> {
                 match start {
                     Start::Lawful(saved) => {
                         let exchanges = self.exchanges[period].clone();
-                        (
-                            now.clone(),
-                            day.model.restore(saved, outlook, exchanges, false),
-                        )
+                        let start = match saved {
+                            Some(saved) => day.model.restore(saved, outlook, exchanges, false),
+                            None => GridIterate::new(&day.model, outlook, exchanges, 1.0),
+                        };
+                        (now.clone(), start)
                     }
                     Start::Searched(best) if now.is_better_than(&best.0) => {
                         (now.clone(), best.1.clone())
@@ -141,9 +160,14 @@ impl<'a> Starts<'a> {
     pub fn leave_in(self, leads: &Leads) {
         let end =
             |(period, best): (usize, &Solved)| (self.day.outlooks[period].owned(), best.1.save());
+        // A large grid takes long to follow a lead, so that must be better than where it would end anyway.
+        let is_useful = |(period, best): &(usize, &Solved)| {
+            !self.day.model.grid.is_large()
+                || best.0.penalty < (1.0 - CLEAR_SHARE) * self.first_penalties[*period]
+        };
         leads.replace(
             self.day.model.grid.case(),
-            self.searched().map(end).collect(),
+            self.searched().filter(is_useful).map(end).collect(),
         );
     }
 

@@ -16,7 +16,7 @@ use crate::{Haste, Hurry};
 /// Gaps, as shares of the cost: to which each period is solved alone, and then within its ramps.
 /// Those go further if the areas are not expected to move the prices.
 const ALONE: f64 = 4.0;
-const JOINED: [f64; 2] = [1.0, 0.15];
+const JOINED: [f64; 2] = [1.0, 0.03];
 /// So many periods go on alone to this gap, for the prices that set the worth of stored energy.
 const PRICED: (usize, f64) = (16, 2e-3);
 
@@ -38,19 +38,35 @@ fn head_start<'a>(
 ) -> (Warm<'a>, Vec<Vec<Complex>>) {
     let (exchanges, is_taught) = (day.exchanges_with(&[]), day.is_taught());
     if day.is_guarded() && !is_taught {
-        scout_plans(day, exchanges.clone(), 0.0, haste);
+        scout_plans(day, 0.0, haste);
     }
     let stride = exchanges.len().div_ceil(PRICED.0);
     let each = day
         .crew
         .map(exchanges.into_iter().enumerate(), |(period, exchanges)| {
-            let mut bold = Bold::new(&day.model, &day.outlooks[period], exchanges, 0.0);
+            let centres = day.flexible.iter().map(|it| {
+                (
+                    it.site,
+                    if 1.0 > 0.0 {
+                        it.set.centre()
+                    } else {
+                        it.set.nearest()
+                    },
+                )
+            });
+            let mut bold = Bold::new(
+                &day.model,
+                &day.outlooks[period],
+                day.exchanges(period, centres),
+                0.0,
+            );
             bold.approach(ALONE);
             let prices = period.is_multiple_of(stride).then(|| {
                 let saved = bold.period.save();
+                bold.period.set_exchanges(exchanges);
                 bold.approach(PRICED.1);
                 let prices = bold.period.site_prices();
-                bold.period.load(&saved);
+                bold.period.go_back(&saved);
                 prices
             });
             (bold.period, prices)
@@ -67,6 +83,7 @@ fn head_start<'a>(
             periods,
             ramps,
             is_taught,
+            is_exact: false,
         },
         prices.into_iter().flatten().collect(),
     )

@@ -139,8 +139,13 @@ impl Solver {
                 let is_first = std::cell::Cell::new(true);
                 let solve = |haste: Hurry| match &given {
                     Ok((sets, earlier)) => {
+                        let leads = if is_first.get() {
+                            &*leads
+                        } else {
+                            &leads.at_leisure()
+                        };
                         let plan =
-                            plan::plan(&inputs, &frozen, sets, (earlier, &leads), threads, haste);
+                            plan::plan(&inputs, &frozen, sets, (earlier, leads), threads, haste);
                         if haste() < Haste::Cancelled && is_first.replace(false) {
                             *taken.lock().expect("no holder panics") = began.elapsed();
                         }
@@ -148,10 +153,12 @@ impl Solver {
                     }
                     Err(error) => Err(anyhow!("{error:#}")),
                 };
-                let is_violating = |it: &anyhow::Result<Plan>| {
-                    it.as_ref().is_ok_and(|it| it.outcome.penalty > 0.0)
+                let is_unfinished = |it: &anyhow::Result<Plan>, was_hurried: bool| {
+                    it.as_ref().is_ok_and(|Plan { outcome, .. }| {
+                        outcome.is_search_put_off || was_hurried && outcome.penalty > 0.0
+                    })
                 };
-                solve_in_time(solve, is_violating, (began, time), sender, &is_latest);
+                solve_in_time(solve, is_unfinished, (began, time), sender, &is_latest);
             });
         });
         job
@@ -168,11 +175,11 @@ impl Solver {
     }
 }
 
-/// The solve hurries after `time`. If that cut short a search for less violation, the
+/// The solve hurries after `time`. If that cut short a search for less violation, or a large grid put it off, the
 /// search goes on after the answer is sent, so that the next gate's solve has its leads.
 fn solve_in_time<T: Send>(
     solve: impl Fn(Hurry) -> T,
-    is_violating: impl Fn(&T) -> bool,
+    is_unfinished: impl Fn(&T, bool) -> bool,
     (began, time): (Instant, Duration),
     sender: oneshot::Sender<T>,
     is_latest: &Weak<()>,
@@ -185,7 +192,7 @@ fn solve_in_time<T: Send>(
         return;
     }
     let answer = solve(&haste);
-    let goes_on = is_violating(&answer) && began.elapsed() >= time;
+    let goes_on = is_unfinished(&answer, began.elapsed() >= time);
     sender.send(answer).ok();
     let until_next = || match is_latest.strong_count() {
         0 => Haste::Cancelled,
@@ -255,7 +262,7 @@ mod tests {
         let is_latest = Arc::downgrade(&latest.borrow());
         solve_in_time(
             solve,
-            |()| is_violating,
+            |(), was_hurried| is_violating && was_hurried,
             (Instant::now(), time),
             sender,
             &is_latest,

@@ -110,6 +110,11 @@ impl AreaSet {
         setpoints.iter().flatten().any(|x| x.abs() > MOST_VALUE)
     }
 
+    /// Where a solve starts.
+    pub(crate) fn centre(&self) -> &Point {
+        &self.points.centre
+    }
+
     /// As near the plan as the set allows.
     pub(crate) fn nearest(&self) -> &Point {
         &self.points.nearest

@@ -6,6 +6,7 @@
 //! Each side takes its predictor alone, the areas at unchanged prices. That serves the corrector
 //! about as well as the whole day's would, and a step then reads each team from memory only once.
 
+mod carry;
 mod coupling;
 mod pace;
 mod period;
@@ -45,6 +46,8 @@ const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;
 /// One that lags aims at this share of what its own predictor suggests.
 const OWN_TARGET_SHARE: f64 = 0.85;
+/// On a large grid that is at most this share of its mean product.
+const MOST_OWN_TARGET: f64 = 0.35;
 
 pub struct Joint<'a> {
     roster: &'a Roster<'a>,
@@ -89,7 +92,10 @@ impl<'a> Joint<'a> {
         } else {
             FIRST_BARRIER_MW
         } * day.model.dearest_mwh;
-        let pace = Pace::new(day.flexible.len());
+        let mut pace = Pace::new(day.flexible.len());
+        if starts.is_exact {
+            pace.make_exact();
+        }
         let prices: Vec<_> = starts
             .periods
             .iter()
@@ -199,6 +205,19 @@ impl<'a> Joint<'a> {
 /// Aims at the barrier, or higher for one that lags.
 pub fn corrector(predictor: &Reach, barrier: f64) -> Aim {
     predictor.corrector((OWN_TARGET_SHARE * predictor.gap().target(0.0)).max(barrier))
+}
+
+/// The same for a period. Among a large grid's limits the predictor is always short, so it says little of who lags.
+pub fn grid_corrector(grid: &GridIterate, predictor: &Reach, barrier: f64) -> Aim {
+    let (mut aim, gap) = (corrector(predictor, barrier), predictor.gap());
+    if grid.is_large() {
+        aim.target = aim
+            .target
+            .min(MOST_OWN_TARGET * gap.now / gap.limits as f64)
+            .max(barrier);
+    }
+    aim.target = aim.target.max(grid.least_barrier);
+    aim
 }
 
 /// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap

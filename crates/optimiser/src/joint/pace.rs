@@ -20,6 +20,8 @@ const LEEWAY_SHARE: f64 = 0.3;
 const MOST_LEEWAY: f64 = 10.0;
 /// A failed proof divides the error by this.
 const TIGHTENING: f64 = 5.0;
+/// An exact search may leave this share of it.
+const EXACT_SHARE: f64 = 1e-5;
 /// The most rounds in one search: at first, near the end, and after a failed proof. The next step
 /// mends what a short search leaves, so only the last few need long ones.
 const MOST_ROUNDS: [usize; 3] = [14, 30, 60];
@@ -43,6 +45,13 @@ impl Pace {
             leeway: MOST_LEEWAY,
             error: ERROR * (areas as f64 / AREAS_AN_ERROR).max(1.0),
         }
+    }
+
+    /// For searches that miss nothing. A store that is a few kWh short looks elastic in each period, so
+    /// a usual search leaves that out of balance, and the barrier falls before the price has risen.
+    pub fn make_exact(&mut self) {
+        self.error *= EXACT_SHARE;
+        self.most_rounds = MOST_ROUNDS[2];
     }
 
     /// Follows the rounds that a step took.

@@ -2,8 +2,8 @@
 
 use grid::Complex;
 
-use super::corrector;
 use super::coupling::Changes;
+use super::grid_corrector;
 use super::surplus::Surplus;
 use super::team::TeamIterate;
 use crate::barrier::{Aim, Reach};
@@ -22,7 +22,7 @@ const GIVE_PRICE: f64 = 100.0;
 const STIFFENING: f64 = 10.0;
 /// How much of the way to a boundary a period's step may go.
 const BOUNDARY_SHARE: f64 = 0.97;
-/// After a shorter step than this, the next barrier is this many times higher.
+/// After a shorter step than this, the next barrier of a small grid is this many times higher.
 const SHORT_STEP: f64 = 0.55;
 const JAM_RELIEF: f64 = 3.0;
 
@@ -111,8 +111,12 @@ impl<'a> Period<'a> {
 
     /// Aims at the barrier, given the reach along the predictor.
     pub fn corrector(&self, predictor: &Reach, barrier: f64) -> Aim {
-        let relief = if self.is_jammed { JAM_RELIEF } else { 1.0 };
-        corrector(predictor, self.grid.least_barrier.max(relief * barrier))
+        let relief = if self.is_jammed && !self.grid.is_large() {
+            JAM_RELIEF
+        } else {
+            1.0
+        };
+        grid_corrector(&self.grid, predictor, relief * barrier)
     }
 
     /// Readies a search.

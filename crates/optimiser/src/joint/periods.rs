@@ -43,14 +43,19 @@ impl<'a> Periods<'a> {
 
     /// Factors them, and readies a search.
     pub fn begin(&mut self, roster: &Roster, teams: &[TeamIterate], aim: Aim, drifts: &Changes) {
-        if let Some(ramps) = &mut self.ramps {
-            ramps.choose(&mut self.all);
-        }
-        self.crew.map(&mut self.all, |it| it.factor(roster, teams));
-        if let Some(ramps) = &mut self.ramps {
-            ramps.factor(&mut self.all);
-        }
-        self.take_aim(&vec![aim; self.all.len()], drifts);
+        let begin = |period: &mut Period<'a>| {
+            period.factor(roster, teams);
+            period.take_aim(aim, drifts);
+        };
+        let Some(ramps) = &mut self.ramps else {
+            self.crew.map(&mut self.all, begin);
+            return;
+        };
+        let aims = vec![aim; self.all.len()];
+        ramps.choose(&mut self.all);
+        ramps.take_aim(&mut self.all, &aims);
+        ramps.factor(&mut self.all, begin);
+        self.keep_ramps();
     }
 
     /// Takes the predictor, and readies the corrector's search. Returns each reach along the first.

@@ -5,11 +5,11 @@ use grid::Complex;
 use super::Joint;
 use super::coupling::{Changes, reconcile};
 use super::period::Period;
+use crate::Hurry;
 use crate::area::Care;
 use crate::barrier::Aim;
 use crate::day::Candidate;
-use crate::network::Dispatch;
-use crate::ramp::{Chain, Ramps};
+use crate::ramp::Ramps;
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.25;
@@ -22,7 +22,7 @@ pub struct Bound {
     /// What it would be if each area whose own part won't tighten were taken at its word,
     /// and losses were linear. No further steps would mend either.
     pub trusting: f64,
-    /// The same with every area on plan, if the plans have not been solved.
+    /// The same with every area on plan, if that was asked for.
     pub on_plan: Option<f64>,
     /// For each period, where the AC equations were linearised.
     pub voltages: Vec<Vec<Complex>>,
@@ -51,7 +51,7 @@ impl Joint<'_> {
 
     /// Nudges the areas towards balance, holds them there, and balances the grid around them.
     /// If ramps join the periods, it goes on with that only while it has time.
-    pub fn settle(&mut self, has_time: &dyn Fn() -> bool) -> Option<Candidate> {
+    pub fn settle(&mut self, has_time: &dyn Fn() -> bool, haste: Hurry) -> Option<Candidate> {
         self.seek_balance();
         let (roster, day, rises) = (self.roster, self.roster.day, self.periods.rises());
         let teams = day.crew.map(&self.teams, |team| {
@@ -68,44 +68,13 @@ impl Joint<'_> {
         let exchanges = day.crew.map(0..day.outlooks.len(), |period| {
             day.exchanges(period, roster.members().map(|it| it.site).zip(&points))
         });
-        let periods = self.carry(&exchanges, has_time)?;
+        let periods = self.carry(&exchanges, has_time, haste)?;
         let mut found = Candidate::new(periods, costs.iter().sum());
         for (area, point) in roster.members().zip(points) {
             found.spent += area.worth_on_plan() - area.tariff.stored * area.set.stored_mwh(&point);
             found.moved.push((area.index, point));
         }
         Some(found)
-    }
-
-    /// Balances each period around its exchanges.
-    fn carry(
-        &mut self,
-        exchanges: &[Vec<Complex>],
-        has_time: &dyn Fn() -> bool,
-    ) -> Option<Vec<Dispatch>> {
-        let (day, barrier) = (self.roster.day, self.grid_weight * self.reached);
-        let mut together = None;
-        if let Some(ramps) = &mut self.periods.ramps {
-            together =
-                Chain::new(&mut self.periods.all, ramps).settle(exchanges, barrier, has_time);
-            if together.is_none() && !has_time() {
-                return None;
-            }
-        }
-        let alone = |(Period { index, grid, .. }, exchanges): (&Period, &Vec<_>)| {
-            let afresh = || day.model.dispatch(&day.outlooks[*index], exchanges, 0.0).0;
-            grid.settle(exchanges, barrier).unwrap_or_else(afresh)
-        };
-        let mut periods =
-            together.unwrap_or_else(|| day.crew.map(self.periods.iter().zip(exchanges), alone));
-        // An area that is held can't set a price, as it does in the optimum.
-        day.crew.map(
-            periods.iter_mut().zip(self.periods.iter()),
-            |(dispatch, period)| {
-                dispatch.state.prices = period.grid.prices();
-            },
-        );
-        Some(day.slopes.charge(&day.model, periods))
     }
 
     /// The places among all areas of those whose own part of the bound was ever loose.

@@ -27,17 +27,13 @@ impl Joint<'_> {
     pub fn review(&mut self, is_restless: bool, haste: Hurry) -> bool {
         let day = self.roster.day;
         let watches = day.outlooks.iter().flat_map(|it| &it.watch);
-        let others = BTreeSet::from_iter(
-            watches
-                .clone()
-                .filter(|_| !is_restless)
-                .flat_map(|it| it.guarded()),
-        );
+        let others =
+            BTreeSet::from_iter(watches.filter(|_| !is_restless).flat_map(|it| it.guarded()));
         let others = Vec::from_iter(others);
-        watches.for_each(|it| it.set_restless(is_restless));
+        day.set_restless(is_restless);
         let periods = self.periods.all.iter_mut().zip(day.outlooks);
         let changes = day.crew.map(periods, |(it, outlook)| {
-            it.grid.review(outlook, &others, haste)
+            it.grid.review(outlook, &others, haste).is_changed
         });
         changes.contains(&true)
     }

@@ -3,54 +3,42 @@
 use grid::Complex;
 
 use super::Joint;
+use crate::Hurry;
 use crate::day::Candidate;
-use crate::ramp::{Chain, Foothold, Footing};
-use crate::{Haste, Hurry};
+use crate::ramp::Corridors;
 
 pub struct Unplanned {
     /// On plan: each period's exchanges, and what the areas cost.
     exchanges: Vec<Vec<Complex>>,
     of_areas: f64,
-    /// The grid before the areas moved.
-    footing: Footing,
+    are_unsolved: bool,
 }
 
 impl Joint<'_> {
-    pub fn do_without_plans(&mut self) {
+    /// Has each bound say what the plans would cost. With guards that may be more than their own solve found, before it had them all.
+    pub fn price_plans(&mut self, are_unsolved: bool) {
         let day = self.roster.day;
         self.unplanned = Some(Unplanned {
+            are_unsolved,
             exchanges: day.exchanges_with(&[]),
             of_areas: day.plans().of_areas,
-            footing: Foothold::of_each(
-                day.crew,
-                &mut self.periods.all,
-                self.periods.ramps.as_ref(),
-            ),
         });
     }
 
-    /// The plans after all, for when time is short: within the ramps if that can still be done, and else each period alone.
+    /// The plans after all, for when time is short: each period alone, in corridors round where it has got to.
     pub fn last_resort(&mut self, haste: Hurry) -> Candidate {
         let day = self.roster.day;
-        let apart = day.plans_apart(haste);
-        let joined = self
-            .periods
-            .ramps
-            .as_mut()
-            .zip(self.unplanned.as_ref())
-            .and_then(|(ramps, plans)| {
-                Chain::new(&mut self.periods.all, ramps).finish_from(
-                    &plans.footing,
-                    &plans.exchanges,
-                    &|| haste() < Haste::Spent,
-                )
-            });
+        let corridors = Corridors::round_iterates(day, &mut self.periods.all);
+        let periods = day.crew.map(
+            day.exchanges_with(&[]).iter().enumerate(),
+            |(period, exchanges)| corridors.dispatch(period, exchanges, haste),
+        );
         day.plans()
-            .with_periods(day.slopes.charge(&day.model, joined.unwrap_or(apart)))
+            .with_periods(day.slopes.charge(&day.model, periods))
     }
 
     pub fn is_unplanned(&self) -> bool {
-        self.unplanned.is_some()
+        self.unplanned.as_ref().is_some_and(|it| it.are_unsolved)
     }
 
     /// What the areas would cost on plan, and would pay for that much more exchange at the present prices.
@@ -71,6 +59,7 @@ impl Joint<'_> {
 
     /// About the least that the plans would cost, if they have not been solved.
     pub fn cost_on_plan(&self) -> Option<f64> {
+        self.is_unplanned().then_some(())?;
         let bill = self.bill_on_plan(|period| self.periods.all[period].grid.exchanges.clone())?;
         Some(self.cost - self.of_areas + bill)
     }

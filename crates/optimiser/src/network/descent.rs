@@ -57,7 +57,7 @@ impl<'a> GridIterate<'a> {
         let after = |halvings: usize| {
             let (mut trial, share) = (self.clone(), 0.5_f64.powi(halvings as i32));
             let (primal, dual) = (share * primal, share * dual);
-            trial.advance(Step { primal, dual });
+            trial.advance_above(Step { primal, dual }, 0.0);
             trial
         };
         let (whole, weight) = (after(0), MISMATCH_WEIGHT * self.price_level());

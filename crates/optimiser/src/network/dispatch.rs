@@ -9,13 +9,6 @@ use super::{Bold, GridIterate, GridState, Model};
 use crate::secure::Checked;
 use crate::transmission::Conditions;
 
-/// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
-const MOST_SETTLING_STEPS: usize = 4;
-const SHORT_SETTLING_STEP: f64 = 0.5;
-/// It then starts again at this multiple of the barrier, and goes on to this share of it.
-const LOOSENING: f64 = 1000.0;
-const SETTLED_GAP: f64 = 0.3;
-const MOST_LOOSENED_STEPS: usize = 20;
 /// A period is solved to this share of its cost.
 const ACCURACY: f64 = 1e-7;
 /// The barrier from which checked steps set out: from a flat start, in MW at the dearest price times
@@ -215,36 +208,6 @@ impl<'a> GridIterate<'a> {
 
     pub fn wanted_gap(&self) -> f64 {
         ACCURACY * self.cost().abs().max(1.0)
-    }
-
-    /// Balances a nearly finished iterate around these exchanges, if a few steps will do it.
-    pub fn settle(&self, exchanges: &[Complex], barrier: f64) -> Option<Dispatch> {
-        let held = || {
-            let mut period = self.clone();
-            period.elasticities.fill([0.0; 3]);
-            period.set_exchanges(exchanges.to_vec());
-            period
-        };
-        let mut period = held();
-        for _ in 0..MOST_SETTLING_STEPS {
-            period.hold_still();
-            let step = period.centre(barrier);
-            if period.is_balanced() {
-                return Some(period.dispatch());
-            }
-            if step.shorter() < SHORT_SETTLING_STEP {
-                break;
-            }
-        }
-        // Where an area set the price, holding it makes the price jump, which needs more room.
-        let mut period = held();
-        period.centre(LOOSENING * barrier);
-        let wanted_gap = SETTLED_GAP * barrier * self.model.limits() as f64;
-        let is_settled =
-            |_| period.improve(wanted_gap).gap().after <= wanted_gap && period.is_balanced();
-        (0..MOST_LOOSENED_STEPS)
-            .any(is_settled)
-            .then(|| period.dispatch())
     }
 
     pub fn dispatch(&self) -> Dispatch {

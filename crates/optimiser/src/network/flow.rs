@@ -218,11 +218,14 @@ impl<'a> Flows<'a> {
     }
 
     #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
-        self.limits[0].advance(simd, step);
-        self.limits[1].advance(simd, step);
+    pub fn advance<S: Simd>(&mut self, simd: S, step: Step, least: f64) {
+        for limit in &mut self.limits {
+            limit.advance(simd, step);
+            limit.loosen(simd, least);
+        }
         for turns in &mut self.turns {
             turns.limit.advance(simd, step);
+            turns.limit.loosen(simd, least);
         }
     }
 

@@ -348,10 +348,11 @@ impl Guards {
     }
 
     #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, simd: S, at_hub: &Vector, step: Step) {
+    pub fn advance<S: Simd>(&mut self, simd: S, at_hub: &Vector, step: Step, least: f64) {
         self.reserve += Complex::new(at_hub[0], at_hub[1]) * step.primal;
         for limit in &mut self.limits {
             limit.advance(simd, step);
+            limit.loosen(simd, least);
         }
     }
 

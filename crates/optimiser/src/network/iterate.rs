@@ -128,6 +128,10 @@ impl<'a> GridIterate<'a> {
         self.damping > 1e-3 * self.model.dearest_mwh
     }
 
+    pub fn is_large(&self) -> bool {
+        self.model.grid.is_large()
+    }
+
     pub fn site_prices(&self) -> Vec<Complex> {
         let sites = self.model.sites.iter();
         sites.map(|site| self.prices[site.bus]).collect()
@@ -376,6 +380,7 @@ impl<'a> GridIterate<'a> {
             let mut matrix = std::mem::take(&mut self.matrix);
             let negatives = dispatch!(simd => matrix.factor(simd, self.pattern()));
             self.matrix = matrix;
+
             if negatives <= 2 * self.pull.len() || self.damping > MOST_DAMPING {
                 break;
             }
@@ -390,18 +395,23 @@ impl<'a> GridIterate<'a> {
     }
 
     pub fn advance(&mut self, step: Step) {
+        self.advance_above(step, self.model.least_product(self.aim, step));
+    }
+
+    /// The same, but it leaves no product under `least`.
+    pub(super) fn advance_above(&mut self, step: Step, least: f64) {
         dispatch!(simd => {
             for (nodes, changes) in self.nodes.iter_mut().zip(self.direction.as_chunks().0) {
-                nodes.advance(simd, changes, step);
+                nodes.advance(simd, changes, step, least);
             }
             for flows in &mut self.flows {
-                flows.advance(simd, step);
+                flows.advance(simd, step, least);
             }
             for outputs in &mut self.outputs {
-                outputs.advance(simd, step);
+                outputs.advance(simd, step, least);
             }
             if let Some(guards) = &mut self.guards {
-                guards.advance(simd, &self.direction[self.model.grid.hub()], step);
+                guards.advance(simd, &self.direction[self.model.grid.hub()], step, least);
             }
         });
         self.measure();

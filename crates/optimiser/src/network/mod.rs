@@ -14,6 +14,7 @@ mod output;
 mod paths;
 mod review;
 mod saved;
+mod settle;
 mod state;
 mod tolls;
 mod turn;
@@ -27,6 +28,7 @@ pub(crate) use state::weighed;
 pub use state::{Breach, GridState};
 pub(crate) use tolls::{Taps, Tolled};
 
+use crate::barrier::{Aim, Step};
 use crate::lanes::LANES;
 use crate::{Rules, Transmission};
 
@@ -44,6 +46,8 @@ const RAMP_WEIGHT: f64 = 3.0;
 
 /// A guard's penalty, as a multiple of the price that sets the others.
 const INSECURE_PRICES: f64 = 10.0;
+/// Of a slack and its multiplier, as a share of the step's target.
+const LEAST_PRODUCT: f64 = 0.1;
 
 /// A bus where areas connect.
 pub(crate) struct Site {
@@ -130,6 +134,13 @@ impl<'a> Model<'a> {
             ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
         }
         ranges
+    }
+
+    /// What no product may be left under after this step. A limit that cuts one step short would otherwise
+    /// cut the next a hundred times shorter, until its numbers broke. A small grid with no guards gets out of that by itself.
+    pub fn least_product(&self, aim: Aim, step: Step) -> f64 {
+        let may_jam = self.grid.is_large() || !self.rules.contingencies.is_empty();
+        f64::from(may_jam && step.shorter() < 1.0) * LEAST_PRODUCT * aim.target
     }
 
     /// About how many products of a slack and a multiplier one period has.

@@ -164,13 +164,14 @@ impl Nodes {
     }
 
     #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, simd: S, changes: &[Vector; LANES], step: Step) {
+    pub fn advance<S: Simd>(&mut self, simd: S, changes: &[Vector; LANES], step: Step, least: f64) {
         self.angle
             .accumulate(part(simd, changes, ANGLE) * step.primal);
         self.voltage
             .accumulate(part(simd, changes, VOLTAGE) * step.primal);
         for soft in self.balance.iter_mut().chain(&mut self.limits) {
             soft.advance(simd, step);
+            soft.loosen(simd, least);
         }
     }
 

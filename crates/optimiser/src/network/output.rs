@@ -82,6 +82,33 @@ impl<'a> Outputs<'a> {
             by_lane(|lane| self.value.0[lane] - own[0].slack.0[lane] + self.low.slack.0[lane]);
     }
 
+    /// Takes narrower limits, whose multipliers then stand for the tolls. No output is left nearer to one than `room` needs.
+    pub fn confine(&mut self, outlook: &Outlook, barrier: f64, room: f64) {
+        for (lane, supply) in self
+            .supplies
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.is_generation())
+        {
+            let [least, most] = supply.limits_in(outlook);
+            let (most, toll) = (most.max(least + LEAST_ROOM), self.toll.0[lane]);
+            let inset = |it: &Hard| room.min(0.25 * (most - least)).min(it.slack.0[lane]);
+            let value = self.value.0[lane]
+                .max(least + inset(&self.low))
+                .min(most - inset(&self.high));
+            self.value.0[lane] = value;
+            for (limit, slack, toll) in [
+                (&mut self.low, value - least, toll),
+                (&mut self.high, most - value, -toll),
+            ] {
+                let least = barrier * (slack.recip() - limit.slack.0[lane].recip());
+                limit.dual.0[lane] += toll.max(least).max(0.0);
+                limit.slack.0[lane] = slack;
+            }
+        }
+        [self.toll, self.toll_rise, self.drag] = [F64s::ZERO; 3];
+    }
+
     /// Exactly as it was, whatever has become of it since.
     pub fn go_back(&mut self, value: F64s, limits: &Levels) {
         (self.value, [self.low, self.high]) = (value, *limits);
@@ -167,10 +194,12 @@ impl<'a> Outputs<'a> {
     }
 
     #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
+    pub fn advance<S: Simd>(&mut self, simd: S, step: Step, least: f64) {
         self.value.accumulate(self.change.load(simd) * step.primal);
-        self.low.advance(simd, step);
-        self.high.advance(simd, step);
+        for limit in [&mut self.low, &mut self.high] {
+            limit.advance(simd, step);
+            limit.loosen(simd, least);
+        }
     }
 
     /// How much more the best output within the limits would earn at this price.

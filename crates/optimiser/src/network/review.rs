@@ -6,7 +6,7 @@ use super::GridIterate;
 use super::guard::Guards;
 use crate::Hurry;
 use crate::barrier::Step;
-use crate::secure::Review;
+use crate::secure::{News, Review};
 use crate::transmission::Conditions;
 
 /// Broken guards raise the barrier, or the iterate would jam on its way to keep them. By the second
@@ -19,10 +19,10 @@ const CLOSING: [f64; 2] = [0.8, 0.2];
 const LONG_STEP: f64 = 0.5;
 
 impl GridIterate<'_> {
-    /// Checks the period's suspects, and these others. Returns whether its guards changed enough to move the optimum.
-    pub fn review(&mut self, outlook: &Conditions, others: &[usize], haste: Hurry) -> bool {
+    /// Checks the period's suspects, and these others.
+    pub fn review(&mut self, outlook: &Conditions, others: &[usize], haste: Hurry) -> News {
         let Some(watch) = &outlook.watch else {
-            return false;
+            return News::default();
         };
         let news = watch
             .review(
@@ -34,7 +34,7 @@ impl GridIterate<'_> {
             )
             .0;
         self.take_guards(outlook, news.surprise);
-        news.is_changed
+        news
     }
 
     /// Takes the period's latest guards, which are newly broken by so many MVA.

@@ -6,6 +6,10 @@
 use super::block::{Block, PRICE, Vector};
 use crate::sparse::{Pattern, elimination_order};
 
+/// A port that nothing feeds with P, or with Q, would have a minor of zero. Its two negative eigenvalues
+/// would go uncounted, and hide as many where the grid bends the wrong way.
+const LEAST_GIVE: f64 = 1e-14;
+
 pub struct Wide {
     pub pattern: Pattern,
     /// Each node's place in the order.
@@ -28,6 +32,7 @@ impl Spot {
     pub fn balance(self, blocks: &mut [Block]) {
         let block = &mut blocks[self.0 as usize].0;
         (block[PRICE][0], block[PRICE + 1][1]) = (1.0, 1.0);
+        (block[PRICE][PRICE], block[PRICE + 1][PRICE + 1]) = (-LEAST_GIVE, -LEAST_GIVE);
     }
 
     /// Adds to two rows and two columns, from the `first`.

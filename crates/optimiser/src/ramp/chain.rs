@@ -5,7 +5,7 @@ use grid::Complex;
 use super::{Foothold, Footing, Period, Ramps, together};
 use crate::barrier::{Aim, Gap, Reach};
 
-use crate::joint::{Joint, corrector};
+use crate::joint::{Joint, grid_corrector};
 use crate::network::{Dispatch, GridIterate};
 
 const MOST_STEPS: usize = 100;
@@ -14,8 +14,6 @@ const BOUNDARY_SHARE: f64 = 0.99;
 const TOLERANCE: f64 = 2e-3;
 /// It has jammed after this many steps in a row in which some period goes less than this share of the way.
 const JAM: (usize, f64) = (5, 0.05);
-/// With little time left, the gap may be this share of the cost.
-const HURRIED_GAP: f64 = 1e-3;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const SETTLING: (usize, f64) = (6, 0.2);
 /// It then starts again at this multiple of the barrier, and goes on to this share of it.
@@ -82,15 +80,15 @@ impl<'c, 'a> Chain<'c, 'a> {
         (false, warm)
     }
 
-    /// Steps until the gap is within this share of the cost, and returns the barrier there.
-    pub fn approach(&mut self, share: f64, has_time: &dyn Fn() -> bool) -> Option<f64> {
+    /// Steps until the gap is within this share of the cost.
+    pub fn approach(&mut self, share: f64, has_time: &dyn Fn() -> bool) {
         for _ in (0..MOST_STEPS).take_while(|_| has_time()) {
-            let gap = Some(self.improve(self.still_to_go()).0).filter(|it| it.after.is_finite())?;
-            if gap.after < share * self.each(|it| it.cost().abs()).iter().sum::<f64>() {
-                return Some(gap.mean());
+            let gap = self.improve(self.still_to_go()).0.after;
+            if !gap.is_finite() || gap < share * self.each(|it| it.cost().abs()).iter().sum::<f64>()
+            {
+                return;
             }
         }
-        None
     }
 
     /// Damped steps close the gap without nearing the optimum, so it must wait for them.
@@ -114,27 +112,10 @@ impl<'c, 'a> Chain<'c, 'a> {
         barrier: f64,
         has_time: &dyn Fn() -> bool,
     ) -> Option<Vec<Dispatch>> {
-        self.and_back(|it| it.balance(exchanges, barrier, has_time))
-    }
-
-    /// The same from an earlier footing, which had these exchanges.
-    pub fn finish_from(
-        mut self,
-        footing: &Footing,
-        exchanges: &[Vec<Complex>],
-        has_time: &dyn Fn() -> bool,
-    ) -> Option<Vec<Dispatch>> {
-        self.and_back(|it| {
-            it.go_back(footing);
-            it.each(|period| period.elasticities.fill([0.0; 3]));
-            let barrier = it.approach(HURRIED_GAP, has_time);
-            barrier.is_some_and(|barrier| it.balance(exchanges, barrier, has_time))
-        })
-    }
-
-    fn and_back(&mut self, is_solved: impl FnOnce(&mut Self) -> bool) -> Option<Vec<Dispatch>> {
         let footing = self.footing();
-        let found = is_solved(self).then(|| self.dispatches());
+        let found = self
+            .balance(exchanges, barrier, has_time)
+            .then(|| self.dispatches());
         self.go_back(&footing);
         found
     }
@@ -186,28 +167,34 @@ impl<'c, 'a> Chain<'c, 'a> {
 
     /// Takes a predictor-corrector step. Returns the gap, and the shortest share that any period took.
     fn improve(&mut self, wanted_gap: f64) -> (Gap, f64) {
-        self.factor();
-        let predictors = self.direction(&vec![Aim::default(); self.periods.len()]);
+        let predictors = self.begin(Aim::default());
         let target = if self.is_bold {
             Gap::of_all(&predictors).bold_target(wanted_gap)
         } else {
             Gap::of_all(&predictors).target(wanted_gap)
         };
         let aims = predictors.iter().zip(&self.periods);
-        let aims = aims.map(|(reach, period)| corrector(reach, target.max(period.least_barrier)));
-        self.advance(&Vec::from_iter(aims))
+        let aims = aims.map(|(reach, period)| grid_corrector(period, reach, target));
+        let reaches = self.direction(&Vec::from_iter(aims));
+        self.advance(reaches)
     }
 
     fn centre(&mut self, barrier: f64) -> f64 {
-        self.factor();
-        self.advance(&vec![Aim::centre(barrier); self.periods.len()])
-            .1
+        let reaches = self.begin(Aim::centre(barrier));
+        self.advance(reaches).1
     }
 
-    fn factor(&mut self) {
-        self.ramps.choose(&mut self.periods);
-        self.each(GridIterate::factor);
-        self.ramps.factor(&mut self.periods);
+    /// Factors the periods, and finds a first direction.
+    fn begin(&mut self, aim: Aim) -> Vec<Reach> {
+        let (aims, periods) = (vec![aim; self.periods.len()], &mut self.periods);
+        self.ramps.choose(periods);
+        self.ramps.take_aim(periods, &aims);
+        self.ramps.factor(periods, |period| {
+            period.factor();
+            period.take_aim(aim);
+            period.steer_halfway(std::iter::empty());
+        });
+        self.respond()
     }
 
     fn direction(&mut self, aims: &[Aim]) -> Vec<Reach> {
@@ -217,6 +204,12 @@ impl<'c, 'a> Chain<'c, 'a> {
             period.take_aim(aim);
             period.steer_halfway(std::iter::empty());
         });
+        self.respond()
+    }
+
+    /// Once they are steered halfway.
+    fn respond(&mut self) -> Vec<Reach> {
+        let (crew, periods) = (self.ramps.day.crew, &mut self.periods);
         self.ramps.steer(periods);
         let of_ramps = self.ramps.respond(periods);
         together(
@@ -225,8 +218,7 @@ impl<'c, 'a> Chain<'c, 'a> {
         )
     }
 
-    fn advance(&mut self, aims: &[Aim]) -> (Gap, f64) {
-        let reaches = self.direction(aims);
+    fn advance(&mut self, reaches: Vec<Reach>) -> (Gap, f64) {
         let each = self.periods.iter_mut().zip(&reaches);
         self.ramps
             .day

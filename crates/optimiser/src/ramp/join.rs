@@ -17,6 +17,8 @@ pub struct Warm<'a> {
     pub ramps: Option<Ramps<'a>>,
     /// Whether its guards were fitted to an earlier schedule, and not to the plans.
     pub is_taught: bool,
+    /// Whether the same start has ended with no proof, so that the steps must be more exact.
+    pub is_exact: bool,
 }
 
 impl<'a> Warm<'a> {
@@ -32,6 +34,7 @@ impl<'a> Warm<'a> {
             periods,
             ramps,
             is_taught: false,
+            is_exact: false,
         }
     }
 }
@@ -46,8 +49,7 @@ pub fn join<'a>(
     if !day.slopes.can_bind {
         return (apart, Warm::new(day, periods, None));
     }
-    // Guards leave the generators too little room to get from there to within their ramps.
-    let periods = Some(periods).filter(|_| !day.is_guarded());
+    let periods = Some(periods).filter(|_| !day.joins_afresh());
     solve(day, &apart, periods, &|| apart.periods.clone(), haste)
 }
 
@@ -99,16 +101,19 @@ fn solve<'a>(
         if !is_solved && haste() < Haste::Cancelled {
             best.get_or_insert_with(|| charged(apart()));
         }
-        let rank = |it: &Candidate| (!it.is_balanced, it.cost);
+
         let is_better = best
             .as_ref()
-            .is_none_or(|best| found.cost.is_finite() && rank(&found) < rank(best));
+            .is_none_or(|best| found.cost.is_finite() && found.is_better_than(best));
         if is_better {
             best = Some(found);
         }
         let is_last = is_solved || haste() >= last_call;
         if is_better || is_solved || kept.is_none() {
             kept = Some(warm);
+        }
+        if is_last && !is_solved && haste() < Haste::Cancelled {
+            best = best.map(|it| it.within_ramps(day, haste));
         }
         if is_last {
             break;

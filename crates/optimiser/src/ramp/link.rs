@@ -75,10 +75,10 @@ impl<'a> Link<'a> {
         })
     }
 
-    pub fn advance(&mut self, step: Step) {
+    pub fn advance(&mut self, step: Step, least: f64) {
         dispatch!(simd => {
             for limit in self.limits.as_flattened_mut() {
-                limit.advance(simd, step);
+                limit.advance(simd, step); limit.loosen(simd, least);
             }
         });
     }

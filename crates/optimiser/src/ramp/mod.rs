@@ -14,6 +14,7 @@
 
 mod band;
 mod chain;
+mod corridor;
 mod footing;
 mod join;
 mod link;
@@ -23,7 +24,8 @@ use grid::Complex;
 
 use band::{Band, Block, in_lanes};
 pub use chain::Chain;
-pub use footing::{Foothold, Footing};
+pub use corridor::Corridors;
+use footing::{Foothold, Footing};
 pub use join::{Warm, join, join_afresh};
 use link::{Account, Link};
 pub use slopes::Slopes;
@@ -121,16 +123,20 @@ impl<'a> Ramps<'a> {
         });
     }
 
-    /// Call it once the periods are factored.
-    pub fn factor(&mut self, periods: &mut [impl Period<'a>]) {
-        let found = self.each(periods, |at, period| {
-            period.responses(|unit| {
-                self.stages[at..]
-                    .iter()
-                    .take(2)
-                    .any(|it| it.held.binary_search(&unit).is_ok())
-            })
-        });
+    /// `first` must factor a period, which is then still in the cache.
+    pub fn factor<P: Period<'a>>(&mut self, periods: &mut [P], first: impl Fn(&mut P) + Sync) {
+        let found = self
+            .day
+            .crew
+            .map(periods.iter_mut().enumerate(), |(at, period)| {
+                first(period);
+                self.tolled(period).responses(|unit| {
+                    self.stages[at..]
+                        .iter()
+                        .take(2)
+                        .any(|it| it.held.binary_search(&unit).is_ok())
+                })
+            });
         let mut responses = Vec::new();
         for (stage, (taps, of_taps)) in self.stages.iter_mut().zip(found) {
             stage.places = vec![usize::MAX; stage.weights.len()];
@@ -165,6 +171,7 @@ impl<'a> Ramps<'a> {
                     onward: Dense::from_fn(held.len(), next.len(), onward),
                 }
             });
+
         self.band = Band::factor(self.day.crew, blocks);
     }
 
@@ -249,11 +256,16 @@ impl<'a> Ramps<'a> {
     /// Call it once the periods have taken the same steps.
     pub fn advance(&mut self, periods: &mut [impl Period<'a>], reaches: &[Reach]) {
         let rises = self.rises(periods, |it| it.outputs_mw());
-        let each = self.links.iter_mut().zip(reaches).zip(rises);
-        self.day.crew.map(each, |((link, reach), rises)| {
-            link.advance(reach.step());
-            link.measure(&rises);
-        });
+        let each = self.links.iter_mut().zip(&self.stages).zip(reaches);
+        self.day
+            .crew
+            .map(each.zip(rises), |(((link, stage), reach), rises)| {
+                link.advance(
+                    reach.step(),
+                    self.day.model.least_product(stage.aim, reach.step()),
+                );
+                link.measure(&rises);
+            });
         self.set_tolls(periods);
     }
 

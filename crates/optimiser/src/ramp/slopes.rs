@@ -22,6 +22,8 @@ pub struct Slopes<'a> {
     stated: Vec<Vec<[f64; 2]>>,
     /// The same, but no less than its output limits force. No dispatch changes that excess.
     pub allowed: Vec<Vec<[f64; 2]>>,
+    /// For each period and unit, its least and most output.
+    pub ranges: Vec<Vec<[f64; 2]>>,
     pub can_bind: bool,
 }
 
@@ -33,6 +35,7 @@ impl<'a> Slopes<'a> {
             units: vec![None; grid.case().generators.len()],
             stated: vec![Vec::new(); outlooks.len()],
             allowed: vec![Vec::new(); outlooks.len()],
+            ranges: vec![Vec::new(); outlooks.len()],
             can_bind: false,
         };
         for (unit, ramp) in ramps.iter().enumerate() {
@@ -55,6 +58,7 @@ impl<'a> Slopes<'a> {
                 let most = Some(stated[1].max(lowest + LEAST_ROOM)).filter(|it| *it < highest);
                 it.can_bind |= least.or(most).is_some();
                 it.stated[period].push(stated);
+                it.ranges[period].push(range);
                 it.allowed[period].push([
                     least.unwrap_or(lowest - FAR_MW),
                     most.unwrap_or(highest + FAR_MW),

@@ -16,7 +16,7 @@ const LARGE_SHARE: f64 = 0.7;
 const CLEARLY_MORE: f64 = 0.02;
 
 /// Ramps pass a contingency's pull on the generators to about so many periods each way.
-const RAMP_REACH: usize = 4;
+pub const RAMP_REACH: usize = 4;
 
 /// Takes a finished schedule. Returns whether anything was conceded, so that the day must be solved again.
 pub fn concede(day: &Day, schedule: &Candidate) -> bool {

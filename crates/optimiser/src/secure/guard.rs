@@ -106,12 +106,15 @@ impl Guard {
             key,
             fit,
             radius,
-            weight: if matches!(key.1, Subject::Transfer(_)) {
-                TRANSFER_WEIGHT
-            } else {
-                1.0
-            },
+            weight: Self::whole_weight(key.1),
             least_share: f64::INFINITY,
+        }
+    }
+
+    pub fn whole_weight(subject: Subject) -> f64 {
+        match subject {
+            Subject::Transfer(_) => TRANSFER_WEIGHT,
+            _ => 1.0,
         }
     }
 

@@ -5,6 +5,7 @@
 //! on the intact grid's own flows and outputs. Those are [`fit`]ted to the AC result, and fitted
 //! again as the dispatch moves. The [`report`] rests only on a check of the schedule itself.
 
+mod abandon;
 mod carry;
 mod check;
 mod concede;
@@ -18,12 +19,13 @@ mod reserve;
 mod rounds;
 mod watch;
 
+pub use abandon::Losses;
 pub use carry::forget_concessions;
 pub use check::Checked;
 pub use concede::concede;
 pub use guard::{Guard, Source};
-pub use mend::mend;
+pub use mend::{mend, mend_apart};
 pub use reactive::{Harm, ReactiveBreach, reactive_study};
 pub use report::report;
 pub use rounds::{audit, dispatch_securely, dispatch_somehow, scout_plans, set_watches};
-pub use watch::{Review, Watch};
+pub use watch::{News, Review, Watch};

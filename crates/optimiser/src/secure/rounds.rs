@@ -76,24 +76,18 @@ pub fn set_watches(
 }
 
 /// Solves each period on its own, until its guards foresee what its suspects do.
-pub fn dispatch_securely<'a>(
-    day: &'a Day,
-    exchanges: Vec<Vec<Complex>>,
-    warmth: f64,
-    haste: Hurry,
-) -> Vec<Solved<'a>> {
+pub fn dispatch_securely<'a>(day: &'a Day, warmth: f64, haste: Hurry) -> Vec<Solved<'a>> {
     let (crew, model) = (day.crew, &day.model);
     if !day.is_guarded() {
-        return crew.map(
-            day.outlooks.iter().zip(exchanges),
-            |(outlook, exchanges)| model.dispatch(outlook, &exchanges, warmth),
-        );
+        return crew.map(day.planned_periods(), |(outlook, exchanges)| {
+            model.dispatch(outlook, &exchanges, warmth)
+        });
     }
-    crew.map(scout_plans(day, exchanges, warmth, haste), |mut bold| {
+    crew.map(scout_plans(day, warmth, haste), |mut bold| {
         let mut left = 0..MOST_REVIEWS;
         while bold.approach(0.0)
             && left.next().is_some_and(|_| haste() < Haste::Utmost)
-            && bold.period.review(bold.outlook, &[], haste)
+            && bold.period.review(bold.outlook, &[], haste).is_changed
         {}
         bold.finish_somehow(haste)
     })
@@ -112,14 +106,9 @@ pub fn dispatch_somehow(
 }
 
 /// Solves each period far enough to find its suspects, and guards against them.
-pub fn scout_plans<'a>(
-    day: &'a Day,
-    exchanges: Vec<Vec<Complex>>,
-    warmth: f64,
-    haste: Hurry,
-) -> Vec<Bold<'a, 'a>> {
+pub fn scout_plans<'a>(day: &'a Day, warmth: f64, haste: Hurry) -> Vec<Bold<'a, 'a>> {
     let (crew, model) = (day.crew, &day.model);
-    let problems = day.outlooks.iter().zip(exchanges);
+    let problems = day.planned_periods();
     let mut periods = crew.map(problems, |(outlook, exchanges)| {
         Bold::new(model, outlook, exchanges, warmth)
     });
@@ -181,21 +170,31 @@ fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
 pub fn audit(day: &Day, schedule: &mut Candidate, haste: Hurry) -> Vec<f64> {
     let (model, periods) = (&day.model, day.outlooks.iter().zip(&mut schedule.periods));
     let surprises = day.crew.map(periods, |(outlook, dispatch)| {
-        let is_due = dispatch.is_balanced && dispatch.checked.is_none();
-        let Some(watch) = outlook.watch.as_ref().filter(|_| is_due) else {
-            return 0.0;
-        };
-        let (news, checked) = watch.review(model, outlook, &dispatch.state, Review::All, haste);
-        dispatch.checked = Some(checked.into());
-        // It may be older than the guards, which then foresee what it never paid for.
-        let paid = dispatch.insecurity / model.penalties.insecure_per_mva;
-        let surprise = news.surprise.max(news.excess - AS_PAID * paid);
-        dispatch.surprise = surprise;
-        dispatch.charge_insecurity(surprise * model.penalties.insecure_per_mva);
-        surprise
+        audit_one(model, outlook, dispatch, haste)
     });
     schedule.cost += surprises.iter().sum::<f64>() * model.penalties.insecure_per_mva;
     surprises
+}
+
+/// The same for one period, unless it has been checked.
+pub fn audit_one(
+    model: &Model,
+    outlook: &Conditions,
+    dispatch: &mut Dispatch,
+    haste: Hurry,
+) -> f64 {
+    let is_due = dispatch.is_balanced && dispatch.checked.is_none();
+    let Some(watch) = outlook.watch.as_ref().filter(|_| is_due) else {
+        return 0.0;
+    };
+    let (news, checked) = watch.review(model, outlook, &dispatch.state, Review::All, haste);
+    dispatch.checked = Some(checked.into());
+    // It may be older than the guards, which then foresee what it never paid for.
+    let paid = dispatch.insecurity / model.penalties.insecure_per_mva;
+    let surprise = news.surprise.max(news.excess - AS_PAID * paid);
+    dispatch.surprise = surprise;
+    dispatch.charge_insecurity(surprise * model.penalties.insecure_per_mva);
+    surprise
 }
 
 impl GridState {

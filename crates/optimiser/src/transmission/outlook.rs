@@ -92,6 +92,18 @@ impl Conditions<'_> {
         )
     }
 
+    /// The same, with the generators in these rows held to these ranges.
+    pub fn within(&self, ranges: impl Iterator<Item = (usize, [f64; 2])>) -> Conditions<'static> {
+        let mut narrow = self.owned();
+        let outputs = &mut narrow.outlook.to_mut().outputs;
+        for (row, range) in ranges {
+            outputs.resize(outputs.len().max(row + 1), None);
+            outputs[row] = Some(range);
+        }
+        narrow.watch.clone_from(&self.watch);
+        narrow
+    }
+
     /// With no watch.
     pub fn owned(&self) -> Conditions<'static> {
         Conditions {

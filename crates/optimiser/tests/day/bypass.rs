@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::ac::check_stated_violations;
 use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, unserved_mva};
+use crate::large::enlarged;
 
 /// A ring with chords, a plant at every other bus, and one area on fallback.
 fn mesh(seed: u64) -> Fleet {
@@ -185,5 +186,26 @@ fn leads_from_another_grid_or_other_equipment_are_passed_over() {
             [leads, Leads::default()].map(|it| other.solve_from(&it, 1, &|| Haste::Some));
         assert!(!first.violations.is_none() && !led.violations.is_none());
         assert_eq!(led.periods, alone.periods);
+    }
+}
+
+#[test]
+fn a_large_grid_looks_afar_only_at_leisure_and_its_next_cycle_follows_that_lead() {
+    for seed in [682, 1154, 2981] {
+        let (mut fleet, leads) = (enlarged(mesh(seed), 0), Leads::default());
+        fleet.outlooks.truncate(1);
+        fleet.members[0].summary.periods.truncate(1);
+        let solve = |leads: &Leads| fleet.solve_from(leads, 4, &|| Haste::None);
+        let first = solve(&leads);
+        assert!(
+            first.is_search_put_off && !first.violations.is_none(),
+            "{seed}"
+        );
+        assert!(solve(&leads.at_leisure()).violations.is_none(), "{seed}");
+        let next = solve(&leads);
+        assert!(
+            next.violations.is_none() && !next.is_search_put_off,
+            "{seed}"
+        );
     }
 }

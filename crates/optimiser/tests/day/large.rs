@@ -11,7 +11,7 @@ use crate::fleet::{Fleet, assert_near};
 use crate::haste::hurried;
 use crate::secure::{dilemma, meshed, weak_lines};
 
-fn enlarged(mut fleet: Fleet, at: usize) -> Fleet {
+pub fn enlarged(mut fleet: Fleet, at: usize) -> Fleet {
     let case = &mut fleet.case;
     for id in 1000..1500 {
         let (to, impedance) = (case.buses.len(), Complex::new(0.01, 0.1));
@@ -96,16 +96,19 @@ fn with_ramps_and_contingencies_every_stage_ends_soon_after_the_time_does() {
 }
 
 #[test]
-fn only_once_all_time_is_spent_are_ramps_passed_and_that_is_stated() {
+fn ramps_are_kept_in_any_haste() {
     let mut fleet = meshed(2);
     fleet.rules.ramps.iter_mut().for_each(|it| it.mw = 1.0);
     assert_eq!(fleet.solve().violations.ramp_mw, 0.0);
-    assert!(hurried(&fleet, Haste::Overdue, 0).0.violations.ramp_mw > 1.0);
+    assert!(hurried(&fleet, Haste::Overdue, 0).0.violations.is_none());
     let fleet = enlarged(fleet, 3);
     let all = hurried(&fleet, Haste::None, 0).1;
     (0..8).into_par_iter().for_each(|part| {
-        let outcome = hurried(&fleet, Haste::Utmost, part * all / 8).0;
-        assert_eq!(outcome.violations.ramp_mw, 0.0, "{part}");
+        for haste in [Haste::Utmost, Haste::Overdue] {
+            let outcome = hurried(&fleet, haste, part * all / 8).0;
+            check_stated_violations(&fleet, &outcome).unwrap();
+            assert!(outcome.violations.is_none(), "{part} {haste:?}: {outcome}");
+        }
     });
 }
 

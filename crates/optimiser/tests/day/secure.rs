@@ -346,6 +346,7 @@ fn the_study_with_limits_on_q_finds_what_a_second_power_flow_does() {
 #[ignore = "takes a minute"]
 fn so_it_is_on_hundreds_more() {
     judge_all(24..400, |seed| {
+        keeps_tight_ramps(seed)?;
         is_secured(&meshed(seed)).and(is_reported(seed))
     });
 }
@@ -495,4 +496,38 @@ fn carried_guards_secure_even_a_solve_that_has_no_time_and_others_do_no_harm() {
 fn the_schedule_is_the_same_on_any_number_of_threads() {
     let [one, three] = [1, 3].map(|threads| meshed(3).solve_with(threads, &|| Haste::None));
     assert_eq!((one.periods, one.security), (three.periods, three.security));
+}
+
+/// The same grid through a rise and a fall in load, with a tight ramp on every plant.
+fn keeps_tight_ramps(seed: u64) -> Result<(), String> {
+    let loads = Vec::from_iter((0..16).map(|it| 1.0 + 0.3 * (0.4 * f64::from(it)).sin()));
+    let (mut fleet, day) = (meshed(seed), pair(0.0, &loads));
+    (fleet.outlooks, fleet.members, fleet.is_held) = (day.outlooks, day.members, false);
+    let fleet = fleet.with_ramps(0.04);
+    let outcome = fleet.solve_with(1, &|| Haste::None);
+    check_report(&fleet, &outcome)?;
+    (outcome.violations.is_none() && is_proven(outcome.ending))
+        .then_some(())
+        .ok_or(outcome.to_string())
+}
+
+#[test]
+fn with_tight_ramps_on_every_plant_no_solve_breaks_down() {
+    judge_all(0..20, keeps_tight_ramps);
+}
+
+/// In the last period a little more from the plant would secure the main line, but overload a spur after either of two others trips.
+#[test]
+fn what_is_lost_for_most_of_the_day_is_not_secured_once_at_the_cost_of_others() {
+    let (mut fleet, day) = (dilemma(), pair(0.0, &[1.0, 1.0, 1.0, 1.0, 0.65]));
+    (fleet.outlooks, fleet.members) = (day.outlooks, day.members);
+    let branches = &mut fleet.case.branches;
+    branches[2].rate_c_mva = Some(4.0);
+    branches[3].rate_c_mva = None;
+    branches.resize(8, branches[3].clone());
+    fleet.rules.contingencies = [0, 3, 4].map(|row| tripping(&[row], &[], &[])).into();
+    let outcome = fleet.solve();
+    check_report(&fleet, &outcome).unwrap();
+    let unsecured = Vec::from_iter(outcome.security.unsecured().map(|it| &it.contingency));
+    assert_eq!(unsecured, ["[0][][]"]);
 }

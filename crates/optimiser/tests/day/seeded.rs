@@ -435,3 +435,8 @@ fn so_do_more_slight_violations() {
 fn so_do_whole_days_of_380_areas() {
     judge_all(0..12, |seed| day(seed, 380..381, 96));
 }
+
+#[test]
+fn an_island_that_lacks_a_few_kw_gets_its_proof() {
+    judge_all(1829..1830, |seed| day(seed, 3..10, 24));
+}

@@ -1,0 +1,89 @@
+//! Balances one period of a nearly finished day on its own, with every area's exchange given.
+
+use grid::Complex;
+
+use super::{Dispatch, GridIterate};
+use crate::transmission::Conditions;
+use crate::{Haste, Hurry};
+
+/// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
+const MOST_SETTLING_STEPS: usize = 4;
+const SHORT_SETTLING_STEP: f64 = 0.5;
+/// It then starts again at this multiple of the barrier, and goes on to this share of it.
+const LOOSENING: f64 = 1000.0;
+const SETTLED_GAP: f64 = 0.3;
+const MOST_LOOSENED_STEPS: usize = 20;
+/// The most times that it goes on because its suspects did what its guards had not foreseen.
+const MOST_REVIEWS: usize = 4;
+
+impl GridIterate<'_> {
+    /// Balances it around these exchanges, if a few steps will do it.
+    pub fn settle(&self, exchanges: &[Complex], barrier: f64) -> Option<Dispatch> {
+        Some(Self::balanced(|| self.held(exchanges), barrier)?.dispatch())
+    }
+
+    /// The same within the limits of `narrow`, and until its guards foresee what its suspects do.
+    pub fn settle_within(
+        &self,
+        [narrow, outlook]: [&Conditions; 2],
+        exchanges: &[Complex],
+        barrier: f64,
+        haste: Hurry,
+    ) -> Option<Dispatch> {
+        let confined = || {
+            let (mut period, room) = (self.held(exchanges), barrier / self.price_level());
+            period
+                .outputs
+                .iter_mut()
+                .for_each(|it| it.confine(narrow, barrier, room));
+            period.measure();
+            period
+        };
+        let mut period = Self::balanced(confined, barrier)?;
+        let mut found = period.dispatch();
+        for _ in (0..MOST_REVIEWS).take_while(|_| haste() < Haste::Spent) {
+            if period.review(outlook, &[], haste).surprise == 0.0 {
+                break;
+            }
+            let Some(next) = Self::balanced(|| period.clone(), barrier) else {
+                break;
+            };
+            (found, period) = (next.dispatch(), next);
+        }
+        Some(found)
+    }
+
+    fn held(&self, exchanges: &[Complex]) -> Self {
+        let mut period = self.clone();
+        period.elasticities.fill([0.0; 3]);
+        period.set_exchanges(exchanges.to_vec());
+        period
+    }
+
+    fn balanced(start: impl Fn() -> Self, barrier: f64) -> Option<Self> {
+        let mut period = start();
+        for _ in 0..MOST_SETTLING_STEPS {
+            period.hold_still();
+            let step = period.centre(barrier);
+            if period.is_balanced() {
+                return Some(period);
+            }
+            if step.shorter() < SHORT_SETTLING_STEP {
+                break;
+            }
+        }
+        // Where an area set the price, holding it makes the price jump, which needs more room.
+        period = start();
+        period.centre(LOOSENING * barrier);
+        let wanted_gap = SETTLED_GAP * barrier * period.model.limits() as f64;
+        let is_settled = |_| {
+            let reach = period.improve(wanted_gap);
+            let is_near = reach.gap().after <= wanted_gap;
+            if is_near {
+                period.hold_still();
+            }
+            is_near && period.is_balanced()
+        };
+        (0..MOST_LOOSENED_STEPS).any(is_settled).then_some(period)
+    }
+}

@@ -1,0 +1,85 @@
+//! The last step for a contingency that can't be secured for much of the day.
+//!
+//! A [concession](super::concede) goes period by period, and only to guards that are broken. Where such a contingency is only just
+//! secured, or presses with many conceded guards at once, it can still cost others their security.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::check::SECURE;
+use super::concede::RAMP_REACH;
+use super::{Checked, Guard};
+use crate::day::Candidate;
+use crate::transmission::Conditions;
+use crate::{GridState, Rules, Transmission};
+
+/// A contingency gives way to one that is unsecured in under this share of as many periods.
+const RARE_SHARE: f64 = 0.3;
+/// Its guards then have this share of the penalty.
+const ABANDONED_WEIGHT: f64 = 2e-3;
+
+fn unsecured(checked: &Checked) -> impl Iterator<Item = usize> {
+    let overloads = checked
+        .hits
+        .iter()
+        .filter(|it| f64::from(it.share) > SECURE);
+    (overloads.map(|it| it.contingency as usize))
+        .chain(checked.responses.iter().map(|it| it.contingency))
+        .chain(checked.unsolved.iter().copied())
+}
+
+/// By period, the contingencies that an audited schedule leaves unsecured.
+pub struct Losses(Vec<BTreeSet<usize>>);
+
+impl Losses {
+    pub fn of(schedule: &Candidate) -> Self {
+        let each = schedule
+            .periods
+            .iter()
+            .map(|it| it.checked.as_deref().unwrap_or_default());
+        Self(
+            each.map(|islands| islands.iter().flat_map(unsecured).collect())
+                .collect(),
+        )
+    }
+
+    /// Round each period in which a rare one is lost, the common ones give way. Returns whether there is any.
+    pub fn abandon(
+        &self,
+        given: (&Transmission, &Rules),
+        outlooks: &[Conditions],
+        states: &[GridState],
+    ) -> bool {
+        let mut counts = BTreeMap::new();
+        for &contingency in self.0.iter().flatten() {
+            *counts.entry(contingency).or_insert(0.0) += 1.0;
+        }
+        let least = RARE_SHARE * counts.values().copied().fold(0.0, f64::max);
+        let has_victim = Vec::from_iter(
+            self.0
+                .iter()
+                .map(|lost| lost.iter().any(|it| counts[it] < least)),
+        );
+        for (period, outlook) in outlooks.iter().enumerate() {
+            let mut near = (0..has_victim.len()).filter(|it| it.abs_diff(period) <= RAMP_REACH);
+            let Some(watch) = outlook
+                .watch
+                .as_ref()
+                .filter(|_| near.any(|it| has_victim[it]))
+            else {
+                continue;
+            };
+            watch.each(given, outlook, &states[period], |_, point, learnt| {
+                for guard in learnt.fitted.values_mut() {
+                    let is_in_the_way = has_victim[period] || self.0[period].contains(&guard.key.0);
+                    if counts.get(&guard.key.0).is_none_or(|it| *it < least) {
+                        guard.weight = Guard::whole_weight(guard.key.1);
+                    } else if is_in_the_way {
+                        guard.weight = ABANDONED_WEIGHT;
+                    }
+                }
+                learnt.post_guards(point);
+            });
+        }
+        has_victim.contains(&true)
+    }
+}
