@@ -1,10 +1,10 @@
 # unseen-gap-overdraws-batteries
 
-State: open. Rank 1.
+State: fixed. Rank 1.
 
 - **Found by:** a model developer, by reading, while it mended [takeover-overdraws-batteries](takeover-overdraws-batteries.md).
-- **How it showed:** Not seen. Outputs of last resort can ask a battery for more than it has, under their alarm. That falls short of promise 9.
-- **Cause:** They go by the recorded charge unless there is a sign of a gap. Outputs that changed unshipped in the 30 s before a takeover leave none, nor does a rollback in place within one cycle.
-- **Fix:** None yet. To doubt every takeover would overload the line after a planned handover.
-- **Cost:** None.
-- **Test:** None.
+- **How it showed:** Only in the test below. After a rollback or a takeover, the next period's outputs of last resort would have taken a battery below empty.
+- **Cause:** They went by the recorded charge unless there was a sign of a gap. Outputs that changed unshipped just before a takeover leave none, nor does a rollback in place.
+- **Fix:** No sign is looked for. Outputs stay only where [an argument](../last-resort.md) shows them safe whatever was followed, which holds for gaps within their own period. All earlier doubt counts in full.
+- **Cost:** A later period that needs nearly all of a store's charge has no outputs, and an alarm, until a reading comes or the sure charge would last for the time left.
+- **Test:** `a_later_period_counts_on_no_charge_that_a_gap_may_have_taken` and `a_running_periods_outputs_outlast_any_gap_and_overdraw_nothing` in `crates/area/src/station/tests/unknown.rs`.

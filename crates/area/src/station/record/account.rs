@@ -26,6 +26,29 @@ pub struct Account {
     pub long_ago: (Arc<Gains>, SignedDuration),
 }
 
+/// What some gaps come to, for one store.
+#[derive(Clone, Copy, Default)]
+pub struct Unseen {
+    pub periods: f64,
+    pub booked: Gain,
+    /// How much less and how much more than that they may have brought.
+    pub doubt: [f64; 2],
+}
+
+fn doubt(store: &Device, periods: f64, booked_mwh: f64) -> [f64; 2] {
+    let [down, up] = [
+        store.p_max / store.efficiency,
+        -store.p_min * store.efficiency,
+    ]
+    .map(|mw| mw * PERIOD_HOURS);
+    let doubt = match store.kind {
+        Kind::Battery => [booked_mwh + down * periods, up * periods - booked_mwh],
+        // Its gains count from a plan, which may be anywhere in its range.
+        _ => [(down + up) * periods; 2],
+    };
+    doubt.map(|it| it.max(0.0))
+}
+
 /// How many periods of `span` have passed at `time`.
 fn passed(span: &Range<Timestamp>, time: Timestamp) -> f64 {
     let passed = time.clamp(span.start, span.end).duration_since(span.start);
@@ -121,26 +144,26 @@ impl Account {
 
     /// How much less and how much more than [`Self::gain`] the gaps may have brought.
     pub fn doubt(&self, store: &Device, read_at: Option<Timestamp>, start: Timestamp) -> [f64; 2] {
-        let [down, up] = [
-            store.p_max / store.efficiency,
-            -store.p_min * store.efficiency,
-        ]
-        .map(|mw| mw * PERIOD_HOURS);
-        let doubt = |periods: f64, booked: f64| match store.kind {
-            Kind::Battery => [booked + down * periods, up * periods - booked],
-            // Its gains count from a plan, which may be anywhere in its range.
-            _ => [(down + up) * periods; 2],
-        };
-        let recent = self.gaps.iter().filter_map(|gap| {
-            let gap = gap.start.max(read_at.unwrap_or(gap.start))..gap.end.min(start + PERIOD);
-            let booked = || self.sum(&store.id, |it| passed(it, gap.end) - passed(it, gap.start));
-            (!gap.is_empty()).then(|| doubt(passed(&gap, gap.end), booked().mwh))
-        });
-        let old = doubt(self.long_ago.1.div_duration_f64(PERIOD), 0.0);
-        let all = recent.chain(read_at.is_none().then_some(old));
-        all.fold([0.0; 2], |sum, it| {
-            [0, 1].map(|way| sum[way] + it[way].max(0.0))
-        })
+        let recent = self.unseen(store, read_at.unwrap_or(Timestamp::MIN)..start + PERIOD);
+        let long_ago = self.long_ago.1.div_duration_f64(PERIOD) * f64::from(read_at.is_none());
+        let old = doubt(store, long_ago, 0.0);
+        [0, 1].map(|way| recent.doubt[way] + old[way])
+    }
+
+    pub fn unseen(&self, store: &Device, span: Range<Timestamp>) -> Unseen {
+        let within = (self.gaps.iter()).map(|it| it.start.max(span.start)..it.end.min(span.end));
+        let mut sum = Unseen::default();
+        for gap in within.filter(|it| !it.is_empty()) {
+            let periods = passed(&gap, gap.end);
+            let booked = self.sum(&store.id, |it| passed(it, gap.end) - passed(it, gap.start));
+            let doubt = doubt(store, periods, booked.mwh);
+            sum = Unseen {
+                periods: sum.periods + periods,
+                booked: sum.booked + booked,
+                doubt: [0, 1].map(|way| sum.doubt[way] + doubt[way]),
+            };
+        }
+        sum
     }
 
     fn sum(&self, id: &str, share: impl Fn(&Range<Timestamp>) -> f64) -> Gain {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::Digest;
 
-pub use account::Account;
+pub use account::{Account, Unseen};
 use gain::Gains;
 pub use gauges::{CLOCK_ERROR, Gauges};
 pub use journal::Journal;
@@ -78,8 +78,8 @@ pub struct Record {
     /// The rows that stand for each live period.
     pub told: BTreeMap<Timestamp, Arc<Told>>,
     pub account: Account,
-    /// The end of the last gap with a sign that the plant followed other outputs than the account has.
-    pub astray_until: Option<Timestamp>,
+    /// Until when outputs may have been made by a wrong clock, and so for another time left.
+    pub mistimed_until: Timestamp,
     pub gauges: Arc<Gauges>,
     pub recall: Recall,
     /// Those that the registry has yet to take, in order.
@@ -133,7 +133,7 @@ pub enum Entry {
     Foreign(bool),
     Marks(Marks),
     Proved(Arc<Proved>),
-    Astray(Timestamp),
+    Mistimed(Timestamp),
 }
 
 impl Default for Record {
@@ -145,7 +145,7 @@ impl Default for Record {
             orders: Vec::new(),
             told: BTreeMap::new(),
             account: Account::default(),
-            astray_until: None,
+            mistimed_until: Timestamp::MIN,
             gauges: Arc::default(),
             recall: Recall::default(),
             switches: Vec::new(),
@@ -178,7 +178,7 @@ impl Record {
             Entry::Told(start, None) => drop(self.told.remove(&start)),
             Entry::Booked { start, from, gains } => self.account.book(start, from, gains),
             Entry::Gaps(gaps) => self.account.gaps = gaps,
-            Entry::Astray(until) => self.astray_until = self.astray_until.max(Some(until)),
+            Entry::Mistimed(until) => self.mistimed_until = until,
             Entry::Summed(time) => self.account.sum_up(time),
             Entry::LongAgo(gains, gaps) => self.account.long_ago = (gains, gaps),
             Entry::Gauges(gauges) => self.gauges = gauges,
@@ -217,6 +217,7 @@ impl Record {
             Entry::Pins(self.pins.clone()),
             Entry::Switches(self.switches.clone()),
             Entry::Quota(self.quota.0, self.quota.1),
+            Entry::Mistimed(self.mistimed_until),
             Entry::Gauges(self.gauges.clone()),
             Entry::Refusals(self.refusals.clone()),
             Entry::Heard(self.heard.clone()),
@@ -227,7 +228,6 @@ impl Record {
         let told = self.told.iter();
         entries.extend(told.map(|(start, rows)| Entry::Told(*start, Some(rows.clone()))));
         entries.extend(self.account.entries().chain(self.recall.entries()));
-        entries.extend(self.astray_until.map(Entry::Astray));
         entries.extend(self.active.map(Entry::Active));
         entries.push(Entry::Until(self.until));
         entries

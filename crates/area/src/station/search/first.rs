@@ -67,6 +67,12 @@ impl First {
             && self.plain.iter().all(|it| it.suits(&judge))
     }
 
+    /// Whether they keep the limits there, whatever exchange they make.
+    pub fn is_safe(&self, day: &Day) -> bool {
+        let judge = judge(day, self.grade);
+        judge.keeps(&self.dispatch).is_ok() && self.plain.iter().all(|it| it.suits(&judge))
+    }
+
     /// Makes them fit to be written. Plain outputs that break a limit are sought again, unless they
     /// `must_stay`.
     pub fn with_plain(mut self, day: &Day, must_stay: bool) -> Self {

@@ -192,15 +192,17 @@ impl Search {
         }
     }
 
-    /// To withdraw outputs only because a store may run out would make sure of the harm that they only risk.
+    /// The stores' intervals allow no outputs, but those that stood may be known to be safe still.
     fn last_resort(&self, day: &Day) -> Option<First> {
-        let recorded = self.rest.as_recorded()?.day(None);
+        let recorded = self.rest.as_if_following(None)?.day(None);
         let standing = self
             .standing
             .clone()
             .or_else(|| self.inherited.as_ref()?.on(&recorded))?;
-        let is_better = standing.breach(&recorded).is_none() && breach_on_plan(day).is_some();
-        is_better.then(|| standing.unscheduled().with_plain(&recorded, true))
+        breach_on_plan(day)?;
+        let standing = standing.unscheduled().with_plain(&recorded, true);
+        let own = self.rest.as_if_following(Some(&standing.gains(day)))?;
+        standing.is_safe(&own.day(None)).then_some(standing)
     }
 
     fn carry(&self, day: &Day, schedule: &Schedule, warn: impl FnOnce(&Failure)) -> Found {

@@ -1,11 +1,12 @@
 //! What is left of a period that has begun.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use grid::{Complex, Conditions, Day, Kind};
 
 use super::Case;
+use crate::station::record::Unseen;
 use crate::station::record::gain::{self, Gains};
 
 /// A case, at one instant.
@@ -16,8 +17,8 @@ pub struct Rest {
     pub passed: Option<f64>,
     /// Those of the outputs that stand for it.
     pub standing: Arc<Gains>,
-    /// The stores that have not been read since the record was shown to have missed outputs.
-    pub astray: BTreeSet<String>,
+    /// By store: the gaps since that period began, and since the store was read.
+    pub unseen: BTreeMap<String, Unseen>,
 }
 
 impl Rest {
@@ -29,12 +30,23 @@ impl Rest {
         Some(other)
     }
 
-    /// The same with each store where the record expects it, if any is in doubt. Of those that are
-    /// astray, it expects nothing.
-    pub fn as_recorded(&self) -> Option<Self> {
-        let mut other = (!self.case.conditions.spreads.is_empty()).then(|| self.clone())?;
-        let spreads = &mut Arc::make_mut(&mut other.case.conditions).spreads;
-        spreads.retain(|id, _| self.astray.contains(id));
+    /// The same as if the plant had followed `gains` in the gaps of this period, or else what is booked.
+    /// `None` if it has had no gap.
+    ///
+    /// Outputs that the stores can give in that case, they can give whatever was really followed. For no
+    /// copy asks a store for more than it has over the time left, so that ratio never falls within a
+    /// period. This says nothing of any other outputs, or of a later period.
+    pub fn as_if_following(&self, gains: Option<&Gains>) -> Option<Self> {
+        let mut other = (!self.unseen.is_empty()).then(|| self.clone())?;
+        let conditions = Arc::make_mut(&mut other.case.conditions);
+        for (id, unseen) in &self.unseen {
+            let own = gains.map(|it| it.get(id).copied().unwrap_or_default() * unseen.periods);
+            let more = own.unwrap_or(unseen.booked) + unseen.booked * -1.0;
+            *conditions.stores.get_mut(id)? += more.mwh;
+            let spread = conditions.spreads.get_mut(id)?;
+            *spread = [0, 1]
+                .map(|way| (spread[way] - unseen.doubt[way]).max(0.0) + more.spread[way].max(0.0));
+        }
         other.case.day = other.case.area.day(&other.case.conditions).ok()?.into();
         Some(other)
     }

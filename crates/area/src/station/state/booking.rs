@@ -24,8 +24,6 @@ pub struct Booking {
     are_files_known: bool,
     /// Whether the plant follows these files. With two copies it may not, until they name this incarnation.
     pub is_followed: bool,
-    /// Whether anything shows that the record has missed outputs, in the gaps before this copy's first.
-    pub is_astray: bool,
     /// When the files were first written.
     first_written: Option<Duration>,
     /// When it learnt that another process may have run the area since, until that gap has been booked.
@@ -35,12 +33,11 @@ pub struct Booking {
 }
 
 impl Booking {
-    pub fn new(began: Duration, are_files_known: bool, is_followed: bool, is_astray: bool) -> Self {
+    pub fn new(began: Duration, are_files_known: bool, is_followed: bool) -> Self {
         Self {
             began: Some(began),
             are_files_known,
             is_followed,
-            is_astray,
             first_written: None,
             took_over: None,
             booked: None,
@@ -117,9 +114,6 @@ impl State {
             Some(time) => time,
             None => unknown.as_ref().map_or(until, |it| it.start),
         };
-        // A start that is cut off only supposes that there were results.
-        let has_missed = self.role.is_confirmed && unknown.iter().any(|it| it.start < until);
-        let is_astray = self.booking.is_astray || has_missed;
         let ordered = self
             .record
             .orders
@@ -130,7 +124,7 @@ impl State {
             .chain(self.steering.found.iter().copied());
         let spans = starts.map(|it| it..it + PERIOD).chain(unknown);
         if let Some(span) = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) {
-            self.add_gap(since.max(span.start)..until.min(span.end), is_astray);
+            self.add_gap(since.max(span.start)..until.min(span.end));
         }
         self.note(Entry::Until(Some(until)));
     }
@@ -152,15 +146,12 @@ impl State {
                 .is_some_and(|it| it.is_live && it.reported.is_some())
         {
             let ends = self.record.account.gaps.iter().map(|it| it.end);
-            self.add_gap(active..ends.fold(until, Timestamp::max), true);
+            self.add_gap(active..ends.fold(until, Timestamp::max));
         }
     }
 
-    pub(super) fn add_gap(&mut self, gap: Range<Timestamp>, is_astray: bool) {
+    pub(super) fn add_gap(&mut self, gap: Range<Timestamp>) {
         if !gap.is_empty() {
-            if is_astray {
-                self.note(Entry::Astray(gap.end));
-            }
             self.note(Entry::Gaps(self.record.account.gaps_with(gap)));
             self.change();
         }
@@ -205,7 +196,7 @@ impl State {
             .fold(running.max(heard.start - PERIOD), Timestamp::max);
         let mut first = account.last_booked(running).unwrap_or(running);
         if first < running - PERIOD * LONGEST_STOP {
-            self.add_gap(first..time, true);
+            self.add_gap(first..time);
             first = running;
         }
         let starts = (0..2 * LONGEST_STOP).map(|it| first + PERIOD * it);

@@ -18,6 +18,9 @@ pub const PATIENCE: Duration = Duration::from_millis(2250);
 /// An urgent search for older input holds up a new one only for this long. Two can run at once.
 const HEAD_START: Duration = Duration::from_secs(1);
 
+/// How often a running period that has no outputs is tried again, while a store is in doubt.
+const TRY_EVERY: Duration = Duration::from_secs(10);
+
 struct Running {
     number: u64,
     case: Case,
@@ -37,6 +40,8 @@ pub struct Course {
     pub doubt: Option<Duration>,
     /// Since when its later periods have been for older input.
     stale: Option<Duration>,
+    /// Since when its period has run with no outputs, and no new search.
+    bare: Option<Duration>,
     /// The input at the last look, and its basis.
     pub case: Option<Case>,
     pub reviewed: u64,
@@ -61,6 +66,7 @@ impl Course {
             decision: None,
             doubt: Some(now),
             stale: None,
+            bare: None,
             case: offer.as_ref().and_then(|it| it.case.clone()),
             reviewed: 0,
             answered: 0,
@@ -175,6 +181,22 @@ impl Course {
                 .filter(|it| it.output.outputs.len() > 1)
         {
             (decision.output, decision.is_partial) = (decision.output.first_alone().into(), true);
+        }
+    }
+
+    /// Call while its period runs. What a store surely holds may be enough for the time that is now left.
+    pub fn try_again(&mut self, now: Duration) {
+        let is_bare = |it: &&mut Decision| {
+            let is_in_doubt = it.case.iter().any(|it| !it.conditions.spreads.is_empty());
+            it.first.is_none() && it.shortfall.is_some() && is_in_doubt
+        };
+        let decision = self.decision.as_mut().filter(is_bare);
+        self.bare = decision.as_ref().map(|_| self.bare.unwrap_or(now));
+        if let Some((decision, since)) = decision.zip(self.bare)
+            && self.orders.schedule.is_some()
+            && now >= since + TRY_EVERY
+        {
+            (decision.case, self.bare) = (None, None);
         }
     }
 

@@ -81,7 +81,7 @@ impl Dating {
 }
 
 /// Readings carry their own times, and the registry has the switches of ties.
-fn is_witnessed(name: &str) -> bool {
+pub fn is_witnessed(name: &str) -> bool {
     matches!(absence(name), Absence::Meaningful | Absence::Mistaken)
 }
 

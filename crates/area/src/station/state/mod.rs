@@ -28,7 +28,7 @@ use grid::PERIOD;
 use jiff::Timestamp;
 
 pub use course::PATIENCE;
-pub use dating::Witnessed;
+pub use dating::{Witnessed, is_witnessed};
 pub use messages::{Command, Event, Job};
 pub use report::Report;
 
@@ -115,7 +115,6 @@ impl State {
         let is_followed = config.standby.is_none()
             || !start.record.is_foreign && start.named == Some(start.record.writer);
         let are_files_known = told == start.record.told;
-        let is_astray = start.is_behind || !are_files_known || !is_followed;
         let mut state = Self {
             config: config.clone(),
             now,
@@ -133,7 +132,7 @@ impl State {
             role: role::Role::new(start.is_paired, !start.is_behind, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
-            booking: booking::Booking::new(now.steady, are_files_known, is_followed, is_astray),
+            booking: booking::Booking::new(now.steady, are_files_known, is_followed),
             readings: stores::Readings::of(&start.record),
             steering: steering::Steering::new(&start.record, told, start.withdrawal, now.steady),
             failed: None,
@@ -299,7 +298,6 @@ impl State {
             }
             if has_run_elsewhere {
                 self.doubt_unconfirmed();
-                self.booking.is_astray = true;
                 self.booking.took_over = Some(self.now.steady);
                 self.booking.is_followed &= self.config.standby.is_none();
             }

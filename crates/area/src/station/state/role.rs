@@ -96,9 +96,7 @@ impl State {
         (self.role.standby, self.record.orders) = (None, opened);
         let now = self.now.steady;
         self.steering.resume(&self.record, now);
-        let is_in_step = self.role.mirrored_at.is_some()
-            && (self.record.until).is_some_and(|it| it > self.time() - LATELY);
-        self.booking = booking::Booking::new(now, false, false, !is_in_step);
+        self.booking = booking::Booking::new(now, false, false);
         self.readings = stores::Readings::of(&self.record);
         self.switching.resume(&self.record);
         self.take_inputs(self.revision.clone(), true);

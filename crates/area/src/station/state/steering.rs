@@ -152,7 +152,12 @@ impl State {
             }
             self.steering.over = over - gone;
             let since = self.changed_at.take().unwrap_or(now);
-            courses.iter_mut().for_each(|it| self.review(it, since));
+            for course in &mut courses {
+                self.review(course, since);
+                if course.orders.is_live && course.orders.start <= time {
+                    course.try_again(now);
+                }
+            }
         }
         // The files have several periods, so an earlier process's stand until all can be replaced.
         if courses.iter().any(|it| it.is_overdue(now)) {

@@ -13,7 +13,8 @@ use crate::agent::Setting;
 use crate::station::inputs::charge::{Charges, LONGEST_PROJECTION, in_future};
 use crate::station::inputs::{CHARGE, Inputs};
 use crate::station::record::gain::Gain;
-use crate::station::record::{Entry, Gauges, Record};
+use crate::station::record::{Entry, Gauges, Record, Unseen};
+use crate::station::search::Case;
 
 /// A store is named once its state is unsure by this share of its range.
 const UNSURE: f64 = 0.1;
@@ -146,6 +147,24 @@ impl State {
             }
         }
         amiss
+    }
+
+    /// The part of each store's doubt that has come since the first period of `case` began.
+    pub(super) fn unseen_in_period(&self, case: &Case) -> BTreeMap<String, Unseen> {
+        let start = case.day.start;
+        let of_store = |store: &Device| {
+            case.conditions.spreads.get(&store.id)?;
+            let since = match self.readings.gauges.newest(&store.id) {
+                Some((read_at, _)) => read_at.max(start),
+                None => (store.kind == Kind::Charger).then_some(start)?,
+            };
+            let unseen = self
+                .record
+                .account
+                .unseen(store, since.max(self.record.mistimed_until)..start + PERIOD);
+            (unseen.periods > 0.0).then(|| (store.id.clone(), unseen))
+        };
+        case.area.devices.iter().filter_map(of_store).collect()
     }
 
     /// From a reading, or from before the whole account, to `start`.

@@ -65,11 +65,8 @@ impl State {
             .time()
             .duration_since(case.day.start)
             .div_duration_f64(PERIOD);
-        let is_astray =
-            |id: &&String| self.record.gauges.newest(id).map(|it| it.0) < self.record.astray_until;
-        let astray = case.conditions.spreads.keys().filter(is_astray);
         Rest {
-            astray: astray.cloned().collect(),
+            unseen: self.unseen_in_period(&case),
             passed: Some(passed).filter(|it| is_live && 0.0 < *it && *it < 1.0),
             standing: self.record.account.last_gains(case.day.start),
             case,

@@ -7,6 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use super::{Job, State};
 use crate::station::clock::Answers;
 use crate::station::inputs::charge::LONGEST_PROJECTION;
+use crate::station::record::Entry;
 
 /// What was booked by a time that was this far off can't be relied on.
 pub const WRONG: SignedDuration = SignedDuration::from_secs(10);
@@ -85,7 +86,8 @@ impl State {
                 .chain(back)
                 .min()
             {
-                self.add_gap(since..self.time(), true);
+                self.note(Entry::Mistimed(self.time()));
+                self.add_gap(since..self.time());
             }
         }
         self.date_readings();

@@ -454,35 +454,61 @@ async fn outputs_that_prevent_an_overload_outlast_a_stop_that_puts_their_charge_
     assert!(plant.rig.guard().is_none() && plant.is_scheduled(0));
 }
 
-#[tokio::test]
-async fn they_outlast_a_takeover_in_step_but_no_sign_that_the_record_has_missed_outputs() {
-    let mut kept = Vec::new();
-    for cause in ["in step", "behind", "another ran", "copied", "other files"] {
-        let mut plant = Plant::new([0.09; 2], [0.0; 2]);
-        plant.load.insert(0, 2.6);
-        plant.forecast(-1);
+const CAUSES: [&str; 6] = [
+    "rollback",
+    "in step",
+    "behind",
+    "another ran",
+    "copied",
+    "other files",
+];
+
+/// The line needs the batteries in each of so many periods, and they hold barely enough. In a gap that ends
+/// in the first, the plant followed outputs that would have left them `used` up by its end, or else the same.
+async fn after_a_gap(cause: &str, periods: i32, used: bool) -> Plant {
+    let mut plant = Plant::new([0.09 + 0.0876 * f64::from(periods - 1); 2], [0.0; 2]);
+    plant.load.extend((0..periods).map(|it| (it, 2.6)));
+    plant.forecast(-1);
+    for _ in 0..periods {
         plant.pass_fallback(1.97).await;
-        plant.go_to(0, 1.0);
-        let is_takeover = matches!(cause, "in step" | "behind");
-        if is_takeover {
-            plant.rig.station.stand_by("another is active".into());
-            plant.rig.station.post.send(Event::Mirrored(Vec::new()));
-            plant.rig.guard();
-        }
-        plant.run_unwatched(at(0, if cause == "in step" { 1.4 } else { 2.0 }));
-        plant.registry.incarnation += 1;
-        match cause {
-            "another ran" => plant.registry.incarnation += 1,
-            "copied" => super::wire::copy_journal(&plant.rig, &plant.rig),
-            "other files" => fs::remove_file(plant.rig.station.outputs.join("now.csv")).unwrap(),
-            _ => plant.rig.station.take_over(2, 0).await,
-        }
-        if is_takeover {
-            plant.study();
-            plant.rig.guard();
-        }
-        plant.restart();
-        kept.extend((!plant.orders(0).is_empty()).then_some(cause));
+    }
+    let began = if periods == 1 { 1.0 } else { 9.0 };
+    plant.go_to(0, began);
+    confirm(&plant, 1);
+    let (is_takeover, before) = (matches!(cause, "in step" | "behind"), plant.mwh);
+    if is_takeover {
+        plant.rig.station.stand_by("another is active".into());
+        plant.rig.station.post.send(Event::Mirrored(Vec::new()));
+        plant.rig.guard();
+    }
+    let minutes = if cause == "in step" { 0.4 } else { 1.0 };
+    plant.run_unwatched(at(0, began + minutes));
+    for (store, mw) in [2.0, 1.0].into_iter().enumerate().filter(|_| used) {
+        let each_minute = (before[store] / (15.0 - began)).min(mw / 60.0);
+        plant.mwh[store] = before[store] - each_minute * minutes;
+    }
+    plant.registry.incarnation += 1;
+    match cause {
+        "rollback" => {}
+        "another ran" => plant.registry.incarnation += 1,
+        "copied" => super::wire::copy_journal(&plant.rig, &plant.rig),
+        "other files" => fs::remove_file(plant.rig.station.outputs.join("now.csv")).unwrap(),
+        _ => plant.rig.station.take_over(2, 0).await,
+    }
+    if is_takeover {
+        plant.study();
+        plant.rig.guard();
+    }
+    plant.restart();
+    plant
+}
+
+#[tokio::test]
+async fn a_running_periods_outputs_outlast_any_gap_and_overdraw_nothing() {
+    for (cause, used) in CAUSES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut plant = after_a_gap(cause, 1, used).await;
+        assert!(plant.loading(0, false) < 1.0, "{cause}");
+        assert!(plant.mwh_at(at(1, 0.0)).iter().all(|it| *it > -1e-6));
 
         // After a reading, a plain stop costs no outputs.
         plant.mwh = [0.085; 2];
@@ -492,5 +518,23 @@ async fn they_outlast_a_takeover_in_step_but_no_sign_that_the_record_has_missed_
         plant.restart();
         assert!(plant.loading(0, false) < 1.0, "{cause}");
     }
-    assert_eq!(kept, ["in step"]);
+}
+
+#[tokio::test]
+async fn a_later_period_counts_on_no_charge_that_a_gap_may_have_taken() {
+    for cause in CAUSES {
+        let mut plant = after_a_gap(cause, 2, true).await;
+        let mut overloaded = 0;
+        while plant.now() < at(1, 14.0) {
+            let left = plant.mwh_at(at(2, 0.0));
+            assert!(left.iter().all(|it| *it > -1e-6), "{cause}: {left:?}");
+            if plant.loading(plant.period(), false) > 1.0 {
+                assert!(plant.period() == 1 && plant.rig.guard().is_some());
+                overloaded += 1;
+            }
+            plant.wait(Duration::from_secs(30));
+        }
+        // With no reading, it has outputs again once the sure charge would last.
+        assert!((1..=12).contains(&overloaded), "{cause}: {overloaded}");
+    }
 }
