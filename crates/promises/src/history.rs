@@ -44,6 +44,12 @@ pub enum Op {
         /// The digest of a summary that a handover may have left current.
         #[serde(default)]
         keeps: Option<String>,
+        /// A start's mark, which is made of its incarnation and its token.
+        #[serde(default)]
+        start: Option<String>,
+        /// It keeps nothing unless the start before it has one of these.
+        #[serde(default)]
+        succeeds: Option<Vec<String>>,
     },
     Switch {
         tie: String,

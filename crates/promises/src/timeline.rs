@@ -79,6 +79,21 @@ pub struct Submission<'a> {
     pub window: Window,
 }
 
+/// A withdrawal, or a start.
+pub struct Withdrawal<'a> {
+    pub window: Window,
+    /// The digest of a summary that it may have left current.
+    pub may_spare: Option<&'a str>,
+    /// Whether it surely had its predecessor's token.
+    is_handover: bool,
+}
+
+impl Withdrawal<'_> {
+    pub fn must_spare(&self, summary: Submission) -> bool {
+        self.is_handover && self.may_spare == Some(summary.digest)
+    }
+}
+
 pub struct Switch<'a> {
     pub feeder: &'a str,
     pub window: Window,
@@ -91,8 +106,9 @@ pub struct Timeline<'a> {
     pub submissions: BTreeMap<(&'a str, u64, &'a str), Submission<'a>>,
     /// By cycle and schedule ID.
     pub publications: BTreeMap<(u64, &'a str), Window>,
-    /// Each with the digest that it spares.
-    withdrawals: BTreeMap<&'a str, Vec<(Window, &'a Option<String>)>>,
+    /// By area and mark.
+    starts: BTreeMap<(&'a str, &'a str), Window>,
+    withdrawals: BTreeMap<&'a str, Vec<Withdrawal<'a>>>,
     heartbeats: BTreeMap<&'a str, Vec<Window>>,
     switches: BTreeMap<&'a str, Vec<Switch<'a>>>,
     gates: BTreeMap<u64, Window>,
@@ -104,16 +120,25 @@ impl<'a> Timeline<'a> {
             record,
             submissions: BTreeMap::new(),
             publications: BTreeMap::new(),
+            starts: BTreeMap::new(),
             withdrawals: BTreeMap::new(),
             heartbeats: BTreeMap::new(),
             switches: BTreeMap::new(),
             gates: BTreeMap::new(),
         };
-        for call in &record.calls {
-            if let Some(window) = Window::of(call) {
-                timeline.add(&call.op, window);
+        let writes = (record.calls.iter()).filter_map(|call| Some((&call.op, Window::of(call)?)));
+        for (op, window) in writes.clone() {
+            if let Op::Withdraw {
+                area,
+                start: Some(mark),
+                ..
+            } = op
+            {
+                let slot = timeline.starts.entry((area, mark));
+                slot.or_insert(window).repeat(window);
             }
         }
+        writes.for_each(|(op, window)| timeline.add(op, window));
         timeline
     }
 
@@ -136,11 +161,24 @@ impl<'a> Timeline<'a> {
                 let slot = self.submissions.entry((area, *version, digest));
                 slot.or_insert(first).window.repeat(window);
             }
-            Op::Withdraw { area, keeps } => self
-                .withdrawals
-                .entry(area)
-                .or_default()
-                .push((window, keeps)),
+            Op::Withdraw {
+                area,
+                keeps,
+                succeeds,
+                ..
+            } => {
+                let marks = succeeds.iter().flatten();
+                let before =
+                    Vec::from_iter(marks.filter_map(|it| self.starts.get(&(&**area, &**it))));
+                let withdrawal = Withdrawal {
+                    window,
+                    may_spare: keeps
+                        .as_deref()
+                        .filter(|_| succeeds.is_none() || !before.is_empty()),
+                    is_handover: before.iter().any(|it| it.acknowledged()),
+                };
+                self.withdrawals.entry(area).or_default().push(withdrawal);
+            }
             Op::Switch { tie, feeder } => {
                 let switches = self.switches.entry(tie).or_default();
                 switches.push(Switch { feeder, window });
@@ -171,7 +209,7 @@ impl<'a> Timeline<'a> {
         self.saved(area).find(|saved| saved.version == version)
     }
 
-    pub fn withdrawals(&self, area: &str) -> &[(Window, &'a Option<String>)] {
+    pub fn withdrawals(&self, area: &str) -> &[Withdrawal<'a>] {
         self.withdrawals.get(area).map_or(&[], Vec::as_slice)
     }
 

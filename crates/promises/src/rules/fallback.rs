@@ -34,7 +34,7 @@ fn stale(
     let mut withdrawals = timeline.withdrawals(area).iter();
     let cause = if named.cycle != schedule.cycle {
         format!("is for cycle {}", named.cycle)
-    } else if withdrawals.any(|it| intervened(it.0) && it.1.as_deref() != Some(named.digest)) {
+    } else if withdrawals.any(|it| intervened(it.window) && it.may_spare != Some(named.digest)) {
         "was withdrawn before the gate".into()
     } else {
         // A switch to the feeder that a tie already has changes nothing, so it doesn't count.
@@ -113,8 +113,12 @@ fn needless<'a>(
         return None;
     }
     let switches = last.ties.keys().flat_map(|tie| timeline.switches(tie));
+    let withdrawals = timeline
+        .withdrawals(area)
+        .iter()
+        .filter(|it| !it.must_spare(last));
     let excused = (switches.map(|switch| switch.window))
-        .chain(timeline.withdrawals(area).iter().map(|it| it.0))
+        .chain(withdrawals.map(|it| it.window))
         .any(|write| write.may_fall_between(last.window, published));
     (last.window.precedes(timeline.gate(schedule)) && !excused).then(|| {
         format!(

@@ -127,3 +127,25 @@ fn a_handover_spares_only_the_summary_that_it_names() {
     Story::reported().ok(30, keeping(1)).keeps_every_promise();
     (Story::reported().ok(30, keeping(2))).breaks(Fallback, "was withdrawn before the gate");
 }
+
+/// A start, and then one that claims to succeed `mark` and to keep the summary.
+fn handed_over(mut story: Story, mark: &str) -> Story {
+    let (mut first, mut second) = (withdraw("a"), withdraw("a"));
+    first["start"] = "first".into();
+    second["succeeds"] = vec![mark].into();
+    second["keeps"] = submit("a", 1, 1, "a")["digest"].clone();
+    story.ok(0, first).ok(30, second);
+    story
+}
+
+#[test]
+fn only_a_start_with_its_predecessors_token_spares_a_summary() {
+    handed_over(Story::reported(), "first").keeps_every_promise();
+    handed_over(Story::reported(), "other").breaks(Fallback, "was withdrawn before the gate");
+}
+
+#[test]
+fn a_handover_excuses_no_fallback() {
+    (handed_over(Story::reported(), "other").fall_back("a")).keeps_every_promise();
+    (handed_over(Story::reported(), "first").fall_back("a")).breaks(Fallback, "was current");
+}

@@ -66,7 +66,7 @@ impl Client {
     /// As [`Self::start`], but it fails with [`Rule::Active`] while another copy runs the area, and with
     /// [`Rule::Incarnation`] if one has started since the view. Then run [`Session::keep_claim`].
     pub async fn claim(&self, claim: &Claim) -> Result<Session, Error> {
-        self.begin(&claim.start, claim.keeps, claim.clone()).await
+        self.begin(&claim.start, Some(claim), claim.clone()).await
     }
 
     /// Sleeps about this long, until a heartbeat goes. A routine call that follows then shares
@@ -79,11 +79,18 @@ impl Client {
     async fn begin(
         &self,
         start: &Start,
-        keeps: Option<Digest>,
+        claim: Option<&Claim>,
         call: impl Call,
     ) -> Result<Session, Error> {
         let mut line = json!({"op": "withdraw", "area": start.area});
-        keeps.into_iter().for_each(|it| line["keeps"] = json!(it));
+        // A token lets its holder displace the area at once, so a history has only its digest.
+        let mark =
+            |incarnation: u64, token| Digest::of(format!("{incarnation} {token}").as_bytes());
+        line["start"] = json!(mark(start.previous + 1, start.token));
+        if let Some(claim) = claim.filter(|it| it.keeps.is_some()) {
+            let marks = claim.succeeds.iter().map(|it| mark(start.previous, *it));
+            (line["keeps"], line["succeeds"]) = (json!(claim.keeps), json!(Vec::from_iter(marks)));
+        }
         self.write(line, call).await?;
         Ok(Session {
             client: self.clone(),
