@@ -12,6 +12,9 @@ use crate::Console;
 /// Summaries usually leave under 6% of their width unaccounted for.
 pub const LARGE_ERROR: f64 = 0.15;
 
+/// A set counts as at least this wide, in MVA. One with no flexible device has only its error for a width.
+const LEAST_WIDTH: f64 = 0.1;
+
 /// For each current full summary, its [`error_share`], or `None` while it is being fetched.
 #[derive(Default)]
 pub struct Errors(Mutex<HashMap<Digest, Option<f64>>>);
@@ -62,7 +65,7 @@ fn error_share(summary: &Summary) -> f64 {
         summary.periods.iter().map(measure).fold(0.0, f64::max)
     };
     let width = largest(|period| period.outer.enclosure(0.0).diameter());
-    largest(|period| period.error_mva) / width
+    largest(|period| period.error_mva) / width.max(LEAST_WIDTH)
 }
 
 #[cfg(test)]
@@ -83,11 +86,15 @@ mod tests {
                 "facets": outer, "outer": outer, "error_mva": error
             })
         };
-        let summary = serde_json::json!({
-            "area": "a", "quality": "full", "interface_voltage_pu": [1, 1], "links": [],
-            "periods": [period(5.0, 0.5), period(0.5, 2.0)]
-        });
-        let share = error_share(&serde_json::from_value(summary).unwrap());
+        let share_of = |periods: &[serde_json::Value]| {
+            let summary = serde_json::json!({
+                "area": "a", "quality": "full", "interface_voltage_pu": [1, 1], "links": [],
+                "periods": periods
+            });
+            error_share(&serde_json::from_value(summary).unwrap())
+        };
+        assert!(share_of(&[period(0.002, 0.0023)]) < LARGE_ERROR);
+        let share = share_of(&[period(5.0, 0.5), period(0.5, 2.0)]);
         assert!((share - 0.2).abs() < 1e-5 && share > LARGE_ERROR);
     }
 }
