@@ -1,5 +1,7 @@
 //! Holds every device to its exact limits, which takes out the rounding of a blend.
 
+use std::sync::Arc;
+
 use grid::{Complex, Day, Period, Store};
 
 use crate::failure::ROUNDING;
@@ -13,6 +15,9 @@ pub struct Devices<'a> {
     day: &'a Day,
     /// Each store's, after the periods so far.
     energies: Vec<f64>,
+    /// Each device's widest range of Q, and the devices whose range varies.
+    q_ranges: Arc<[[f64; 2]]>,
+    varying: Arc<[usize]>,
 }
 
 impl<'a> Devices<'a> {
@@ -20,6 +25,10 @@ impl<'a> Devices<'a> {
         Self {
             day,
             energies: day.stores.iter().map(|it| it.energy).collect(),
+            q_ranges: day.devices.iter().map(|it| [it.q_min, it.q_max]).collect(),
+            varying: (0..day.devices.len())
+                .filter(|&it| day.devices[it].has_varying_q())
+                .collect(),
         }
     }
 
@@ -98,13 +107,25 @@ impl<'a> Devices<'a> {
     }
 
     fn keep_powers(&self, figures: &Period, outputs: &mut [Complex]) {
+        // Unlike `max` and `min`, this vectorises. What isn't a number becomes `low`, as it does there.
+        let within = |value: f64, low: f64, high: f64| {
+            let value = if value > low { value } else { low };
+            if value < high { value } else { high }
+        };
         let in_p = figures.p_min.iter().zip(&figures.p_max);
-        for ((output, device), (&p_min, &p_max)) in
-            outputs.iter_mut().zip(&self.day.devices).zip(in_p)
+        for ((output, &[q_min, q_max]), (&p_min, &p_max)) in
+            outputs.iter_mut().zip(&*self.q_ranges).zip(in_p)
         {
-            output.re = output.re.max(p_min).min(p_max);
-            let [q_min, q_max] = device.q_range_at(output.re, p_max);
-            output.im = output.im.max(q_min).min(q_max);
+            *output = Complex::new(
+                within(output.re, p_min, p_max),
+                within(output.im, q_min, q_max),
+            );
+        }
+        for &index in &*self.varying {
+            let output = &mut outputs[index];
+            let [q_min, q_max] =
+                self.day.devices[index].q_range_at(output.re, figures.p_max[index]);
+            output.im = within(output.im, q_min, q_max);
         }
     }
 }

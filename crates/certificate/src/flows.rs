@@ -2,14 +2,12 @@
 
 use std::array::from_fn;
 
-use grid::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*, transposed};
+use grid::lanes::{C64, C64s, F64s, Simd, dispatch};
 use grid::{Complex, Day, Excess, Period, PowerFlow, Response};
 
 use crate::failure::{ALLOWED_MISS, ROUNDING};
 
 pub const LANES: usize = C64s::LANES;
-/// The complex numbers in one vector.
-const TILE: usize = LANES / 2;
 /// The last step of a flow moves no voltage by more than this.
 const TOLERANCE: f64 = 1e-9;
 
@@ -83,17 +81,13 @@ impl<'a> Flows<'a> {
 
     #[inline(always)]
     fn inject<S: Simd>(&mut self, simd: S, cases: [Case; LANES]) {
-        let fixed = cases.map(|case| &case.0.fixed[..]);
-        for (index, injections) in self.injections.chunks_mut(TILE).enumerate() {
-            for (injection, fixed) in injections.iter_mut().zip(gather(simd, fixed, index * TILE)) {
-                injection.store(fixed);
-            }
+        let fixed = cases.map(|case| &case.0.fixed[..self.injections.len()]);
+        for (bus, injection) in self.injections.iter_mut().enumerate() {
+            injection.store(gather(simd, &fixed, bus));
         }
-        let outputs = cases.map(|case| case.1);
-        for (index, buses) in self.buses.chunks(TILE).enumerate() {
-            for (&bus, output) in buses.iter().zip(gather(simd, outputs, index * TILE)) {
-                self.injections[bus].accumulate(output);
-            }
+        let outputs = cases.map(|case| &case.1[..self.buses.len()]);
+        for (device, &bus) in self.buses.iter().enumerate() {
+            self.injections[bus].accumulate(gather(simd, &outputs, device));
         }
     }
 
@@ -160,23 +154,12 @@ fn responses<'a>(cases: &[Case<'a>]) -> [&'a [Response]; LANES] {
     from_fn(|lane| &cases[lane % cases.len()].0.responses[..])
 }
 
-/// The next [`TILE`] entries of each list, with a list in each lane. Those past its end are zero.
+/// One entry of each list, with a list in each lane.
 #[inline(always)]
-fn gather<S: Simd>(simd: S, lists: [&[Complex]; LANES], first: usize) -> [C64<S>; TILE] {
-    let mut rows = [F64::splat(simd, 0.0); LANES];
-    for (row, list) in rows.iter_mut().zip(lists) {
-        let (rest, mut padded) = (&list[first..], [Complex::ZERO; TILE]);
-        if rest.len() < TILE {
-            padded[..rest.len()].copy_from_slice(rest);
-        }
-        let [a, b, c, d] = rest.first_chunk().unwrap_or(&padded);
-        *row = F64s([a.re, a.im, b.re, b.im, c.re, c.im, d.re, d.im]).load(simd);
+fn gather<S: Simd>(simd: S, lists: &[&[Complex]; LANES], index: usize) -> C64<S> {
+    let mut entries = C64s::ZERO;
+    for (lane, list) in lists.iter().enumerate() {
+        (entries.re.0[lane], entries.im.0[lane]) = (list[index].re, list[index].im);
     }
-    let [a, b, c, d, e, f, g, h] = transposed(rows);
-    [
-        C64::new(a, b),
-        C64::new(c, d),
-        C64::new(e, f),
-        C64::new(g, h),
-    ]
+    entries.load(simd)
 }

@@ -105,7 +105,7 @@ struct Slant {
 }
 
 /// A device's range of active power, less the part at which its circle leaves it no lawful Q.
-#[inline]
+#[inline(always)]
 pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
     let device = &day.devices[index];
     let (low, high) = (period.p_min[index], period.p_max[index]);
@@ -119,7 +119,7 @@ pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
 impl Ranges {
     /// The devices' own limits, before a role narrows the stores'.
     pub(crate) fn own(day: &Day, period: &Period) -> Self {
-        let mut lists = [(); 5].map(|()| Vec::with_capacity(day.devices.len()));
+        let mut lists = [(); 5].map(|()| vec![0.0; day.devices.len()]);
         let mut slants = Vec::new();
         for (device, (own, &most)) in day.devices.iter().zip(&period.p_max).enumerate() {
             let [mut low, high] = power_range(day, period, device);
@@ -131,7 +131,7 @@ impl Ranges {
             let [q_min, q_max] = own.q_range(most);
             let limits = [low, high, q_min, q_max, (own.s_max * CIRCLE_SHARE).powi(2)];
             for (list, limit) in lists.iter_mut().zip(limits) {
-                list.push(limit as f32);
+                list[device] = limit as f32;
             }
         }
         let [p_min, p_max, q_min, q_max, s_squared] = lists;

@@ -293,13 +293,12 @@ impl<'a> Blender<'a> {
             let ranges = self.decoder.ranges(role);
             let mut outputs = ranges.decode(ends.first()?);
             if let Some(end) = ends.get(1) {
-                for ((low, high), along_band) in outputs
-                    .iter_mut()
-                    .zip(ranges.decode(end))
-                    .zip(&self.along_band)
-                {
-                    *low += (high - *low) * along_band;
-                }
+                let highs = ranges.decode(end);
+                dispatch!(_simd => {
+                    for ((low, high), along_band) in outputs.iter_mut().zip(&highs).zip(&self.along_band) {
+                        *low += (high - *low) * along_band;
+                    }
+                });
             }
             self.decoded[slot] = Some(outputs);
         }

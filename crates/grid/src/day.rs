@@ -175,6 +175,11 @@ impl Flexible {
         (self.curve.as_deref()).filter(|_| !(self.stops && p_max <= 0.0))
     }
 
+    /// Whether [`Self::q_range_at`] can be other than `q_min` to `q_max`.
+    pub fn has_varying_q(&self) -> bool {
+        self.stops || self.curve.is_some()
+    }
+
     /// [`Self::q_range`] while it gives `p`.
     #[inline]
     pub fn q_range_at(&self, p: f64, p_max: f64) -> [f64; 2] {

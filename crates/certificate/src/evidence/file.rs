@@ -1,5 +1,7 @@
 //! The bytes of each version of the evidence.
 
+use std::cell::RefCell;
+
 use std::path::Path;
 
 use grid::Edition;
@@ -7,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use summary::Digest;
+use zstd::bulk::Compressor;
 
 use super::{DAMAGED, Evidence, Kept};
 use crate::Rejected;
@@ -120,8 +123,12 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Rejected> {
 
 /// At the quickest level that codes single bytes too.
 pub(super) fn compressed(lists: &impl Serialize) -> ByteBuf {
+    thread_local! {
+        static PRESS: RefCell<Compressor<'static>> = Compressor::new(1).expect("that is a level").into();
+    }
     let bytes = postcard::to_stdvec(lists).expect("a vector accepts any bytes");
-    zstd::bulk::compress(&bytes, 1)
+    PRESS
+        .with_borrow_mut(|it| it.compress(&bytes))
         .expect("a vector accepts any bytes")
         .into()
 }

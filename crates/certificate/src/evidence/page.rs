@@ -1,5 +1,6 @@
 //! One period's evidence, and its bytes.
 
+use std::cell::RefCell;
 use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
@@ -132,8 +133,13 @@ impl Page {
 }
 
 fn expanded(bytes: &[u8]) -> Option<Tables> {
+    thread_local! {
+        /// To make one asks the processor what it can do, which a virtual machine traps.
+        static EXPANDER: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+    }
     let size = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
-    let bytes = zstd::bulk::decompress(bytes, size.min(MOST_TABLE_BYTES) as usize).ok()?;
+    let size = size.min(MOST_TABLE_BYTES) as usize;
+    let bytes = EXPANDER.with_borrow_mut(|it| it.decompress(bytes, size).ok())?;
     postcard::from_bytes(&bytes).ok()
 }
 
