@@ -41,7 +41,7 @@ pub async fn claim(
                 Ok(succeeds) => {
                     let claim = Claim {
                         start: start.clone(),
-                        keeps: site.keeps().filter(|_| !succeeds.is_empty()),
+                        keeps: site.keeps().await.filter(|_| !succeeds.is_empty()),
                         succeeds,
                     };
                     match persist(|| client.claim(&claim)).await {

@@ -176,9 +176,9 @@ pub trait Site: Send + Sync {
         async { Ok(tokens) }
     }
 
-    /// The summary that may stay current over a claim with those tokens.
-    fn keeps(&self) -> Option<Digest> {
-        None
+    /// The summary that may stay current over a claim with those tokens, since it answers this input too.
+    fn keeps(&self) -> impl Future<Output = Option<Digest>> + Send {
+        async { None }
     }
 
     /// The last summary that an earlier process saved for this cycle, with its [`Study::digest`].

@@ -189,8 +189,11 @@ impl Site for Arc<Station> {
         }
     }
 
-    fn keeps(&self) -> Option<Digest> {
-        *lock(&self.pair.as_ref()?.keeps)
+    async fn keeps(&self) -> Option<Digest> {
+        let pair = self.pair.clone()?;
+        let left = (*lock(&pair.keeps))?;
+        let answers = self.blocking(move |it| it.has_inputs_of_summary(&pair));
+        answers.await.then_some(left)
     }
 
     async fn inherit(&self, setting: &Setting) -> Option<(Digest, Proof)> {
@@ -227,6 +230,7 @@ impl Site for Arc<Station> {
     }
 
     fn stand_by(&self, cause: String) {
+        self.pair.iter().for_each(|it| self.check_updates(it));
         self.post.send(Event::StandBy(cause));
         // Only an agent at work could clear these.
         ["proof", "archive"]

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use certificate::Evidence;
 use summary::{Digest, Summary};
 
+use super::Pair;
 use crate::agent::{Proof, Setting, decode_proof, proof_path};
 use crate::archive::Private;
-use crate::station::Station;
+use crate::station::inputs::{AGEING, METER, SAVED_SWITCHES};
 use crate::station::record::{Model, Proved};
 use crate::station::search::Case;
 use crate::station::state::Event;
+use crate::station::{Station, lock};
 
 impl Station {
     pub(in crate::station) fn bequeath(&self, case: &Case, proof: &Proof) {
@@ -23,6 +25,17 @@ impl Station {
                 spreads: case.conditions.spreads.clone(),
             })));
         }
+    }
+
+    /// Whether the active copy's summary answers this one's input too. It blocks.
+    pub(in crate::station) fn has_inputs_of_summary(&self, pair: &Pair) -> bool {
+        self.folder.clone().take_in();
+        let mirror = lock(&pair.mirror);
+        let (revision, is_unfit) = self.step(|it| (it.revision(), it.is_unfit()));
+        let refused = self.status.borrow().refused.clone();
+        !is_unfit
+            && refused.keys().all(|it| AGEING.contains(&&**it))
+            && (mirror.differences(&revision.files)).all(|it| [METER, SAVED_SWITCHES].contains(&it))
     }
 
     /// As [`crate::agent::Site::inherit`]. It blocks.

@@ -21,7 +21,7 @@ pub enum Request {
     /// The incarnation that began with one of these tokens gives way, so its silence need not be waited for.
     /// This summary may stay current.
     GiveWay(Vec<u64>, Option<Digest>),
-    /// Answered with whether the standby reaches the registry.
+    /// Answered with a [`Receipt`].
     Update(Update),
     /// Every file that the standby should have. Answered with those that it lacks.
     Offer(Lot, Vec<Item>),
@@ -80,6 +80,14 @@ pub struct Update {
     pub files: Option<BTreeMap<String, Option<Delivery>>>,
     /// When each of those last changed, and each list was removed, by the standby's time.
     pub dates: BTreeMap<String, Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    /// Whether the standby reaches the registry.
+    pub is_in_touch: bool,
+    /// A network, forecast or list that it has otherwise than the sender.
+    pub other_file: Option<String>,
 }
 
 /// When a file came, by the standby's clock, and its bytes unless they are the same as before.

@@ -62,6 +62,8 @@ pub struct Pair {
     /// By what it lacks: since when the standby has, and why.
     lags: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_other_cut_off: AtomicBool,
+    /// Since when the standby has had some input that this copy lacks, and its name.
+    ahead: Mutex<Option<(Instant, String)>>,
     /// When this copy was last active, or last got an update, by the boot clock.
     updated_at: Mutex<Option<Duration>>,
     pub mirror: Mutex<receiver::Mirror>,
@@ -84,6 +86,7 @@ impl Pair {
             archive: watch::Sender::default(),
             lags: Mutex::default(),
             is_other_cut_off: false.into(),
+            ahead: Mutex::default(),
             updated_at: Mutex::default(),
             mirror: Mutex::default(),
             stock: Mutex::default(),

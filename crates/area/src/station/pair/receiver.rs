@@ -8,11 +8,11 @@ use bytes::Bytes;
 use inbox::{File, Files};
 use serde::Serialize;
 
-use super::messages::{CopyStatus, Delivery, Request, Role, Update};
+use super::messages::{CopyStatus, Delivery, Receipt, Request, Role, Update};
 use super::sender::ALARM_AFTER;
 use super::{Pair, RECENT};
 use crate::station::record::Entry;
-use crate::station::state::Event;
+use crate::station::state::{Event, is_witnessed};
 use crate::station::{Station, lock};
 use crate::status::STANDBY;
 
@@ -24,6 +24,17 @@ pub struct Mirror {
     /// Of the last update.
     number: (u64, u64),
     files: Files,
+}
+
+impl Mirror {
+    /// The names of the files that are not as the active copy has them. One may come twice.
+    pub fn differences<'a>(&'a self, own: &'a Files) -> impl Iterator<Item = &'a str> {
+        let names = own.keys().chain(self.files.keys()).map(String::as_str);
+        names.filter(move |name| {
+            let [own, other] = [own, &self.files].map(|it| it.get(*name).map(|it| &it.bytes));
+            own != other
+        })
+    }
 }
 
 fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
@@ -62,7 +73,10 @@ impl Station {
             Request::Update(update) => {
                 let is_in_touch = pair.has_answer_within(ALARM_AFTER);
                 let taken = self.blocking(move |it| it.take_update(&pair, update)).await;
-                encode(taken.map(|()| is_in_touch))
+                encode(taken.map(|other_file| Receipt {
+                    is_in_touch,
+                    other_file,
+                }))
             }
             Request::Offer(lot, items) => encode(
                 self.blocking(move |it| it.take_offer(&pair, lot, items))
@@ -103,17 +117,16 @@ impl Station {
         }
     }
 
-    /// What a waiting copy says if the active one sends it nothing.
-    pub(super) fn neglect(&self, pair: &Pair) -> Option<String> {
-        let is_neglected = match *lock(&pair.updated_at) {
-            Some(at) => self.now().steady > at + ALARM_AFTER,
-            None => self.status.borrow().waiting.is_some(),
-        };
-        is_neglected.then(|| "the active copy doesn't keep this one up to date".into())
+    /// A waiting copy is no standby until the active one has sent it inputs, or once that sends nothing.
+    pub(in crate::station) fn check_updates(&self, pair: &Pair) {
+        let is_recent =
+            lock(&pair.updated_at).is_some_and(|it| self.now().steady <= it + ALARM_AFTER);
+        let text = || "the active copy doesn't keep this one up to date".into();
+        self.warn(STANDBY, (!is_recent || !self.has_inputs()).then(text));
     }
 
-    /// The inputs go first, since a record may refer to them. It blocks.
-    fn take_update(&self, pair: &Pair, update: Update) -> Result<()> {
+    /// The inputs go first, since a record may refer to them. Gives [`Receipt::other_file`]. It blocks.
+    fn take_update(&self, pair: &Pair, update: Update) -> Result<Option<String>> {
         let (mut mirror, (incarnation, count)) = (lock(&pair.mirror), update.number);
         let behind = pair.check_waiting()?;
         ensure!(incarnation >= behind, "incarnation {behind} has taken over");
@@ -141,7 +154,11 @@ impl Station {
         self.post
             .send(Event::Mirrored(afresh.chain(update.entries).collect()));
         (mirror.number, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
-        self.warn(STANDBY, None);
-        Ok(())
+        let own = self.step(|it| it.revision());
+        self.check_updates(pair);
+        let mut differences = mirror.differences(&own.files);
+        Ok(differences
+            .find(|it| is_witnessed(it) && !mirror.files.is_empty())
+            .map(Into::into))
     }
 }

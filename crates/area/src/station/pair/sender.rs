@@ -12,7 +12,7 @@ use summary::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Pair;
-use super::messages::{Item, Lot, RECORD, Request, Role, Update};
+use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
 use crate::station::inputs::AGEING;
 use crate::station::record::Entry;
 use crate::station::state::{State, TICK};
@@ -36,6 +36,25 @@ impl Pair {
         Some(format!(
             "the copy at {address} lacks its newest {what}: {cause}"
         ))
+    }
+
+    /// Why the two have been out of step for some time.
+    fn trouble(&self) -> Option<String> {
+        let address = &self.other.address;
+        let ahead = lock(&self.ahead).clone();
+        let lack = match (self.lag(ALARM_AFTER), ahead) {
+            (Some(lag), _) => lag,
+            (_, Some((since, name))) if since.elapsed() >= ALARM_AFTER => {
+                return Some(format!(
+                    "the copy at {address} has another {name}: deliver it to both, or hand over"
+                ));
+            }
+            _ if self.is_other_cut_off.load(Relaxed) => {
+                format!("the copy at {address} doesn't reach the registry")
+            }
+            _ => return None,
+        };
+        Some(format!("it has no standby: {lack}"))
     }
 
     /// Makes one try at sending something. After a failure, it pauses.
@@ -66,25 +85,19 @@ impl Station {
         let mut roles = pair.role.subscribe();
         loop {
             lock(&pair.lags).clear();
+            lock(&pair.ahead).take();
             let role = *roles.borrow_and_update();
             let Role::Active { incarnation, token } = role else {
-                self.warn(STANDBY, self.neglect(pair));
+                if self.status.borrow().waiting.is_some() {
+                    self.check_updates(pair);
+                }
                 _ = timeout(TICK, roles.changed()).await;
                 continue;
             };
             let watch = async {
                 loop {
                     *lock(&pair.updated_at) = Some(self.now().steady);
-                    let cut_off = || {
-                        format!(
-                            "the copy at {} doesn't reach the registry",
-                            pair.other.address
-                        )
-                    };
-                    let lag = pair
-                        .lag(ALARM_AFTER)
-                        .or(pair.is_other_cut_off.load(Relaxed).then(cut_off));
-                    self.warn(STANDBY, lag.map(|it| format!("it has no standby: {it}")));
+                    self.warn(STANDBY, pair.trouble());
                     sleep(TICK).await;
                 }
             };
@@ -188,8 +201,11 @@ impl Station {
             files,
             dates,
         };
-        let is_in_touch: bool = pair.other.call(Request::Update(update)).await?;
-        pair.is_other_cut_off.store(!is_in_touch, Relaxed);
+        let receipt: Receipt = pair.other.call(Request::Update(update)).await?;
+        pair.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
+        let mut ahead = lock(&pair.ahead);
+        let since = ahead.take().map_or_else(Instant::now, |it| it.0);
+        *ahead = receipt.other_file.map(|it| (since, it));
         Ok(revision)
     }
 

@@ -398,3 +398,51 @@ async fn a_restored_copy_keeps_its_token_only_against_an_older_state() {
     copies.standby.station.confer(1, Vec::new()).await.unwrap();
     assert!(confer(&copies.active).await.is_err());
 }
+
+#[tokio::test]
+async fn a_successor_keeps_a_summary_only_for_the_same_input() {
+    let meter = METER.replace("-1.5", "-1.4");
+    for (name, text, is_kept) in [
+        ("meter.csv", &*meter, true),
+        ("outages.csv", "id\nfarm", false),
+        ("outages.csv", "id\nmisspelt", false),
+        ("charge.csv", "time,id,mwh", false),
+    ] {
+        let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+        copies
+            .ship_until(|it| it.inbox.snapshot().files.contains_key("charge.csv"))
+            .await;
+        let (station, left) = (&copies.standby.station, Some(Digest::of(b"")));
+        *lock(&station.pair.as_ref().unwrap().keeps) = left;
+        assert_eq!(station.keeps().await, left);
+        copies.standby.put(name, text);
+        assert_eq!(station.keeps().await.is_some(), is_kept, "{text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_stays_ahead_raises_an_alarm() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    let has_alarm = || {
+        (copies.active.status().alarms().values()).any(|it| it.contains("has another outages.csv"))
+    };
+    copies
+        .ship_until(|it| it.inbox.snapshot().files.contains_key("charge.csv"))
+        .await;
+    copies.standby.put("outages.csv", "id\nfarm");
+    let began = tokio::time::Instant::now();
+    copies.ship_until(|_| has_alarm()).await;
+    assert!(began.elapsed().as_secs() >= 15);
+    copies.active.put("outages.csv", "id\nfarm");
+    copies.ship_until(|_| !has_alarm()).await;
+}
+
+#[tokio::test]
+async fn an_empty_standby_is_never_healthy() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    copies.standby.guard();
+    assert!(copies.standby.status().trouble().is_some());
+    copies
+        .ship_until(|it| it.status().trouble().is_none())
+        .await;
+}
