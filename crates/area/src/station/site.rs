@@ -28,6 +28,9 @@ use crate::turns::Urgency;
 
 /// How long a verification waits for the outputs of the periods before its own.
 const CATCHING_UP: Duration = Duration::from_secs(10);
+/// How long a pass's outputs may wait for other areas' verifications, if their period is this far off.
+const GIVING_WAY: Duration = Duration::from_secs(1);
+const NOTICE: Duration = Duration::from_secs(30);
 /// How soon a wait notices what only time has changed.
 const POLL: Duration = Duration::from_millis(200);
 
@@ -336,9 +339,21 @@ impl Site for Arc<Station> {
             ),
             None => (Orders::hold(cycle, start, is_live), None),
         };
+        // Outputs that nobody needs yet, and the readings that answer them, must not slow other areas' results.
+        let time = self.horizon.borrow().clock.time(self.now());
+        let turn = match decided.1.is_some() && (!is_live || time + NOTICE < start) {
+            true => timeout(
+                GIVING_WAY,
+                self.blocking(|it| it.await_turn(Urgency::Errand)),
+            )
+            .await
+            .ok(),
+            false => None,
+        };
         self.post.send(Event::Decided(decided.into()));
         // The next cycle's stores start from there.
         self.until(State::has_carried_out).await;
+        drop(turn);
         self.blocking(|station| {
             station.folder.clone().reconsider();
             // The next cycle's work must not slow the others' verification.

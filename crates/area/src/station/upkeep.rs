@@ -52,7 +52,13 @@ impl Station {
             }
             statuses.changed().await.ok();
             // A state of work seldom lasts, and replacing a file costs more than a call does.
-            let is_settled = |it: &Status| it.saved.is_some() || it.uncertified.is_some();
+            let is_settled = |it: &Status| {
+                let [saved, reported] = [
+                    it.saved.as_ref().map(|it| it.cycle),
+                    it.result.map(|it| it.cycle),
+                ];
+                saved > reported || it.uncertified.is_some()
+            };
             _ = timeout(PASSING, statuses.wait_for(is_settled)).await;
         }
     }
