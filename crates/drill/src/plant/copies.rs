@@ -14,6 +14,8 @@ pub struct Copies {
     /// The copy that has named each incarnation.
     writers: BTreeMap<u64, usize>,
     pub followed: usize,
+    /// Whether the last outputs that it could read had rows. It keeps to those.
+    had_rows: bool,
 }
 
 fn saved_version(home: &Path) -> Option<u64> {
@@ -26,9 +28,13 @@ fn saved_version(home: &Path) -> Option<u64> {
     )
 }
 
-fn has_rows(home: &Path) -> bool {
-    let text = fs::read_to_string(home.join(OUTPUTS).join("now.csv"));
-    text.is_ok_and(|it| it.lines().count() > 1)
+/// `None` if it has been wiped.
+fn has_rows(home: &Path) -> Option<bool> {
+    let folder = home.join(OUTPUTS);
+    match fs::read_to_string(folder.join("now.csv")) {
+        Ok(text) => Some(text.lines().count() > 1),
+        Err(_) => folder.join("incarnation").exists().then_some(false),
+    }
 }
 
 impl Copies {
@@ -52,12 +58,14 @@ impl Copies {
         };
         let highest = self.writers.last_key_value().map(|it| (*it.0, *it.1));
         self.followed = highest.or_else(last_saved).map_or(before, |it| it.1);
+        self.had_rows = has_rows(&homes[before]).unwrap_or(self.had_rows);
         if let Some((incarnation, _)) = highest.filter(|it| it.1 != before) {
+            let has_rows = has_rows(&homes[self.followed]) == Some(true);
             let turn = Turn {
                 at_ns: crate::unix_ns(),
                 area: layout.fleet.areas[area].id.clone(),
                 incarnation,
-                has_gap: has_rows(&homes[0]) != has_rows(&homes[1]),
+                has_gap: std::mem::replace(&mut self.had_rows, has_rows) != has_rows,
             };
             turn.record(&layout.evidence())?;
         }
