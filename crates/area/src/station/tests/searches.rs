@@ -3,6 +3,7 @@
 use super::live::{draining, given};
 use super::plant::Plant;
 use super::*;
+use crate::turns::Board;
 
 /// Each one's period, urgency, and whether it is for the whole day.
 fn kinds(jobs: &[Job]) -> Vec<(u64, Urgency, bool)> {
@@ -144,4 +145,37 @@ async fn nor_do_they_wait_for_input_that_came_after_the_schedule() {
     plant.rig.hold_up_searches();
     plant.rig.finish(older);
     assert!(plant.rig.station.step(|it| it.has_caught_up(start, basis)));
+}
+
+#[tokio::test]
+async fn outputs_wait_for_other_areas_results_only_briefly_and_before_their_period() {
+    for (minutes, waits) in [(-5.0, true), (-0.2, false), (1.0, false)] {
+        let (mut plant, folder) = (Plant::new([1.0; 2], [0.0; 2]), tempfile::tempdir().unwrap());
+        let board = Board::in_folder(&folder, 1).patient();
+        let station = Arc::get_mut(&mut plant.rig.process.station).unwrap();
+        Arc::get_mut(&mut station.solver).unwrap().board = board;
+        plant.go_to(0, minutes);
+        let (rig, setting) = (&plant.rig, &plant.registry);
+        let basis = Basis::Fallback(FallbackReason::Missing);
+        let delivery = delivery(0, basis, vec![vec![1.0, 0.0]; setting.periods]);
+        let checked = rig
+            .drive(rig.station.verify(setting, &delivery, None))
+            .await;
+
+        let mut other = board.claim(Duration::ZERO);
+        other.await_turn(Urgency::Verification);
+        let follow = rig
+            .station
+            .follow(1, setting, checked.ok().map(Pass::Checked));
+        let take_orders = async {
+            while !rig.station.has_followed(setting.start).await {}
+            // Its claim stands behind the other's, if it has made one.
+            let mut third = Board::in_folder(&folder, 2).patient().claim(Duration::ZERO);
+            assert_eq!(!third.renew(Urgency::Speculation), waits, "{minutes}");
+            drop(other);
+            rig.guard();
+        };
+        tokio::join!(follow, take_orders);
+        assert!(plant.is_scheduled(0));
+    }
 }
