@@ -9,7 +9,7 @@ use std::time::Duration;
 use disk::{Disk, Format, offload};
 use ledger::{Claim, MAX_SUCCEEDED, Rule, Start};
 use protocol::{Client, Error, Session};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Site, persist};
 
@@ -19,6 +19,8 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// How long it tries the other copy's token. After that, this one may have fallen behind.
+const LENT_FOR: Duration = Duration::from_secs(5);
 /// The file only saves a wait, so a disk that hangs is not worth a longer one.
 const DISK_LIMIT: Duration = Duration::from_secs(5);
 
@@ -39,12 +41,18 @@ pub async fn claim(
             let next = Instant::now() + ASK_EVERY;
             let cause = match site.confer(start.previous, own.clone()).await {
                 Ok(succeeds) => {
+                    let is_lent = succeeds.iter().any(|it| !own.contains(it));
                     let claim = Claim {
                         start: start.clone(),
                         keeps: site.keeps().await.filter(|_| !succeeds.is_empty()),
                         succeeds,
                     };
-                    match persist(|| client.claim(&claim)).await {
+                    let outcome = tokio::select! {
+                        biased;
+                        outcome = persist(|| client.claim(&claim)) => outcome,
+                        () = sleep(LENT_FOR), if is_lent => break,
+                    };
+                    match outcome {
                         Err(error) if error.rule() == Some(Rule::Incarnation) => break,
                         Err(error) if error.rule() == Some(Rule::Active) => error.to_string(),
                         Err(error) => return Err(error),

@@ -97,3 +97,33 @@ impl Run {
         self.judge();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plant::REPLICAS;
+    use crate::world::replica_name;
+
+    #[test]
+    fn a_handover_that_has_failed_moves_nothing_later() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut run = Run::new(1, 2, folder.path());
+        run.world.begin().unwrap();
+        run.watch(TAKEOVER);
+        run.world.close_gate();
+        run.watch(TAKEOVER);
+        let (active, before) = (run.followed(), run.writers.clone());
+        for id in 1..=REPLICAS {
+            run.world.cut_link(COPIES[1 - active], &replica_name(id));
+        }
+        run.hand_over(active);
+        run.watch(2 * TAKEOVER);
+        run.heal();
+        run.watch(TAKEOVER);
+        assert_eq!(run.writers, before);
+
+        run.hand_over(active);
+        run.watch(TAKEOVER);
+        assert_ne!(run.followed(), active);
+    }
+}
