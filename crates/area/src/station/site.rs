@@ -29,7 +29,7 @@ use crate::turns::Urgency;
 /// How long a verification waits for the outputs of the periods before its own.
 const CATCHING_UP: Duration = Duration::from_secs(10);
 /// How long a pass's outputs may wait for other areas' verifications, if their period is this far off.
-const GIVING_WAY: Duration = Duration::from_secs(1);
+const GIVING_WAY: Duration = Duration::from_secs(2);
 const NOTICE: Duration = Duration::from_secs(30);
 /// How soon a wait notices what only time has changed.
 const POLL: Duration = Duration::from_millis(200);

@@ -1,7 +1,6 @@
 //! The bytes of each version of the evidence.
 
 use std::cell::RefCell;
-
 use std::path::Path;
 
 use grid::Edition;
