@@ -14,9 +14,10 @@ use grid::Complex;
 use summary::columns::{Layout, USE};
 
 use crate::numbers::{Interval, max, min};
-use crate::physics::Exchange;
-use crate::quadratic::is_positive;
-use crate::{Cause, Cells};
+use crate::physics::Exchanges;
+use crate::quadratic::judge;
+use crate::skeleton::{Edges, Skeleton};
+use crate::{Cause, Cells, Setback};
 
 pub struct Facet<'a> {
     normal: Complex,
@@ -40,35 +41,50 @@ pub fn read(period: &summary::Period, layout: Layout) -> Vec<Facet<'_>> {
 }
 
 /// Checks the three conditions.
-pub fn confirm(facets: &[Facet], cells: &Cells, exchange: &Exchange) -> Result<(), Cause> {
-    let cleared = |corners: &[usize], is_wall: bool| {
-        let cell = [corners, &cells.poles].concat();
-        facets.iter().find(|facet| {
-            let height = |k: usize| facet.height(k, (cells, exchange), is_wall);
-            cell.iter().all(|&k| height(k) > 0.0)
-                && is_positive(&cell, height, |j, k| {
-                    exchange.edge([j, k], facet.normal).low
-                })
-        })
+pub fn confirm(
+    facets: &[Facet],
+    (cells, skeleton): (&Cells, &Skeleton),
+    exchange: &Exchanges,
+) -> Result<(), Setback> {
+    let mut setbacks = Vec::new();
+    let mut cleared = |corners: &[usize], is_wall: bool, otherwise: &'static str| {
+        let (pieces, mut blamed) = (
+            skeleton.pieces(&[corners, &cells.poles].concat()),
+            Edges::new(),
+        );
+        let found = facets.iter().find(|facet| {
+            let height = |k: usize| {
+                let weights = skeleton.weights[k].iter();
+                let rest =
+                    weights.map(|(&given, &weight)| facet.rest(given, cells, is_wall) * weight);
+                (exchange.vertex(k, facet.normal) + rest.sum::<Interval>()).low
+            };
+            let verdict = judge(pieces.iter(), height, |j, k| {
+                exchange.edge([j, k], facet.normal).low
+            });
+            verdict.map_err(|edges| blamed.extend(edges)).is_ok()
+        });
+        setbacks.extend(found.is_none().then(|| Cause::Facets(otherwise).at(blamed)));
+        found
     };
     for triangle in &cells.triangles {
-        let uses_energy = triangle
-            .iter()
-            .any(|&k| cells.witnesses[k].energy_use > 0.0);
-        if uses_energy && cleared(triangle, false).is_none() {
-            return Err(Cause::Facets(
+        if (triangle.iter()).any(|&k| cells.witnesses[k].energy_use > 0.0) {
+            cleared(
+                triangle,
+                false,
                 "its facets allow less energy use than a witness needs",
-            ));
+            );
         }
     }
     // Any way of pairing the edges that meet at a corner gives the same turn.
     let (mut arriving, mut leaving) = (Vec::new(), Vec::new());
     for edge @ [tail, head] in boundary(&cells.triangles) {
-        let wall =
-            cleared(&edge, true).ok_or(Cause::Facets("its facets reach beyond the witnesses"))?;
-        leaving.push((tail, wall.normal));
-        arriving.push((head, wall.normal));
+        if let Some(wall) = cleared(&edge, true, "its facets reach beyond the witnesses") {
+            leaving.push((tail, wall.normal));
+            arriving.push((head, wall.normal));
+        }
     }
+    Setback::of_all(setbacks.into_iter())?;
     arriving.sort_by_key(|it| it.0);
     leaving.sort_by_key(|it| it.0);
     let turns = arriving
@@ -77,20 +93,18 @@ pub fn confirm(facets: &[Facet], cells: &Cells, exchange: &Exchange) -> Result<(
         .map(|(before, after)| turn(before.1, after.1));
     (turns.sum::<f64>().abs() > PI)
         .then_some(())
-        .ok_or(Cause::Facets("its witnesses don't surround its set"))
+        .ok_or(Cause::Facets("its witnesses don't surround its set").into())
 }
 
 impl Facet<'_> {
-    /// At least how far a witness is beyond it, or beyond its wall.
-    fn height(&self, k: usize, (cells, exchange): (&Cells, &Exchange), is_wall: bool) -> f64 {
+    /// How far a given witness is beyond it, or beyond its wall, but for the network's own n · S.
+    fn rest(&self, k: usize, cells: &Cells, is_wall: bool) -> Interval {
         let witness = &cells.witnesses[k];
         let columns = match cells.poles.iter().position(|&pole| pole == k) {
             Some(pole) => Interval::of(self.alpha[pole]),
             None => Interval::of(-self.sigma) * if is_wall { 1.0 } else { witness.energy_use },
         };
-        (exchange.vertex(k, self.normal) + dot(self.normal, witness.nudge_mva) + columns
-            - self.bound)
-            .low
+        dot(self.normal, witness.nudge_mva) + columns - self.bound
     }
 
     /// The most of n · S within it, since z and y aren't negative and sum to at most 1.
@@ -156,9 +170,9 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::Witness;
     use crate::numbers::{Disc, Region};
-    use crate::physics::ByTerm;
-    use crate::{Skeleton, Witness};
+    use crate::physics::{ByTerm, Exchange};
 
     const POLES: usize = 4;
 
@@ -184,9 +198,8 @@ mod tests {
             triangles: (1..5).map(|k| [0, k, k + 1]).collect(),
             poles: (6..6 + POLES).collect(),
         };
-        let (edges, sixth) = (Skeleton::new(&cells).unwrap().edges, |k: f64| {
-            Complex::cis(k * PI / 3.0)
-        });
+        let skeleton = Skeleton::new(&cells).unwrap();
+        let (edges, sixth) = (&skeleton.edges, |k: f64| Complex::cis(k * PI / 3.0));
         for seed in 0..200 {
             let random = &mut ChaCha8Rng::seed_from_u64(seed);
             let mut near =
@@ -201,7 +214,7 @@ mod tests {
             };
             let none = BTreeMap::from_iter((0..points.len()).map(|k| (k, vec![Region::default()])));
             let loose = Exchange {
-                play_mva: 0.0,
+                play_mva: vec![0.0],
                 base_mva: 1.0,
                 states: points
                     .iter()
@@ -223,6 +236,7 @@ mod tests {
                 .iter()
                 .map(|&n| Vec::from_iter(points[6..].iter().map(|&it| level(n, it))));
             let alphas = Vec::from_iter(alphas);
+            let whole = |it: &Exchange| Exchanges(vec![it.clone()]);
             let is_confirmed = |exchange: &Exchange, bound: f64| {
                 let facet = |k: usize| Facet {
                     normal: normals[k],
@@ -230,12 +244,18 @@ mod tests {
                     alpha: &alphas[k],
                     bound,
                 };
-                confirm(&Vec::from_iter((0..6).map(facet)), &cells, exchange).is_ok()
+                confirm(
+                    &Vec::from_iter((0..6).map(facet)),
+                    (&cells, &skeleton),
+                    &whole(exchange),
+                )
+                .is_ok()
             };
             let bound = widest(|bound| is_confirmed(&loose, bound));
             // The middle of a side of the hexagon must clear its own facet.
-            let middle =
-                |k: usize| (PI / 6.0).cos() - 0.05 + 0.25 * loose.edge([k, k + 1], normals[k]).high;
+            let middle = |k: usize| {
+                (PI / 6.0).cos() - 0.05 + 0.25 * whole(&loose).edge([k, k + 1], normals[k]).high
+            };
             assert!(
                 bound > 0.35 && (0..5).all(|k| bound < middle(k)),
                 "seed {seed}: {bound}"

@@ -25,14 +25,16 @@ mod quadratic;
 mod refused;
 mod skeleton;
 
+use grid::Period;
 use summary::columns::Layout;
 
 pub use claim::{Cells, Claim, Witness};
 use energy::{Energy, Role};
 use network::Network;
 use numbers::{Interval, abs, most, up};
-use physics::{Blends, Effort, Exchange};
+use physics::{Blends, Effort, Exchanges, Tube};
 pub use quadratic::is_positive;
+use refused::Setback;
 pub use refused::{Cause, Refused};
 use skeleton::Skeleton;
 
@@ -42,6 +44,10 @@ const FREE_NUDGE_MVA: f64 = 8e-4;
 const ROUNDING_MVA: f64 = 2e-6;
 /// Each one doubles the faces of a cell.
 const MOST_POLES: usize = 12;
+/// Halving stops after so many tries. Each part of the band counts as one.
+const MOST_TRIES: u32 = 50;
+/// Edges are halved this many times in a row before the band is.
+const PATIENCE: u32 = 3;
 
 /// What a claim's periods share. The claim holds once every one of them is confirmed, in any order
 /// and on any thread.
@@ -77,18 +83,55 @@ impl<'a> Verifier<'a> {
 
     /// Confirms one period of the day.
     pub fn period(&self, period: usize, cells: &Cells) -> Result<(), Refused> {
-        let attempt = |effort| self.set(period, cells, &self.blends(period, cells, effort)?);
-        let confirmed = attempt(Effort::Usual).or_else(|_| attempt(Effort::Utmost));
-        confirmed.map_err(|cause| Refused::Period { period, cause })
+        (self.confirm(period, cells)).map_err(|cause| Refused::Period { period, cause })
     }
 
-    /// Confirms that every blend is safe.
-    fn blends(&self, index: usize, cells: &Cells, effort: Effort) -> Result<Exchange, Cause> {
-        let (day, skeleton) = (self.claim.day, Skeleton::new(cells)?);
+    /// Shorter edges have tighter bounds, so each try halves those that the last one blamed. Where it
+    /// blamed a witness, and a knee may lie between the ends of the band, it halves that.
+    fn confirm(&self, index: usize, cells: &Cells) -> Result<(), Cause> {
+        let (day, mut skeleton) = (self.claim.day, Skeleton::new(cells)?);
+        let period = (index, &day.period(index));
+        let witnesses = self.fit(period, cells, &skeleton)?;
+        let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
+        let mut tubes = <[Tube; 2]>::default();
+        let mut attempt = |skeleton: &Skeleton, parts: u32, effort: Effort| {
+            let each =
+                (0..parts).map(|part| {
+                    let shares = [part, part + 1].map(|it| f64::from(it) / f64::from(parts));
+                    Blends::new((day, &self.network), period, skeleton, &witnesses, shares)?
+                        .confirm(needs_drift, effort, &mut tubes[effort as usize])
+                });
+            let exchange = Exchanges(each.collect::<Result<_, _>>()?);
+            self.set(index, (cells, skeleton), &exchange)
+        };
+        let (mut effort, mut parts, mut halvings, mut spent) = (Effort::Usual, 1, 0, 0);
+        while let Err(Setback { cause, edges }) = attempt(&skeleton, parts, effort) {
+            spent += parts;
+            let is_stuck = edges.is_empty() || halvings >= PATIENCE;
+            match (effort, period.1.has_ramps()) {
+                _ if spent >= MOST_TRIES => return Err(cause),
+                (Effort::Usual, has_ramps) if is_stuck || !has_ramps => effort = Effort::Utmost,
+                (_, true) if is_stuck => (parts, halvings) = (2 * parts, 0),
+                _ => {
+                    skeleton.halve(edges).ok_or(cause)?;
+                    halvings += 1;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The witnesses, once they keep their devices' limits exactly.
+    fn fit(
+        &self,
+        period: (usize, &Period),
+        cells: &Cells,
+        skeleton: &Skeleton,
+    ) -> Result<Vec<Witness>, Cause> {
         if cells.poles.len() != self.layout.poles {
             return Err(Cause::Malformed("it has other poles than its summary"));
         }
-        let (period, mut witnesses) = ((index, &day.period(index)), cells.witnesses.clone());
+        let (day, mut witnesses) = (self.claim.day, cells.witnesses.clone());
         for &k in skeleton.vertices.keys() {
             let role = match (
                 cells.poles.iter().position(|&it| it == k),
@@ -111,36 +154,33 @@ impl<'a> Verifier<'a> {
             period.1,
             &mut Vec::from_iter(used.flat_map(|it| &mut it.1.outputs)),
         )?;
-        let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
-        Blends::new((day, &self.network), period, &skeleton, &witnesses)?
-            .confirm(needs_drift, effort)
+        Ok(witnesses)
     }
 
     /// Confirms that the blends make the whole set, and that it is within the limits on the exchange.
-    fn set(&self, index: usize, cells: &Cells, exchange: &Exchange) -> Result<(), Cause> {
+    fn set(
+        &self,
+        index: usize,
+        (cells, skeleton): (&Cells, &Skeleton),
+        exchange: &Exchanges,
+    ) -> Result<(), Setback> {
         let (claimed, limits) = (&self.claim.summary.periods[index], &self.claim.day.exchange);
         let is_kept = |value: Interval, limit: f64| (value - limit).high <= ROUNDING_MVA;
         let tolerance = claimed.tolerance_mva.unwrap_or(0.0);
-        let nudge = up(most(
-            exchange
-                .states
-                .keys()
-                .map(|&k| abs(cells.witnesses[k].nudge_mva)),
-        ));
+        let given = (skeleton.vertices.keys()).filter_map(|&k| cells.witnesses.get(k));
+        let nudge = up(most(given.map(|it| abs(it.nudge_mva))));
         if !is_kept(
-            Interval::of(nudge) + exchange.play_mva - tolerance,
+            Interval::of(nudge) + exchange.play_mva() - tolerance,
             FREE_NUDGE_MVA,
         ) {
-            return Err(Cause::Facets(
-                "its witnesses miss by more than its tolerance",
-            ));
+            return Err(Cause::Facets("its witnesses miss by more than its tolerance").into());
         }
         let facets = facets::read(claimed, self.layout);
-        facets::confirm(&facets, cells, exchange)?;
+        facets::confirm(&facets, (cells, skeleton), exchange)?;
         for (axis, limit) in limits.sides() {
             let reach = Interval::of(facets::reach(&facets, axis));
             if !is_kept(reach + tolerance + exchange.drift(axis), limit) {
-                return Err(Cause::Limit(limits.describe(axis)));
+                return Err(Cause::Limit(limits.describe(axis)).into());
             }
         }
         Ok(())

@@ -8,6 +8,7 @@
 //! Solving for x makes the test exact, but for rounding: if x has no positive part, -x is a blend that fails.
 
 use crate::numbers::{Interval, max};
+use crate::skeleton::Edges;
 
 /// The share by which the diagonal is lowered, so that like witnesses don't make Q singular.
 const APART: f64 = 1e-9;
@@ -27,6 +28,30 @@ pub fn is_positive(
     let mut is_known = vec![false; 1 << cell.len()];
     is_known[0] = true;
     cell.iter().all(|&k| g(k) > 0.0) && on_face(&q, is_known.len() - 1, &mut is_known)
+}
+
+/// Unless it [`is_positive`] in all of some cells, edges to blame: each cell that fails has one. There are none if a
+/// witness itself fails.
+pub fn judge<'a>(
+    cells: impl Iterator<Item = &'a Vec<usize>> + Clone,
+    g: impl Fn(usize) -> f64,
+    c: impl Fn(usize, usize) -> f64,
+) -> Result<(), Edges> {
+    if !cells.clone().flatten().all(|&k| g(k) > 0.0) {
+        return Err(Edges::new());
+    }
+    let entry = |&[j, k]: &[usize; 2]| (g(j) + g(k) + c(j, k)) / (g(j) * g(k)).sqrt();
+    let mut blamed = None::<Edges>;
+    for cell in cells {
+        let pairs = cell.iter().flat_map(|&j| cell.iter().map(move |&k| [j, k]));
+        let edges = pairs.filter(|[j, k]| j < k);
+        let is_blamed = |blamed: &Edges| edges.clone().any(|it| blamed.contains(&it));
+        if !(blamed.as_ref().is_some_and(is_blamed) || is_positive(cell, &g, &c)) {
+            let worst = edges.min_by(|a, b| entry(a).total_cmp(&entry(b)));
+            blamed.get_or_insert_default().extend(worst);
+        }
+    }
+    blamed.map_or(Ok(()), Err)
 }
 
 /// A face has a bit for each of its witnesses.
@@ -58,7 +83,7 @@ fn on_face(q: &[Vec<f64>], face: usize, is_known: &mut [bool]) -> bool {
 }
 
 /// By Gauss and Jordan. Each row ends with its right side. The answer isn't trusted.
-fn solve(mut rows: Vec<Vec<f64>>) -> Vec<f64> {
+pub fn solve(mut rows: Vec<Vec<f64>>) -> Vec<f64> {
     let count = rows.len();
     for k in 0..count {
         rows[k..].sort_by(|a, b| b[k].abs().total_cmp(&a[k].abs()));

@@ -1,5 +1,7 @@
 //! Why a claim is not confirmed. That needn't mean that it is false.
 
+use crate::skeleton::Edges;
+
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refused {
     #[error("the summary doesn't fit its day or its evidence: {0}")]
@@ -29,6 +31,43 @@ pub enum Cause {
     Limit(String),
     #[error("{0}")]
     Facets(&'static str),
+}
+
+/// Why one try didn't confirm a period, and which edges the next might halve.
+#[derive(Debug)]
+pub struct Setback {
+    pub cause: Cause,
+    pub edges: Edges,
+}
+
+impl From<Cause> for Setback {
+    fn from(cause: Cause) -> Self {
+        cause.at(Edges::new())
+    }
+}
+
+impl Cause {
+    pub(crate) fn at(self, edges: Edges) -> Setback {
+        Setback { cause: self, edges }
+    }
+}
+
+impl Setback {
+    /// The first cause, with the edges of all. If any has no edges, no halving will do.
+    pub fn of_all(mut each: impl Iterator<Item = Self>) -> Result<(), Self> {
+        let Some(mut first) = each.next() else {
+            return Ok(());
+        };
+        while !first.edges.is_empty()
+            && let Some(mut other) = each.next()
+        {
+            match other.edges.is_empty() {
+                true => first = other,
+                false => first.edges.append(&mut other.edges),
+            }
+        }
+        Err(first)
+    }
 }
 
 impl Refused {

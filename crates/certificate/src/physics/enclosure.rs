@@ -136,7 +136,7 @@ impl Enclosure {
         let (follower, judge, tube) = (&mut self.follower, &mut self.judge, &self.tube);
         self.play = Some(follower.play(model, &self.tube)).filter(|it| it.is_finite())?;
         follower.begin(scene, &self.tube)?;
-        if scene.has_doubt() {
+        if scene.has_doubt() || tube.couplings.reaches_a_mesh {
             for _ in 0..follower.sweeps(tube) {
                 follower.refine_doubt(model, &self.tube)?;
             }
@@ -158,11 +158,11 @@ impl Enclosure {
                 dispatch!(simd => judge.survey(simd, skeleton));
             }
         }
-        let mut strays = follower.strays(model)?;
-        if !model.responders.is_empty() && !widths.clone().hold(&strays) {
-            follower.narrow((scene, tube), &self.terms, &mut strays);
+        let strays = follower.strays(model);
+        match model.responders.is_empty() || strays.iter().any(|it| widths.clone().hold(it)) {
+            true => strays,
+            false => follower.narrowed((scene, tube), &self.terms),
         }
-        Some(strays)
     }
 
     /// Each vertex's odds of the centre that make every cell safe.

@@ -50,6 +50,9 @@ pub use states::Outputs;
 /// The pulls that every witness gets in turn, for as long as no tube holds their blends.
 const LEAST_PULLS: [f64; 9] = [0.0, 0.04, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
 
+/// A mean pull above this is worth a second proof, if curves caused it.
+const FAR_PULL: f64 = 0.03;
+
 /// Proves one period at a time. Keep one for each thread, since it holds the working space.
 ///
 /// It takes the devices' own limits as checked.
@@ -100,16 +103,38 @@ impl<'a> Prover<'a> {
         for pull in LEAST_PULLS {
             if let Some(proof) = attempt(&mut self.space, claim, outputs, &|_| pull)? {
                 self.has_room = model.day.forecast_error != Default::default();
-                return Ok(proof.with_pulls(|_| pull));
+                let again = self.prove_halfway(claim, outputs, &proof, pull);
+                return Ok(again.unwrap_or_else(|| proof.with_pulls(|_| pull)));
             }
         }
-        let has_ramps = period.responses.iter().any(|it| !it.ramps.is_empty());
         Err(
-            match has_ramps && self.space.tube.couplings.reaches_a_mesh {
+            match period.has_ramps() && self.space.tube.couplings.reaches_a_mesh {
                 true => Unproven::TooSteep,
                 false => Unproven::NearCollapse,
             },
         )
+    }
+
+    /// Gaps make a long edge's bounds loose, and a pulled witness inherits them. So where the `first` proof pulled far,
+    /// after its `least` pull, this starts again from half of each pull. That mostly needs no more.
+    fn prove_halfway(
+        &mut self,
+        claim: Claim,
+        outputs: Outputs,
+        first: &Proof,
+        least: f64,
+    ) -> Option<Proof> {
+        let (slots, pull) = (&claim.skeleton.vertices, |slot: usize| {
+            first.vertex(slot).pull
+        });
+        let mean = || slots.iter().copied().map(pull).sum::<f64>() / slots.len() as f64;
+        (claim.period.has_ramps() && mean() > FAR_PULL).then_some(())?;
+        let halfway = |slot: usize| least + (1.0 - least) * 0.5 * pull(slot);
+        let proof = attempt(&mut self.space, claim, outputs, &halfway)
+            .ok()
+            .flatten();
+        self.has_room &= proof.is_some();
+        Some(proof?.with_pulls(halfway))
     }
 
     /// What the last proof set aside for forecast error, once. `None` if it failed, or the day states no error.

@@ -7,7 +7,7 @@ mod placing;
 mod responder;
 mod rule;
 
-use crate::Complex;
+use crate::{Complex, Period};
 pub(crate) use placing::{STUB_NAME, measure_feedback, place};
 pub(crate) use responder::Responder;
 pub use rule::Rule;
@@ -32,6 +32,13 @@ pub struct Response {
 pub struct Ramp {
     pub ends: [f64; 2],
     pub slope: Complex,
+}
+
+impl Period {
+    /// Whether any of its responses has a knee.
+    pub fn has_ramps(&self) -> bool {
+        self.responses.iter().any(|it| !it.ramps.is_empty())
+    }
 }
 
 impl Response {

@@ -1,7 +1,8 @@
 //! Injections that follow their voltage, judged by Newton's method with all of them at rest.
 
-use grid::Complex;
 use grid::testing::{newton_at_rest, responding_day};
+use grid::{Area, Complex, Conditions, PERIOD};
+use synthetic::{AreaKind, AreaSpec};
 
 use crate::judge::{extremes, full, slice};
 use crate::stored::check_both;
@@ -38,4 +39,48 @@ fn every_dispatch_holds_once_the_responses_are_at_rest() {
         shares.len() >= 20 && shares[shares.len() / 2] > 0.4,
         "{shares:?}"
     );
+}
+
+/// The prover's bounds are of the witnesses before their pulls, and the verifier's of those after.
+#[test]
+fn the_verifier_confirms_witnesses_that_were_pulled_past_a_knee() {
+    for seed in [85, 186, 311, 554, 647, 784, 1255, 1276] {
+        let day = responding_day(seed, 1);
+        let certified = full(&day).unwrap();
+        let checked = check_both(
+            &day,
+            certified.summary().clone(),
+            certified.evidence().clone(),
+        );
+        assert!(checked.is_ok(), "seed {seed}: {:?}", checked.err());
+    }
+}
+
+/// The area of a set near noon, with every other solar plant on IEEE 1547's Q(U) or else at no Q.
+fn area_with_curves(kind: AreaKind, has_curves: bool) -> f64 {
+    let mut files = AreaSpec::of_kind(kind, 1, 600).files(96);
+    let listed = String::from_utf8(files.devices.take().unwrap()).unwrap();
+    let row = |(index, line): (usize, &str)| {
+        let mut cells = Vec::from_iter(line.split(',').map(String::from));
+        let mut curve = String::from(if index == 0 { "q_of_u" } else { "" });
+        if cells[2] == "solar" && index % 2 == 0 {
+            let q = 0.33 * cells[3].parse::<f64>().unwrap();
+            (cells[4], cells[5]) = ("0".into(), String::new());
+            curve.extend(has_curves.then(|| format!("0.92:{q} 0.98:0 1.02:0 1.08:-{q}")));
+        }
+        format!("{},{curve}\n", cells.join(","))
+    };
+    files.devices = Some(String::from_iter(listed.lines().enumerate().map(row)).into());
+    let area = Area::parse(&files).unwrap();
+    let day = area
+        .day(&Conditions::new(area.forecast.start + PERIOD * 20, 1))
+        .unwrap();
+    slice(&full(&day).unwrap().summary().periods[0], &[1.0]).area()
+}
+
+#[test]
+fn many_curves_behind_loops_or_on_weak_feeders_leave_much_of_a_set() {
+    let shares = [AreaKind::Rings, AreaKind::WeakFeeders]
+        .map(|it| area_with_curves(it, true) / area_with_curves(it, false));
+    assert!(shares[0] > 0.88 && shares[1] > 0.4, "{shares:?}");
 }

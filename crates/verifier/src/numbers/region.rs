@@ -41,6 +41,13 @@ impl Region {
         self.disc().size()
     }
 
+    /// The same, or that of its box's furthest corner if that is less.
+    pub fn tight_size(self) -> f64 {
+        let (centre, [re, im]) = (self.centre, self.half_widths);
+        let corner = Complex::new(centre.re.abs() + re, centre.im.abs() + im);
+        min(self.size(), up(abs(corner)))
+    }
+
     #[inline]
     pub fn widened(self, by: f64) -> Self {
         let [re, im] = self.half_widths;

@@ -19,13 +19,14 @@ pub type Parts = [Interval; 2];
 
 #[derive(Clone, Copy)]
 pub struct Coupling {
-    /// B, C and κ. The last is 1 at a busbar, and where a regulator holds the bus.
+    /// B, C and κ. The last is 1 at a busbar, in a mesh, and where a regulator holds the bus.
     pub own: Parts,
     pub passed: Parts,
     pub damping: Interval,
 }
 
-/// By bus, given the slope of each one's own flow. A mesh's bus takes no C into its B.
+/// By bus, given the slope of each one's own flow. A mesh's bus passes its B on to the root as it is, if that
+/// [takes it](Network::takes_slopes).
 pub fn couplings(
     network: &Network,
     gains: &Gains,
@@ -70,20 +71,31 @@ pub fn couplings(
         });
         if let Some(own) = found[bus]
             && network.held[bus].is_none()
-            && network.frames[parent] == parent
         {
-            let sum = slopes[parent].get_or_insert_default();
-            *sum = [0, 1].map(|part| sum[part] + own.passed[part]);
+            let root =
+                Some(network.frames[parent]).filter(|&it| it != parent && network.takes_slopes(it));
+            for taker in [parent].into_iter().chain(root) {
+                let sum = slopes[taker].get_or_insert_default();
+                *sum = [0, 1].map(|part| sum[part] + own.passed[part]);
+            }
         }
     }
-    for &busbar in &network.busbars {
-        found[busbar] = slopes[busbar].map(|own| Coupling {
+    let meshed = (0..found.len()).filter(|&bus| network.frames[bus] != bus);
+    for bus in meshed.chain(network.busbars.iter().copied()) {
+        found[bus] = slopes[bus].map(|own| Coupling {
             own,
             passed: own,
             damping: Interval::of(1.0),
         });
     }
     found
+}
+
+impl Network {
+    /// Whether a mesh's root solves for the responses behind it. It can't if it is in another mesh.
+    pub fn takes_slopes(&self, root: usize) -> bool {
+        self.frames[root] == root
+    }
 }
 
 impl Coupling {

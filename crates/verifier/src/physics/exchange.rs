@@ -8,7 +8,7 @@ use super::ByTerm;
 use crate::numbers::{Disc, Interval, Region, max, most};
 use crate::quadratic::peak;
 
-/// Bounds on n · S, for any normal n and the exchange S of any blend, in MVA. Lists are by busbar, and hold its F.
+/// What the busbars draw in one part of the band. Lists are by busbar, and hold its F.
 #[derive(Clone)]
 pub struct Exchange {
     pub base_mva: f64,
@@ -17,43 +17,52 @@ pub struct Exchange {
     pub terms: ByTerm<Vec<Region>>,
     /// What each witness's forecast error moves a solution by. It is empty if nothing asks for it.
     pub drifts: Vec<Vec<Region>>,
-    /// The most that the regulators' dead bands move S by.
-    pub play_mva: f64,
+    /// The most that the regulators' dead bands move it by.
+    pub play_mva: Vec<f64>,
 }
 
-impl Exchange {
+/// Bounds on n · S, for any normal n and the exchange S of any blend, in MVA. It has every part of the band.
+pub struct Exchanges(pub Vec<Exchange>);
+
+impl Exchanges {
     /// With no forecast error, n · S is at least Σλ_k `vertex` + Σλ_jλ_k `edge`.
     pub fn vertex(&self, k: usize, normal: Complex) -> Interval {
-        let lowest = |(busbar, ends): (usize, &[Region; 2])| {
-            let ends = ends.map(|own| self.against(normal, own + self.terms.misfits[busbar]));
-            Interval::of(-peak(
-                ends,
-                self.against(normal, self.terms.vertices[&k][busbar]),
-            ))
-        };
-        self.states[&k].iter().enumerate().map(lowest).sum()
+        -self.worst(|it, busbar| {
+            let against = |flow| it.against(normal, flow);
+            let ends = it.states[&k][busbar].map(|own| against(own + it.terms.misfits[busbar]));
+            peak(ends, against(it.terms.vertices[&k][busbar]))
+        })
     }
 
     pub fn edge(&self, edge: [usize; 2], normal: Complex) -> Interval {
-        let [low, high] = &self.terms.edges[&edge];
-        let sag = |own: &Region| self.against(normal, *own).high;
-        low.iter()
-            .zip(high)
-            .map(|(low, high)| Interval::of(-max(sag(low), sag(high))))
-            .sum()
+        -self.worst(|it, busbar| {
+            let sag = |end: usize| it.against(normal, it.terms.edges[&edge][end][busbar]).high;
+            max(sag(0), sag(1))
+        })
     }
 
     /// The most that forecast error adds to n · S.
     pub fn drift(&self, normal: Complex) -> f64 {
-        let added = |own: &Vec<Region>| {
-            own.iter()
-                .map(|&it| -self.against(normal, it))
-                .sum::<Interval>()
-                .high
-        };
-        most(self.drifts.iter().map(added))
+        let added =
+            |k: usize| self.worst(|it, busbar| -it.against(normal, it.drifts[k][busbar]).low);
+        most((0..self.0[0].drifts.len()).map(|k| added(k).high))
     }
 
+    pub fn play_mva(&self) -> f64 {
+        self.worst(|it, busbar| it.play_mva[busbar]).high
+    }
+
+    /// The sum of some figure over the busbars, with each in the part of the band where that is greatest.
+    fn worst(&self, figure: impl Fn(&Exchange, usize) -> f64) -> Interval {
+        let own = |busbar| (self.0.iter().map(|it| figure(it, busbar))).fold(f64::MIN, max);
+        (0..self.0[0].play_mva.len())
+            .map(own)
+            .map(Interval::of)
+            .sum()
+    }
+}
+
+impl Exchange {
     /// The range of -n · S, where S is the conjugate of -F.
     fn against(&self, normal: Complex, flow: Region) -> Interval {
         flow.along(Disc::of(normal)) * self.base_mva

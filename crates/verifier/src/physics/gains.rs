@@ -132,6 +132,11 @@ impl Gains {
         along * *scale + Interval::within(up(blur * y_f.size())) - y_w * *eta
     }
 
+    /// Holds the 1/ν* of a mesh's bus.
+    pub fn turn(&self, (mesh, place): (usize, usize)) -> Disc {
+        self.meshes[mesh][place].turn.disc
+    }
+
     /// The y_i of a mesh's bus. With m for (y_e - u′ y_w)*, and any guess c, it is c + (y_G - c - u* c - a m)/ν*.
     #[inline]
     pub fn current(

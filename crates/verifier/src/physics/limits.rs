@@ -1,5 +1,6 @@
 //! Step 7: how far a blend's solution is beyond a limit is at most a quadratic in the weights.
 
+use std::cmp::min_by_key;
 use std::collections::BTreeMap;
 
 use grid::Limit;
@@ -8,15 +9,18 @@ use super::sweep::Deviation;
 use super::tube::Tube;
 use super::{Blends, ByTerm};
 use crate::network::{Network, RatedFlow, Rating};
-use crate::numbers::{Disc, Interval, Region, max, most, up};
-use crate::quadratic::{cover, is_positive};
-use crate::skeleton::{Skeleton, Star};
+use crate::numbers::{Disc, Interval, Region, max, min, most, up};
+use crate::quadratic::{cover, judge};
+use crate::skeleton::{Edges, Skeleton, Star};
+use crate::{Cause, Setback};
 
 /// The limits that some state of the tube may break.
 pub struct Watched<'a> {
     /// Each bus, with 0 for its lower limit or 1 for its upper.
     voltages: Vec<(usize, usize)>,
     ratings: Vec<&'a Rating>,
+    /// For each bus, at most its least ω in the tube.
+    floors: Vec<f64>,
 }
 
 /// What is kept of a deviation.
@@ -76,7 +80,13 @@ impl<'a> Blends<'a> {
             })
         };
         let voltages = (1..network.squares.len()).flat_map(|bus| [(bus, 0), (bus, 1)]);
+        let floor = |bus: usize| {
+            states()
+                .map(|it| (widths[bus].w + it.squares[bus]).low)
+                .fold(f64::MAX, min)
+        };
         Watched {
+            floors: (0..network.len()).map(floor).collect(),
             voltages: voltages
                 .filter(|&(bus, side)| !keeps_voltage(bus, side))
                 .collect(),
@@ -88,31 +98,44 @@ impl<'a> Blends<'a> {
         }
     }
 
-    /// A limit that some blend may break, if there is one.
-    pub fn broken(&self, watched: &Watched, effects: &ByTerm<Effect>) -> Option<Limit> {
-        for (place, &(bus, side)) in watched.voltages.iter().enumerate() {
-            if !self.keeps_voltage(
-                bus,
-                side,
-                &effects.map(|it| outwards(side, it.voltages[place])),
-            ) {
-                return Some([Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side]);
-            }
-        }
-        let mut ratings = watched.ratings.iter().enumerate();
-        let broken = ratings.find(|&(place, rating)| {
+    /// Names a limit that some blend may break, if there is one.
+    pub fn keeps_limits(&self, watched: &Watched, effects: &ByTerm<Effect>) -> Result<(), Setback> {
+        let voltages = watched
+            .voltages
+            .iter()
+            .enumerate()
+            .map(|(place, &(bus, side))| {
+                let added = effects.map(|it| outwards(side, it.voltages[place]));
+                let limit = [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side];
+                (limit, self.keeps_voltage(bus, side, &added))
+            });
+        let currents = watched.ratings.iter().enumerate().map(|(place, rating)| {
             let y = effects.map(|it| it.ratings[place]);
             let keeps = |y: &ByTerm<_>| self.keeps_current(rating, y);
-            !(keeps(&y)
-                || self
-                    .outcomes(rating, &y)
-                    .is_some_and(|it| it.iter().all(keeps)))
+            let verdict = keeps(&y).or_else(|edges| {
+                let outcomes = self.outcomes(rating, &y).ok_or(edges)?;
+                outcomes.iter().try_for_each(keeps)
+            });
+            let verdict = verdict.or_else(|edges| {
+                let by_hull = self.keeps_hull(rating, &y, watched.floors[rating.frame]);
+                // The way that has fewer edges to halve, if it has any.
+                by_hull.map_err(|others| min_by_key(edges, others, |it| it.len().wrapping_sub(1)))
+            });
+            (Limit::Current(rating.branch), verdict)
         });
-        broken.map(|(_, rating)| Limit::Current(rating.branch))
+        Setback::of_all(voltages.chain(currents).filter_map(|(limit, verdict)| {
+            let edges = verdict.err()?;
+            Some(Cause::Limit(self.day.network.describe(limit)).at(edges))
+        }))
     }
 
     /// The limit is linear, so each term adds its own deviation.
-    fn keeps_voltage(&self, bus: usize, side: usize, added: &ByTerm<Interval>) -> bool {
+    fn keeps_voltage(
+        &self,
+        bus: usize,
+        side: usize,
+        added: &ByTerm<Interval>,
+    ) -> Result<(), Edges> {
         let g = |k: usize, _: &Star| {
             let own =
                 |end: usize| -self.network.squares[bus][side] + self.states[&k][end].squares[bus];
@@ -129,9 +152,13 @@ impl<'a> Blends<'a> {
     /// Forecast error and the misfits have the witnesses' own weights. So their centre joins each A_k, and the rest
     /// is its *doubt*. At each end of the band |A|² is Σλ_k |A_k|² - Σλ_jλ_k |ΔA|², and it is convex in t. The edges'
     /// weights sum to less than ½, so the square of their part of y is at most half the weighted sum of their squares.
-    pub fn keeps_current(&self, rating: &Rating, y: &ByTerm<(Region, Interval)>) -> bool {
-        let mut flows = vec![[Disc::ZERO; 2]; self.witnesses.len()];
-        let mut doubts = vec![Region::default(); self.witnesses.len()];
+    pub fn keeps_current(
+        &self,
+        rating: &Rating,
+        y: &ByTerm<(Region, Interval)>,
+    ) -> Result<(), Edges> {
+        let mut flows = vec![[Disc::ZERO; 2]; self.skeleton.weights.len()];
+        let mut doubts = vec![Region::default(); self.skeleton.weights.len()];
         for (&k, ends) in &self.states {
             doubts[k] = y.errors[&k][0].0 + y.errors[&k][1].0 + y.misfits.0;
             let centre = std::mem::take(&mut doubts[k].centre);
@@ -176,31 +203,68 @@ impl<'a> Blends<'a> {
         self.is_negative(g, c)
     }
 
+    /// Another way, for large deviations. The excess is |A + y| - √(w + y_w). With its error, misfits and vertex in each A_k,
+    /// A + y is a mean of the A_k and of the edges' (A_j + A_k + y_jk)/2. So its size is at most that mean of theirs.
+    pub fn keeps_hull(
+        &self,
+        rating: &Rating,
+        y: &ByTerm<(Region, Interval)>,
+        floor: f64,
+    ) -> Result<(), Edges> {
+        let fall =
+            |y_w: Interval| Interval::of(max(-y_w.low, 0.0)) / (Interval::of(floor).sqrt() * 2.0);
+        let flow = |k: usize, end: usize| {
+            let ([loads, plants], state) = (y.errors[&k], &self.states[&k][end]);
+            loads.0
+                + plants.0
+                + y.misfits.0
+                + self.network.rated(rating, &state.f, &state.squares).into()
+        };
+        let g = |k: usize, _: &Star| {
+            let (y_w, own) = (
+                y.errors[&k][0].1 + y.errors[&k][1].1 + y.misfits.1,
+                y.vertices[&k],
+            );
+            let root = |end: usize| Interval::of(self.states[&k][end].squares[rating.frame]).sqrt();
+            let excess = |end: usize| fall(y_w) + flow(k, end).tight_size() - root(end);
+            cover([0, 1].map(excess), fall(own.1) + own.0.size())
+        };
+        let c = |edge: [usize; 2], _: &Star, end: usize| {
+            let ([one, other], own) = (edge.map(|k| flow(k, end)), y.edges[&edge][end]);
+            (fall(own.1) + (one + other + own.0).tight_size()
+                - one.tight_size()
+                - other.tight_size())
+            .high
+        };
+        self.is_negative(g, c)
+    }
+
     /// Whether Σλ_k g_k + Σλ_jλ_k c_jk is negative in every cell. It is linear in t, so the band's ends decide.
     fn is_negative(
         &self,
         g: impl Fn(usize, &Star) -> [f64; 2],
         c: impl Fn([usize; 2], &Star, usize) -> f64,
-    ) -> bool {
+    ) -> Result<(), Edges> {
         let Skeleton {
             cells,
             vertices,
             edges,
+            ..
         } = self.skeleton;
-        (0..2).all(|end| {
+        (0..2).try_for_each(|end| {
             let g = BTreeMap::from_iter(vertices.iter().map(|(&k, star)| (k, g(k, star)[end])));
             let c = BTreeMap::from_iter(edges.iter().map(|(&it, star)| (it, c(it, star, end))));
             // Most limits have no entry of the wrong sign, in any cell.
             let is_plain =
                 |edge @ [j, k]: &[usize; 2]| (Interval::of(g[j]) + g[k] + c[edge]).high < 0.0;
             let doubtful = Vec::from_iter(c.keys().filter(|it| !is_plain(it)));
-            let holds = |cell: &Vec<usize>| {
-                !doubtful
-                    .iter()
-                    .any(|it| it.iter().all(|k| cell.contains(k)))
-                    || is_positive(cell, |k| -g[&k], |j, k| -c[&[j, k]])
+            let has_any = |cell: &&Vec<usize>| {
+                (doubtful.iter()).any(|it| it.iter().all(|k| cell.contains(k)))
             };
-            g.values().all(|&g| g < 0.0) && cells.iter().all(holds)
+            match g.values().all(|&g| g < 0.0) {
+                true => judge(cells.iter().filter(has_any), |k| -g[&k], |j, k| -c[&[j, k]]),
+                false => Err(Edges::new()),
+            }
         })
     }
 }

@@ -20,20 +20,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use grid::{Day, Period};
 
 use crate::network::Network;
-use crate::numbers::{Disc, Interval, Region};
+use crate::numbers::{Disc, Interval, Region, up};
 use crate::skeleton::{Skeleton, Star};
-use crate::{Cause, Witness};
+use crate::{Cause, Setback, Witness};
 use estimate::estimate;
-pub use exchange::Exchange;
+pub use exchange::{Exchange, Exchanges};
 use gains::Gains;
 use limits::{Effect, Watched};
 use state::{Misfits, State};
 pub use sweep::Effort;
 use sweep::{Deviation, Sweeper};
 use terms::Term;
-use tube::Tube;
+pub use tube::Tube;
 
-const MOST_TUBES: usize = 10;
+const MOST_TUBES: usize = 12;
 
 /// One period's witnesses, with their states.
 pub struct Blends<'a> {
@@ -43,6 +43,8 @@ pub struct Blends<'a> {
     period: &'a Period,
     skeleton: &'a Skeleton,
     witnesses: &'a [Witness],
+    /// Its band is the day's, between these shares of the way up.
+    shares: [f64; 2],
     /// Of each witness that is in a cell, at each end of the band.
     states: BTreeMap<usize, [State; 2]>,
     misfits: Misfits,
@@ -82,6 +84,7 @@ impl<'a> Blends<'a> {
         (index, period): (usize, &'a Period),
         skeleton: &'a Skeleton,
         witnesses: &'a [Witness],
+        shares: [f64; 2],
     ) -> Result<Self, Cause> {
         if (period.responses.iter()).any(|it| network.frames[it.bus] != it.bus) {
             return Err(Cause::Malformed(
@@ -96,15 +99,16 @@ impl<'a> Blends<'a> {
             period,
             skeleton,
             witnesses,
+            shares,
             states,
             misfits,
         };
         for &k in skeleton.vertices.keys() {
             let [low, high] = [0, 1].map(|end| {
-                let (mut injected, voltage) = (blends.injected(k, end), day.band[end]);
+                let (mut injected, voltage) = (blends.injected(k, end), blends.voltage(end));
                 let state = State::new(
                     network,
-                    estimate(network, (&injected, &period.responses), voltage),
+                    estimate(network, (&injected, &period.responses), voltage.low),
                 );
                 let state = state.ok_or(Cause::NoPowerFlow)?;
                 for it in &period.responses {
@@ -122,52 +126,72 @@ impl<'a> Blends<'a> {
     fn injected(&self, k: usize, end: usize) -> Vec<Disc> {
         let mut powers = Vec::from_iter(self.period.fixed.iter().copied().map(Disc::of));
         powers.resize(self.network.len(), Disc::ZERO);
-        for (device, &output) in self.day.devices.iter().zip(&self.witnesses[k].outputs[end]) {
-            powers[device.bus] += output;
+        for (place, device) in self.day.devices.iter().enumerate() {
+            powers[device.bus] += self.output(k, end, place);
         }
         let twists = powers.iter().zip(&self.network.twists);
         twists.map(|(power, &twist)| power.conj() * twist).collect()
     }
 
-    /// Confirms every limit of the network.
-    pub fn confirm(&self, needs_drift: bool, effort: Effort) -> Result<Exchange, Cause> {
-        let (tube, sweeper, watched, effects) = self.enclose(effort)?;
-        if let Some(limit) = self.broken(&watched, &effects) {
-            return Err(Cause::Limit(self.day.network.describe(limit)));
-        }
+    fn output(&self, k: usize, end: usize, device: usize) -> Disc {
+        let t = self.shares[end];
+        let part = |(&given, &weight): (&usize, &f64)| {
+            let [low, high] = &self.witnesses[given].outputs;
+            (Disc::of(low[device]) * (1.0 - t) + Disc::of(high[device]) * t) * weight
+        };
+        self.skeleton.weights[k].iter().map(part).sum()
+    }
+
+    fn voltage(&self, end: usize) -> Interval {
+        let (t, [low, high]) = (self.shares[end], self.day.band.map(Interval::of));
+        low * (1.0 - t) + high * t
+    }
+
+    /// Confirms every limit of the network. It tries the `tube` first, and leaves there the one that held.
+    pub fn confirm(
+        &self,
+        needs_drift: bool,
+        effort: Effort,
+        tube: &mut Tube,
+    ) -> Result<Exchange, Setback> {
+        let (sweeper, watched, effects) = self.enclose(effort, tube)?;
+        self.keeps_limits(&watched, &effects)?;
         let drawn = |ends: &[State; 2]| {
             let own = |&busbar: &usize| ends.each_ref().map(|it| Disc::of(it.f[busbar]).into());
             self.network.busbars.iter().map(own).collect()
         };
         let states = self.states.iter().map(|(&k, ends)| (k, drawn(ends)));
         let drifting = self.skeleton.vertices.iter().filter(|_| needs_drift);
-        let drifts = drifting.map(|(&k, star)| self.drift(k, star, (&tube, &sweeper)));
+        let drifts = drifting.map(|(&k, star)| self.drift(k, star, (tube, &sweeper)));
         Ok(Exchange {
             base_mva: self.day.network.base_mva,
             states: states.collect(),
             terms: effects.map(|it| it.busbars.clone()),
             drifts: drifts.collect(),
-            play_mva: self.play_mva(&tube, &sweeper),
+            play_mva: self.play_mva(tube, &sweeper),
         })
     }
 
-    /// Widens the tube from nothing, until it holds the deviations that its own gains give.
+    /// Widens the tube until it holds the deviations that its own gains give. The utmost effort then trims it.
     fn enclose(
         &self,
         effort: Effort,
-    ) -> Result<(Tube, Sweeper<'a>, Watched<'a>, ByTerm<Effect>), Cause> {
-        let mut tube = Tube::none(self.network.len());
+        tube: &mut Tube,
+    ) -> Result<(Sweeper<'a>, Watched<'a>, ByTerm<Effect>), Cause> {
+        tube.0.resize(self.network.len(), Default::default());
+        let mut is_to_trim = effort == Effort::Utmost;
         for _ in 0..MOST_TUBES {
-            let between = self.gains(self.states.keys(), [&tube; 2]);
+            let between = self.gains(self.states.keys(), [&*tube; 2]);
             let sweeper =
                 Sweeper::new(self.network, &between, effort).ok_or(Cause::NearCollapse)?;
-            let watched = self.watched(&tube);
+            let watched = self.watched(tube);
             let (effects, reached) =
-                self.follow((&tube, &sweeper), |y| watched.effect(self.network, &y));
-            if tube.holds(&reached) {
-                return Ok((tube, sweeper, watched, effects));
-            }
-            tube = reached.grown();
+                self.follow((tube, &sweeper), |y| watched.effect(self.network, &y));
+            *tube = match tube.holds(&reached) {
+                false => reached.grown(0.25),
+                true if std::mem::take(&mut is_to_trim) => reached.grown(1e-3),
+                true => return Ok((sweeper, watched, effects)),
+            };
         }
         Err(Cause::NearCollapse)
     }
@@ -179,7 +203,7 @@ impl<'a> Blends<'a> {
         kept: impl Fn(Deviation) -> T,
     ) -> (ByTerm<T>, Tube) {
         let (found, reached) = self.follow_terms(within, true, kept);
-        if self.period.responses.iter().all(|it| it.ramps.is_empty()) {
+        if !self.period.has_ramps() || within.0.holds(&reached) {
             return (found, reached);
         }
         // Many edges' gaps come to far more than any blend's.
@@ -262,18 +286,14 @@ impl<'a> Blends<'a> {
     }
 
     /// So are those with the regulators in the middles of their bands, and anywhere else.
-    fn play_mva(&self, tube: &Tube, sweeper: &Sweeper) -> f64 {
+    fn play_mva(&self, tube: &Tube, sweeper: &Sweeper) -> Vec<f64> {
         if !self.day.network.has_play() {
-            return 0.0;
+            return vec![0.0; self.network.busbars.len()];
         }
         let gains = self.gains(self.states.keys(), [tube; 2]);
         let y = sweeper.deviation(&gains, &self.play_term(), None);
-        let sizes = self
-            .network
-            .busbars
-            .iter()
-            .map(|&it| Interval::of(y.f[it].size()));
-        (sizes.sum::<Interval>() * self.day.network.base_mva).high
+        let size = |&busbar: &usize| up(y.f[busbar].size() * self.day.network.base_mva);
+        self.network.busbars.iter().map(size).collect()
     }
 
     fn gains<'b>(&self, star: impl IntoIterator<Item = &'b usize>, tubes: [&Tube; 2]) -> Gains {

@@ -68,12 +68,12 @@ impl State {
     pub fn measure(
         &self,
         network: &Network,
-        (injected, voltage): (Vec<Disc>, f64),
+        (injected, voltage): (Vec<Disc>, Interval),
         misfits: &mut Misfits,
     ) {
         let Self { squares, f, w, .. } = self;
         let l = |bus: usize| Disc::of(f[bus]).norm_sqr() / w[bus];
-        let (mut balances, mut due) = (injected, vec![Interval::of(voltage).squared(); f.len()]);
+        let (mut balances, mut due) = (injected, vec![voltage.squared(); f.len()]);
         for &busbar in &network.busbars {
             balances[busbar] += -f[busbar];
         }

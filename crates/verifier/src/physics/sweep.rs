@@ -5,7 +5,7 @@
 
 use grid::Complex;
 
-use super::couplings::times;
+use super::couplings::{Coupling, times};
 use super::gains::Gains;
 use super::terms::Term;
 use crate::network::{Bound, Network, Part, RatedFlow, Rating};
@@ -14,7 +14,7 @@ use crate::numbers::{Disc, Gain, Interval, Region, max, most, up};
 const MOST_SWEEPS: usize = 100;
 
 /// Either is sound.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Effort {
     Usual,
     /// Takes up to ten times as long, and confirms what was proved with next to no slack.
@@ -174,12 +174,7 @@ fn sweep(
                     Some(own) if network.held[bus].is_some() => {
                         y_f += times(own.passed, term.steps[bus])
                     }
-                    Some(own) => {
-                        y_f = own.answered(y_f, z, term.steps[bus] - z_squared * y_l);
-                        if network.frames[parent] != parent {
-                            y_f += times(own.passed, given.w[parent]);
-                        }
-                    }
+                    Some(own) => y_f = own.answered(y_f, z, term.steps[bus] - z_squared * y_l),
                 }
                 y.f[parent] += y_f
                     + Region::segment(
@@ -192,15 +187,19 @@ fn sweep(
             }
             Part::Mesh(index) => {
                 let mesh = &network.meshes[index];
-                let mut currents = vec![Disc::ZERO; mesh.buses.len()];
+                let (root, mut currents) = (mesh.root(), vec![Disc::ZERO; mesh.buses.len()]);
+                let taken = |bus: usize| coupling(bus).filter(|_| network.takes_slopes(root));
                 for (place, bus) in mesh.others() {
-                    let y_i = gains.current(
-                        (index, place),
-                        y.f[bus],
-                        given.f[bus].disc(),
-                        given.w[mesh.root()],
-                    );
-                    y.f[mesh.root()] += y_i.times(mesh.shares[place]);
+                    let (at, share) = ((index, place), mesh.shares[place]);
+                    let current = |y_g| gains.current(at, y_g, given.f[bus].disc(), given.w[root]);
+                    let answer = |it: &Coupling| times(it.own, given.w[bus]);
+                    let y_i = current(coupling(bus).map_or(y.f[bus], |it| y.f[bus] + answer(it)));
+                    // The root has all of such an answer but what the mesh changes in it.
+                    let passed = taken(bus).map_or(y_i.times(share), |it| {
+                        current(y.f[bus]).times(share)
+                            + answer(it).times(share * gains.turn(at) - 1.0)
+                    });
+                    y.f[root] += passed;
                     (currents[place], y.i[bus]) = (y_i.disc(), y_i.size());
                 }
                 let y_e;
@@ -208,6 +207,9 @@ fn sweep(
                 for (place, bus) in mesh.others() {
                     y.f[bus] = y_e[place].into();
                     y.w[bus] = y.w[bus] + y_e[place].re() * 2.0 + loss(bus, y.f[bus]);
+                    if let Some(it) = taken(bus) {
+                        y.f[root] += times(it.own, y.w[bus]);
+                    }
                 }
             }
         }
@@ -227,7 +229,9 @@ fn sweep(
         }
     }
     for (bus, own) in gains.couplings.iter().enumerate() {
-        if let Some(own) = own {
+        if let Some(own) = own
+            && network.frames[bus] == bus
+        {
             y.f[bus] += times(own.own, y.w[bus]);
         }
     }

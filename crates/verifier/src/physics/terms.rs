@@ -102,9 +102,8 @@ impl Blends<'_> {
         }
 
         // A busbar's voltage is interpolated, and not its square.
-        let [bottom, top] = self.day.band;
         for &busbar in &self.network.busbars {
-            term.steps[busbar] = (Interval::of(top) - bottom).squared() * -0.25;
+            term.steps[busbar] = (self.voltage(1) - self.voltage(0)).squared() * -0.25;
         }
         term
     }
@@ -146,8 +145,8 @@ impl Blends<'_> {
 
     /// By bus, the most that a witness's plants may lack.
     pub fn shortfall(&self, k: usize) -> Vec<f64> {
-        let [low, high] = &self.witnesses[k].outputs;
-        (self.day).shortfall_within(self.index, |it| max(low[it].re, high[it].re))
+        let asked = |end: usize, device: usize| self.output(k, end, device).re().high;
+        (self.day).shortfall_within(self.index, |it| max(asked(0, it), asked(1, it)))
     }
 
     pub fn misfit_term(&self) -> Term {

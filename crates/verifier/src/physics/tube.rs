@@ -4,13 +4,11 @@ use super::sweep::Deviation;
 use crate::network::Network;
 use crate::numbers::{Interval, max, min, up};
 
-/// A tube is this many times as wide as the deviations that the last one gave, since its gains are greater.
-const GROWTH: f64 = 1.25;
-/// And wider by this, for what only rounding moves.
+/// A tube is wider by this than it need be, for what only rounding moves.
 const LEAST: f64 = 1e-10;
 
 /// By bus.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Tube(pub Vec<Width>);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,11 +71,13 @@ impl Tube {
         })
     }
 
-    pub fn grown(mut self) -> Self {
+    /// Wider by a share, since a wider tube has greater gains.
+    pub fn grown(mut self, share: f64) -> Self {
+        let growth = 1.0 + share;
         for Width { w, f, i } in &mut self.0 {
             // A squared voltage that only rose may fall a little under greater gains.
-            *w = *w * GROWTH + Interval::within(0.125 * w.size() + LEAST);
-            (*f, *i) = (*f * GROWTH + LEAST, *i * GROWTH + LEAST);
+            *w = *w * growth + Interval::within(0.5 * share * w.size() + LEAST);
+            (*f, *i) = (*f * growth + LEAST, *i * growth + LEAST);
         }
         self
     }

@@ -23,7 +23,7 @@ use grid::lanes::{F32s, dispatch, prelude::*};
 use super::lanes::LANES;
 use super::model::Model;
 use super::terms::Terms;
-use super::tube::{Scene, Tube, Widths, most_rise};
+use super::tube::{Scene, Tube, Widths};
 pub use feedback::Single;
 use feedback::Unit;
 use sources::{DOUBT, FIRM, GAP, Group, NOISE, Sources, only};
@@ -62,9 +62,9 @@ pub struct Follower {
     given: Vec<Span>,
     /// Over the vertices, and over the edges: the most of [`Deviations::strays`].
     most: [Vec<F32s>; 2],
-    /// The same for rounding and forecast error together.
+    /// The same for rounding, for forecast error, and for any blend's gaps as a whole.
     steady: Vec<f32>,
-    /// And for any blend's gaps as a whole.
+    of_doubt: Vec<f32>,
     of_gaps: Vec<f32>,
 }
 
@@ -126,9 +126,13 @@ impl Follower {
         self.doubt.take(&self.found, DOUBT);
         self.firm_doubt.take(&self.found, FIRM);
         // A root's fall is against the voltage that the states took as given.
-        let both =
-            |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.any_misfits()[0];
-        self.steady = self.found.strays(model, |it| it).map(both).collect();
+        let noise = |strays: &F32s| strays.0[NOISE] + scene.witnesses.any_misfits()[0];
+        self.steady = self.found.strays(model, |it| it).map(noise).collect();
+        self.of_doubt = self
+            .found
+            .strays(model, |it| it)
+            .map(|it| it.0[DOUBT])
+            .collect();
         self.of_gaps.clear();
         self.of_gaps
             .extend(self.found.strays(model, |it| it).map(|it| it.0[GAP]));
@@ -167,6 +171,10 @@ impl Follower {
         self.sweeper.run(&sources, &mut self.found);
         self.doubt.take(&self.found, DOUBT);
         self.firm_doubt.take(&self.found, FIRM);
+        for (place, strays) in self.found.strays(model, |it| it).enumerate() {
+            self.of_doubt[place] = self.of_doubt[place].min(strays.0[DOUBT]);
+            self.of_gaps[place] = self.of_gaps[place].min(strays.0[GAP]);
+        }
         self.is_finite().then_some(())
     }
 
@@ -188,13 +196,9 @@ impl Follower {
         self.sweep_group((scene, tube), terms, group, is_thorough)
     }
 
-    /// Narrows [`Self::strays`]. Many edges' gaps come to far more than any blend's, so this takes those as a whole.
-    pub fn narrow(
-        &mut self,
-        (scene, tube): (Scene, &Tube),
-        terms: &Terms,
-        strays: &mut Widths,
-    ) -> Option<()> {
+    /// Narrower [`Self::strays`]. Many edges' gaps come to far more than any blend's, so this takes those as a whole.
+    pub fn narrowed(&mut self, (scene, tube): (Scene, &Tube), terms: &Terms) -> Option<Widths> {
+        let mut strays = self.totals();
         self.sweeper.responses.leave_out_gaps();
         self.most.iter_mut().for_each(|it| it.fill(F32s::ZERO));
         for group in 0..terms.groups() {
@@ -203,7 +207,8 @@ impl Follower {
         for (steady, gaps) in self.steady.iter_mut().zip(&self.of_gaps) {
             *steady += gaps;
         }
-        self.strays(scene.model).map(|other| strays.meet(&other))
+        strays.meet(&self.totals());
+        strays.if_any_tube_could_hold(scene.model)
     }
 
     fn sweep_group(
@@ -279,23 +284,28 @@ impl Follower {
 
     /// How far any blend strays, once every group is followed. `None` if that is above every tube.
     pub fn strays(&self, model: &Model) -> Option<Widths> {
+        self.totals().if_any_tube_could_hold(model)
+    }
+
+    fn totals(&self) -> Widths {
         let most =
             |kind: usize, place: usize| self.most[kind][place].0.into_iter().fold(0.0, f32::max);
         // The vertices' weights sum to 1, and the edges' to less than a half.
-        let total =
-            |place: usize| 1.001 * (self.steady[place] + most(0, place) + 0.5 * most(1, place));
-        (total(1) < most_rise(model)).then(|| Widths {
+        let total = |place: usize| {
+            1.001
+                * (self.steady[place]
+                    + self.of_doubt[place]
+                    + most(0, place)
+                    + 0.5 * most(1, place))
+        };
+        Widths {
             fall: total(0),
-            rise: if model.responders.is_empty() {
-                0.0
-            } else {
-                total(1)
-            },
+            rise: total(1),
             meshes: (2..self.steady.len())
                 .step_by(2)
                 .map(|it| [total(it), total(it + 1)])
                 .collect(),
-        })
+        }
     }
 }
 

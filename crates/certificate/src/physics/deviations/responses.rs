@@ -7,7 +7,7 @@ use grid::{Ramp, narrow};
 use num_complex::Complex32;
 
 use super::Deviations;
-use super::sources::{GAP, NOISE, Sources, only};
+use super::sources::{DOUBT, FIRM, GAP, NOISE, Sources, only};
 use super::sum::{Interval, Span, Sum, interval};
 use crate::physics::lanes::{FORMULA_ROUNDING, LANES, UNIT, add_multiple, fused, size};
 use crate::physics::model::Model;
@@ -234,19 +234,64 @@ impl Coupling {
 }
 
 impl Deviations {
+    /// A mesh has just added to a `sum` what reaches its root, with each C y_p as given. Its root's B has that C, so
+    /// this takes C y_p out again, and puts in C times the step from the root to p.
+    #[inline(always)]
+    pub fn hand_to_root<S: Simd>(&self, simd: S, sources: &Sources, index: usize, sum: &mut Sum) {
+        let (model, tube) = (sources.model, sources.tube);
+        let (mesh, zero) = (&model.meshes[index], F32::splat(simd, 0.0));
+        let (mut stepped, mut given, mut spared, mut sizes) =
+            (Sum::default(), Sum::default(), zero, zero);
+        for (row, passed) in tube.couplings.behind(index) {
+            let step = match sources.is_by_cluster() {
+                true => &self.voltages[tube.clusters.leader(*row)],
+                false => &self.voltages[*row],
+            };
+            stepped.add(simd, &passed.times(entering(simd, step, model)));
+            if let Some(voltages) = sources.given {
+                let own = passed.times(interval(simd, &voltages[*row], model.round_up()));
+                let turn = &tube.buses[mesh.places.start + row - mesh.rows.start].turns[1];
+                let off = (turn.centre - 1.0).l1_norm() + turn.radius;
+                let share = (1.0 - 2.0 * mesh.skew) * turn.stretch - off;
+                spared = fused(own.disc.radius.load(simd), share, spared);
+                sizes = fused(
+                    own.disc.most(simd),
+                    turn.stretch * (1.0 + 2.0 * mesh.skew) + off,
+                    sizes,
+                );
+                given.add(simd, &own);
+            }
+        }
+        let rounded = (sum.disc.most(simd) + sizes) * (2.0 * model.rounding + FORMULA_ROUNDING);
+        sum.disc.centre.accumulate(-given.disc.centre.load(simd));
+        sum.disc.radius.accumulate(rounded - spared);
+        for (width, own) in sum.half_widths.iter_mut().zip(given.half_widths) {
+            // Forecast error has kept its box, which had only that flow's own.
+            let mut spared = F32s::from(spared);
+            for lane in [DOUBT, FIRM]
+                .into_iter()
+                .filter(|_| sources.group.is_none())
+            {
+                spared.0[lane] = spared.0[lane].min(own.0[lane]);
+            }
+            width.accumulate(rounded - spared.load(simd));
+        }
+        sum.add(simd, &stepped);
+    }
+
     /// Going up, a watched rating got only its row's A. This adds B y_w.
     #[inline(always)]
     pub fn complete_flows<S: Simd>(&mut self, simd: S, sources: &Sources) {
         let (tube, model) = (sources.tube, sources.model);
-        for (watched, flow) in tube.watchlist.ratings.iter().zip(&mut self.flows) {
+        for (place, watched) in tube.watchlist.ratings.iter().enumerate() {
             if let (Place::Row, Some(coupling)) = (&watched.place, tube.couplings.of(watched.node))
             {
-                let more = coupling
-                    .own
-                    .times(entering(simd, &self.voltages[watched.node], model))
-                    .disc;
-                flow.centre.accumulate(more.centre.load(simd));
-                flow.radius.accumulate(more.radius.load(simd));
+                let more =
+                    (coupling.own).times(entering(simd, &self.voltages[watched.node], model));
+                let flow = &mut self.flows[place];
+                flow.centre.accumulate(more.disc.centre.load(simd));
+                flow.radius.accumulate(more.disc.radius.load(simd));
+                more.add_slimness(simd, &mut self.slimmer[place]);
             }
         }
     }

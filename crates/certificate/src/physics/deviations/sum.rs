@@ -99,6 +99,14 @@ impl Sum {
         self.half_widths[1].accumulate(other.half_widths[1].load(simd));
     }
 
+    /// Adds how much narrower its box is than its disc.
+    #[inline(always)]
+    pub fn add_slimness<S: Simd>(&self, simd: S, slimmer: &mut [F32s; 2]) {
+        for (sum, width) in slimmer.iter_mut().zip(&self.half_widths) {
+            sum.accumulate((self.disc.radius.load(simd) - width.load(simd)).max(0.0));
+        }
+    }
+
     /// Goes up through a row whose l has `loss` added. Returns the step of its squared voltage.
     #[inline(always)]
     pub fn advance<S: Simd>(

@@ -10,7 +10,7 @@ use super::responses::Responses;
 use super::ring;
 use super::sources::Sources;
 use super::sum::{Discs, Span};
-use crate::physics::lanes::{fit, resize};
+use crate::physics::lanes::{fit, refill, resize};
 use crate::physics::model::{Model, Part};
 use crate::physics::tube::Place;
 
@@ -23,6 +23,8 @@ pub struct Deviations {
     pub reach: Span,
     /// For each watched rating, its F.
     pub flows: Vec<Discs>,
+    /// How much narrower a box round each of those is, in each part. It is empty if nothing responds.
+    pub slimmer: Vec<[F32s; 2]>,
     /// For each mesh, the most that any e moves.
     pub meshes: Vec<F32s>,
     /// The flow that reaches the interface.
@@ -45,6 +47,9 @@ impl Sweeper {
         fit(&mut self.below.sums, model.slots);
         resize(&mut found.voltages, model.nodes());
         found.flows.resize(watchlist.len(), Discs::default());
+        if !model.responders.is_empty() {
+            refill(&mut found.slimmer, watchlist.len());
+        }
         resize(&mut found.meshes, model.meshes.len());
         dispatch!(simd => self.laterals(simd, sources, found));
         for part in &model.parts {
@@ -55,7 +60,13 @@ impl Sweeper {
                 Part::Branches(rows) => {
                     dispatch!(simd => self.branches::<_, false>(simd, sources, rows.clone(), found))
                 }
-                &Part::Mesh(mesh) => self.mesh(sources, mesh, found),
+                &Part::Mesh(mesh) => {
+                    self.mesh(sources, mesh, found);
+                    if !sources.tube.couplings.behind(mesh).is_empty() {
+                        let sum = &mut self.below.sums[model.meshes[mesh].outlet.onto as usize];
+                        dispatch!(simd => found.hand_to_root(simd, sources, mesh, sum));
+                    }
+                }
             }
         }
         let top = self.below.sums[model.rows[0].outlet.onto as usize];
@@ -120,6 +131,9 @@ impl Sweeper {
             }
             for watched in sources.tube.steady[index].watched.clone() {
                 found.flows[watched] = sum.disc;
+                if RESPONDS {
+                    sum.add_slimness(simd, &mut found.slimmer[watched]);
+                }
             }
             found.voltages[index] = match sources.tube.couplings.of(index).filter(|_| RESPONDS) {
                 Some(coupling) => coupling.advance(simd, &mut sum, sources, index),

@@ -14,7 +14,7 @@
 //! each witness's F, which changes both the first term and the variance. The shortfall below the rating
 //! moves F and w together, so it is taken out of those discs, and judged at each end of its range.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
 use crate::physics::lanes::{Ends, FORMULA_ROUNDING, LANES, add_product, dot, fused, size};
@@ -51,7 +51,7 @@ impl Meter {
         watched: &Watched,
         states: &[State],
         doubts: [Disc; 2],
-        round_up: f32,
+        (round_up, is_by_hull): (f32, bool),
     ) -> Self {
         let (rating, bounds) = (&watched.rating, watched.bounds);
         let doubts = doubts.map(|it| (it.0 * rating.scale.value, it.1 * rating.scale.size));
@@ -73,8 +73,12 @@ impl Meter {
             bounds.most_ratio(doubted).powi(2),
         ];
         let plain = [2.0 / least.sqrt(), 1.0 / least];
-        let [per_current, per_fall] =
-            if own[0] < plain[0] { own } else { plain }.map(|it| it * round_up);
+        let gains = match is_by_hull {
+            true => [2.0, bounds.inverse.sqrt()],
+            false if own[0] < plain[0] => own,
+            false => plain,
+        };
+        let [per_current, per_fall] = gains.map(|it| it * round_up);
         let (relief, share) = (watched.relief, 0.999 / round_up);
         let outcome = |lacked: f32| {
             let doubt = |kind: usize| {
@@ -128,16 +132,11 @@ impl Outcome {
         state: &State,
         exposures: F32<S>,
     ) -> Ends<F32<S>> {
-        let (simd, [firm, whole]) = (exposures.simd, self.doubts);
-        let centre = C32::new(
-            exposed(exposures, [firm.0.re, whole.0.re]),
-            exposed(exposures, [firm.0.im, whole.0.im]),
-        );
-        let radius = exposed(exposures, [firm.1, whole.1]);
+        let (simd, (centre, radius)) = (exposures.simd, self.doubt(exposures));
         let ([least, most], mut found) = (watched.bounds.squares, [F32::splat(simd, 0.0); 2]);
         for (found, (ratio, square)) in found.iter_mut().zip(scaled(simd, watched, state)) {
             let mut own = dot(ratio, ratio) * square;
-            if whole.1 != 0.0 {
+            if self.doubts[1].1 != 0.0 {
                 let moved = size(ratio * square + centre) + radius;
                 own = moved * moved * (1.0 + FORMULA_ROUNDING) / square;
             }
@@ -145,6 +144,36 @@ impl Outcome {
             *found = own * (1.0 + FORMULA_ROUNDING * most / least) - watched.rating.bound;
         }
         found
+    }
+
+    /// The same [by the hull](super::hull). It leaves in `flows` each A, with the centre of its error.
+    #[inline(always)]
+    pub fn excesses_by_hull<S: Simd>(
+        &self,
+        (watched, state): (&Watched, &State),
+        exposures: F32<S>,
+        flows: &mut Ends<C32s>,
+    ) -> Ends<F32<S>> {
+        let (simd, (centre, radius)) = (exposures.simd, self.doubt(exposures));
+        let (mut found, idle) = ([radius; 2], watched.rating.idle.l1_norm());
+        for (end, (ratio, square)) in scaled(simd, watched, state).into_iter().enumerate() {
+            let flow = ratio * square + centre;
+            let (most, allowed) = (size(flow) + radius, (square * watched.rating.bound).sqrt());
+            let rounded = fused(square, idle, most + allowed + size(centre)) * FORMULA_ROUNDING;
+            (flows[end], found[end]) = (flow.into(), (most - allowed + rounded) * 2.0);
+        }
+        found
+    }
+
+    /// The centre and the radius of what it adds to each witness.
+    #[inline(always)]
+    fn doubt<S: Simd>(&self, exposures: F32<S>) -> (C32<S>, F32<S>) {
+        let [firm, whole] = self.doubts;
+        let centre = C32::new(
+            exposed(exposures, [firm.0.re, whole.0.re]),
+            exposed(exposures, [firm.0.im, whole.0.im]),
+        );
+        (centre, exposed(exposures, [firm.1, whole.1]))
     }
 
     /// The least by which an edge's variance lowers its excess. `states` has each batch's.

@@ -11,9 +11,10 @@
 
 mod currents;
 mod edges;
+mod hull;
 mod pull;
 
-use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
+use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::deviations::{Follower, Single};
 use super::lanes::{Ends, LANES, at, fit, grow};
@@ -41,7 +42,11 @@ pub enum Judged {
 pub struct Judge {
     clusters: usize,
     batches: usize,
+    round_up: f32,
     meters: Vec<Meter>,
+    /// Whether currents are judged by their [`hull`], and then for each rating and batch, each witness's A.
+    is_by_hull: bool,
+    flows: Vec<Ends<C32s>>,
     /// For each cluster and side, the worst of its nodes in the batch at hand.
     worst: Vec<[Ends<F32s>; 2]>,
     /// For each limit and batch, each vertex's g. A whole window of vertices can be read from any of them.
@@ -72,11 +77,21 @@ impl Judge {
     ) {
         (self.clusters, self.batches) = (clusters.list.len(), scene.witnesses.batches());
         self.meters.clear();
+        self.round_up = scene.model.round_up();
+        self.is_by_hull = scene.period.has_ramps();
+        if self.is_by_hull {
+            fit(&mut self.flows, watchlist.states.len());
+        }
         let states = watchlist.states.chunks_exact(self.batches);
         for (place, (watched, states)) in watchlist.ratings.iter().zip(states).enumerate() {
             let doubts = [&follower.firm_doubt, &follower.doubt].map(|it| it.flows[place]);
-            let round_up = scene.model.round_up();
-            (self.meters).push(Meter::new(simd, watched, states, doubts, round_up));
+            (self.meters).push(Meter::new(
+                simd,
+                watched,
+                states,
+                doubts,
+                (self.round_up, self.is_by_hull),
+            ));
         }
         // A little room to spare saves growing these over and over.
         let room = self.limits().next_multiple_of(64) * self.batches;
@@ -172,7 +187,13 @@ impl Judge {
             for outcome in meter.outcomes() {
                 let falls = [firm - outcome.spared[0], whole - outcome.spared[1]];
                 let fall = exposed(exposures, falls) + misfits[0];
-                let own = outcome.excesses(watched, state, exposures);
+                let own = match self.is_by_hull {
+                    true => {
+                        let flows = &mut self.flows[place * self.batches + batch];
+                        outcome.excesses_by_hull((watched, state), exposures, flows)
+                    }
+                    false => outcome.excesses(watched, state, exposures),
+                };
                 let own = peak(own, added) + meter.added(flow, [fall, rise]);
                 // A maximum would drop what isn't a number.
                 most = own.simd_lt(most).select(most, own);
@@ -226,7 +247,8 @@ impl Judge {
         index: usize,
     ) {
         let (found, first) = (&follower.found, index * LANES);
-        let group = Group::new(&skeleton.edges[first..skeleton.edges.len().min(first + LANES)]);
+        let edges = &skeleton.edges[first..skeleton.edges.len().min(first + LANES)];
+        let group = Group::new(edges);
         for (place, cluster) in clusters.list.iter().enumerate() {
             let [fall, rise] = &found.voltages[cluster.leader as usize];
             self.judge(simd, (&group, index), 2 * place, fall.load(simd));
@@ -234,11 +256,23 @@ impl Judge {
         }
         for (place, watched) in watchlist.ratings.iter().enumerate() {
             let spans = &found.voltages[clusters.leader(watched.node)];
-            let added = self.meters[place].added(
-                found.flows[place].most(simd),
-                [spans[0].load(simd), spans[1].load(simd)],
-            );
-            self.judge(simd, (&group, index), 2 * self.clusters + place, added);
+            let (meter, limit) = (&self.meters[place], 2 * self.clusters + place);
+            let spans = [spans[0].load(simd), spans[1].load(simd)];
+            let mut added = meter.added(found.flows[place].most(simd), spans);
+            // Pulls go by the spokes, so those are worth it even where they pass.
+            let is_near = || index < self.batches && self.highest[limit][0] > 2.0 * NEAR;
+            if self.is_by_hull && (is_near() || !group.is_clear(added, self.highest[limit])) {
+                let flows = (&self.flows[place * self.batches..], edges);
+                let moved = (&found.flows[place], &found.slimmer[place]);
+                let own = hull::added(
+                    simd,
+                    flows,
+                    (watched.rating.scale.value, self.round_up),
+                    moved,
+                );
+                added = own + meter.added(F32::splat(simd, 0.0), spans);
+            }
+            self.judge(simd, (&group, index), limit, added);
         }
     }
 
@@ -304,14 +338,14 @@ impl Judge {
             // Few of a rating's entries fail without its variance, so only those are given it.
             let judged = self.judged(limit);
             let variance = |edge: usize| match judged {
-                Judged::Current(place) => {
+                Judged::Current(place) if !self.is_by_hull => {
                     let states = &watchlist.states[place * self.batches..];
                     let (watched, ends) = (&watchlist.ratings[place], skeleton.edges[edge].ends);
                     let outcomes = self.meters[place].outcomes().iter();
                     let each = outcomes.map(|it| it.variance(watched, (states, witnesses), ends));
                     each.fold(f32::MAX, f32::min)
                 }
-                Judged::Voltage { .. } => 0.0,
+                _ => 0.0,
             };
             let mut is_kept = self.highest[limit][0] > 0.0;
             for &(edge, twice) in &self.failing[limit] {

@@ -68,7 +68,8 @@ impl Blends<'_> {
                 own.stray = strays[bus];
                 let loss = most(self.rows(bus).map(|row| row.f.norm_sqr() / row.w));
                 let most_loss = ((loss * own.w[0]).sqrt() + own.stray).powi(2) / own.floor;
-                strays[network.parent(bus)] += own.stray + network.z(bus).norm() * most_loss;
+                let moved = loss.max(most_loss - loss);
+                strays[network.parent(bus)] += own.stray + network.z(bus).norm() * moved;
             }
         }
         gains

@@ -6,6 +6,7 @@ mod laterals;
 mod limits;
 mod meshes;
 pub mod pair;
+mod responses;
 mod solutions;
 mod split;
 mod strands;

@@ -45,7 +45,7 @@ impl Slope {
 pub enum Above {
     /// A branch's row, which takes C into its own B.
     Branch,
-    /// A mesh's row, whose y_w must be given.
+    /// A mesh's row, whose y_w must be given. Its root takes C, unless that is in a mesh too.
     Mesh,
     /// It is the interface's, or a regulator holds it.
     Nothing,
@@ -70,6 +70,8 @@ pub struct Couplings {
     rows: Vec<Option<Coupling>>,
     /// The corners of each row's B.
     below: Vec<Option<[Complex; 2]>>,
+    /// For each mesh whose root takes them into its B: each C that reaches one of its rows, with that row.
+    behind: Vec<Vec<(usize, Slope)>>,
     pub reaches_a_mesh: bool,
 }
 
@@ -77,6 +79,11 @@ impl Couplings {
     #[inline(always)]
     pub fn of(&self, node: usize) -> Option<&Coupling> {
         self.rows.get(node)?.as_ref()
+    }
+
+    #[inline(always)]
+    pub fn behind(&self, mesh: usize) -> &[(usize, Slope)] {
+        self.behind.get(mesh).map_or(&[], |it| it)
     }
 
     /// The `gains` are those between any two states of the tube. `None` if a voltage might run away.
@@ -91,6 +98,8 @@ impl Couplings {
         }
         refill(&mut self.rows, model.rows.len());
         refill(&mut self.below, model.rows.len());
+        self.behind.resize(model.meshes.len(), Vec::new());
+        self.behind.iter_mut().for_each(Vec::clear);
         for (it, gain) in model.responders.iter().zip(responses) {
             self.below[it.row] = Some(gain.per_square);
         }
@@ -110,8 +119,20 @@ impl Couplings {
                     false => Above::Branch,
                 };
                 let (coupling, [low, high]) = couple((row, &gains[index]), own, above)?;
-                if above == Above::Branch {
-                    let sum = self.below[parent].get_or_insert_default();
+                let taker = match above {
+                    Above::Branch => Some(parent),
+                    Above::Nothing => None,
+                    Above::Mesh => {
+                        let mesh = model.meshes.partition_point(|it| it.rows.end <= parent);
+                        let root = model.meshes[mesh].root;
+                        ((model.rows[root].place as usize) < first_meshed).then(|| {
+                            self.behind[mesh].push((parent, coupling.passed));
+                            root
+                        })
+                    }
+                };
+                if let Some(taker) = taker {
+                    let sum = self.below[taker].get_or_insert_default();
                     *sum = [sum[0] + low, sum[1] + high];
                 }
                 self.reaches_a_mesh |= above == Above::Mesh;

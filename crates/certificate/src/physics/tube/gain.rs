@@ -112,6 +112,19 @@ impl Bounds {
         (self.current * self.roots[0] + stray) * (self.inverse * self.roots[0])
     }
 
+    /// How far l strays there. A blend's is at least its |F|²/w, and no state's is negative.
+    #[inline(always)]
+    pub fn loss_stray(self, stray: f32) -> f32 {
+        let flow = self.current * self.roots[0] + stray;
+        let rise = flow * flow * (self.inverse * self.round_up) - self.loss();
+        // A maximum would drop what isn't a number.
+        if rise < self.loss() {
+            self.loss()
+        } else {
+            rise
+        }
+    }
+
     /// Whether a current may reach its limit there, given its rating's screen.
     #[inline(always)]
     pub fn could_bind(self, [scale, idle]: [f32; 2], stray: f32) -> bool {

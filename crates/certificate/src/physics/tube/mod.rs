@@ -74,6 +74,8 @@ pub struct Tube {
     strays: Vec<f32>,
     /// For each row, the shortfalls that reach it through branches alone.
     shortfalls: Vec<[f32; 2]>,
+    /// For each row, whether any ramp is at it or below. It is empty if nothing responds.
+    are_curved: Vec<bool>,
     below: Space,
     slots: Vec<F32s>,
 }
@@ -109,11 +111,17 @@ impl Tube {
             );
         }
         self.responses.clear();
+        self.are_curved.clear();
         for (place, it) in model.responders.iter().enumerate() {
             let gain = ResponseGain::new(scene, place, widths);
             (gain.stray < MOST_LOSS).then_some(())?;
             self.strays[it.row] += gain.stray;
             self.responses.push(gain);
+            self.are_curved.resize(rows, false);
+            let mut row = it.row;
+            while !(scene.period.responses[place].ramps.is_empty() || self.are_curved[row]) {
+                (self.are_curved[row], row) = (true, model.rows[row].parent as usize);
+            }
         }
         let bounds = |row: usize| bounds_of(scene, terms, row, widths.fall);
         for part in &model.parts {
@@ -167,8 +175,7 @@ impl Tube {
         );
         let doubts = scene.doubts(row.bus as usize);
         let stray = model.joined(self.strays[index], [noise, doubts[WHOLE].most()]);
-        // Its l is never negative, so it strays by no more than its greatest value.
-        let loss = bounds.most_current(stray).powi(2);
+        let loss = bounds.loss_stray(stray);
         self.strays[row.parent as usize] += stray + row.z.size * loss;
         add(&mut self.shortfalls[index], doubts.map(|it| it.shortfall));
         let shortfalls = self.shortfalls[index];
@@ -262,12 +269,18 @@ impl Tube {
             &self.gains[0][mesh.rows.clone()],
             MeshGain { watched, ..gain },
         );
+        // A ring takes all that hangs from it by its size, and gaps are far too large for that.
+        let has_gaps = self
+            .are_curved
+            .get(mesh.rows.clone())
+            .is_some_and(|it| it.contains(&true));
         let is_tight = |ring: &&Ring| {
-            ring::is_tight(
-                ring,
-                (&terms.rings.ranges[ring.place], width),
-                (&self.watchlist, gain.watched.clone()),
-            )
+            !has_gaps
+                && ring::is_tight(
+                    ring,
+                    (&terms.rings.ranges[ring.place], width),
+                    (&self.watchlist, gain.watched.clone()),
+                )
         };
         gain.ring = mesh.ring.as_ref().filter(is_tight).and_then(|ring| {
             let (range, extents) = (

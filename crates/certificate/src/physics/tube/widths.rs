@@ -1,7 +1,8 @@
 //! How far the tube reaches from a blend. Any widths are sound, since they are checked afterwards.
 
+use super::most_rise;
 use super::steady::{Scene, WHOLE};
-use crate::physics::model::Mesh;
+use crate::physics::model::{Mesh, Model};
 
 /// A tube that proves too narrow is tried again at up to this many times the width that it called for.
 const WIDENING: f32 = 1.3;
@@ -40,11 +41,14 @@ impl Widths {
         let plays = model.held.iter().filter_map(|it| model.rows[it.0].play);
         let in_trees = 0.01 + 0.2 * doubt + WIDENING * plays.fold(0.0, f32::max);
         // Blends pass the knees of curves, either way.
-        let feedback = period.responses.first().map_or(0.0, |it| it.feedback);
-        let in_trees = in_trees + (0.16 * feedback).min(0.09) as f32;
+        let feedback = period
+            .responses
+            .first()
+            .map_or(0.0, |it| it.feedback as f32);
+        let in_trees = in_trees + (0.3 * feedback).min(0.12);
         let mut widths = Self {
             fall: in_trees,
-            rise: in_trees + 0.06,
+            rise: in_trees + (0.06 + 0.2 * feedback).min(0.2),
             meshes: Vec::new(),
         };
         // Any mesh that another hangs from comes before it.
@@ -63,7 +67,7 @@ impl Widths {
             let [moved, fall] =
                 DOUBTED.map(|[own, loaded]| doubted * (own + loaded * ratio * ratio));
             widths.meshes.push([
-                1e-3 + moved.max(ratio * (0.1 + doubt + slope * ratio)),
+                1e-3 + 0.08 * feedback.min(0.5) + moved.max(ratio * (0.1 + doubt + slope * ratio)),
                 widths.fall,
             ]);
             widths.fall = widths.fall.max(fall).max(in_trees + 3.0 * ratio * ratio);
@@ -84,6 +88,16 @@ impl Widths {
     /// Whether the deviations that were `found` leave a narrower tube no chance.
     pub fn is_filled_by(&self, found: &Self) -> bool {
         found.fall > FILLED * self.fall && found.fall > DEEP_FALL
+    }
+
+    /// Of the deviations that were found. Below its greatest, a rise matters only to responses.
+    pub fn if_any_tube_could_hold(self, model: &Model) -> Option<Self> {
+        let rise = if model.responders.is_empty() {
+            0.0
+        } else {
+            self.rise
+        };
+        (self.rise < most_rise(model)).then_some(Self { rise, ..self })
     }
 
     pub fn meet(&mut self, other: &Self) {

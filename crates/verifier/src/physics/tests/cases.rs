@@ -10,7 +10,7 @@ use synthetic::{AreaKind, AreaSpec};
 use crate::network::Network;
 use crate::physics::{Blends, Effort};
 use crate::skeleton::Skeleton;
-use crate::{Cause, Cells, Witness};
+use crate::{Cause, Cells, Setback, Witness};
 
 /// The seeds of the cases in which injections follow their voltages.
 pub const RESPONDING: std::ops::Range<u64> = 10_000..10_150;
@@ -82,18 +82,25 @@ impl Case {
 
     pub fn with_blends<T>(
         &self,
-        then: impl FnOnce(&Blends) -> Result<T, Cause>,
+        then: impl FnOnce(&Blends) -> Result<T, Setback>,
     ) -> Result<T, Cause> {
-        let (network, skeleton) = (
-            Network::new(&self.day).unwrap(),
-            Skeleton::new(&self.cells)?,
-        );
+        self.with_part((&Skeleton::new(&self.cells)?, [0.0, 1.0]), then)
+    }
+
+    pub fn with_part<T>(
+        &self,
+        (skeleton, shares): (&Skeleton, [f64; 2]),
+        then: impl FnOnce(&Blends) -> Result<T, Setback>,
+    ) -> Result<T, Cause> {
+        let network = Network::new(&self.day).unwrap();
         then(&Blends::new(
             (&self.day, &network),
             (0, &self.period),
-            &skeleton,
+            skeleton,
             &self.cells.witnesses,
+            shares,
         )?)
+        .map_err(|it| it.cause)
     }
 
     /// Mostly a vertex or a point of an edge, where few bounds add their slack.

@@ -94,7 +94,7 @@ fn a_limit_that_any_blend_breaks_is_named_and_one_with_room_is_confirmed() {
             branch,
         ][random.random_range(0..4)];
         let verdict = |case: &Case| {
-            case.with_blends(|it| it.confirm(false, case.effort))
+            case.with_blends(|it| it.confirm(false, case.effort, &mut Default::default()))
                 .map(drop)
         };
         if verdict(&case).is_err() {

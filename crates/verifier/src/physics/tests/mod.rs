@@ -2,6 +2,7 @@
 
 mod cases;
 mod exclusion;
+mod halving;
 mod regulators;
 mod solutions;
 mod steps;

@@ -19,7 +19,9 @@ fn dead_bands_count_towards_each_limit_and_the_exchange() {
             (bus.v_min, bus.v_max) = (0.5, 1.5);
         }
         let (mut case, _) = Case::of(day.clone(), seed, ChaCha8Rng::seed_from_u64(seed));
-        let confirm = |case: &Case| case.with_blends(|it| it.confirm(false, case.effort));
+        let confirm = |case: &Case| {
+            case.with_blends(|it| it.confirm(false, case.effort, &mut Default::default()))
+        };
         let far_end = day
             .network
             .buses
@@ -44,7 +46,7 @@ fn dead_bands_count_towards_each_limit_and_the_exchange() {
                 moved = moved.max((solve(edge) - solve(&day.flow)).norm());
             }
         }
-        let bound = confirm(&case).unwrap().play_mva;
+        let bound = confirm(&case).unwrap().play_mva[0];
         assert!(
             (moved..4.0 * moved).contains(&bound),
             "seed {seed}: {bound} for {moved}"

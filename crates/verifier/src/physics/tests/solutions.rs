@@ -5,7 +5,7 @@ use grid::Complex;
 use super::cases::{Blend, Case, RESPONDING};
 use crate::numbers::{Disc, Interval, Region};
 use crate::physics::state::State;
-use crate::physics::{Blends, ByTerm};
+use crate::physics::{Blends, ByTerm, Exchanges};
 
 /// What Newton's method may be off by.
 const SLACK: f64 = 2e-7;
@@ -68,7 +68,8 @@ fn confirmed_of(seeds: std::ops::Range<u64>) -> usize {
     let confirmed = seeds.filter(|&seed| {
         let (case, mut random) = Case::new(seed);
         let verdict = case.with_blends(|blends| {
-            let (network, (tube, sweeper, ..)) = (blends.network, blends.enclose(case.effort)?);
+            let (network, mut tube) = (blends.network, Default::default());
+            let (sweeper, ..) = blends.enclose(case.effort, &mut tube)?;
             let (deviations, _) = blends.follow((&tube, &sweeper), |y| y);
             for blend in (0..40).map(|_| case.blend(&mut random)) {
                 let (voltages, parts) = (case.solve(&blend).voltages, blend.weigh(&deviations));
@@ -132,9 +133,12 @@ fn the_exchange_and_its_drift_are_within_their_bounds_at_any_voltage_of_each_bus
     let (mut used, mut allowed) = (0.0, 0.0);
     for seed in (0..300).chain(RESPONDING) {
         let (case, mut random) = Case::new(seed);
-        let Ok(exchange) = case.with_blends(|it| it.confirm(true, case.effort)) else {
+        let Ok(exchange) =
+            case.with_blends(|it| it.confirm(true, case.effort, &mut Default::default()))
+        else {
             continue;
         };
+        let (own, exchange) = (exchange.clone(), Exchanges(vec![exchange]));
         for _ in 0..20 {
             let blend = case.blend(&mut random);
             // Each busbar draws what it would if all stood at its voltage.
@@ -155,7 +159,7 @@ fn the_exchange_and_its_drift_are_within_their_bounds_at_any_voltage_of_each_bus
             for normal in (0..8).map(|it| Complex::cis(f64::from(it) * std::f64::consts::FRAC_PI_4))
             {
                 let along = |value: Complex| (normal.conj() * value).re;
-                let flat: f64 = exchange
+                let flat: f64 = own
                     .states
                     .keys()
                     .map(|&k| weights[k] * exchange.vertex(k, normal).low)
@@ -163,7 +167,7 @@ fn the_exchange_and_its_drift_are_within_their_bounds_at_any_voltage_of_each_bus
                 let edge = |&[j, k]: &[usize; 2]| {
                     weights[j] * weights[k] * exchange.edge([j, k], normal).low
                 };
-                let bent: f64 = exchange.terms.edges.keys().map(edge).sum();
+                let bent: f64 = own.terms.edges.keys().map(edge).sum();
                 assert!(
                     along(on_forecast) > flat + bent - slack,
                     "seed {seed}, {normal}: {blend:?}"

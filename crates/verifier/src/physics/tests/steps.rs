@@ -6,7 +6,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::cases::Case;
-use crate::network::{Bound, Network};
+use crate::network::{Bound, Network, Rating};
 use crate::numbers::{Disc, Interval, Region};
 use crate::physics::state::State;
 use crate::physics::sweep::Sweeper;
@@ -178,10 +178,11 @@ fn the_misfits_reach_from_a_poor_state_to_the_true_one() {
             (0, &case.period),
             skeleton,
             &case.cells.witnesses,
+            [0.0, 1.0],
         ) else {
             continue;
         };
-        let (injected, voltage) = (blends.injected(0, 0), case.day.band[0]);
+        let (injected, voltage) = (blends.injected(0, 0), blends.voltage(0));
         let [exact, _] = blends.states.remove(&0).unwrap();
         let (mut f, mut squares) = (exact.f.clone(), exact.squares.clone());
         match (random.random_range(0..f.len()), random.random()) {
@@ -230,6 +231,24 @@ fn a_star_has_every_witness_of_a_blend_in_which_its_term_has_weight() {
 /// The deviations are made up, and as large as the limit lets them be.
 #[test]
 fn a_confirmed_current_holds_for_any_sum_of_its_deviations() {
+    assert_currents_hold(|blends, rating, y| blends.keeps_current(rating, y).is_ok());
+}
+
+#[test]
+fn so_it_does_by_the_hull() {
+    assert_currents_hold(|blends, rating, y| {
+        let each = blends
+            .states
+            .values()
+            .flatten()
+            .map(|it| it.squares[rating.frame]);
+        blends
+            .keeps_hull(rating, y, each.fold(f64::MAX, f64::min) - 0.5)
+            .is_ok()
+    });
+}
+
+fn assert_currents_hold(keeps: impl Fn(&Blends, &Rating, &ByTerm<(Region, Interval)>) -> bool) {
     with_each_case(|case, blends, random| {
         let (rating, skeleton) = (&blends.network.ratings[0], blends.skeleton);
         let (none, of_edges) = (Disc::ZERO, random.random_range(-2.0..2.0_f64).max(0.0));
@@ -254,7 +273,7 @@ fn a_confirmed_current_holds_for_any_sum_of_its_deviations() {
             let middle = 0.5 * (scales[0] + scales[1]);
             let mut scaled = terms.map(|&it| ((it * middle).into(), Interval::ZERO));
             (scaled.edges.values_mut().flatten()).for_each(|it| it.1 = Interval::of(-1.0));
-            scales[usize::from(!blends.keeps_current(rating, &scaled))] = middle;
+            scales[usize::from(!keeps(blends, rating, &scaled))] = middle;
         }
         assert!(scales[0] > 0.3);
         for blend in (0..60).map(|_| case.blend(random)) {
