@@ -110,6 +110,11 @@ impl Clock {
         self.origin.is_some()
     }
 
+    /// Whether the replicas have told this process the time.
+    pub fn is_told(&self) -> bool {
+        self.missed.is_some()
+    }
+
     pub fn is_sure(&self, now: Now) -> bool {
         self.is_set() && self.jump(now).is_zero()
     }

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use inbox::{Absence, FINISHING, File, Files};
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use summary::Digest;
 
 use super::State;
+use crate::station::clock::TOLERANCE;
 use crate::station::inputs::{FORECAST, Inputs, absence};
 use crate::station::record::{Entry, Mark, Marks, Recall, Record};
 
@@ -26,6 +27,8 @@ pub struct Dating {
     marks: Marks,
     /// The files that those are of, which saves hashing them again.
     marked: Files,
+    /// Each that was dated before the replicas had told the time, with the date that it had until then.
+    guessed: BTreeMap<String, Option<Timestamp>>,
     pub witnessed: Witnessed,
     /// Each file that is older than the one that the registry has witnessed, with what to say of it.
     pub missed: BTreeMap<String, String>,
@@ -41,6 +44,7 @@ impl Dating {
         Self {
             marks: record.marks.clone(),
             marked: Files::new(),
+            guessed: BTreeMap::new(),
             witnessed: Witnessed::new(),
             missed: BTreeMap::new(),
             start: Some((began, !is_behind && record.writer > 0)),
@@ -53,6 +57,20 @@ impl Dating {
     pub fn outdates(&self, name: &str, stood: Option<Digest>) -> bool {
         let is_other = |mark: &Mark| mark.file.map(|it| it.0) != stood;
         self.missed.contains_key(name) || self.marks.get(name).is_some_and(is_other)
+    }
+
+    /// The replicas have told the time, and moved it by `shift`. A date that is too late would outrank newer files.
+    pub fn take_time(&mut self, shift: SignedDuration) {
+        let is_set_back = shift < -TOLERANCE;
+        for (name, before) in std::mem::take(&mut self.guessed) {
+            if let Some(mark) = self.marks.get_mut(&name).filter(|_| is_set_back) {
+                mark.at = mark
+                    .at
+                    .map(|it| it + shift)
+                    .max(before.map(|it| it + INSTANT));
+            }
+        }
+        self.is_due |= is_set_back;
     }
 
     /// Views may come out of order.
@@ -115,7 +133,17 @@ impl State {
             return;
         }
         self.dating.is_due = false;
+        self.redate_future();
+        let before = (!clock.is_told()).then(|| self.dating.marks.clone());
         self.mark_changes();
+        if let Some(before) = before {
+            for (name, mark) in &self.dating.marks {
+                let at = before.get(name).and_then(|it| it.at);
+                if at != mark.at {
+                    self.dating.guessed.entry(name.clone()).or_insert(at);
+                }
+            }
+        }
         if let Ok(inputs) = self.revision.value.clone() {
             self.find_missed(&inputs);
             // The next forecast may have dropped rows that the missed one changed.
@@ -128,6 +156,18 @@ impl State {
         }
         if self.dating.marks != self.record.marks {
             self.note(Entry::Marks(self.dating.marks.clone()));
+        }
+    }
+
+    /// An earlier process, or the other copy, may have gone by a clock that was ahead.
+    fn redate_future(&mut self) {
+        let (time, own) = (self.time(), &mut self.dating);
+        for (name, mark) in &mut own.marks {
+            let latest = own.witnessed.get(name).map_or(time, |it| time.max(it.0));
+            if mark.at > Some(latest + TOLERANCE) {
+                let stamped = mark.file.map(|it| self.horizon.clock.date(it.1, self.now));
+                mark.at = stamped.or(Some(time - FINISHING));
+            }
         }
     }
 

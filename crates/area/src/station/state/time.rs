@@ -74,6 +74,7 @@ impl State {
             return;
         };
         self.timing.pause = None;
+        self.dating.take_time(shift);
         let dated = self.timing.dated_since.take();
         if was_set && shift.abs() > WRONG && self.is_booking() {
             // To set the time back moves every booking against the readings that follow.
