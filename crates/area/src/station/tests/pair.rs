@@ -439,7 +439,12 @@ async fn a_standby_that_stays_ahead_raises_an_alarm() {
 
 #[tokio::test]
 async fn an_empty_standby_is_never_healthy() {
-    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    let mut standby = Rig::new();
+    let mut config = standby.station.config.clone();
+    let (listen, peer) = ("b".into(), "a".into());
+    config.standby = Some(crate::Standby { listen, peer });
+    standby.process = standby.machine.start(&config);
+    let copies = Copies::new(Rig::with_readings(), standby).await;
     copies.standby.guard();
     assert!(copies.standby.status().trouble().is_some());
     copies
