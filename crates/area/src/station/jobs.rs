@@ -172,7 +172,7 @@ impl Station {
             .studied
             .borrow()
             .clone()
-            .filter(|_| urgency != Urgency::FirstSummary);
+            .filter(|_| urgency != Urgency::Refinement);
         let takes = case.map(|it| self.solver.effort(&it.0).time_left());
         let mut claim = self.solver.board.claim(takes.unwrap_or_default());
         claim.await_turn(urgency);

@@ -232,7 +232,7 @@ impl State {
                     let urgency = if is_urgent {
                         Urgency::Verification
                     } else {
-                        Urgency::FirstSummary
+                        Urgency::Refinement
                     };
                     self.steering.searches += 1;
                     self.order(Job::Search(number, urgency, search.into()));

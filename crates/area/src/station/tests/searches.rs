@@ -31,7 +31,7 @@ async fn wrong_outputs_are_replaced_without_waiting_for_the_rest_of_the_day() {
     assert_eq!((plant.wait(10 * PATIENCE), given(&plant, 0)), (None, 0.51));
     assert_eq!(plant.rig.told("devices.csv", "a").len(), 1);
     let rest = plant.rig.held_up_searches();
-    assert_eq!(kinds(&rest), [(0, Urgency::FirstSummary, true)]);
+    assert_eq!(kinds(&rest), [(0, Urgency::Refinement, true)]);
     plant.rig.finish(rest);
     assert_eq!(plant.rig.told("devices.csv", "a").len(), 4);
 }
@@ -107,7 +107,7 @@ async fn far_periods_are_withdrawn_together_and_searched_for_one_at_a_time_among
         kinds(&searches),
         [
             (0, Urgency::Verification, false),
-            (1, Urgency::FirstSummary, false)
+            (1, Urgency::Refinement, false)
         ]
     );
     assert_eq!(plant.rig.finish(searches), None);
