@@ -105,6 +105,10 @@ impl Area {
                 lost.push(format!("the interface has lost a limit on {key}"));
             }
         }
+        let is_fixed = self.regulation().is_none() && self.settings.regulated_substation.is_none();
+        if is_fixed && earlier.regulation().is_some() {
+            lost.push("the substation has lost its tap changer".into());
+        }
         (!lost.is_empty()).then(|| lost.join("; "))
     }
 }

@@ -60,6 +60,8 @@ pub(crate) struct Hold {
     pub tuning: String,
     /// How far line-drop compensation may move the voltages: the least, and the most.
     pub shift: [f64; 2],
+    /// Whether its controller steps for as long as the voltage is outside those.
+    pub may_hunt: bool,
 }
 
 /// What the file shows of whether a tap changer moves.
@@ -80,12 +82,15 @@ impl Link {
     /// The least and most voltage that its taps are set to hold, under any load.
     pub fn held_voltages(&self) -> Option<[f64; 2]> {
         let ([low, high], [least, most]) = (self.hold.voltages?, self.hold.shift);
-        // A setpoint that moves may end at the band's edge, where the taps need room round it.
-        let step = self
-            .taps
-            .filter(|_| least < most)
-            .map_or(0.0, |it| it.widest_step());
-        let room = 0.5 * (step * (high + most) - (high - low)).max(0.0);
+        let jump = self.taps.map_or(0.0, |it| it.widest_step()) * (high + most) - (high - low);
+        // Taps that jump over a dead band hunt round it. A setpoint that moves may end at the band's edge,
+        // where the taps need room round it.
+        let share = if self.hold.may_hunt {
+            1.0
+        } else {
+            0.5 * f64::from(least < most)
+        };
+        let room = share * jump.max(0.0);
         Some([low + least - room, high + most + room])
     }
 

@@ -172,6 +172,7 @@ impl Reader {
                 let node = self.terminal(link, saved["side"].as_str().unwrap_or_default());
                 let hold = Hold {
                     shift: [0.0; 2],
+                    may_hunt: has("vm_lower_pu") && self.circuit.meaning.controls,
                     voltages: Some([low / (1.0 + tolerance), high / (1.0 - tolerance)]),
                     node,
                     tuning: format!("{tuning:?}"),

@@ -110,6 +110,7 @@ impl Reader {
             ["autoTapMin", "autoTapMax"].map(|it| figure(it).or(figure("autoTapSetp")));
         let hold = Hold {
             shift: [0.0; 2],
+            may_hunt: false,
             tuning: String::new(),
             voltages: low.zip(high).map(Into::into),
             node: self.terminal(first, &row.text("autoTapSide").to_lowercase()),

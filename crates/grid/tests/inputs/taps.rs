@@ -330,6 +330,34 @@ fn import_takes_the_band_from_the_tap_controller() {
 }
 
 #[test]
+fn the_band_takes_in_a_controller_that_hunts() {
+    let saved = json!({"element": "trafo", "element_index": 0, "side": "lv", "vm_lower_pu": 1.009, "vm_upper_pu": 1.011});
+    let object = json!({"_class": "DiscreteTapControl", "_object": saved.to_string()});
+    let net = bank(&[json!({"tap_step_percent": 1.5})]);
+    regulated(&net).day();
+    let net = net.with("controller", json!({"object": object}));
+    regulated(&net).is_refused(&["its steps may give 0.99"]);
+    let import = flexgate_grid::Import {
+        start: "2027-06-01T10:00:00Z".parse().ok(),
+        ..plain()
+    };
+    let [low, high] = imported(&import, &loaded(&net, Complex::ONE)).unwrap().band;
+    assert!(low < 1.011 - 0.015 && high > 1.009 + 0.015, "{low} {high}");
+}
+
+#[test]
+fn a_substation_that_loses_its_tap_changer_has_lost_a_limit() {
+    let then = bank(&[json!({})]);
+    let now = regulated(&bank(&[json!({"autoTap": 0})])).area();
+    let then = regulated(&then).area();
+    assert!(now.lost_limits(&then).unwrap().contains("tap changer"));
+    assert_eq!(
+        [then.lost_limits(&now), now.lost_limits(&now)],
+        [None, None]
+    );
+}
+
+#[test]
 fn closing_a_cable_that_ends_at_a_dead_bus_keeps_its_charging() {
     let net = town().with("bus", json!({"vn_kv": 20, "in_service": false}));
     let area = net

@@ -39,8 +39,9 @@ impl Scene<'_> {
     fn check_held(&self, link: &Link, [bottom, top]: [f64; 2]) -> Result<()> {
         match link.held_voltages() {
             Some([low, high]) if low < bottom - ROUNDING || top + ROUNDING < high => {
+                let [low, high] = [low, high].map(|it| (it * 1e6).round() / 1e6);
                 let cause = format!(
-                    "its controller is set to hold {low} to {high} pu, so interface_voltage_pu must take that in"
+                    "its controller and its steps may give {low} to {high} pu, so interface_voltage_pu must take that in"
                 );
                 Err(Error::new(&self.circuit.file, &link.branch.name, cause))
             }
