@@ -51,9 +51,4 @@ The verifier at first refused 6 of 681 random areas' summaries. It finds the gap
 
 Bounding a loss by the box of a flow's deviation, and not its disc, [gained nothing](alternatives/responses-boxed-loss.patch) on the weak networks.
 
-## What is left
-
-- A witness just past a knee gives its edges the whole gap, since a term has only the weight λ_jλ_k. A term with the weight λ_k would be far smaller there.
-- On weak feeders the prover's tube is the limit. Each response may stray by its whole range, and each loss by its greatest value.
-- Every responding bus is in the prover's trunk, and every bus with a ramp is a section of the tracer's. That is most of the time.
-- The bounder could price a response together with its bus's w.
+[Curves at scale](curves-at-scale.md) goes on from here.

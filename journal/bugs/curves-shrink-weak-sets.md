@@ -2,9 +2,9 @@
 
 State: open. Rank 3.
 
-- **Found by:** its developer, on generated areas.
-- **How it showed:** With Q(U) on weak feeders, or hundreds of curves on rings or long mains, a set may keep a third of its area and take 30 to 100 times as long. Steep curves behind a loop may have no proof.
-- **Cause:** The tube lets every response stray by its whole range. See [the journal](../responses.md).
-- **Fix:** None yet.
+- **Found by:** its developer, on generated areas with Q(U) on half of the solar plants.
+- **How it showed:** Against the same area with no curves, a set keeps 30 to 85% of its area on weak feeders or long mains, and from under 1% to 65% in a street grid. Such areas take 2 to 20 times as long. Steep curves behind a loop may have no proof.
+- **Cause:** The bounds on [the gaps](../../docs/internals/responses.md#the-gap). With those left out, the weak networks keep 92 to 100%. In a street grid, the feedback inside the mesh has no sign.
+- **Fix:** In part. Rings went from under 26% to over 91%, and weak networks about doubled. See [the journal](../curves-at-scale.md).
 - **Cost:** None.
-- **Test:** None.
+- **Test:** `many_curves_behind_loops_or_on_weak_feeders_leave_much_of_a_set` in `crates/summariser/tests/summaries/responses.rs` keeps what was gained.

@@ -8,5 +8,6 @@ State: open. Rank 3.
   on 11 MVA of currents. The injections add 0.007 kVA, and the residuals 0.002.
 - **Fix:** None. Settling the witnesses' flows 200 times further left the allowance and the tolerance as they were. It needs the flow that reaches a mesh's root in `f64`, and a noise that
   moves the mesh's voltages but not that flow.
+  The script has since held, with no change to that allowance. So it stays open.
 - **Cost:** None. The declared tolerance is true.
 - **Test:** `tests/bugs/certify/needless-tolerance.py`, an expected failure that may hold by chance.

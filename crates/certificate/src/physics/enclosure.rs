@@ -66,19 +66,18 @@ impl Enclosure {
             self.witnesses
                 .begin(model, period, (claim.skeleton.vertices.len(), outputs));
             let witnesses = &self.witnesses;
-            let widths = widths.get_or_insert_with(|| {
-                let guess = Widths::guess(Scene {
-                    model,
-                    period,
-                    witnesses,
-                });
-                if is_narrow { guess.narrowed() } else { guess }
-            });
+            let scene = Scene {
+                model,
+                period,
+                witnesses,
+            };
+            let widths = widths.get_or_insert_with(|| Widths::guess(scene, is_narrow));
             self.solve(claim, widths)?;
             let Some(strays) = self.follow(claim, widths) else {
                 break;
             };
-            *may_be_wide &= !widths.is_filled_by(&strays);
+            // A narrower tube may leave out a steep ramp.
+            *may_be_wide &= period.has_ramps() || !widths.is_filled_by(&strays);
             if widths.hold(&strays) {
                 return Ok(Some(widths.clone()));
             }

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::feeder;
-use crate::judge::{assert_safe, extremes, full, slice};
+use crate::judge::{assert_safe, extremes, full, on_the_edge, slice};
 use crate::stored::check_both;
 
 /// Adds rows to `devices.csv`, each with a curve.
@@ -218,5 +218,41 @@ fn a_plant_is_turned_down_past_its_knee_where_the_limits_need_that() {
         let (summary, evidence) = certified.into_parts();
         check_both(&day.stored().day().unwrap(), summary, evidence).unwrap();
         flexgate_summariser::hold(&day, [-2.0, 0.5]).unwrap();
+    }
+}
+
+#[test]
+fn outputs_stay_on_their_curve_when_a_forecast_sets_or_lifts_a_cap() {
+    let day_with = |mw: f64| {
+        let files = feeder::files(&["shed,2,battery,2,1.5,2.2,20,0.5,0.93,,"]);
+        day_of(
+            &with_curves(
+                files,
+                &[format!("big,4,solar,{mw},,,,,,sun,,4:0 8:-2.6")],
+                "",
+            ),
+            2,
+        )
+    };
+    let days = [3.0, 4.0, 8.0].map(day_with);
+    assert!(days[1].caps(0).is_empty() && !days[2].caps(0).is_empty());
+    for [then, now] in [[0, 2], [1, 2], [2, 1], [2, 0]].map(|it| it.map(|it| &days[it])) {
+        let (certified, base) = (full(then).unwrap(), now.network.base_mva);
+        for seed in 0..8 {
+            let setpoints = on_the_edge(certified.summary(), &mut ChaCha8Rng::seed_from_u64(seed));
+            let outputs = verify(now, certified.evidence(), &setpoints);
+            let has_less_sun = now.period(0).p_max[1] < then.period(0).p_max[1];
+            assert!(outputs.is_ok() || has_less_sun);
+            for (period, outputs) in outputs.iter().flatten().enumerate() {
+                let (figures, plant) = (now.period(period), outputs[1] * base);
+                assert!((plant.im + 0.65 * (plant.re - 4.0).max(0.0)).abs() < 1e-9);
+                assert!(outputs[1].re <= figures.p_max[1] + 1e-9);
+                let injections = now.injections(&figures, outputs);
+                let flow = newton(&now.network, &injections, now.middle_voltage()).unwrap();
+                let aim = Complex::new(setpoints[period][0], setpoints[period][1]);
+                assert!(flow.is_within_limits(&now.network));
+                assert!((flow.exchange * base - aim).norm() < 1e-3);
+            }
+        }
     }
 }

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::feasible::certified;
 use crate::judge::on_the_edge;
+use crate::stored::check_both;
 use crate::town::Town;
 
 /// Each busbar feeds one bus. The first of those is nearer to its floor and the second to its
@@ -42,8 +43,17 @@ fn assert_safe_apart(day: &Day) {
             for (period, (outputs, [p, q])) in outputs.iter().zip(&series).enumerate() {
                 let mut network = day.network.clone();
                 network.branches[day.split_busbars[1]].tap = (voltages[0] / voltages[1]).into();
-                let injections = day.injections(&day.period(period), outputs);
-                let flow = newton(&network, &injections, voltages[0]).unwrap();
+                let figures = day.period(period);
+                let given = day.injections(&figures, outputs);
+                let mut injections = given.clone();
+                let mut flow = newton(&network, &injections, voltages[0]).unwrap();
+                for _ in (0..40).take_while(|_| day.responds()) {
+                    for it in &figures.responses {
+                        let due = given[it.bus] + it.at(flow.voltages[it.bus].norm());
+                        injections[it.bus] = 0.5 * (injections[it.bus] + due);
+                    }
+                    flow = newton(&network, &injections, voltages[0]).unwrap();
+                }
                 assert!(flow.is_within_limits(&network));
                 let miss = (flow.exchange * network.base_mva - Complex::new(*p, *q)).norm();
                 let tolerance = summary.periods[period].tolerance_mva.unwrap_or(0.0);
@@ -68,6 +78,19 @@ fn every_series_is_carried_with_each_busbar_at_its_own_voltage() {
 #[test]
 fn one_busbar_makes_up_for_another_that_has_nothing_to_control() {
     assert_safe_apart(&two_busbars(&["far,4,battery,8,3,400,0.5,,"]));
+}
+
+#[test]
+fn so_it_is_with_a_curve_behind_each_busbar() {
+    let day = two_busbars(&[
+        "far,4,battery,8,3,400,0.5,,",
+        "near,5,battery,4,3,400,0.5,,",
+        "one,4,solar,2,,,,,sun,,0.96:1 0.99:0 1.02:0 1.05:-1",
+        "other,5,solar,2,,,,,sun,,1.02:0 1.04:-1",
+    ]);
+    assert_safe_apart(&day);
+    let (summary, evidence) = certified(&day).into_parts();
+    check_both(&day, summary, evidence).unwrap();
 }
 
 #[test]

@@ -9,7 +9,7 @@ pub struct Town {
     pub voltages: [f64; 2],
     /// The two buses, and r, x and the rating.
     pub branches: Vec<([usize; 2], [f64; 3])>,
-    /// `id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile`, and for a CHP plant `p_min_mw`
+    /// `id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile`, and for a CHP plant `p_min_mw`. A `q_of_u` may follow that.
     pub devices: Vec<String>,
     pub settings: String,
     /// Texts to replace in the network file.
@@ -74,8 +74,8 @@ impl Town {
             let time = Timestamp::constant(1_811_808_000, 0) + PERIOD * period as i32;
             format!("{time},{demand:.6},{sun:.6},{wind:.6},{cycle:.4}\n")
         };
-        let header = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile,p_min_mw";
-        let whole = |it: &String| it.clone() + if it.contains(",chp,") { "\n" } else { ",\n" };
+        let header = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile,p_min_mw,q_of_u";
+        let whole = |it: &String| it.clone() + &",".repeat(10 - it.matches(',').count()) + "\n";
         let devices = String::from_iter(self.devices.iter().map(whole));
         let names = "id = 'town'\noperator = 'op'\nnetwork = 'network.m'";
         let rows = String::from_iter(self.periods.clone().map(row));

@@ -26,13 +26,15 @@ pub struct Widths {
 }
 
 impl Widths {
-    /// Few networks need a wider tube, and a narrower one would gain little.
+    /// Few networks need a wider tube, and a narrower one would gain little. From a narrow start,
+    /// [`Self::hold`] grows them no further than they need.
     pub fn guess(
         scene @ Scene {
             model,
             period,
             witnesses,
         }: Scene,
+        is_narrow: bool,
     ) -> Self {
         let error = model.day.forecast_error;
         let may_lack = (period.shortfall.iter()).any(|&lack| lack > 0.0);
@@ -44,6 +46,7 @@ impl Widths {
         let feedback = period
             .responses
             .first()
+            .filter(|_| !is_narrow)
             .map_or(0.0, |it| it.feedback as f32);
         let in_trees = in_trees + (0.3 * feedback).min(0.12);
         let mut widths = Self {
@@ -72,11 +75,10 @@ impl Widths {
             ]);
             widths.fall = widths.fall.max(fall).max(in_trees + 3.0 * ratio * ratio);
         }
-        widths
+        if is_narrow { widths.narrowed() } else { widths }
     }
 
-    /// A start from which [`Self::hold`] grows them no further than they need.
-    pub fn narrowed(mut self) -> Self {
+    fn narrowed(mut self) -> Self {
         for width in
             (self.meshes.as_flattened_mut().iter_mut()).chain([&mut self.fall, &mut self.rise])
         {
