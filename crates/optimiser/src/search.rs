@@ -42,6 +42,7 @@ const TAUGHT_GAP: [f64; 2] = [2e-2, 30.0];
 const CALM_GAP: f64 = 3e-5;
 /// Within this multiple of the wanted gap, periods that finish apart leave their reviews until then.
 const LAST_REVIEW: f64 = 3.0;
+
 /// The most times that they may put off a proof, and that a whole check may put off the end.
 const MOST_REVIEWS: usize = 8;
 const MOST_AUDITS: usize = 4;
@@ -147,7 +148,7 @@ impl Search {
         } else {
             self.wanted_gap = multiple * self.incumbent.allowance(self.incumbent.cost_on_plan);
         }
-        let mut failures = 0;
+        let (mut failures, mut waits) = (0, 0..MOST_WAITS);
         // Settling ramps and checking contingencies take as long as many steps, and must be left that time.
         let pressed: Hurry = &|| match haste() {
             Haste::Some if day.is_guarded() => Haste::None,
@@ -167,12 +168,23 @@ impl Search {
                     *best = plans;
                 }
             }
+            let allowance = self.incumbent.allowance(joint.cost);
+            // There settling takes far longer than the bound, so it waits for one that will do.
+            let bound = self.finishes_apart.then(|| joint.lower_bound(allowance));
+            let may_wait = halt == Halt::Proof && joint.steps < PATIENT_STEPS[1];
+            if may_wait
+                && bound
+                    .as_ref()
+                    .is_some_and(|it| joint.cost - it.trusting > allowance)
+                && waits.next().is_some()
+            {
+                continue;
+            }
             let has_time = || !self.incumbent.is_balanced() || pressed() < Haste::Overdue;
             let Some(found) = joint.settle(&has_time, haste) else {
                 break;
             };
-            let allowance = self.incumbent.allowance(joint.cost);
-            let bound = joint.lower_bound(allowance);
+            let bound = bound.unwrap_or_else(|| joint.lower_bound(allowance));
             let is_done = self.incumbent.update(found, bound);
             let is_enough = self.haste > Haste::None && self.incumbent.is_solved();
             let may_end = is_done || is_enough || joint.steps >= self.most_steps();
@@ -278,6 +290,7 @@ impl Search {
                 .cost_on_plan()
                 .inspect(|it| self.incumbent.cost_on_plan = *it);
             self.wanted_gap = gap_multiple * self.incumbent.allowance(joint.cost);
+
             let room = match joint.is_unplanned() {
                 true => SHOWN_SHARE * (self.wanted_gap - gap),
                 false => 0.5 * self.wanted_gap,

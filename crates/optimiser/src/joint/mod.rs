@@ -44,10 +44,13 @@ const GUARDED_MW: [f64; 2] = [1.0, 0.02];
 /// About the share to which a step brings the barrier, by which teams aim before it is known.
 const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;
+/// About what polishing leaves of a gradient.
+const POLISHED_SHARE: f64 = 0.02;
+
 /// One that lags aims at this share of what its own predictor suggests.
 const OWN_TARGET_SHARE: f64 = 0.85;
 /// On a large grid that is at most this share of its mean product.
-const MOST_OWN_TARGET: f64 = 0.35;
+const MOST_OWN_TARGET: f64 = 0.5;
 
 pub struct Joint<'a> {
     roster: &'a Roster<'a>,
@@ -164,8 +167,15 @@ impl<'a> Joint<'a> {
     pub fn unresolved(&self) -> f64 {
         let day = self.roster.day;
         let periods = self.periods.iter().filter(|_| day.is_intricate());
+        let share = if day.finishes_apart() {
+            POLISHED_SHARE
+        } else {
+            1.0
+        };
         day.crew
-            .map(periods, |it| it.grid.unpaid_insecurity() + it.grid.doubt())
+            .map(periods, |it| {
+                it.grid.unpaid_insecurity() + share * it.grid.doubt()
+            })
             .iter()
             .sum()
     }

@@ -13,7 +13,7 @@ use crate::ramp::Ramps;
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.25;
-/// Rounding in all of the areas' bounds may take this share of what may be left unproven.
+/// Rounding in all of the areas' bounds may take this share of what may be left unproven, and so may the grid's gradients.
 const HARMLESS_SHARE: f64 = 0.2;
 
 /// A lower bound on the cost of an hour of each period.
@@ -89,8 +89,24 @@ impl Joint<'_> {
             .collect()
     }
 
-    /// The Lagrangian bound at the grid's present prices, or the floor if that is more.
+    /// In any one step some period of a large grid has a large gradient. Those are polished for the bound, and then put back.
     pub fn lower_bound(&mut self, allowance: f64) -> Bound {
+        let day = self.roster.day;
+        let most_doubt = HARMLESS_SHARE * allowance / day.outlooks.len() as f64;
+        let rough = day.crew.map(&mut self.periods.all, |Period { grid, .. }| {
+            let saved = (day.finishes_apart() && grid.doubt() > most_doubt).then(|| grid.save());
+            saved.inspect(|_| grid.polish(most_doubt))
+        });
+        let bound = self.lagrangian_bound(allowance);
+        day.crew
+            .map(self.periods.all.iter_mut().zip(rough), |(period, saved)| {
+                saved.inspect(|it| period.grid.go_back(it));
+            });
+        bound
+    }
+
+    /// At the grid's present prices, or the floor if that is more.
+    fn lagrangian_bound(&mut self, allowance: f64) -> Bound {
         let (day, prices) = (self.roster.day, self.prices());
         let care = Care {
             barrier: BARRIER_SHARE * self.reached,

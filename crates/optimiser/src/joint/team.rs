@@ -81,9 +81,11 @@ impl<'a> TeamIterate<'a> {
     pub fn least_cost(&mut self, prices: &[Vec<Complex>], care: Care) -> [f64; 2] {
         let may_restart = self.loose_bounds.iter().map(|it| *it < MOST_LOOSE_BOUNDS);
         let may_restart: Vec<_> = may_restart.collect();
+        let own = std::mem::replace(&mut self.areas.prices, self.team.series(prices));
         let bounds = self
             .areas
             .least_costs(&self.team.offers(), care, &may_restart);
+        self.areas.prices = own;
         let mut sums = [0.0; 2];
         for (lane, (area, least)) in self.team.members.iter().zip(bounds).enumerate() {
             let mut trusting = least.cost;

@@ -19,6 +19,12 @@ pub type Vector = [f64; 4];
 pub struct Block<T = f64>(pub [[T; 4]; 4]);
 
 impl Block {
+    pub fn mirrored(&self) -> Self {
+        let [a, b, c, d] = &self.0;
+        let column = |at: usize| [a[at], b[at], c[at], d[at]];
+        Self([column(0), column(1), column(2), column(3)])
+    }
+
     #[inline(always)]
     pub fn single(&self) -> Block<f32> {
         Block(from_fn(|row| from_fn(|column| self.0[row][column] as f32)))

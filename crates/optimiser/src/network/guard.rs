@@ -32,6 +32,15 @@ const SOFTNESS: f64 = 10.0;
 /// Holds a reserve that no guard reads.
 const LEAST_CURVATURE: f64 = 1e-9;
 
+/// A guard gives by so many MW more for each unit of its price. Those prices are high, and on a stiff
+/// branch its weight would otherwise swamp the losses' curvature in rounding.
+const GIVE: f64 = 1e-4;
+
+#[inline(always)]
+fn compliance<S: Simd>(simd: S, limit: &Soft) -> F64<S> {
+    limit.compliance(simd) + GIVE
+}
+
 impl Transmission {
     pub(crate) fn hub(&self) -> usize {
         self.pattern.size()
@@ -294,7 +303,7 @@ impl Guards {
                 &self.slopes[measured.first..],
             );
             let weight =
-                limit.compliance(simd)[lane].recip() - f64::from(measured.is_beyond) * bend;
+                compliance(simd, limit)[lane].recip() - f64::from(measured.is_beyond) * bend;
             let curvature = |a: Complex, b: Complex| {
                 bend * along(a, b)
                     + weight * along(measured.gradient, a) * along(measured.gradient, b)
@@ -319,9 +328,12 @@ impl Guards {
     pub fn pull<S: Simd>(&self, simd: S, hub: usize, aim: Option<Aim>, pull: &mut [Vector]) {
         pull[hub..].fill([0.0; 4]);
         for (group, limit) in self.limits.iter().enumerate() {
-            let shifts = limit
-                .shift(simd, aim.map(|it| self.aim(group, it)))
-                .to_array();
+            let shifts = match aim {
+                Some(aim) => {
+                    (limit.strain(simd, self.aim(group, aim)) / compliance(simd, limit)).to_array()
+                }
+                None => [0.0; LANES],
+            };
             for (at, shift) in (group * LANES..self.rows.len()).zip(shifts) {
                 for (node, rises) in self.rises(at) {
                     let force = shift + f64::from(node == hub) * limit.lane_dual(at % LANES);
@@ -342,7 +354,9 @@ impl Guards {
                 }
             }
             let aim = self.aim(group, aim);
-            self.limits[group].respond(changes.load(tally.simd), aim, tally);
+            let (simd, limit) = (tally.simd, &mut self.limits[group]);
+            let rise = (limit.strain(simd, aim) + changes.load(simd)) / compliance(simd, limit);
+            limit.respond_to_dual(rise, aim, tally);
             tally.count_more(2 * (self.softness[group].0.iter().sum::<f64>() as usize / LANES - 1));
         }
     }

@@ -11,7 +11,7 @@ use crate::transmission::Conditions;
 
 /// Broken guards raise the barrier, or the iterate would jam on its way to keep them. By the second
 /// MVA of them that is as high as it goes, which is the first MW at the dearest price.
-const REOPENING: [f64; 2] = [0.1, 100.0];
+const REOPENING: [f64; 2] = [0.03, 100.0];
 /// Where power is cheap, this multiple of the mean price takes the dearest one's place.
 const MEAN_PRICES: f64 = 4.0;
 /// It then falls to the first share after each short step, and to the second after a long one.

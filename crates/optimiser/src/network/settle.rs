@@ -1,8 +1,9 @@
-//! Balances one period of a nearly finished day on its own, with every area's exchange given.
+//! The last steps that one period of a nearly finished day takes on its own: to balance, and for its bound.
 
 use grid::Complex;
 
 use super::{Dispatch, GridIterate};
+use crate::lanes::F64s;
 use crate::transmission::Conditions;
 use crate::{Haste, Hurry};
 
@@ -15,6 +16,9 @@ const SETTLED_GAP: f64 = 0.3;
 const MOST_LOOSENED_STEPS: usize = 20;
 /// The most times that it goes on because its suspects did what its guards had not foreseen.
 const MOST_REVIEWS: usize = 4;
+const MOST_POLISHING_STEPS: usize = 8;
+/// A short one multiplies the damping by this.
+const POLISHING_DAMPING: f64 = 5.0;
 
 impl GridIterate<'_> {
     /// Balances it around these exchanges, if a few steps will do it.
@@ -51,6 +55,38 @@ impl GridIterate<'_> {
             (found, period) = (next.dispatch(), next);
         }
         Some(found)
+    }
+
+    /// Steps alone until the gradient takes no more than this off its bound, with the tolls as they are and the
+    /// areas as elastic. Any multipliers give a bound, so the day need not have taken those steps.
+    pub fn polish(&mut self, most_doubt: f64) {
+        let (aim, mut best) = (self.aim.target, (self.doubt(), self.save()));
+        self.outputs
+            .iter_mut()
+            .for_each(|it| it.toll_rise = F64s::ZERO);
+        for _ in 0..MOST_POLISHING_STEPS {
+            let (step, mut rises) = (self.centre(aim), self.exchanges.clone());
+            self.read_rises(&mut rises);
+            let sites = self.exchanges.iter().zip(&self.elasticities).zip(rises);
+            let moved = sites.map(|((exchange, [pp, pq, qq]), rise)| {
+                exchange
+                    - Complex::new(pp * rise.re + pq * rise.im, pq * rise.re + qq * rise.im)
+                        * step.primal
+            });
+            self.set_exchanges(moved.collect());
+            // Damping that only just mends the matrix sends the steps to and fro.
+            self.least_damping = f64::from(step.shorter() < SHORT_SETTLING_STEP)
+                * POLISHING_DAMPING
+                * self.damping.max(1.0);
+            let doubt = self.doubt();
+            if doubt <= most_doubt {
+                return;
+            }
+            if doubt < best.0 {
+                best = (doubt, self.save());
+            }
+        }
+        self.go_back(&best.1);
     }
 
     fn held(&self, exchanges: &[Complex]) -> Self {

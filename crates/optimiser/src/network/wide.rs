@@ -98,7 +98,7 @@ impl Wide {
         for &(from, Spot(to, is_transposed)) in &self.copies {
             let block = &narrow[from as usize];
             blocks[to as usize] = match is_transposed {
-                true => Block(std::array::from_fn(|row| block.0.map(|it| it[row]))),
+                true => block.mirrored(),
                 false => *block,
             };
         }
