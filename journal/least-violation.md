@@ -72,7 +72,23 @@ They are not shared with the other scheduler.
 | The cost at the edge of a violation is far from its neighbours' | Rounding was charged at the stricter penalties. Mended |
 | A wide surplus may outlast the deadline on few cores | It did. A day of 1,354 buses with 1.8 GW too much had no schedule after 130 s on two cores. It now has a proven one in 49 s |
 
-## Left
+## An island that lacks 37 kW
 
-One of the 2,600 days of `so_do_thousands_more`, seed 1829, ends `unproven`, where the ladder had a proof, and that ignored test fails on it. An island lacks 37 kW, and the barrier falls before its price has reached the penalty.
-Raising the barrier again, to the penalty that the bound had shown, changed nothing.
+Seed 1829 of `so_do_thousands_more` ended `unproven`, since the barrier fell before the island's price had reached the penalty. Its store looks elastic in each period, and is short only over the day.
+The coupling's search measures its error by each period's elasticity, so it took that shortfall for nothing.
+
+Raising the barrier again changed nothing, and nor did 10 or 100 times less give at the bus. 10⁴ to 10⁶ times less error proves it, and 10⁹ is lost in single precision.
+That costs many rounds, so only a strict solve that has ended with no proof is run again that way. All 2,600 days now pass.
+
+## 6,470 buses at night
+
+A drill published after 77 s on 32 cores, unproven. At low load some voltages can't be kept, so the day has a real violation, and every further start was tried on it.
+Those were tuned on grids where one takes milliseconds. On 12 of the periods, they were 380 of 426 CPU-s and found nothing. They also used up the time of the strict solve, which is what lessens the violation and proves it.
+
+| change | effect |
+| --- | --- |
+| From 500 buses, further starts wait until the schedule is published | The whole day takes 192 CPU-s, with a proven 0.004 pu. **It costs** a distant dispatch its first cycle |
+| A lead is kept only if it was better | Following one can take 300 checked steps a period |
+| Lawful periods keep their warm starts from the first solve | They were solved again, for about 20 CPU-s |
+
+The published bound still says nothing there. Prices are negative in those periods, so it gives up all that losses could earn.

@@ -50,13 +50,23 @@ A joined step on 1,354 buses passes over each period's iterate eleven times and 
 
 ## Left
 
-A whole day of 9,241 buses still doesn't converge in a minute, though eight of its periods do. With 96, we expect that some period always has a late surprise, and holds up the rest. The congested day of 2,869 buses takes 54 steps, where 16 of its periods take 21.
-Letting such a period catch up alone, and checking only that one again, is the next thing to try.
+With 96 periods, some period always had a late surprise, and held up the rest. [Finishing them apart](corridors.md) followed from that.
 
 ## The plain solve
 
 On the same 380 summaries, in turn on 32 cores, it took 0.52 to 0.62 s, and 0.3.0's took 0.55 to 0.66. So the optimiser is no slower. **It was not halved.**
 Its 23 steps take 16 ms each, on 16 threads or 32. The bound takes 87 ms more, since a team needs ten centring steps on average, and four of 51 start again. Regrouping the few slow areas might save a tenth of the solve.
+
+A second attempt counted teams' factorings, of which the solve has 2,032 in 20 steps, and 597 of those for the bound. Nothing was worth keeping.
+
+| tried | factorings, steps |
+| --- | --- |
+| A floor under the areas' products, in place of centring after a short step (`alternatives/area-product-floor.patch`) | 1,903 to 1,933, in 22 or 23 |
+| The same with that centring | 2,033 to 2,090, in 20 |
+| Laggards aim at 0.4 of their mean at most | 2,059, in 20 |
+| The bound centres each area at its own barrier | 1,903, in 20, but it only just proves 99.96% |
+| The bound takes predictors, or shorter steps | 2,145 to 2,288 |
+| The bound stops after six steps | Useless: under half of the cost |
 
 ## The deadline
 
