@@ -51,9 +51,11 @@ The [docs](../README.md) describe the present.
 | | [station](station.md) | The station as a state machine |
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
 | | [standby-inputs](standby-inputs.md) | Which of two copies has the newer inputs |
+| | [last-resort](last-resort.md) | Which outputs may stay when a store's charge is in doubt |
 | | [gateway](gateway.md) | Which side controls which data, and what vouches for a valid output |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
+| | [after-the-gate](after-the-gate.md) | Where the time from publication to the last result goes |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
 | | [early-gates](early-gates.md) | When to make a coarse summary |
 | | [turns](turns.md) | Many areas on one machine |

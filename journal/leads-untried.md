@@ -10,8 +10,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | A hung `identity` disk may keep an empty replica out, since `Former::save` waits for it | Reading |
 | | A wiped replica that lists only departed ones asks whether the cluster is formed, which misleads | Seen |
 | Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
-| | Mended outputs of later periods pass a power flow, but have no proved room for forecast error | Reading |
-| | An area with no flexible device has a standing alarm in the console, for an error of 2.3 kVA | Seen |
 | Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Inputs | A tap controller whose dead band is narrower than a step is accepted, and hunts in pandapower | Seen |
 | | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
@@ -26,5 +24,5 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | 1,200 clients on three overloaded cores cost 77 CPU seconds a cycle, which may be a storm of retries | Seen |
-| Standby | An empty one passes `/health` for its first 15 s | Seen |
+| Standby | At seed 10600 with two copies, a handover waited over 15 s for a gate that it foresaw two minutes early, from the date of the last | Seen once |
 | History | An area of 0.3.0 stalls if it is fetching an old schedule as every store goes down | Reading |
