@@ -25,8 +25,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use certificate::outer::{Bounds, Curbed, Hint, Hinted};
 use certificate::physics::Unproven;
 use certificate::{Checker, Last, Rejected};
-use grid::lanes::fearless_simd::dispatch;
-use grid::lanes::{F32s, Level, level};
+use grid::lanes::{F32s, Level, dispatch, level};
 use grid::{Complex, Day, Period, Response};
 use summary::polygon::{Polygon, dot};
 
@@ -96,10 +95,10 @@ impl Bounds for Bounder<'_> {
         &self,
         period: &Period,
         curbed: &[Curbed],
-        hints: &[Hinted],
+        guide: (&[Hinted], &Polygon),
         tolerance_mva: f64,
     ) -> Vec<[f64; 3]> {
-        self.enclose(period, curbed, hints, tolerance_mva, &[]).0
+        self.enclose(period, curbed, guide, tolerance_mva, &[]).0
     }
 }
 
@@ -146,7 +145,7 @@ impl<'a> Bounder<'a> {
     /// # Panics
     /// If a hint comes with fewer outputs than there are devices.
     pub fn facets(&self, period: &Period, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
-        self.bound(period, &[], hints, tolerance_mva)
+        self.bound(period, &[], (hints, &Polygon(Vec::new())), tolerance_mva)
     }
 
     /// The facets, and in MVA the corners of the tighter polygon that they are rounded out from.
@@ -155,7 +154,7 @@ impl<'a> Bounder<'a> {
         &self,
         period: &Period,
         curbed: &[Curbed],
-        hints: &[Hinted],
+        (hints, offered): (&[Hinted], &Polygon),
         tolerance_mva: f64,
         disputed: &[Complex],
     ) -> (Vec<[f64; 3]>, Polygon) {
@@ -181,6 +180,10 @@ impl<'a> Bounder<'a> {
         };
         let outline = Polygon(exchanges);
         let is_loose = self.care.starts(slack, &hull, &outline);
+        let outline = match self.care == Care::Patient || offered.0.is_empty() {
+            true => outline,
+            false => Polygon(offered.0.iter().map(|corner| corner / base).collect()),
+        };
         for pass in 0..if is_wide { 2 } else { usize::from(is_loose) } {
             let mut aims = aims::widest(hints, &outline.0, &hull);
             // Far from any hint, the other end of the band may be the one that binds.

@@ -1,7 +1,8 @@
 //! One period, ready for its bounds.
 
 use grid::Period;
-use grid::lanes::fearless_simd::dispatch;
+use grid::cache::{ahead, prefetch};
+use grid::lanes::dispatch;
 
 use super::ceilings::{Ceiling, Flows};
 use super::network::Lines;
@@ -34,8 +35,13 @@ impl Bounder<'_> {
         tolerance_mva: f64,
     ) -> Problem<'a> {
         let lines = &self.lines;
+        // These are read in no order.
+        prefetch(&period.p_min);
+        prefetch(&period.p_max);
+        prefetch(&period.fixed);
+        prefetch(&lines.laterals.places);
         let during = |it: &Range| it.during(self.day, period);
-        let mut ranges = Vec::from_iter(lines.ranges.iter().map(during));
+        let mut ranges = Vec::from_iter(lines.ranges.iter().map(ahead).map(during));
         let flows = dispatch!(self.level, simd => lines.flows(simd, period, &ranges));
         // The flows set the first pass's prices, so with those unchanged a curb can only shrink its polygon.
         for store in curbed {

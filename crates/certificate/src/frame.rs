@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use grid::cache::{ahead, prefetch};
 use grid::lanes::dispatch;
 use grid::{Day, PERIOD_HOURS, Period, Store};
 use serde::{Deserialize, Serialize};
@@ -65,9 +66,16 @@ impl Frame {
         let slopes = |store: &Store| {
             [store.efficiency, store.efficiency.recip()].map(|it| PERIOD_HOURS * it)
         };
+        for list in [&self.up[..], &self.down]
+            .into_iter()
+            .chain(self.patterns.iter().map(|it| &it[..]))
+        {
+            prefetch(list);
+        }
+        prefetch(&self.baseline);
         Leeway {
             frame: self,
-            slopes: day.stores.iter().map(slopes).collect(),
+            slopes: day.stores.iter().map(ahead).map(slopes).collect(),
             own: day.stores.iter().map(own).collect(),
         }
     }

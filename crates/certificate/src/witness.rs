@@ -7,6 +7,7 @@ mod lanes;
 
 use std::sync::Arc;
 
+use grid::cache::ahead;
 use grid::lanes::dispatch;
 use grid::{Complex, Day, Period};
 use num_complex::Complex32;
@@ -121,7 +122,7 @@ impl Ranges {
     pub(crate) fn own(day: &Day, period: &Period) -> Self {
         let mut lists = [(); 5].map(|()| vec![0.0; day.devices.len()]);
         let mut slants = Vec::new();
-        for (device, (own, &most)) in day.devices.iter().zip(&period.p_max).enumerate() {
+        for (device, (own, &most)) in day.devices.iter().map(ahead).zip(&period.p_max).enumerate() {
             let [mut low, high] = power_range(day, period, device);
             if let Some(curve) = own.curve_during(most) {
                 low = own.least_offered(period.p_min[device], most);
@@ -148,7 +149,7 @@ impl Ranges {
     /// The same, with these ranges of power for the stores.
     pub(crate) fn with_stores(&self, day: &Day, powers: &[[f64; 2]]) -> Self {
         let mut ranges = self.clone();
-        for (store, &[low, high]) in day.stores.iter().zip(powers) {
+        for (store, &[low, high]) in day.stores.iter().map(ahead).zip(powers) {
             (ranges.p_min[store.device], ranges.p_max[store.device]) = (low as f32, high as f32);
         }
         ranges

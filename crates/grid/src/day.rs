@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::cache::ahead;
 use jiff::Timestamp;
 use serde::Serialize;
 
@@ -380,7 +381,7 @@ impl Day {
     fn period_showing(&self, period: usize, mut visit: impl FnMut(&Load, Complex)) -> Period {
         let profiles = &self.profiles[period][..];
         let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
-        for load in &self.loads {
+        for load in self.loads.iter().map(ahead) {
             let given = load.injection(profiles);
             fixed[load.bus] += given;
             visit(load, given);
@@ -391,9 +392,14 @@ impl Day {
         let count = self.devices.len();
         let (mut p_min, mut p_max) = (vec![0.0; count], vec![0.0; count]);
         // Each store's plan is far from the next in memory. With nothing between, the reads overlap.
-        let planned: Vec<f64> = self.stores.iter().map(|it| it.plan[period]).collect();
+        let planned: Vec<f64> = self
+            .stores
+            .iter()
+            .map(ahead)
+            .map(|it| it.plan[period])
+            .collect();
         let ranges = p_min.iter_mut().zip(&mut p_max);
-        let plan = (self.devices.iter().zip(ranges)).map(|(device, (least, most))| {
+        let plan = (self.devices.iter().map(ahead).zip(ranges)).map(|(device, (least, most))| {
             (*least, *most) = self.firm_range(device, profiles);
             device.planned((*least, *most), profiles, |store| planned[store])
         });

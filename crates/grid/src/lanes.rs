@@ -55,13 +55,31 @@ pub fn level() -> Level {
     *LEVEL
 }
 
-/// `dispatch!(simd => kernel(simd, ...))` runs a kernel at [`level`].
+/// `dispatch!(simd => kernel(simd, ...))` runs a kernel at [`level`], and `dispatch!(level, simd => ...)` at another.
 #[macro_export]
 #[doc(hidden)]
 macro_rules! dispatch_lanes {
-    ($simd:pat => $kernel:expr) => {
-        $crate::lanes::fearless_simd::dispatch!($crate::lanes::level(), $simd => $kernel)
+    ($simd:tt => $kernel:expr) => {
+        $crate::dispatch_lanes!($crate::lanes::level(), $simd => $kernel)
     };
+    ($level:expr, $simd:tt => $kernel:expr) => {
+        match $level {
+            // The library's own macro adds a copy for SSE4.2, which takes long to build and gains next to nothing.
+            #[cfg(target_arch = "x86_64")]
+            level => match (level.as_avx512(), level.as_avx2(), level.as_sse2()) {
+                (Some(own), ..) => $crate::dispatch_lanes!(@with own, $simd => $kernel),
+                (_, Some(own), _) => $crate::dispatch_lanes!(@with own, $simd => $kernel),
+                (.., Some(own)) => $crate::dispatch_lanes!(@with own, $simd => $kernel),
+                _ => unreachable!("every x86-64 processor has SSE2"),
+            },
+            #[cfg(not(target_arch = "x86_64"))]
+            level => $crate::lanes::fearless_simd::dispatch!(level, $simd => $kernel),
+        }
+    };
+    (@with $own:ident, $simd:tt => $kernel:expr) => {{
+        let $simd = $own;
+        $crate::lanes::Simd::vectorize($own, #[inline(always)] || $kernel)
+    }};
 }
 #[doc(inline)]
 pub use dispatch_lanes as dispatch;

@@ -11,6 +11,7 @@
 mod area;
 mod band;
 mod batch;
+pub mod cache;
 mod circuit;
 mod curve;
 mod day;

@@ -115,7 +115,7 @@ impl Bounders<'_> {
     /// How far the worst of the `claimed` sides is from being confirmed. Each way's polygon holds every
     /// exchange, so their common part does.
     fn lack(&self, index: usize, hints: &Hints, claimed: &[Side]) -> f64 {
-        let (day, tolerance) = (self.day, hints.tolerance_mva);
+        let (day, tolerance, offered) = (self.day, hints.tolerance_mva, &hints.offered);
         let period = &day.period(index);
         let hints = &Vec::from_iter(hints.found.iter().map(|it| (&it.0, &it.1[..])));
         let [noisy, exact] = self.curbed.each_ref().map(|it| &it[index]);
@@ -130,7 +130,9 @@ impl Bounders<'_> {
                 .as_ref()
         };
         let aimed = |bounder: &Bounder, curbed: &[Curbed], aims: &[Complex]| {
-            bounder.enclose(period, curbed, hints, tolerance, aims).1
+            bounder
+                .enclose(period, curbed, (hints, offered), tolerance, aims)
+                .1
         };
         let ways: [Way; 4] = [
             &|_| Some(aimed(patient()?, noisy, &[])),

@@ -7,6 +7,8 @@ mod retries;
 mod route;
 mod threads;
 
+use std::sync::Arc;
+
 use certificate::physics::Prover;
 use certificate::{Frame, ProvenPeriod, Role, Triangulation};
 use grid::PERIOD;
@@ -19,7 +21,7 @@ use crate::centres::Centre;
 use crate::layout::{Layout, Outline, Pace};
 use crate::model::firmly;
 use crate::point::{Point, Scribe};
-use crate::poles::{self, Pole};
+use crate::poles::{self, Key};
 use crate::sketch::Sketch;
 use crate::{Error, Run};
 use contest::Contest;
@@ -53,6 +55,8 @@ const RETRYING: Pace = Pace {
 const STRIDE: usize = 4;
 /// A street grid's periods differ more by themselves, so one may lose this many times as much before it is tried again.
 const MESHED_EASE: f64 = 2.0;
+/// A bus of a loop costs as much as this many more of a tree.
+const CORE_EFFORT: usize = 2;
 /// Reserves that serve well are calibrated again once in this many periods.
 const CALIBRATION_STRIDE: usize = 4;
 const WALKING: Pace = Pace {
@@ -248,7 +252,7 @@ impl<'a> Walker<'a> {
         let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
         (*self.attempts.spare_use(), self.attempts.drafts.is_weak) = (spare_use, self.is_weak());
         self.across.tracer.calibrate(&self.leg.stance.calibration);
-        let poles = self.poles()?;
+        let key = self.key()?;
         // Across a gap in the open periods, the last run's layout is the better start.
         let furthest = if self.leg.next > 0 {
             run.day.periods
@@ -260,13 +264,17 @@ impl<'a> Walker<'a> {
         if self.is_first {
             self.resume(period);
         }
-        let attempt = self.prove(period, poles, fork)?;
+        let attempt = self.prove(period, &key, fork)?;
         let (finds_weakness, stance) = (self.finds_weakness(&attempt), &mut self.leg.stance);
         if finds_weakness {
             (stance.is_weak, stance.last) = (true, Some(period));
             return self.step(spare_use, fork);
         }
         if stance.count.is_multiple_of(STRIDE) {
+            // A long leg passes no post, where that would be done.
+            if stance.count > 0 && stance.count.is_multiple_of(STRETCH) {
+                stance.layout.forget_flats();
+            }
             stance.layout.adapt(WALKING);
         }
         (stance.last, stance.count) = (Some(period), stance.count + 1);
@@ -289,19 +297,30 @@ impl<'a> Walker<'a> {
         })
     }
 
-    /// The next period's poles. They are traced for the whole stretch at once.
-    fn poles(&mut self) -> Result<Vec<Pole>, Error> {
+    /// The key to the next period's poles. Those of a short stretch are traced at once.
+    /// More would have to share lanes, and poles from warm lanes are worth less.
+    fn key(&mut self) -> Result<Arc<Key>, Error> {
         let (Job { run, frames, .. }, leg) = (self.job, &mut self.leg);
         if leg.steps[leg.next].1.is_none() {
-            let mut steps = Vec::from_iter(leg.steps.range_mut(leg.stretch()));
+            let mut steps = Vec::from_iter(leg.steps.range_mut(leg.stretch(STRETCH)));
             steps.sort_by_key(|step| step.0);
             let periods = Vec::from_iter(steps.iter().map(|step| step.0));
-            let poles = poles::trace(run, frames, &periods, leg.stance.is_weak, &mut self.across)?;
-            for (step, poles) in steps.into_iter().zip(poles) {
-                step.1 = Some(poles);
+            let keys = poles::trace(run, frames, &periods, leg.stance.is_weak, &mut self.across)?;
+            for (step, key) in steps.into_iter().zip(keys) {
+                step.1 = Some(key);
             }
         }
         Ok(leg.steps[leg.next].1.take().unwrap_or_default())
+    }
+
+    /// The legs that leap from here. Only a walk's first has any.
+    fn leap(&mut self) -> Vec<Leg> {
+        if std::mem::take(&mut self.leg.is_whole) {
+            let network = &self.job.run.day.network;
+            let buses = network.buses.len() + CORE_EFFORT * network.core;
+            self.leg.pace(self.across.tracer.steps() * buses);
+        }
+        self.leg.leap()
     }
 
     /// Goes on from where an earlier run ended, if that was at about this time.
@@ -328,7 +347,7 @@ impl<'a> Walker<'a> {
     /// the layout adapted to it. Each leaves more margin where the last proof pulled the boundary in.
     /// Where losses can be made large, cold lanes also need several such goes to agree on which
     /// feeders import and which export.
-    fn prove(&mut self, period: usize, poles: Vec<Pole>, fork: Fork) -> Result<Attempt, Error> {
+    fn prove(&mut self, period: usize, key: &Key, fork: Fork) -> Result<Attempt, Error> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
         let centre = run.centre(scribe, self.leg.stance.centre);
@@ -339,7 +358,8 @@ impl<'a> Walker<'a> {
                 centre.exchange,
             )
         };
-        let pole = |pole: Pole| pole.map_or_else(idle, |(role, it)| scribe.point(role, &it));
+        let poles = key.poles(run, period, scribe.stage.leeway());
+        let pole = |pole: poles::Pole| pole.map_or_else(idle, |(role, it)| scribe.point(role, &it));
         let sketch = &mut Sketch {
             poles: poles.into_iter().map(pole).collect(),
             centre,
@@ -376,7 +396,7 @@ impl<'a> Walker<'a> {
         let mut tries = Tries::new(kept, self.leg.stance.usual, tolerance, is_first);
         (self.leg.stance.last, self.leg.stance.usual) = (Some(period), Some(tries.usual()));
         if is_settled {
-            fork(self.leg.leap());
+            fork(self.leap());
         }
         while tries.is_another_due() && !best.is_nudged && self.leg.stance.retries > 0 {
             self.leg.stance.retries -= 1;
@@ -393,7 +413,7 @@ impl<'a> Walker<'a> {
         }
         self.leg.stance.usual = Some(tries.usual());
         if !self.finds_weakness(&best) {
-            fork(self.leg.leap());
+            fork(self.leap());
         }
         Ok(best)
     }

@@ -5,6 +5,7 @@
 //! make the proof pull the whole witness in. Instead, only the devices below it give way, as far as
 //! the linearised network says they must. What they can't mend falls to the next larger subtree.
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{Mask, by_parts, by_parts_add, choose, splat};
@@ -167,7 +168,7 @@ impl Mender {
         let (waiting, mut left) = (&mut self.waiting[..], splat(simd, 0.0));
         let mut subtree = waiting[0].take(simd);
         self.retreats.clear();
-        for (index, limb) in model.limbs.iter().enumerate() {
+        for (index, limb) in model.limbs.iter().map(ahead).enumerate() {
             subtree = waiting[limb.depth + 1].take(simd);
             let half = devices.halves[limb.section].load(simd);
             subtree.half += half;

@@ -12,6 +12,7 @@
 //! Two sweeps evaluate these: S and ν upwards, then w and λ downwards. Two more solve for the
 //! step. Where losses are a gain, their curvature m is negative, and the step takes its size instead.
 
+use grid::cache::{ahead, behind};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{scale_add, splat};
@@ -67,8 +68,9 @@ pub fn gather<S: Simd>(
     let (model, screen) = (walker.model, limits.screen(simd));
     let sections = &model.sections[..];
     for index in level.trees.clone().rev() {
-        let (section, (above, rest)) = (&sections[index], cells.split_at_mut(index));
-        let (parent, cell) = (&mut above[section.parent], &mut rest[0]);
+        let (section, (above, rest)) = (behind(&sections[index]), cells.split_at_mut(index));
+        let (parent, cell) = (&mut above[section.parent], behind(&mut rest[0]));
+        behind(&walker.reader.positions[index]);
         let (onward, voltage) = (cell.flow.load(simd), cell.voltage.load(simd));
         let inverse = voltage.recip();
         let mut walked = walker.walk::<S, false>(index, section, onward, voltage, inverse);
@@ -109,7 +111,7 @@ pub fn gather<S: Simd>(
         }
     }
     for index in level.nodes.clone() {
-        let (section, cell) = (&sections[index], &mut cells[index]);
+        let (section, cell) = (ahead(&sections[index]), ahead(&mut cells[index]));
         let pool = walker.reader.positions[index].load(simd);
         let shunted = cell.voltage.load(simd) - model.usual_voltage;
         let drawn = C32::splat(simd, section.shunt) * shunted;
@@ -135,7 +137,7 @@ pub fn spread<S: Simd>(
     {
         let (z, parent) = (C32::splat(simd, section.impedance), &cells[section.parent]);
         let (sent, price) = (parent.voltage.load(simd), parent.price.load(simd));
-        let cell = &mut cells[index];
+        let cell = ahead(&mut cells[index]);
         let (voltage, pressure) = (
             match section.held {
                 Some(held) => splat(simd, held),
@@ -175,8 +177,11 @@ pub fn eliminate<S: Simd>(
     limits: &Limits,
 ) {
     for (place, index) in roster.listed(level.trees.clone()).rev() {
-        let (section, cell) = (&model.sections[index], &cells[index]);
-        let (response, losses) = (responses[place].load(simd), cell.pressure.load(simd));
+        let (section, cell) = (&model.sections[index], behind(&cells[index]));
+        let (response, losses) = (
+            behind(&responses[place]).load(simd),
+            cell.pressure.load(simd),
+        );
         let response = match limits.currents.get(index) {
             Some(current) => response.through(current.toll(losses)),
             None => response.through_losses(losses),

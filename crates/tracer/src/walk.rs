@@ -3,6 +3,7 @@
 //! Bus j has parent p, impedance z, arriving power S, squared voltage w and `ℓ = |S|² / w`. The
 //! parent sends `S + zℓ`, and `w_p = w + 2 z·S + |z|² ℓ`.
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{scale_add, splat};
@@ -219,8 +220,8 @@ impl Walker<'_> {
         let (mut heaviest, mut depth) = (Heaviest::none(simd), 0);
         let (stack, members) = (&mut *self.set_aside, section.members.clone());
         let (supplies, demands) = self.reader.supplies(members.clone());
-        let (mut supplies, mut bound) = (supplies.iter(), splat(simd, 0.0));
-        for (place, member) in model.members[members].iter().enumerate() {
+        let (mut supplies, mut bound) = (supplies.iter().map(ahead), splat(simd, 0.0));
+        for (place, member) in model.members[members].iter().map(ahead).enumerate() {
             if member.forks != 0 {
                 if member.forks < 0 {
                     stack[depth] = below.set_aside();
@@ -238,7 +239,12 @@ impl Walker<'_> {
             arriving = below.flow - self.reader.given_by(supply, demands.get(place), pool);
             let inverse = fall.mul_add(slope, inverse);
             if WEIGHS && let Some(line) = member.loaded {
-                heaviest.weigh(&model.lines[line as usize], arriving, voltage, inverse);
+                heaviest.weigh(
+                    ahead(&model.lines[line as usize]),
+                    arriving,
+                    voltage,
+                    inverse,
+                );
             }
             let z = C32::splat(simd, member.impedance);
             let current = (arriving.norm_sqr() * inverse).min(member.most_current);

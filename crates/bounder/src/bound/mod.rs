@@ -12,6 +12,7 @@ pub mod terms;
 use std::iter::zip;
 
 use certificate::physics::disc::abs;
+use grid::cache::ahead;
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 use grid::{Complex, narrow, widen};
 
@@ -36,12 +37,14 @@ impl Problem<'_> {
     ) -> ([[Curve; 2]; LANES], F32<S>) {
         let (lines, simd) = (self.lines, sum.simd());
         let (mut feed_losses, mut slack) = (F32s::ZERO, F32::splat(simd, 0.0));
-        for (index, (line, ceiling)) in zip(part.lines, &self.flows.ceilings).enumerate() {
+        for (index, (line, ceiling)) in
+            zip(part.lines.iter().map(ahead), &self.flows.ceilings).enumerate()
+        {
             let priced = prices.of_line(simd, index, line);
             let terms = priced.terms(line, prices.above(self, index));
-            let price = prices.power[line.child].load(simd);
+            let price = ahead(&prices.power[line.child]).load(simd);
             sum.add_line((line, ceiling.current), (&priced, &terms), price);
-            voltages[line.child].accumulate(priced.drop.re + terms.voltage);
+            ahead(&mut voltages[line.child]).accumulate(priced.drop.re + terms.voltage);
             voltages[line.parent].accumulate(-priced.drop.re);
             if lines.feed == Some(index) {
                 feed_losses = terms.losses.into();

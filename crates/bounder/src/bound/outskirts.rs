@@ -3,6 +3,7 @@
 use std::iter::zip;
 
 use certificate::exact::{add_multiple, along, fused, square};
+use grid::cache::{ahead, prefetch_one};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::narrow;
 
@@ -73,8 +74,13 @@ impl Outskirts {
             let twigs = &laterals.twigs[lateral.twigs.clone()];
             let priced = &self.limit_of_twig[lateral.twigs.clone()];
             let ranges = &problem.ranges[lateral.ranges.clone()];
+            let later = problem.ranges[lateral.ranges.end..]
+                .iter()
+                .take(ranges.len().max(8));
+            later.for_each(|range| prefetch_one(outputs, range.device));
             let cells = &mut self.cells[..twigs.len() + 1];
-            for ((twig, &limit), cell) in zip(zip(twigs, priced), &mut cells[1..]) {
+            for ((twig, &limit), cell) in zip(zip(twigs.iter().map(ahead), priced), &mut cells[1..])
+            {
                 cell.power = C32s::splat(narrow(fixed[twig.line.child]));
                 cell.drop = limits[limit as usize][0];
             }

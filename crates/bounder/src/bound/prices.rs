@@ -3,6 +3,7 @@
 //! Each price adds a term that no feasible state makes negative, so any prices give a valid bound.
 
 use certificate::exact::{add_multiple, fused};
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use std::iter::zip;
@@ -123,7 +124,7 @@ impl Prices {
                 current = fused(price, -row.current, current);
                 voltage = fused(price, -row.voltage, voltage);
             }
-            *self.limit(index) = Linear {
+            *ahead(self.limit(index)) = Linear {
                 power: power.into(),
                 current: current.into(),
                 voltage: voltage.into(),
@@ -163,20 +164,23 @@ impl Prices {
 
     #[inline(always)]
     pub fn of_line<S: Simd>(&self, simd: S, index: usize, line: &Line) -> Priced<S> {
-        let limit = &self.limits[self.limit_of_line[index] as usize];
+        let limit = ahead(&self.limits[self.limit_of_line[index] as usize]);
         let mut priced = Priced {
             above: self.power[line.parent].load(simd),
-            drop: C32::new(self.drops[line.slot].load(simd), F32::splat(simd, 0.0)),
+            drop: C32::new(
+                ahead(&self.drops[line.slot]).load(simd),
+                F32::splat(simd, 0.0),
+            ),
             power: limit.power.load(simd),
             current: limit.current.load(simd),
             voltage: limit.voltage.load(simd),
             constant: F32::splat(simd, 0.0),
-            flow: self.flows[line.slot].load(simd),
+            flow: ahead(&self.flows[line.slot]).load(simd),
         };
         if line.is_held {
             priced.drop.re = F32::splat(simd, 0.0);
         }
-        if let Some([of_angle, of_area]) = self.loops.get(index) {
+        if let Some([of_angle, of_area]) = self.loops.get(index).map(ahead) {
             priced.drop.im = of_angle.load(simd);
             priced.current += of_area.load(simd);
         }

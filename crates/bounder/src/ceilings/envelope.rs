@@ -74,10 +74,10 @@ impl<S: Simd> Highest<S> {
         };
         for corner in corners {
             let own = corner.above(slope);
-            let excess = fused(voltage, -square, own);
-            highest.take_power(excess.simd_gt(highest.excess), corner);
-            (highest.excess, most) = (highest.excess.max(excess), most.max(own));
+            highest.take_power(own.simd_gt(most), corner);
+            most = most.max(own);
         }
+        highest.excess = fused(voltage, -square, most);
         (highest, most)
     }
 
@@ -130,14 +130,15 @@ impl Envelope {
         for point in &mut points {
             *point *= unit.conj();
         }
-        for point in &points {
-            for square in span(&voltages, point.re).into_iter().flatten() {
+        for (point, span) in zip(&points, spans(&voltages, &points)) {
+            for square in span.into_iter().flatten() {
                 self.push(point * unit, square);
             }
         }
         let [first, last] = ends(points.iter().map(|it| it.re));
-        for corner in voltages.iter().filter(|it| first < it.re && it.re < last) {
-            for across in span(&points, corner.re).into_iter().flatten() {
+        let corners = zip(&voltages, spans(&points, &voltages));
+        for (corner, span) in corners.filter(|(it, _)| first < it.re && it.re < last) {
+            for across in span.into_iter().flatten() {
                 self.push(Complex::new(corner.re, across) * unit, corner.im);
             }
         }
@@ -150,6 +151,11 @@ impl Envelope {
         self.levels = [1, 2].map(|first| self.corners.partition_point(|it| level(it) < first));
     }
 
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        grid::cache::prefetch(&self.corners);
+    }
+
     /// About the `S / w` in the middle of it.
     pub fn middle(&self) -> Complex32 {
         let middle = |part: fn(&Corner) -> f32| {
@@ -159,6 +165,7 @@ impl Envelope {
         Complex32::new(middle(|it| it.power.re), middle(|it| it.power.im)) / middle(|it| it.square)
     }
 
+    #[inline(always)]
     fn push(&mut self, power: Complex, square: f64) {
         self.corners.push(Corner {
             power: narrow(power),
@@ -297,20 +304,44 @@ fn within<S: Simd>(
     (cuts > 0 && !polygon.0.is_empty()).then_some((unit, polygon))
 }
 
+/// The least and the greatest. Comparing takes a third of the instructions that `min` and `max` do.
+#[inline(always)]
 fn ends(values: impl Iterator<Item = f64>) -> [f64; 2] {
-    values.fold([f64::MAX, f64::MIN], |[least, most], it| {
-        [least.min(it), most.max(it)]
-    })
+    let [mut least, mut most] = [f64::MAX, f64::MIN];
+    for it in values {
+        least = if it < least { it } else { least };
+        most = if it > most { it } else { most };
+    }
+    [least, most]
 }
 
-/// The least and greatest second coordinate at which a closed path has a given first one.
-fn span(path: &[Complex], at: f64) -> Option<[f64; 2]> {
-    let edges = zip(path, path[1..].iter().chain(&path[..1]));
-    let crossing = |(tail, head): (&Complex, &Complex)| {
-        let is_crossed = (tail.re <= at || head.re <= at)
-            && (tail.re >= at || head.re >= at)
-            && tail.re != head.re;
-        is_crossed.then(|| tail.im + (head.im - tail.im) * ((at - tail.re) / (head.re - tail.re)))
-    };
-    Some(ends(edges.filter_map(crossing))).filter(|[least, most]| least <= most)
+/// For each of up to sixteen points, the least and greatest second coordinate at which a closed path has its first.
+#[inline(always)]
+fn spans(path: &[Complex], points: &[Complex]) -> impl Iterator<Item = Option<[f64; 2]>> + use<> {
+    let (mut firsts, mut least, mut most) = ([0.0; LANES], [f64::MAX; LANES], [f64::MIN; LANES]);
+    for (first, point) in zip(&mut firsts[..points.len()], points) {
+        *first = point.re;
+    }
+    let count = points.len().next_multiple_of(4).min(LANES);
+    for (tail, head) in
+        zip(path, path[1..].iter().chain(&path[..1])).filter(|it| it.0.re != it.1.re)
+    {
+        let [low, high] = ends([tail.re, head.re].into_iter());
+        for lane in 0..count {
+            let at = firsts[lane];
+            let second = tail.im + (head.im - tail.im) * ((at - tail.re) / (head.re - tail.re));
+            let is_crossed = (low <= at) & (at <= high);
+            least[lane] = if is_crossed & (second < least[lane]) {
+                second
+            } else {
+                least[lane]
+            };
+            most[lane] = if is_crossed & (second > most[lane]) {
+                second
+            } else {
+                most[lane]
+            };
+        }
+    }
+    zip(least, most).map(|(least, most)| (least <= most).then_some([least, most]))
 }

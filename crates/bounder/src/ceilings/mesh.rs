@@ -5,6 +5,7 @@ use std::iter::zip;
 use certificate::exact::size;
 use certificate::physics::disc::{Disc, abs};
 use certificate::physics::sweep::{Sweep, UNIT};
+use grid::cache::ahead;
 use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 use grid::{Complex, narrow, widen};
 use num_complex::Complex32;
@@ -129,7 +130,7 @@ impl Lines {
         let errors = &errors[self.core.first_terminal..];
         dispatch!(simd => for ((current, shares), &error) in zip(zip(currents, &self.shares), errors) {
             let mut radii = F32::splat(simd, 0.0);
-            for (block, shares) in shares {
+            for (block, shares) in shares.iter().map(ahead) {
                 radii += shares.load(simd) * blocks[*block].load(simd);
             }
             current.radius = current.radius.min(f64::from(radii.reduce_sum() + error) + left_out);

@@ -16,6 +16,7 @@ pub mod totals;
 
 use certificate::exact::size;
 use certificate::physics::disc::Disc;
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 use grid::{Complex, Period, narrow, widen};
 use num_complex::Complex32;
@@ -120,8 +121,9 @@ impl Lines {
             |index: usize| self.lines[index].length * flows.ceilings[index].current.powi(2);
         let heavy = HEAVY * (0..self.trunk_lines).map(losses).sum::<f32>();
         let mut injected = flows.own.clone();
-        for (hanging, envelope) in envelopes.iter_mut().enumerate().rev() {
-            let index = self.core_lines + hanging;
+        for hanging in (0..envelopes.len()).rev() {
+            envelopes[hanging.saturating_sub(1)].prefetch();
+            let (index, envelope) = (self.core_lines + hanging, &mut envelopes[hanging]);
             let (line, current) = (&self.lines[index], flows.ceilings[index].current);
             let (flow, power) = within_rating(line, injected[self.in_trunk(line.child)].load(simd));
             let points = normals.corners(flow);
@@ -175,7 +177,7 @@ impl Lines {
     ) -> Vec<F32s> {
         let mut injected = vec![F32s::ZERO; self.trunk().tree.len() + 1];
         for index in self.trunk().buses() {
-            let (bus, fixed) = (&self.buses[index], narrow(period.fixed[index]));
+            let (bus, fixed) = (ahead(&self.buses[index]), narrow(period.fixed[index]));
             let padding = bus.leak + bus.rounding * (bus.leak + fixed.l1_norm());
             injected[self.in_trunk(index)].store(normals.along(fixed) + padding);
         }

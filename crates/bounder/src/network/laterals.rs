@@ -6,6 +6,7 @@
 use std::iter::zip;
 use std::ops;
 
+use grid::cache::ahead;
 use grid::{Complex, narrow};
 use num_complex::Complex32;
 
@@ -150,7 +151,7 @@ impl Lateral {
         // No term is rounded more often than there are terms.
         let rounding = self.rounding + (2 * twigs.len() + ranges.len()) as f32 * f32::EPSILON;
         let (mut total, mut spare, mut size) = (Complex32::ZERO, 0.0, 0.0);
-        for (twig, disc) in zip(twigs, &mut discs[1..]) {
+        for (twig, disc) in zip(twigs.iter().map(ahead), &mut discs[1..]) {
             let fixed = narrow(fixed[twig.line.child]);
             *disc = (fixed, twig.bus.leak + rounding * fixed.l1_norm());
             (total, spare, size) = (total + fixed, spare + twig.bus.leak, size + fixed.l1_norm());

@@ -22,7 +22,8 @@ use std::sync::OnceLock;
 use certificate::physics::Unproven;
 use certificate::physics::circuit::{Circuit, Terminal};
 use certificate::physics::disc::Disc;
-use certificate::physics::sweep::Sweep;
+use certificate::physics::sweep::{Steps, Sweep};
+use grid::cache::ahead;
 use grid::lanes::dispatch;
 use grid::{Complex, Day, Response};
 
@@ -46,6 +47,8 @@ pub struct Lines {
     pub core_lines: usize,
     pub core_buses: usize,
     pub core: Sweep,
+    /// Those of its steps that the chords' currents need.
+    pub to_chords: Steps,
     /// How many lines the trunk has, with the core. The rest are in laterals.
     pub trunk_lines: usize,
     /// How many the careful pass's rounds visit. The rest have no device below them.
@@ -80,7 +83,7 @@ pub struct Part<'a> {
 impl Part<'_> {
     #[inline(always)]
     pub fn buses(&self) -> impl Iterator<Item = usize> {
-        std::iter::once(0).chain(self.tree.iter().map(|line| line.child))
+        std::iter::once(0).chain(self.tree.iter().map(|line| ahead(line).child))
     }
 }
 
@@ -125,6 +128,8 @@ impl Lines {
             &circuit.pivots(day, &Vec::from_iter(0..core_buses)),
             &terminals,
         )?;
+        let mut wanted = vec![false; core.slots];
+        wanted[core.first_terminal..][..chords].fill(true);
         let laterals = Laterals::new(&lines, trunk_lines, &buses, &mut ranges);
         let mut range_of_device = vec![0; ranges.len()];
         for (place, range) in ranges.iter().enumerate() {
@@ -134,6 +139,7 @@ impl Lines {
             loops: loops(&lines[..core_lines], chords),
             shares: dispatch!(simd => shares(simd, &core, core_buses, core_lines)),
             short_loops: OnceLock::new(),
+            to_chords: core.pruned(&mut wanted),
             laterals,
             range_of_device,
             trunk_lines,

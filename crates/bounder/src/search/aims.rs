@@ -13,8 +13,8 @@ const ALIKE: f64 = 0.9999;
 /// An aim starts far off if its cosine with every hint is below this. Its prices take several stages to gain anything.
 const NEAR: f64 = 0.7;
 
-/// The directions in which the hull reaches furthest beyond the hints' exchanges, each with the hint
-/// to start from. They are the hints' own, and those from the exchanges' outline to the hull's corners.
+/// The directions in which the hull reaches furthest beyond an outline of `exchanges`, each with the hint
+/// to start from. They are the hints' own, and those from that outline to the hull's corners.
 pub fn widest<'a>(
     hints: &[Hinted<'a>],
     exchanges: &[Complex],
@@ -70,7 +70,7 @@ pub fn towards<'a>(
     aims
 }
 
-/// How far a hull reaches beyond the hints' `outline`, and the corner that does.
+/// How far a hull reaches beyond an `outline`, and the corner that does.
 pub fn gap(Polygon(corners): &Polygon, outline: &Polygon) -> (f64, Complex) {
     let beyond = |&corner: &Complex| Some((abs(outwards(&outline.0, corner)?), corner));
     let widest = (corners.iter().filter_map(beyond)).max_by(|one, other| one.0.total_cmp(&other.0));

@@ -1,6 +1,7 @@
 //! When the careful pass starts and stops. Safety doesn't depend on anything here.
 //!
-//! The *gap* is how far the hull reaches beyond the hints' exchanges. Lengths are shares of the hull's diameter.
+//! The *gap* is how far the hull reaches beyond the set that is offered, since that becomes `error_mva`. In deciding
+//! whether to start, and in a patient pass, the hints' exchanges stand in for it. Lengths are shares of the hull's diameter.
 
 use certificate::physics::disc::abs;
 use summary::polygon::Polygon;
@@ -14,7 +15,7 @@ const MOST_SLACK: f64 = 0.006;
 const LEAST_GAPS: [f64; 2] = [0.02, 0.03];
 /// A stage pays if it takes this share off the hull's area, or this much off the gap.
 const LEAST_AREA: f64 = 0.01;
-const LEAST_GAIN: f64 = 0.0015;
+const LEAST_GAIN: f64 = 0.0025;
 /// Prices have not settled while all their bounds pass this far beyond the gap's corner.
 const UNSETTLED: f64 = 0.003;
 /// For this many stages, such prices may even stray further.

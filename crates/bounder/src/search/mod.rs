@@ -6,6 +6,7 @@
 
 pub mod aims;
 pub mod care;
+pub mod closing;
 mod idle;
 pub mod refine;
 mod state;
@@ -13,6 +14,7 @@ mod steps;
 
 use std::iter::zip;
 
+use grid::cache::{ahead, behind};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Limit, narrow};
 
@@ -195,9 +197,10 @@ impl Search {
             sources[line.child].accumulate(-drop);
             sources[line.parent].accumulate(drop);
         }
-        for line in part.tree.iter().rev().filter(|it| !it.is_held) {
-            let drop = sources[line.child].load(simd) + own[line.child].load(simd);
-            drops[line.child].store(drop);
+        for line in part.tree.iter().rev().map(behind).filter(|it| !it.is_held) {
+            let drop =
+                behind(&sources[line.child]).load(simd) + behind(&own[line.child]).load(simd);
+            behind(&mut drops[line.child]).store(drop);
             sources[line.parent].accumulate(drop);
         }
 
@@ -216,13 +219,17 @@ impl Search {
                 let own = terms(simd, prices, (index, line), capped).power;
                 excess.store((prices.power[line.child].load(simd) - own) * 0.5);
             }
-            let changes = self.state.core.close(simd, lines);
-            for (line, change) in zip(part.lines, changes) {
-                prices.drops[line.slot].accumulate(change.re.load(simd));
-            }
-            for (price, change) in zip(&mut self.loops, changes) {
-                price.accumulate(change.im.load(simd));
-            }
+            self.state.core.close(
+                simd,
+                lines,
+                #[inline(always)]
+                |index, change| {
+                    prices.drops[lines.lines[index].slot].accumulate(change.re);
+                    if let Some(price) = self.loops.get_mut(index) {
+                        price.accumulate(change.im);
+                    }
+                },
+            );
             prices.price_loops(simd, loops, &loops.prices(simd, &self.loops));
         }
 
@@ -257,9 +264,9 @@ fn follow<S: Simd>(
     (lines, chords): (&[Line], usize),
     capped: Option<&Problem>,
 ) {
-    for own @ (_, line) in lines.iter().enumerate().skip(chords) {
+    for own @ (_, line) in lines.iter().map(ahead).enumerate().skip(chords) {
         let terms = terms(simd, prices, own, capped);
-        prices.power[line.child].store(terms.power);
+        ahead(&mut prices.power[line.child]).store(terms.power);
         sources[line.child].store(-terms.voltage);
     }
 }

@@ -8,6 +8,7 @@
 use std::iter::zip;
 
 use certificate::exact::{self, along, conj_over, fused};
+use grid::cache::{ahead, prefetch_one};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::care::Care;
@@ -33,6 +34,7 @@ const TOTAL_STRIDE: f32 = 0.06;
 const DECAY: f32 = 0.95;
 /// Power is dearer within the network than at the interface, and so are its losses.
 const FIRST_TOTAL_PRICE: f32 = 1.1;
+const DEVICES_AHEAD: usize = 8;
 
 /// Working space, with one direction in each lane.
 #[derive(Clone, Debug)]
@@ -182,7 +184,12 @@ impl Refiner {
         let (powers, currents) = (&mut state.powers[..], &mut prices.flows[..]);
         let (outputs, prices) = (&mut outputs[..], &prices.power[..]);
 
-        for range in &problem.ranges {
+        for (index, range) in problem.ranges.iter().enumerate() {
+            if let Some(later) = problem.ranges.get(index + DEVICES_AHEAD).map(ahead) {
+                prefetch_one(prices, later.bus);
+                prefetch_one(powers, later.bus);
+                prefetch_one(outputs, later.device);
+            }
             let (price, before) = (
                 prices[range.bus].load(simd),
                 outputs[range.device].load(simd),
@@ -192,9 +199,9 @@ impl Refiner {
             powers[range.bus].accumulate(moved - before);
         }
         for bus in lines.busy().buses() {
-            currents[bus].store(conj_over(
-                powers[bus].load(simd),
-                state.voltages[bus].load(simd),
+            ahead(&mut currents[bus]).store(conj_over(
+                ahead(&powers[bus]).load(simd),
+                ahead(&state.voltages[bus]).load(simd),
             ));
         }
         for (line, excess) in zip(&lines.lines, &self.excesses).skip(lines.core_lines) {
@@ -223,9 +230,9 @@ impl Refiner {
             let ([least, most], step) =
                 (self.idle.limits[bus], self.steps.voltages[bus].load(simd));
             // Looking one round ahead keeps the steps from circling.
-            let ahead = square * 2.0 - before.load(simd);
-            let above = fused(ahead - most, step, price.load(simd)).max(0.0);
-            let below = fused(ahead - least, step, price.load(simd)).min(0.0);
+            let next = square * 2.0 - before.load(simd);
+            let above = fused(next - most, step, price.load(simd)).max(0.0);
+            let below = fused(next - least, step, price.load(simd)).min(0.0);
             price.store(above + below);
             before.store(square);
         }
@@ -312,6 +319,9 @@ impl Refiner {
                 &mut prices.caps[hanging],
                 search.state.squares[line.child].load(simd),
             );
+            if let Some(later) = self.envelopes.get(hanging + 2) {
+                later.prefetch();
+            }
             if stride > 0.0 {
                 let power = prices.flows[line.slot].load(simd) * square;
                 cap.centre

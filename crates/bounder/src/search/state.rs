@@ -4,9 +4,11 @@ use std::array::from_fn;
 use std::iter::zip;
 
 use certificate::exact::{add_multiple, add_product, conj_over, conj_times, square, times};
+use grid::cache::{ahead, behind, prefetch_one};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::narrow;
 
+use super::closing::Core;
 use crate::network::{Line, Lines, Part};
 use crate::{Hinted, LANES, Problem, of_lane};
 
@@ -26,23 +28,13 @@ pub struct State {
     pub core: Core,
 }
 
-/// A drop for each loop, and the slots of the core's sweep.
-#[derive(Clone, Debug)]
-pub struct Core {
-    pub drops: Vec<C32s>,
-    slots: Vec<C32s>,
-}
-
 impl State {
     pub fn new(lines: &Lines) -> Self {
         Self {
             powers: vec![C32s::ZERO; lines.buses.len()],
             voltages: vec![C32s::ZERO; lines.buses.len()],
             squares: vec![F32s::ZERO; lines.buses.len()],
-            core: Core {
-                drops: vec![C32s::ZERO; lines.loops.len()],
-                slots: vec![C32s::ZERO; lines.core.slots],
-            },
+            core: Core::new(lines),
         }
     }
 
@@ -57,7 +49,7 @@ impl State {
     ) {
         let (lines, powers) = (problem.lines, &mut self.powers[..]);
         for bus in part.buses() {
-            powers[bus] = C32s::splat(narrow(problem.period.fixed[bus]));
+            *ahead(&mut powers[bus]) = C32s::splat(narrow(problem.period.fixed[bus]));
         }
         for range in &problem.ranges[..part.ranges] {
             powers[range.bus].accumulate(outputs[range.device].load(simd));
@@ -76,7 +68,7 @@ impl State {
         self.voltages[0].re = F32s(from_fn(interface));
         let scale = self.voltages[0].re.load(simd).recip();
         for line in part.tree {
-            flows[line.slot].store(self.powers[line.child].load(simd).conj() * scale);
+            ahead(&mut flows[line.slot]).store(self.powers[line.child].load(simd).conj() * scale);
             if line.is_held {
                 [self.voltages[line.parent], self.voltages[line.child]] = [self.voltages[0]; 2];
             }
@@ -90,7 +82,7 @@ impl State {
             self.round(simd, (lines, part), flows, left == 0);
         }
         for bus in part.buses() {
-            self.squares[bus].store(square(self.voltages[bus].load(simd)));
+            ahead(&mut self.squares[bus]).store(square(self.voltages[bus].load(simd)));
         }
     }
 
@@ -106,9 +98,9 @@ impl State {
     ) {
         let Part { chords, tree, .. } = part;
         let (voltages, powers) = (&mut self.voltages[..], &self.powers[..]);
-        for line in tree.iter().rev() {
+        for line in tree.iter().rev().map(behind) {
             let (mut current, own) = (
-                currents[line.slot].load(simd),
+                behind(&currents[line.slot]).load(simd),
                 currents[line.parent].load(simd),
             );
             if line.is_held {
@@ -129,17 +121,20 @@ impl State {
                 currents[line.slot] = C32s::ZERO;
             }
             voltages[0] = interface;
-            for (line, change) in zip(&lines.lines, self.core.close(simd, lines)) {
-                currents[line.slot].accumulate(change.load(simd));
-            }
+            self.core.close(
+                simd,
+                lines,
+                #[inline(always)]
+                |index, change| currents[lines.lines[index].slot].accumulate(change),
+            );
         }
         currents[0] = C32s::ZERO;
-        for line in tree {
-            let current = currents[line.slot].load(simd);
+        for line in tree.iter().map(ahead) {
+            let current = ahead(&currents[line.slot]).load(simd);
             let voltage = step(voltages, line, current);
             let next = match is_last {
                 true => current,
-                false => powers[line.child].load(simd),
+                false => ahead(&powers[line.child]).load(simd),
             };
             currents[line.slot].store(conj_over(next, voltage));
         }
@@ -165,28 +160,6 @@ impl State {
     }
 }
 
-impl Core {
-    /// The currents in the core's lines that cancel [`Self::drops`] round the loops.
-    #[inline(always)]
-    pub fn close<S: Simd>(&mut self, simd: S, lines: &Lines) -> &[C32s] {
-        let slots = &mut self.slots[..];
-        slots[..lines.core_buses].fill(C32s::ZERO);
-        slots[lines.core.zero] = C32s::ZERO;
-        for (line, drop) in zip(&lines.lines, &mut self.drops) {
-            let current = times(drop.load(simd), line.impedance.inv());
-            slots[line.child].accumulate(current);
-            slots[line.parent].accumulate(times(current, -line.ratio));
-            drop.store(current);
-        }
-        lines.core.solve(simd, slots);
-        let currents = &mut slots[lines.core.first_terminal..][..lines.core_lines];
-        for (own, current) in zip(&self.drops, &mut *currents) {
-            current.accumulate(-own.load(simd));
-        }
-        currents
-    }
-}
-
 /// Carries the voltage along a line.
 #[inline(always)]
 fn step<S: Simd>(voltages: &mut [C32s], line: &Line, current: C32<S>) -> C32<S> {
@@ -200,7 +173,7 @@ fn step<S: Simd>(voltages: &mut [C32s], line: &Line, current: C32<S>) -> C32<S> 
         line.impedance,
         voltages[line.parent].load(current.re.simd),
     );
-    voltages[line.child].store(voltage);
+    ahead(&mut voltages[line.child]).store(voltage);
     voltage
 }
 
@@ -209,9 +182,10 @@ fn step<S: Simd>(voltages: &mut [C32s], line: &Line, current: C32<S>) -> C32<S> 
 pub fn gather<S: Simd>(simd: S, hints: &[Hinted], outputs: &mut [C32s]) {
     let lanes: [_; LANES] = from_fn(|lane| &of_lane(hints, lane).1[..outputs.len()]);
     let (tiles, rest) = outputs.as_chunks_mut::<{ LANES / 2 }>();
-    for (tile, outputs) in tiles.iter_mut().enumerate() {
+    for (tile, outputs) in tiles.iter_mut().map(ahead).enumerate() {
         let mut rows = [F32::splat(simd, 0.0); LANES];
         for (row, lane) in zip(&mut rows, lanes) {
+            prefetch_one(lane, (tile + 4) * LANES / 2);
             let own = &lane.as_chunks::<{ LANES / 2 }>().0[tile];
             let mut parts = F32s::ZERO;
             for (parts, output) in zip(parts.0.as_chunks_mut().0, own) {

@@ -4,6 +4,7 @@
 //! move if all of them pushed at once. The spanning tree stands in for the network.
 
 use certificate::exact::{fused, square};
+use grid::cache::ahead;
 use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::state::State;
@@ -71,11 +72,14 @@ impl Steps {
         );
         for index in lines.busy().buses() {
             let [least, most] = limits[index];
-            let ahead =
-                square(state.voltages[index].load(simd)) * 2.0 - state.squares[index].load(simd);
-            let excess = (ahead - most).max(-ahead + least);
-            let is_pushing = excess.max(prices[index].load(simd).abs()).simd_gt(0.0);
-            voltages[index].store(is_pushing.select(zero + self.depths[index].recip(), zero));
+            let next = square(ahead(&state.voltages[index]).load(simd)) * 2.0
+                - ahead(&state.squares[index]).load(simd);
+            let excess = (next - most).max(-next + least);
+            let is_pushing = excess
+                .max(ahead(&prices[index]).load(simd).abs())
+                .simd_gt(0.0);
+            ahead(&mut voltages[index])
+                .store(is_pushing.select(zero + self.depths[index].recip(), zero));
         }
         for line in tree.iter().rev() {
             let push = voltages[line.child].load(simd);
@@ -86,12 +90,13 @@ impl Steps {
             .iter()
             .zip(&problem.flows.ceilings[lines.loops.len()..])
         {
-            let own = square(own[line.child].load(simd)) * state.squares[line.child].load(simd);
+            let own =
+                square(ahead(&own[line.child]).load(simd)) * state.squares[line.child].load(simd);
             let is_near = own.simd_gt(NEAR * ceiling.current.powi(2));
             let above = voltages[line.parent].load(simd) + is_near.select(zero + 1.0, zero);
             let price = fused(voltages[line.child].load(simd), 2.0 * line.length, above);
             voltages[line.child].store(price);
-            flows[line.child].store(price * self.sizes[line.child]);
+            ahead(&mut flows[line.child]).store(price * self.sizes[line.child]);
         }
         for line in tree.iter().rev() {
             let flow = flows[line.child].load(simd);

@@ -124,7 +124,8 @@ fn a_disputed_side_is_drawn_in_and_cuts_off_no_state() {
         let hints = Vec::from_iter(hints.iter().map(|(hint, outputs)| (hint, *outputs)));
         let side = Complex::cis(seed as f64);
         let [usual, disputed] = [&[][..], &[side]].map(|disputed| {
-            let (_, hull) = bounder.enclose(&period, &[], &hints, 0.0, disputed);
+            let guide = (&hints[..], &Polygon(Vec::new()));
+            let (_, hull) = bounder.enclose(&period, &[], guide, 0.0, disputed);
             let reaches = hull
                 .0
                 .iter()

@@ -176,7 +176,7 @@ impl<'a> Checker<'a> {
             unheld.as_ref().unwrap_or(&figures),
             (&draft.hints[..], &hinted[..]),
         );
-        let outer = self.outer(period, stated, hints, nudge_mva);
+        let outer = self.outer(period, stated, hints, (&cut, nudge_mva));
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
             proved_powers: proved_powers(self.day, &figures),

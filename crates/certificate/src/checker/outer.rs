@@ -5,8 +5,8 @@ use num_complex::Complex32;
 
 use super::{Checker, ProvenPeriod};
 use crate::evidence::Page;
-use crate::outer::{Curbed, Hint};
-use crate::{Decoder, Witness};
+use crate::outer::{Curbed, Hint, offered};
+use crate::{Decoder, Facet, Witness};
 
 #[derive(Clone, Debug)]
 pub(super) struct Outer {
@@ -48,7 +48,7 @@ impl Checker<'_> {
         let witness = |slot| witnesses.witness(slot);
         let hinted = hinted_outputs(self.day, &mut decoder, &page.hints, witness)?;
         let hints = (&page.hints[..], &hinted[..]);
-        Some(self.outer(period, &figures, hints, proven.nudge_mva))
+        Some(self.outer(period, &figures, hints, (&proven.facets, proven.nudge_mva)))
     }
 
     /// From some hints, and the outputs at which they were found.
@@ -57,14 +57,15 @@ impl Checker<'_> {
         period: usize,
         figures: &Period,
         (hints, outputs): (&[(u8, Hint)], &[Vec<Complex32>]),
-        nudge_mva: f64,
+        (facets, nudge_mva): (&[Facet], f64),
     ) -> Outer {
         let hinted = hints.iter().zip(outputs);
         let hinted: Vec<_> = hinted
             .map(|((_, hint), outputs)| (hint, &outputs[..]))
             .collect();
         let curbed = self.curbed[period].clone();
-        let facets = self.bounder.bound(figures, &curbed, &hinted, nudge_mva);
+        let guide = (&hinted[..], &offered(facets.iter().copied()));
+        let facets = self.bounder.bound(figures, &curbed, guide, nudge_mva);
         Outer { facets, curbed }
     }
 }

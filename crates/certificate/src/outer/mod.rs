@@ -6,28 +6,39 @@ use grid::{Complex, Limit, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
+use crate::Facet;
 use crate::halves::{halved, whole};
 use crate::physics::disc::abs;
+use crate::polygon::Polygon;
 pub use stores::{CHARGE_NOISE, Curbed, bounds_cover, curbed};
+
+/// The `energy_use` that one period can usually have.
+const USUAL_USE: f64 = 0.9;
 
 /// Bounds all that one day's area could carry.
 pub trait Bounds: Send + Sync {
     /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA. An exchange counts as carried if the
-    /// area comes within `tolerance_mva` of it.
+    /// area comes within `tolerance_mva` of it. The effort goes where they reach furthest beyond what is [`offered`].
     fn bound(
         &self,
         period: &Period,
         curbed: &[Curbed],
-        hints: &[Hinted],
+        guide: (&[Hinted], &Polygon),
         tolerance_mva: f64,
     ) -> Vec<[f64; 3]>;
+}
+
+/// About the range in MVA that a period's `error_mva` is measured from.
+pub fn offered(facets: impl Iterator<Item = Facet>) -> Polygon {
+    let sides = facets.filter(|it| it.normal != Complex::ZERO);
+    Polygon::within(sides.map(|it| it.side(USUAL_USE)))
 }
 
 /// For a checker that publishes nothing.
 pub(crate) struct Unbounded;
 
 impl Bounds for Unbounded {
-    fn bound(&self, _: &Period, _: &[Curbed], _: &[Hinted], _: f64) -> Vec<[f64; 3]> {
+    fn bound(&self, _: &Period, _: &[Curbed], _: (&[Hinted], &Polygon), _: f64) -> Vec<[f64; 3]> {
         Vec::new()
     }
 }

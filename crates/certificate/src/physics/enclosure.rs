@@ -1,5 +1,6 @@
 //! Runs the steps of the proof in turn, for one set of witnesses and one guess at the tube.
 
+use grid::cache::prefetch;
 use grid::lanes::{F32s, dispatch};
 use grid::{Limit, Period, widen};
 
@@ -90,6 +91,14 @@ impl Enclosure {
         let (model, period, skeleton) = (claim.model, claim.period, claim.skeleton);
         self.terms.begin(model, skeleton);
         self.tube.begin();
+        // The laterals read these in no order.
+        for list in [
+            &period.uncertainty,
+            &period.shortfall,
+            &period.firm_shortfall,
+        ] {
+            prefetch(list);
+        }
         // A lateral's states go through all that needs them while they are in the cache.
         for bundle in &model.bundles {
             for lateral in bundle.laterals.clone() {

@@ -5,6 +5,8 @@
 
 use grid::lanes::{F32, F32s, Simd, prelude::*, transposed};
 
+pub use grid::cache::{prefetch, prefetch_one};
+
 pub use crate::exact::*;
 
 pub const LANES: usize = F32s::LANES;
@@ -74,40 +76,6 @@ pub fn widen<S: Simd>(range: &mut [F32<S>; 2], [least, most]: [F32<S>; 2]) {
 #[inline(always)]
 pub fn at(blocks: &[F32s], position: usize) -> f32 {
     blocks[position / LANES].0[position % LANES]
-}
-
-/// Reads a long table into the cache. A prefetch for each of its lines, in the kernel that uses it, is slower.
-pub fn warm(lines: &[F32s]) {
-    let bits = lines.iter().fold(0, |all, line| all | line.0[0].to_bits());
-    std::hint::black_box(bits);
-}
-
-/// Asks for some items to be brought into the cache, and changes nothing. The search leaves none of a
-/// proof's memory there, and most of it is read in runs too short for the processor to foresee.
-#[inline(always)]
-pub fn prefetch<T>(items: &[T]) {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(sse2) = grid::lanes::Level::baseline().as_sse2() {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        grid::lanes::fearless_simd::kernel!(
-            #[inline]
-            fn line(_sse2: Sse2, start: *const i8) {
-                _mm_prefetch::<_MM_HINT_T0>(start);
-            }
-        );
-        for offset in (0..size_of_val(items)).step_by(size_of::<F32s>()) {
-            line(sse2, items.as_ptr().cast::<i8>().wrapping_add(offset));
-        }
-    }
-    let _ = items;
-}
-
-/// The same for one item, if there is one.
-#[inline(always)]
-pub fn prefetch_one<T>(items: &[T], index: usize) {
-    if let Some(item) = items.get(index) {
-        prefetch(std::slice::from_ref(item));
-    }
 }
 
 /// Makes some working space at least this long, and allocates no more than that.

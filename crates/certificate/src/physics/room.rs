@@ -1,6 +1,7 @@
 //! What a proof set aside at each limit for forecast error. It is advice for a search, and no proof reads it.
 
 use grid::Limit;
+use grid::cache::{ahead, prefetch};
 
 use super::enclosure::Enclosure;
 use super::model::{Model, Row};
@@ -22,6 +23,7 @@ impl Room {
     /// From the working space of a proof that has succeeded.
     pub(super) fn new(model: &Model, space: &Enclosure) -> Self {
         let (network, follower) = (&model.day.network, &space.follower);
+        prefetch(&network.buses);
         // A search knows the regulators' dead bands already.
         let mut plays = vec![0.0; model.rows.len()];
         for (index, row) in model.rows.iter().enumerate() {
@@ -34,7 +36,7 @@ impl Room {
                 [&follower.firm_doubt, &follower.doubt]
                     .map(|it| (it.voltages[node][side] - play) * of_voltages)
             });
-            for row in rows {
+            for row in rows.iter().map(ahead) {
                 let per_square = 0.5 * network.buses[row.bus as usize].v_min as f32 / row.limits[0];
                 voltages[row.bus as usize] = squares.map(|side| side.map(|it| it * per_square));
             }

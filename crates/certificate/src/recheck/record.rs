@@ -8,7 +8,8 @@ use summary::Summary;
 
 use crate::checker::{firm, hinted_outputs, most_nudge_mva, plans, proved_powers};
 use crate::energy::{self, Accounts, Offer, upgraded};
-use crate::outer::Hint;
+use crate::outer::{Hint, offered};
+use crate::polygon::Polygon;
 use crate::{
     Decoder, Draft, Evidence, FREE_NUDGE_MVA, Facet, Frame, Rejected, Triangulation, least_use,
 };
@@ -40,6 +41,7 @@ pub struct Hints {
     /// Each with the outputs at which it was found.
     pub found: Vec<(Hint, Vec<Complex32>)>,
     pub tolerance_mva: f64,
+    pub offered: Polygon,
 }
 
 impl<'a> Record<'a> {
@@ -147,7 +149,9 @@ impl<'a> Record<'a> {
         let witness = |slot: usize| draft.witnesses.get(slot).cloned();
         let outputs =
             hinted_outputs(&self.day, &mut decoder, &draft.hints, witness).ok_or(DAMAGED)?;
+        let rows = self.summary.periods[period].facets.iter();
         Ok(Hints {
+            offered: offered(rows.filter_map(|row| Facet::from_row(row, 0))),
             tolerance_mva: draft.nudge_mva(),
             found: draft
                 .hints

@@ -14,7 +14,7 @@ const LAST_TURN: f64 = 0.0015;
 const GIVEN_SAG: f64 = 0.08;
 const GIVEN_DEPTH: f64 = 0.05;
 /// A sag below this share of that width hardly holds a pole back, and is given less.
-const DEEP_SAG: f64 = 0.85;
+const DEEP_SAG: f64 = 1.0;
 /// On a weak or resistive network the usual share would cost coverage, and other things hold the poles back.
 const WEAK_GIVEN_SAG: f64 = 0.02;
 /// A network is resistive if blends sag in P by this share of what they do in Q, and not at all up to this one.

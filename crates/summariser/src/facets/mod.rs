@@ -26,7 +26,7 @@ const GROUND_WORTH: f64 = 5e-4;
 /// The same for a face that only says how much energy some distance from the baseline takes.
 const FLOOR_WORTH: f64 = 6e-3;
 /// How far a floor may move in at the boundary's level to serve as its wall too.
-const LEAN_WORTH: f64 = 0.02;
+const LEAN_WORTH: f64 = 0.01;
 
 /// An edge is level if its lower end has this share of the other's energy use.
 const LEVEL: f64 = 0.9;

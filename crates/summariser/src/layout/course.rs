@@ -107,7 +107,7 @@ impl<'a> Course<'a> {
         }
         let choice = |mut count: usize| {
             let loss = Some(best[last * counts + count].0).filter(|it| it.is_finite())?;
-            let (mut head, mut corners) = (last, Vec::new());
+            let (mut head, mut corners) = (last, Vec::with_capacity(last));
             while head > 0 {
                 let tail = best[head * counts + count].1;
                 let (mut corner, span) = (stations[tail], spans[tail][head - tail - 1]);
@@ -133,7 +133,8 @@ impl<'a> Course<'a> {
         let is_left_out =
             |&(lane, _): &(usize, _)| corners.iter().all(|it| it.present != Some(lane));
         let is_own = |probe: &Probe| probe.level == self.level;
-        let mut probes = Vec::from_iter(corners.iter().map(|it| it.probe).filter(is_own));
+        let mut probes = Vec::with_capacity(corners.len() + self.layout.probes.len());
+        probes.extend(corners.iter().map(|it| it.probe).filter(is_own));
         let (chosen, present) = (probes.len(), self.layout.probes.iter().enumerate());
         let left_out = present.filter(|it| is_own(it.1)).filter(is_left_out);
         probes.extend(left_out.map(|it| it.1));
@@ -148,7 +149,8 @@ impl<'a> Course<'a> {
     /// The sides from a station to each of those after it. None passes a pinned probe.
     fn spans(&self, first: usize) -> Vec<Span> {
         let (layout, tail) = (self.layout, &self.stations[first].probe);
-        let (mut cut_off, mut dents, mut way, mut spans) = (0.0, 0.0, 1e-12, Vec::new());
+        let (mut cut_off, mut dents, mut way, mut spans) =
+            (0.0, 0.0, 1e-12, Vec::with_capacity(LONGEST_SPAN));
         let mut is_one_side = true;
         for pair in self.stations[first..].windows(2).take(LONGEST_SPAN) {
             let (before, head) = (&pair[0].probe, &pair[1].probe);

@@ -6,14 +6,14 @@
 mod purpose;
 mod search;
 
-use certificate::{Frame, Role, Triangulation};
-use grid::Day;
+use std::sync::Arc;
+
+use certificate::{Frame, Leeway, Role, Triangulation};
 use tracer::{Seed, Witness};
 
 use crate::across::Across;
-use crate::classes::Fleet;
 use crate::{Error, Run};
-use purpose::purposes;
+use purpose::{Purpose, purposes};
 use search::{Search, Setting, slowed};
 
 /// A key serves a run of at most this many periods. The first, which are followed, are their own keys.
@@ -25,6 +25,15 @@ const WEAK_PULL: f64 = 0.5;
 /// A pole's role and dispatch, where the network can carry one.
 pub type Pole = Option<(Role, Witness)>;
 
+/// What the searches of a key period found. It is empty in an area without stores.
+#[derive(Default)]
+pub struct Key {
+    /// Each device's most power then.
+    p_max: Vec<f64>,
+    /// Each pole's purpose, and any dispatch for it with the share of its rates that this has.
+    found: Vec<(Purpose, Option<(f32, Witness)>)>,
+}
+
 /// Whether a proof shows the network to be weak.
 pub fn show_weakness(triangulation: &Triangulation) -> bool {
     let pulls = triangulation
@@ -34,7 +43,7 @@ pub fn show_weakness(triangulation: &Triangulation) -> bool {
     pulls.sum::<f64>() > WEAK_PULL * triangulation.poles.len() as f64
 }
 
-/// For each of `periods`, its poles. On a weak network they keep their voltages low wherever they
+/// For each of `periods`, its key. On a weak network the poles keep their voltages low wherever they
 /// can, since a pull for one bus's sake slows every store and curtails every plant.
 pub fn trace(
     run: &Run,
@@ -42,10 +51,10 @@ pub fn trace(
     periods: &[usize],
     is_weak: bool,
     across: &mut Across,
-) -> Result<Vec<Vec<Pole>>, Error> {
+) -> Result<Vec<Arc<Key>>, Error> {
     let (day, purposes) = (run.day, purposes(run.day, &run.fleet));
     if purposes.is_empty() {
-        return Ok(vec![Vec::new(); periods.len()]);
+        return Ok(periods.iter().map(|_| Arc::default()).collect());
     }
     let setting = |&period: &usize| {
         let (figures, frame) = (day.period_on_forecast(period), &frames[period]);
@@ -56,45 +65,50 @@ pub fn trace(
             figures,
         }
     };
-    let settings: Vec<Setting> = periods.iter().map(setting).collect();
     let runs = periods.chunk_by(|&one, &next| one + 1 == next && one >= FIRST_KEYS);
-    let (mut keys, mut keys_of) = (Vec::new(), Vec::new());
-    for served in runs.flat_map(|run| run.chunks(run.len().div_ceil(run.len().div_ceil(STRIDE)))) {
-        let first = keys_of.len();
-        keys_of.resize(first + served.len(), keys.len());
-        keys.push(first + served.len() / 2);
-    }
+    let served = runs.flat_map(|run| run.chunks(run.len().div_ceil(run.len().div_ceil(STRIDE))));
+    let served = Vec::from_iter(served);
+    let settings = Vec::from_iter(served.iter().map(|it| setting(&it[it.len() / 2])));
     // One pole after another, so that a lane mostly moves only through time.
     let mut searches = Vec::new();
     for &purpose in &purposes {
-        searches.extend((keys.iter()).map(|&key| Search::new(run, &settings[key], purpose)));
+        searches.extend(settings.iter().map(|it| Search::new(run, it, purpose)));
     }
     // Lanes from hours away would keep reactive powers that the proof then pulls back.
     let seeds = &mut vec![Seed::default(); purposes.len()];
     search::run_all(run, &mut searches, is_weak, seeds, across)?;
-    let poles = |(first, setting): (usize, &Setting)| {
-        let searches = searches.iter().skip(first).step_by(keys.len());
-        searches
-            .map(|search| pole(day, &run.fleet, search, setting))
-            .collect()
-    };
-    Ok(keys_of.into_iter().zip(&settings).map(poles).collect())
+    let keys = served.iter().enumerate().flat_map(|(first, served)| {
+        let searches = searches.iter_mut().skip(first).step_by(settings.len());
+        let key = Key {
+            p_max: settings[first].figures.p_max.clone(),
+            found: searches.map(|it| (it.purpose, it.found.take())).collect(),
+        };
+        std::iter::repeat_n(Arc::new(key), served.len())
+    });
+    Ok(keys.collect())
 }
 
-/// What a search found, for its own period or one beside it.
-fn pole(day: &Day, fleet: &Fleet, search: &Search, setting: &Setting) -> Pole {
-    let (pace, mut witness) = search.found.clone()?;
-    let mosts = (search.setting.figures.p_max.iter()).zip(&setting.figures.p_max);
-    let outputs = witness.ends[0].outputs.iter_mut().zip(mosts);
-    for (([power, _], (&before, &now)), device) in outputs.zip(&day.devices) {
-        if device.kind.is_weather() {
-            let share = match before > 0.0 {
-                true => f64::from(*power) / before,
-                false => f64::from(!search.purpose.curtails),
-            };
-            *power = (share * now) as f32;
-        }
+impl Key {
+    /// The poles of its own period, or of one beside it.
+    pub fn poles(&self, run: &Run, period: usize, leeway: &Leeway) -> Vec<Pole> {
+        let day = run.day;
+        let plants = (0..self.p_max.len()).filter(|&it| day.devices[it].kind.is_weather());
+        let plants = Vec::from_iter(plants.map(|it| (it, self.p_max[it], day.range(period, it).1)));
+        let pole = |(purpose, found): &(Purpose, Option<(f32, Witness)>)| {
+            let (pace, mut witness) = found.clone()?;
+            for &(plant, before, now) in &plants {
+                let power = &mut witness.ends[0].outputs[plant][0];
+                let share = match before > 0.0 {
+                    true => f64::from(*power) / before,
+                    false => f64::from(!purpose.curtails),
+                };
+                *power = (share * now) as f32;
+            }
+            Some((
+                slowed(purpose.rates(&run.fleet, leeway, period), pace),
+                witness,
+            ))
+        };
+        self.found.iter().map(pole).collect()
     }
-    let rates = search.purpose.rates(fleet, &setting.leeway, setting.period);
-    Some((slowed(rates, pace), witness))
 }

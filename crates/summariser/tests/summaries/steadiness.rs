@@ -8,7 +8,7 @@ use std::thread::ThreadId;
 use flexgate_summariser::{Progress, Settings, WarmStart, summarise};
 use grid::{Area, Conditions, PERIOD};
 use summary::Period;
-use synthetic::{AreaSpec, Fleet, Mix, Options};
+use synthetic::{AreaKind, AreaSpec, Fleet, Mix, Options};
 
 use crate::judge::{full, slice};
 
@@ -38,7 +38,17 @@ fn with_ample_energy(spec: &AreaSpec, rows: usize) -> Area {
 #[test]
 fn eight_threads_give_the_same_summary_as_one() {
     let fleet = Fleet::new(Options::new(380, 11)).unwrap();
-    let area = with_ample_energy(&fleet.areas[340], fleet.periods());
+    assert_threads_change_nothing(&with_ample_energy(&fleet.areas[340], fleet.periods()));
+}
+
+/// Only a day that starts hard is cut into the shortest stretches.
+#[test]
+fn eight_threads_give_the_same_summary_of_a_street_grid() {
+    let files = AreaSpec::of_kind(AreaKind::CityMesh, 5, 2_000).files(PERIODS);
+    assert_threads_change_nothing(&Area::parse(&files).unwrap());
+}
+
+fn assert_threads_change_nothing(area: &Area) {
     let day = area
         .day(&Conditions::new(area.forecast.start, PERIODS))
         .unwrap();

@@ -1,6 +1,7 @@
 //! Sets each lane's loads and ranges for a trace, and sorts the devices into units.
 
 use grid::Curve;
+use grid::cache::ahead;
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::{Devices, Powers, Range, Single};
@@ -64,10 +65,19 @@ impl Devices {
         } = &mut self.powers;
         let (devices, sources, singles) =
             (&model.devices[..], &mut sources[..], &mut self.singles[..]);
-        let mut others = others.iter_mut().zip(ranges).enumerate().skip(1);
+        let mut others = others
+            .iter_mut()
+            .zip(ranges.iter_mut().map(ahead))
+            .enumerate()
+            .skip(1);
         let (mut reach, mut count, mut slots) = (C32::zero(simd), 0, sections.len() as u32);
         // A pass of its own overlaps its waits for memory.
-        for (pool, estimate) in self.halves.iter_mut().zip(estimates) {
+        for (pool, estimate) in self
+            .halves
+            .iter_mut()
+            .map(ahead)
+            .zip(estimates.iter().map(ahead))
+        {
             let price = estimate.price.load(simd);
             pool.re.store(price.re / price.norm().max(1e-6));
         }
@@ -77,7 +87,7 @@ impl Devices {
             let cosine = pool.re.load(simd);
             for _ in 0..own {
                 let (index, (other, range)) = others.next().expect("it was counted");
-                let device = &devices[other.place as usize];
+                let device = ahead(&devices[other.place as usize]);
                 let mut p_range = match pair {
                     Some([first, second]) => {
                         let ([a, b], [c, d]) =
@@ -157,7 +167,7 @@ fn store_bounds<'a, S: Simd>(
             for (copy, &bound) in copy
                 .as_flattened_mut()
                 .iter_mut()
-                .zip(task.store_power.as_flattened())
+                .zip(task.store_power.as_flattened().iter().map(ahead))
             {
                 *copy = bound as f32;
             }

@@ -10,6 +10,7 @@ mod load;
 mod powers;
 mod respond;
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{Mask, Symmetrics, choose, splat};
@@ -185,7 +186,7 @@ impl Devices {
         self.costs.weight.store(weight);
         let (simd, whole) = (weight.simd, splat(weight.simd, 1.0));
         for slot in self.used_slots() {
-            let (led, offset) = (leader[slot].load(simd), offsets[slot].load(simd));
+            let (led, offset) = (leader[slot].load(simd), ahead(&offsets[slot]).load(simd));
             offsets[slot].store(C32::new(
                 advance(led.re, offset.re, whole),
                 advance(led.im, offset.im, whole),
@@ -237,7 +238,7 @@ impl Devices {
     #[inline(always)]
     pub fn copy_lanes<S: Simd>(&self, simd: S, chosen: Mask<S>, from: &[C32s], to: &mut [C32s]) {
         for slot in self.used_slots() {
-            let (new, old) = (from[slot].load(simd), to[slot].load(simd));
+            let (new, old) = (ahead(&from[slot]).load(simd), ahead(&to[slot]).load(simd));
             to[slot].store(choose(chosen, new, old));
         }
     }

@@ -3,6 +3,7 @@
 //! Every sweep reads all of this, so it is kept small. A **plain** device has the same rectangle in
 //! every lane and in every trace of a period. Only the **others** have lanes of their own.
 
+use grid::cache::{ahead, prefetch, prefetch_one};
 use grid::lanes::{C32, C32s, Simd};
 use num_complex::Complex32;
 
@@ -114,7 +115,12 @@ impl Powers {
         let (period, pair) = (&model.periods[periods[0]], model.pair(periods));
         let (twin, is_shared) = (pair.map_or(period, |it| it[1]), pair.is_some());
         let scale = -f32::from(is_shared);
-        for (supply, demand) in self.supplies.iter_mut().zip(period.demand.all()) {
+        for (supply, demand) in self
+            .supplies
+            .iter_mut()
+            .map(ahead)
+            .zip(period.demand.all().iter().map(ahead))
+        {
             *supply = Supply::default();
             supply.plain.middle = Complex32::new(demand[0], demand[1]) * scale;
         }
@@ -126,10 +132,18 @@ impl Powers {
                 lanes.store(demand);
             }
         }
+        prefetch(&self.sources);
         self.sections.fill(Default::default());
         let mut count = 1;
-        let p_ranges = period.p_range.all().iter().zip(twin.p_range.all());
-        for (place, (device, (p_range, twins))) in model.devices.iter().zip(p_ranges).enumerate() {
+        let p_ranges = period
+            .p_range
+            .all()
+            .iter()
+            .map(ahead)
+            .zip(twin.p_range.all().iter().map(ahead));
+        for (place, (device, (p_range, twins))) in
+            model.devices.iter().map(ahead).zip(p_ranges).enumerate()
+        {
             let plain = Plain::of(device, Complex32::new(p_range[0], p_range[1]));
             let plain = plain.filter(|_| is_shared & (p_range == twins));
             let (is_other, plain) = (u32::from(plain.is_none()), plain.unwrap_or_default());
@@ -195,7 +209,10 @@ impl Powers {
     /// What one of the day's devices gives.
     #[inline(always)]
     pub fn output<S: Simd>(&self, simd: S, positions: &[C32s], device: usize) -> C32<S> {
-        let source = &self.sources[device];
+        if let Some(later) = self.sources.get(device + LANES) {
+            prefetch_one(&self.ranges, later.other as usize);
+        }
+        let source = ahead(&self.sources[device]);
         let position = positions[source.slot as usize].load(simd);
         source.plain.output(position) + self.ranges[source.other as usize].output(simd, position)
     }
@@ -224,12 +241,12 @@ impl<'a> Reader<'a> {
     ) -> C32<S> {
         let (simd, mut given) = (pool.re.simd, supply.plain.output(pool));
         if let Some(demand) = demand {
-            given -= demand.load(simd);
+            given -= ahead(demand).load(simd);
         }
         let mut other = supply.others[0];
         while other != supply.others[1] {
-            let position = &self.positions[self.others[other as usize].slot as usize];
-            given += self.ranges[other as usize].output(simd, position.load(simd));
+            let position = &self.positions[ahead(&self.others[other as usize]).slot as usize];
+            given += ahead(&self.ranges[other as usize]).output(simd, position.load(simd));
             other += 1;
         }
         given

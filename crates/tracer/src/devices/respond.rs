@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
 use super::answer::{self, ROOM_KEPT, advance, boxed, rounded, slanted};
@@ -39,7 +40,8 @@ impl Devices {
         let own = self.singles_in(part.clone());
         let pools = self.halves[part.clone()]
             .iter()
-            .zip(&mut self.pool_moves[part.clone()]);
+            .map(ahead)
+            .zip(self.pool_moves[part.clone()].iter_mut().map(ahead));
         let states = cells[part.clone()].iter().zip(&positions[part.clone()]);
         for (slot, ((half, step), (cell, position))) in part.zip(pools.zip(states)) {
             let position = position.load(simd);
@@ -136,7 +138,8 @@ impl Devices {
         let simd = share.simd;
         let pools = self.pool_moves[part.clone()]
             .iter()
-            .zip(&mut positions[part.clone()]);
+            .map(ahead)
+            .zip(positions[part.clone()].iter_mut().map(ahead));
         for ((planned, position), &place) in pools.zip(&roster.places[part.clone()]) {
             let (compliance, drift) = (planned.compliance.load(simd), planned.drift.load(simd));
             let step = by_parts_add(compliance, changes[place as usize].change(simd).0, drift);

@@ -12,6 +12,7 @@ mod watched;
 
 use std::sync::Arc;
 
+use grid::cache::{ahead, behind};
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*, transposed};
 
 use crate::LANES;
@@ -21,7 +22,7 @@ use crate::plan::Plan;
 use crate::response::Responses;
 use crate::roster::Roster;
 use crate::tree::Cell;
-use crate::walk::{Heaviest, Worst};
+use crate::walk::Worst;
 pub use current::Current;
 use current::with_reserve;
 pub use multipliers::{Multipliers, Site};
@@ -100,7 +101,7 @@ impl Limits {
         self.load_reserves(model, periods);
         dispatch!(simd => {
             let is_copy = mask(simd, periods.map(|it| model.periods[it].origin != it));
-            for (lanes, &[of_copy, own]) in self.reserves.as_flattened_mut().iter_mut().zip(calibration.0.as_flattened()) {
+            for (lanes, &[of_copy, own]) in self.reserves.as_flattened_mut().iter_mut().zip(calibration.0.as_flattened().iter().map(ahead)) {
                 lanes.store(lanes.load(simd) * is_copy.select(splat(simd, of_copy), splat(simd, own)));
             }
         });
@@ -114,8 +115,8 @@ impl Limits {
         self.reserves.resize(first.len(), Default::default());
         dispatch!(simd => {
             let is_first = mask(simd, periods.map(|it| it == periods[0]));
-            let both = first.as_flattened().iter().zip(second.as_flattened());
-            for (lanes, (&first, &second)) in self.reserves.as_flattened_mut().iter_mut().zip(both) {
+            let both = first.as_flattened().iter().map(ahead).zip(second.as_flattened().iter().map(ahead));
+            for (lanes, (&first, &second)) in self.reserves.as_flattened_mut().iter_mut().map(ahead).zip(both) {
                 lanes.store(is_first.select(splat(simd, first), splat(simd, second)));
             }
         });
@@ -157,7 +158,7 @@ impl Limits {
         mut low: Worst<S>,
         voltage: F32<S>,
     ) {
-        if let Some([floor, ceiling, _]) = self.reserves.get(section) {
+        if let Some([floor, ceiling, _]) = self.reserves.get(section).map(behind) {
             high.value += ceiling.load(voltage.simd);
             low.value += floor.load(voltage.simd);
         }
@@ -193,18 +194,13 @@ impl Limits {
         (self.currents.iter_mut()).map(|(place, current)| (place, current, reserves.get(place)))
     }
 
-    /// Records the most loaded of some lines, if they are watched or have come within reach of a limit.
+    /// The same for one place, if it is watched.
     #[inline(always)]
-    pub fn note_current<S: Simd>(
+    pub fn current_with_reserves(
         &mut self,
-        screen: Screen<S>,
         place: usize,
-        heaviest: Heaviest<S>,
-        voltage: F32<S>,
-    ) {
-        let reserve = self.reserves.get(place).copied();
-        self.screen_current(screen, place, heaviest.loading.value)
-            .note(heaviest, reserve.as_ref(), voltage);
+    ) -> Option<(&mut Current, Option<&[F32s; 3]>)> {
+        Some((self.currents.get_mut(place)?, self.reserves.get(place)))
     }
 
     /// Adds the limits' prices to the sections' prices of voltage.

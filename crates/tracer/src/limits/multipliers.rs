@@ -1,5 +1,6 @@
 //! The multipliers that lanes carry from one solve to the next.
 
+use grid::cache::ahead;
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::Limits;
@@ -24,7 +25,7 @@ impl Multipliers {
     /// Watches the limits that have multipliers.
     #[inline(always)]
     pub fn recall<S: Simd>(&self, simd: S, limits: &mut Limits) {
-        for (site, value) in self.sites.iter().zip(&self.values) {
+        for (site, value) in self.sites.iter().zip(self.values.iter().map(ahead)) {
             match *site {
                 Site::Voltage(section) => {
                     let (voltage, signed) =

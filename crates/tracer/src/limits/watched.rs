@@ -1,5 +1,7 @@
 //! The limits of one kind that are being watched, packed so that a pass over them skips the rest.
 
+use grid::cache::ahead;
+
 /// Its lists never grow in a sweep: one call there would make the compiler keep every sum in memory.
 #[derive(Default)]
 pub struct Watched<T> {
@@ -27,7 +29,7 @@ impl<T: Clone + Default> Watched<T> {
         let slot = self.count;
         (self.slots[place], self.places[slot]) = (slot as u32, place as u32);
         self.count += 1;
-        &mut self.limits[slot]
+        ahead(&mut self.limits[slot])
     }
 
     /// A place's limit, or the spare. If it is in reach in any lane and not yet watched, that is made
@@ -77,6 +79,6 @@ impl<T: Clone + Default> Watched<T> {
         (self.places[..self.count]
             .iter()
             .map(|&place| place as usize))
-        .zip(&mut self.limits)
+        .zip(self.limits.iter_mut().map(ahead))
     }
 }

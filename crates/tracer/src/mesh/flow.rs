@@ -9,6 +9,7 @@
 //!
 //! As in a tree, S and ν are gathered at the root's last voltage, and then w and λ spread from its new one.
 
+use grid::cache::{ahead, prefetch};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::Mesh;
@@ -55,7 +56,8 @@ impl Scratch {
             differences: vec![C32s::ZERO; most(|mesh| mesh.solver.entries())],
             inside: Inside::new(
                 nodes,
-                most(|mesh| mesh.links.iter().map(|link| link.stops.len() + 1).sum()),
+                most(|mesh| mesh.links.len()),
+                most(|mesh| mesh.stops.len()),
             ),
         }
     }
@@ -93,6 +95,8 @@ impl Flow {
             &mut scratch.draws[..voltages.len()],
             &mut leans[mesh.sections.clone()],
         );
+        prefetch(voltages);
+        prefetch(sources);
         let level = cells[mesh.root].voltage.load(simd);
         let root = C32::new(level.sqrt(), splat(simd, 0.0));
         let nodes = &mut cells[mesh.sections.clone()];
@@ -107,6 +111,7 @@ impl Flow {
             voltage.store(C32::new(along.max(0.0).sqrt(), lean));
             draw.store(cell.flow.load(simd));
         }
+        mesh.solver.prefetch();
         scratch.inside.share_out(simd, mesh, reader, draws);
         let mut current = C32::zero(simd);
         for _ in 0..MOST_ROUNDS {
@@ -159,23 +164,21 @@ impl Flow {
             source.store(over(term, voltage.load(simd)));
         }
         let mut walker = scratch.inside.walker(simd, model, mesh, levels);
-        for ((link, flow), place) in mesh
-            .links
-            .iter()
-            .zip(&mut self.flows)
-            .zip(mesh.places.clone())
-        {
-            let (to, level) = (voltages[link.to].load(simd), levels[link.to].load(simd));
+        for (index, (link, flow)) in mesh.links.iter().zip(&mut self.flows).enumerate() {
+            let to = voltages[link.to].load(simd);
             let sign = if link.from > link.to { 1.0 } else { -1.0 };
             let difference = scratch.differences[link.entry].load(simd) * sign;
             let delivered = to.mul_conj(difference.mul_add(link.gain, to * link.idle_current));
-            flow.store(delivered);
-            limits.note_current(screen, place, walker.walk(link, delivered), level);
+            ahead(flow).store(delivered);
+            let bound = walker.walk::<S, false>(index, delivered).loading.value;
+            limits.screen_current(screen, mesh.places.start + index, bound);
         }
-        walker.note_voltages(screen, mesh, limits);
-        for (link, place) in mesh.links.iter().zip(mesh.places.clone()) {
-            if let Some(current) = limits.currents.get_mut(place) {
-                let toll = current.price_of_power(link.rating, levels[link.to].load(simd));
+        walker.note_voltages(screen, limits);
+        for (index, (link, place)) in mesh.links.iter().zip(mesh.places.clone()).enumerate() {
+            if let Some((current, reserves)) = limits.current_with_reserves(place) {
+                let (level, delivered) = (levels[link.to].load(simd), self.flows[index].load(simd));
+                current.note(walker.walk::<S, true>(index, delivered), reserves, level);
+                let toll = current.price_of_power(link.rating, level);
                 let toll = toll.mul_conj(voltages[link.to].load(simd));
                 sources[link.from].accumulate(toll * -link.gain);
                 sources[link.to].accumulate(toll * (link.gain - link.idle_current));

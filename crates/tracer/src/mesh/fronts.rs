@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use grid::Factor;
+use grid::cache::prefetch;
 
 use super::{Link, entry, parent};
 
@@ -105,6 +106,14 @@ impl Fronts {
             lines,
             slots: slots.count as usize,
         }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(&self.fronts);
+        prefetch(&self.lines);
+        prefetch(&self.neighbours);
+        prefetch(&self.targets);
     }
 }
 

@@ -27,6 +27,7 @@ pub struct Mesh {
     pub root: usize,
     pub sections: Range<usize>,
     pub links: Vec<Link>,
+    stops: Vec<Stop>,
     /// Those of the links' current limits.
     pub places: Range<usize>,
     /// For each node, `w` over `|x|²`.
@@ -37,9 +38,11 @@ pub struct Mesh {
 
 /// A line of a mesh.
 pub struct Link {
-    /// Its branches, from the `to` end back, and the buses between them.
+    /// Its branches, from the `to` end back, and the places of the buses between them.
     pub lines: Vec<Line>,
-    stops: Vec<Stop>,
+    stops: Range<usize>,
+    /// That of the last branch.
+    inverse_rating: f32,
     /// Their joint impedance, its inverse, and their least rating.
     impedance: Complex32,
     admittance: Complex32,
@@ -55,14 +58,17 @@ pub struct Link {
 
 /// A bus inside a line.
 struct Stop {
-    member: usize,
+    member: u32,
     /// Its floor, and its ceiling.
     limits: [f32; 2],
     /// The node whose price it shares, and that node's section.
-    owner: usize,
-    section: usize,
+    owner: u32,
+    section: u32,
     /// Of what it draws, the part that the line's `to` end stands in for.
     share: Complex32,
+    /// Those of the branch towards that end.
+    impedance: Complex32,
+    inverse_rating: f32,
 }
 
 impl MeshNodes {
@@ -110,8 +116,12 @@ impl Mesh {
         let factor = PowerFlow::new(&part)
             .expect("resistance keeps every pivot from zero")
             .factor;
-        let link =
-            |(branch, line)| Link::new(line, stops(line, nodes, own, members), branch, &factor);
+        let mut all_stops = Vec::new();
+        let link = |(branch, line)| {
+            let first = all_stops.len();
+            all_stops.extend(stops(line, nodes, own, members));
+            Link::new(line, first..all_stops.len(), branch, &factor)
+        };
         let links: Vec<Link> = part.branches.iter().zip(lines).map(link).collect();
         Self {
             root: own.root,
@@ -125,6 +135,7 @@ impl Mesh {
             solver: Solver::new(&factor),
             fronts: Fronts::new(&factor, &links),
             links,
+            stops: all_stops,
         }
     }
 
@@ -139,11 +150,12 @@ impl Mesh {
 }
 
 impl Link {
-    fn new(line: &CoreLine, stops: Vec<Stop>, branch: &Branch, factor: &Factor) -> Self {
+    fn new(line: &CoreLine, stops: Range<usize>, branch: &Branch, factor: &Factor) -> Self {
         let (from, to, admittance) = (branch.from, branch.to, branch.impedance.inv());
         let [sending, receiving] = [factor.no_load[from] / branch.tap, factor.no_load[to]];
         Self {
             lines: line.lines.clone(),
+            inverse_rating: line.lines[stops.len()].inverse_rating,
             stops,
             impedance: narrow(line.impedance),
             admittance: narrow(admittance),
@@ -163,11 +175,13 @@ fn stops(line: &CoreLine, nodes: &Nodes, own: &MeshNodes, members: &[usize]) -> 
     let stop = |(&node, passed): (&usize, &Line)| {
         share -= (passed.impedance / narrow(line.impedance)).conj();
         Stop {
-            member: members[node],
+            member: members[node] as u32,
             limits: nodes.nodes[node].limits,
-            owner: own.local(nodes.nodes[node].parent),
-            section: nodes.nodes[node].parent,
+            owner: own.local(nodes.nodes[node].parent) as u32,
+            section: nodes.nodes[node].parent as u32,
             share,
+            impedance: passed.impedance,
+            inverse_rating: passed.inverse_rating,
         }
     };
     line.inside.iter().zip(&line.lines).map(stop).collect()

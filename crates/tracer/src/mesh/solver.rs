@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use grid::cache::prefetch;
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 use grid::{Factor, narrow};
 use num_complex::Complex32;
@@ -104,6 +105,14 @@ impl Solver {
                 .collect(),
             root_admittance: narrow(factor.interface_admittance),
         }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(&self.terms);
+        prefetch(&self.rows);
+        prefetch(&self.sides);
+        prefetch(&self.inverse_pivots);
     }
 
     pub fn entries(&self) -> usize {

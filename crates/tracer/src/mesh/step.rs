@@ -12,6 +12,7 @@
 //! Elimination keeps that form. No diagonal is formed by subtraction, so `f32` is enough even
 //! beside very short lines.
 
+use grid::cache::{behind, prefetch, prefetch_one};
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::block::{Block, Vector, load};
@@ -35,8 +36,6 @@ pub struct Step {
 pub struct Waiting {
     /// The grounds and weights that wait for their nodes' turn. All are zero between eliminations.
     blocks: Vec<Block>,
-    /// One front's shares. Reading them back from their mesh's list would wait for memory.
-    shares: Vec<Block>,
 }
 
 /// A mesh as it was last evaluated.
@@ -50,10 +49,9 @@ pub struct Evaluated<'a> {
 impl Waiting {
     pub fn new(meshes: &[Mesh]) -> Self {
         let slots = meshes.iter().map(|mesh| mesh.fronts.slots).max();
-        let fronts = meshes.iter().flat_map(|mesh| &mesh.fronts.fronts);
-        let widest = fronts.map(|front| front.neighbours.len()).max();
-        let [blocks, shares] = [slots, widest].map(|it| vec![Block::default(); it.unwrap_or(0)]);
-        Self { blocks, shares }
+        Self {
+            blocks: vec![Block::default(); slots.unwrap_or(0)],
+        }
     }
 }
 
@@ -169,6 +167,9 @@ impl Step {
             &mut waiting.blocks[..],
             &mut self.values[..],
         );
+        fronts.prefetch();
+        prefetch(&state.mesh.links);
+        prefetch(&state.flow.flows);
         values.fill(Vector::default());
         let mut targets = fronts.targets.iter();
         for front in &fronts.fronts {
@@ -183,21 +184,21 @@ impl Step {
                 &mut values[front.node],
             );
             let neighbours = &fronts.neighbours[front.neighbours.clone()];
-            let shares = &mut waiting.shares[..neighbours.len()];
+            let (shares, later) =
+                self.shares[front.neighbours.start..].split_at_mut(neighbours.len());
             let mut pivot = blocks[front.ground].load(simd);
             for &(_, weight) in neighbours {
                 pivot = pivot.plus(blocks[weight as usize].load(simd));
             }
             let inverse = pivot.inverse();
-            for (share, &(_, weight)) in shares.iter_mut().zip(neighbours) {
+            for (place, (share, &(_, weight))) in shares.iter_mut().zip(neighbours).enumerate() {
+                prefetch_one(later, place);
                 share.set_product(simd, &inverse, &blocks[weight as usize]);
             }
             let source = load(simd, &values[front.node]);
             values[front.node] = Vector::default();
             inverse.apply(source, &mut values[front.node]);
-            let kept = &mut self.shares[front.neighbours.clone()];
-            for ((share, kept), &(node, _)) in shares.iter().zip(kept).zip(neighbours) {
-                *kept = *share;
+            for (share, &(node, _)) in shares.iter().zip(neighbours) {
                 (share.load(simd).transpose()).apply(source, &mut values[node as usize]);
             }
             let weights = neighbours[..neighbours.len() - 1]
@@ -244,7 +245,7 @@ impl Step {
             let (mut value, own) = (values[front.node], front.neighbours.clone());
             for (&(node, _), weight) in mesh.fronts.neighbours[own.clone()]
                 .iter()
-                .zip(&self.shares[own])
+                .zip(self.shares[own].iter().map(behind))
             {
                 (weight.load(simd)).apply(load(simd, &values[node as usize]), &mut value);
             }

@@ -7,6 +7,7 @@
 mod step;
 mod sweep;
 
+use grid::cache::ahead;
 use grid::lanes::{C32s, F32s, dispatch, prelude::*};
 
 use crate::algebra::mask;
@@ -125,8 +126,8 @@ impl<'a> Search<'a> {
                 price: (path.tether.load(simd) - self.goals.direction.load(simd)).into(),
                 ..Estimate::default()
             };
-            for (index, cell) in self.cells.iter_mut().enumerate() {
-                let estimate = estimates.map_or(&flat, |estimates| &estimates.sections[index]);
+            for (index, cell) in self.cells.iter_mut().map(ahead).enumerate() {
+                let estimate = estimates.map_or(&flat, |estimates| ahead(&estimates.sections[index]));
                 cell.voltage.store(interface.load(simd) + estimate.rise.load(simd));
                 cell.price = estimate.price;
             }
@@ -143,7 +144,7 @@ impl<'a> Search<'a> {
     pub fn estimate(&self, estimates: &mut Estimates) {
         dispatch!(simd => {
             let interface = self.cells[0].voltage.load(simd);
-            for (estimate, cell) in estimates.sections.iter_mut().zip(&self.cells) {
+            for (estimate, cell) in estimates.sections.iter_mut().map(ahead).zip(&self.cells) {
                 estimate.rise.store(cell.voltage.load(simd) - interface);
                 estimate.price = cell.price;
             }

@@ -1,5 +1,6 @@
 //! The Newton step: of the whole area at once, or with several of the trunk's for one of the grids'.
 
+use grid::cache::ahead;
 use grid::lanes::{C32, F32s, dispatch};
 
 use super::Search;
@@ -48,7 +49,7 @@ impl Search<'_> {
         let (sections, responses) = (&self.model.sections[..], &mut self.responses[..]);
         dispatch!(simd => for part in level.parts() {
             for (place, index) in self.roster.listed(part) {
-                responses[place].store(Response::rigid(C32::splat(simd, sections[index].shunt)));
+                ahead(&mut responses[place]).store(Response::rigid(C32::splat(simd, sections[index].shunt)));
             }
         });
     }

@@ -1,5 +1,6 @@
 //! Evaluating an iterate: the whole area, or the trunk alone.
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32s, dispatch, prelude::*};
 
 use super::{Report, Search};
@@ -58,7 +59,7 @@ impl Search<'_> {
 
     fn clear_flows(&mut self, level: &Level) {
         dispatch!(_simd => for part in level.parts() {
-            for cell in &mut self.cells[part] {
+            for cell in self.cells[part].iter_mut().map(ahead) {
                 (cell.flow, cell.pressure) = (C32s::ZERO, F32s::ZERO);
             }
         });

@@ -2,17 +2,21 @@
 
 use std::ops::Range;
 
+use grid::cache::{ahead, prefetch, prefetch_one};
 use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::below::Below;
 use super::sources::{DOUBT, FIRM, NOISE, Sources};
 use super::strand::Carried;
 use super::sum::{Discs, Span, Sum};
-use crate::physics::lanes::{UNIT, fit, fused, size, warm};
+use crate::physics::lanes::{UNIT, fit, fused, size};
 use crate::physics::model::sweep::Sweep;
 use crate::physics::model::{Junctions, Mesh, Outline, Reading, Steps};
 use crate::physics::terms::{Sums, unpack};
 use crate::physics::tube::{BusGain, MeshGain};
+
+/// A sweep asks for the terms this many buses or strands before it needs them.
+const AHEAD: usize = 8;
 
 /// A rating that forecast error leaves below this share has no use for a sharper bound.
 const HEAVY: f32 = 0.8;
@@ -51,8 +55,11 @@ impl<'a> Pass<'a> {
         let (strands, places) = sources
             .group
             .map_or((&[][..], &[][..]), |it| (it.strands, &it.places[index].1));
-        warm(kept.unwrap_or_default().as_flattened());
-        places.iter().for_each(|&place| warm(&strands[place]));
+        prefetch(kept.map_or(&[], |it| &it[..it.len().min(AHEAD)]));
+        places
+            .iter()
+            .take(AHEAD)
+            .for_each(|&place| prefetch_one(strands, place));
         let sweep = outline.sweep_with(!watched.is_empty());
         let (steps, junctions) = match gain.routes.as_ref().filter(|_| !watched.is_empty()) {
             Some(routes) => (
@@ -110,12 +117,12 @@ impl Response {
         for bus in 0..outline.kept {
             let (flow, turns) = (
                 below.flow(simd, pass.sources, first + bus),
-                &pass.buses[bus].turns,
+                &ahead(&pass.buses[bus]).turns,
             );
             let current = flow.disc.turned(simd, &turns[1], rounding);
             (self.centres[1 + bus], self.currents[1 + bus]) = (current.centre, current.radius);
             if let Some(terms) = pass.kept {
-                let [residual @ .., _] = terms[bus];
+                let [residual @ .., _] = *ahead(&terms[bus]);
                 self.add(
                     simd,
                     1 + bus,
@@ -123,7 +130,10 @@ impl Response {
                 );
             }
         }
-        for (index, strand) in outline.strands.iter().enumerate() {
+        for (index, strand) in outline.strands.iter().map(ahead).enumerate() {
+            if let Some(&later) = pass.places.get(index + AHEAD) {
+                prefetch_one(pass.strands, later);
+            }
             let mut own = Carried::new(&pass.strands[pass.places[index]]);
             for host in &strand.hosts {
                 let flow = below.flow(simd, pass.sources, first + host.bus).disc;

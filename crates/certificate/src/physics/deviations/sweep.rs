@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use grid::cache::ahead;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::below::Below;
@@ -149,7 +150,7 @@ impl Sweeper {
         if let (Some(group), Some((ring, gain))) = (sources.group, ring) {
             let (given, own) = (
                 (sources, &mut self.below),
-                (index, (ring, gain), &group.rings[ring.place]),
+                (index, (ring, gain), ahead(&group.rings[ring.place])),
             );
             return dispatch!(simd => ring::follow(simd, given, own, found));
         }

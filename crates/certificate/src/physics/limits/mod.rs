@@ -14,6 +14,7 @@ mod edges;
 mod hull;
 mod pull;
 
+use grid::cache::ahead;
 use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::deviations::{Follower, Single};
@@ -82,8 +83,10 @@ impl Judge {
         if self.is_by_hull {
             fit(&mut self.flows, watchlist.states.len());
         }
-        let states = watchlist.states.chunks_exact(self.batches);
-        for (place, (watched, states)) in watchlist.ratings.iter().zip(states).enumerate() {
+        let states = watchlist.states.chunks_exact(self.batches).map(ahead);
+        for (place, (watched, states)) in
+            watchlist.ratings.iter().map(ahead).zip(states).enumerate()
+        {
             let doubts = [&follower.firm_doubt, &follower.doubt].map(|it| it.flows[place]);
             (self.meters).push(Meter::new(
                 simd,
@@ -144,7 +147,10 @@ impl Judge {
             let with = |it: &Single| noise.voltages[node][way] + it.voltages[node][way];
             [with(firm_doubt), with(doubt)]
         };
-        let mut excesses = self.excesses[batch..].iter_mut().step_by(self.batches);
+        let mut excesses = self.excesses[batch..]
+            .iter_mut()
+            .step_by(self.batches)
+            .map(ahead);
         self.worst.clear();
         self.worst
             .resize(self.clusters, [[F32s::splat(f32::MIN); 2]; 2]);

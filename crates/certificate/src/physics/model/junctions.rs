@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use grid::cache::ahead;
 use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::circuit::{Pivot, Terminal};
@@ -101,6 +102,10 @@ impl Junctions {
         })
     }
 
+    pub fn slots(&self) -> usize {
+        self.after.slots
+    }
+
     /// One that bounds only the `wanted` slots.
     pub fn pruned(&self, mut wanted: Vec<bool>) -> Self {
         let after = self.after.pruned(&mut wanted);
@@ -121,7 +126,7 @@ impl Junctions {
         for (strip, slots) in &self.strips {
             let entries = &self.entries[strip * self.count..][..self.count];
             let mut sums = [F32::splat(simd, 0.0); STRIP];
-            for (current, entries) in x[1..].iter().zip(entries) {
+            for (current, entries) in x[1..].iter().zip(entries.iter().map(ahead)) {
                 for (sum, &entry) in sums.iter_mut().zip(entries) {
                     *sum = fused(current.load(simd), entry, *sum);
                 }

@@ -75,13 +75,15 @@ impl Outline {
             ..response.strand(pivots)
         };
         let junctions = || Junctions::new(kept, &terminals, sweep.rounding as f32);
+        let (junctions, bare_sweep) = (is_sharp.then(junctions).flatten(), Sweep::new(kept, &[])?);
+        let room = junctions.as_ref().map_or(0, Junctions::slots);
         Ok(Self {
             kept: count - 1,
             strands: responses.iter().zip(first_terminal..).map(strand).collect(),
             readings,
-            junctions: is_sharp.then(junctions).flatten(),
-            bare_sweep: Sweep::new(kept, &[])?,
-            sweep,
+            junctions,
+            sweep: sweep.with_room(room.max(bare_sweep.slots)),
+            bare_sweep,
         })
     }
 

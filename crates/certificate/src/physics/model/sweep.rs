@@ -7,7 +7,7 @@
 use std::ops::Deref;
 
 use super::circuit::{Pivot, Terminal};
-use super::steps::Steps;
+pub use super::steps::Steps;
 use super::writer::Writer;
 use crate::physics::error::Unproven;
 pub use crate::physics::lanes::UNIT;
@@ -36,12 +36,18 @@ impl Sweep {
             return Err(Unproven::IllConditioned);
         }
         Ok(Self {
-            steps: Steps::new(&written.steps, written.slots()),
+            steps: Steps::new(&written.steps, written.slots()).compacted(written.zero + 1),
             first_terminal: written.first_terminal,
             interface: written.interface,
             zero: written.zero,
             rounding: longest / (1.0 - longest),
         })
+    }
+
+    /// Asks for at least this many slots, so that other steps can run in the same.
+    pub fn with_room(mut self, slots: usize) -> Self {
+        self.steps.slots = self.steps.slots.max(slots);
+        self
     }
 }
 

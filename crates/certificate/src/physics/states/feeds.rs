@@ -1,5 +1,6 @@
 //! Solves the laterals in turn, and joins each to the trunk's bus that feeds it.
 
+use grid::cache::ahead;
 use grid::lanes::{C32s, F32, Simd, dispatch, prelude::*};
 
 use super::laterals::Given;
@@ -142,11 +143,15 @@ impl Batch {
     #[inline(always)]
     pub fn excesses<S: Simd>(&self, simd: S, model: &Model, node: usize) -> [Ends<F32<S>>; 2] {
         let Some(index) = node.checked_sub(model.rows.len()) else {
-            let ([low, high], [lower, upper]) = (&self.trunk.linear[node], model.rows[node].limits);
+            let ([low, high], [lower, upper]) = (
+                ahead(&self.trunk.linear[node]),
+                ahead(&model.rows[node]).limits,
+            );
             let (low, high) = (low.load(simd), high.load(simd));
             return [[-low + lower, -high + lower], [low - upper, high - upper]];
         };
-        let (lateral, [below, above]) = (&model.laterals[index], &self.excesses[index]);
+        let (lateral, [below, above]) =
+            (ahead(&model.laterals[index]), ahead(&self.excesses[index]));
         let (linear, fed) = (&self.trunk.linear[lateral.parent], &self.fed[lateral.feed]);
         let low = linear[0].load(simd) - fed[0].load(simd);
         let high = linear[1].load(simd) - fed[1].load(simd);

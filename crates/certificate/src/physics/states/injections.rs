@@ -1,5 +1,6 @@
 //! What each bus injects in each witness, as a flow. Every 16 witnesses are a *batch*, and share lanes.
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use grid::{Period, narrow, widen};
 use num_complex::Complex32;
@@ -56,7 +57,11 @@ impl Injected<'_> {
 impl Injections {
     pub fn begin(&mut self, model: &Model, period: &Period, batches: usize) {
         self.buses.clear();
-        let loads = model.sources.iter().zip(&period.fixed);
+        let loads = model
+            .sources
+            .iter()
+            .map(ahead)
+            .zip(period.fixed.iter().map(ahead));
         self.buses.extend(loads.map(|(source, power)| {
             (
                 source.site,
@@ -116,13 +121,14 @@ impl Injections {
                 outputs(place, end, &mut own[..model.day.devices.len()]);
             }
             for (chunk, sources) in model.device_sources.chunks(IN_A_LINE).enumerate() {
-                let ahead = model.device_sources.iter().skip((chunk + 5) * IN_A_LINE);
-                for source in ahead.take(IN_A_LINE) {
+                let later = model.device_sources.iter().skip((chunk + 5) * IN_A_LINE);
+                for source in later.take(IN_A_LINE) {
                     prefetch_one(&sites[source.site as usize], end);
                 }
                 let mut largest = self.largest[chunk].load(simd);
                 let mut lines = [largest; LANES];
                 for lane in 0..LANES {
+                    prefetch_one(&self.outputs, starts[lane] + chunk + 2);
                     lines[lane] = flattened(simd, &self.outputs[starts[lane] + chunk]);
                     largest = largest.max(lines[lane].abs());
                 }

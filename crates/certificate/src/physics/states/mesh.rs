@@ -3,6 +3,7 @@
 //! A state is a bus's e and i, and its root's w. It meets q = 0 for the flow G = i + e* i / w, which
 //! misses the bus's own by a *residual*.
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::injections::Injected;
@@ -12,6 +13,8 @@ use crate::physics::lanes::{
     Ends, LANES, add_product, conj_times, dot, fit, fused, prefetch, refill, totals,
 };
 use crate::physics::model::{Mesh, Model, Outlet};
+
+const ROWS_AHEAD: usize = 10;
 
 /// All but the last are for each bus of a mesh.
 #[derive(Clone, Debug, Default)]
@@ -103,24 +106,19 @@ impl MeshStates {
         fit(slots, outline.bare_sweep.slots);
         [slots[0], slots[outline.bare_sweep.zero]] = [[C32s::ZERO; 2]; 2];
         for bus in 0..outline.kept {
+            prefetch_row((model, injected), mesh.rows.start + bus);
             let flows = flows(simd, (model, injected), sums, mesh.rows.start + bus);
-            slots[1 + bus] = stored(root.currents(simd, flows, &rises[bus]));
+            slots[1 + bus] = stored(root.currents(simd, flows, ahead(&rises[bus])));
         }
         for (index, strand) in outline.strands.iter().enumerate() {
-            // A strand's sites are found through its rows, so those come earlier still.
-            if let Some([next, later]) = outline.strands.get(index + 2..index + 4) {
-                let rows = &model.rows[mesh.rows.clone()];
-                prefetch(&later.members);
-                prefetch(&rows[later.buses.clone()]);
-                prefetch(&rises[next.buses.clone()]);
-                for row in &rows[next.buses.clone()] {
-                    injected.prefetch(row.bus as usize);
-                }
+            if let Some(later) = outline.strands.get(index + 3) {
+                prefetch(&ahead(later).members);
             }
             let (mut at_a, mut at_b) = ([zero; 2], [zero; 2]);
             for member in strand.members.iter().rev() {
+                prefetch_row((model, injected), mesh.rows.start + member.bus);
                 let flows = flows(simd, (model, injected), sums, mesh.rows.start + member.bus);
-                let currents = root.currents(simd, flows, &rises[member.bus]);
+                let currents = root.currents(simd, flows, ahead(&rises[member.bus]));
                 for end in 0..2 {
                     let held = currents[end] + at_a[end];
                     at_a[end] = add_product(held, member.forward[0].value, zero);
@@ -145,13 +143,13 @@ impl MeshStates {
                 a[1].load(simd) - b[1].load(simd),
             ];
             for member in &strand.members {
-                let own = &mut rises[member.bus];
+                let own = ahead(&mut rises[member.bus]);
                 for end in 0..2 {
                     above_b[end] =
                         add_product(above_b[end], member.backward.value, own[end].load(simd));
                     own[end].store(above_b[end] + b[end].load(simd));
                 }
-                steps[member.bus] = root.steps(simd, own);
+                *ahead(&mut steps[member.bus]) = root.steps(simd, own);
             }
         }
         pass_on(
@@ -176,13 +174,20 @@ impl MeshStates {
         [slots[0], slots[sweep.zero]] = [[C32s::ZERO; 2]; 2];
         let buses = mesh.rows.clone().zip(mesh.places.clone()).zip(1..);
         for ((index, place), slot) in buses.clone() {
+            prefetch_row((model, injected), index);
             let flows = flows(simd, (model, injected), sums, index);
-            slots[slot] = stored(root.currents(simd, flows, &self.rises[place]));
-            self.currents[place] = slots[slot];
+            slots[slot] = stored(root.currents(simd, flows, ahead(&self.rises[place])));
+            *ahead(&mut self.currents[place]) = slots[slot];
         }
         sweep.solve_each(simd, slots);
 
         for ((index, place), slot) in buses {
+            prefetch_row((model, injected), index);
+            let _ = (
+                ahead(&self.rises[place]),
+                ahead(&self.currents[place]),
+                ahead(&steps[index]),
+            );
             (self.rises[place], steps[index]) = (slots[slot], root.steps(simd, &slots[slot]));
             let flows = flows(simd, (model, injected), sums, index);
             self.survey(simd, place, flows, (root, &steps[index]));
@@ -238,8 +243,8 @@ impl MeshStates {
             }
             flow = flow.max(injected.sqrt() / own);
         }
-        self.flows[place].store(flow);
-        self.extents[place].store(totals::<S, true>(simd, &most));
+        ahead(&mut self.flows[place]).store(flow);
+        ahead(&mut self.extents[place]).store(totals::<S, true>(simd, &most));
     }
 }
 
@@ -293,6 +298,14 @@ fn pass_on<S: Simd>(simd: S, flows: &Ends<C32s>, outlet: Outlet, sums: &mut [End
     for end in 0..2 {
         let others = sums[outlet.joins as usize][end].load(simd);
         sums[outlet.onto as usize][end].store(flows[end].load(simd) + others);
+    }
+}
+
+/// Asks for the site of a row a little further on.
+#[inline(always)]
+fn prefetch_row((model, injected): (&Model, Injected), index: usize) {
+    if let Some(later) = model.rows.get(index + ROWS_AHEAD) {
+        injected.prefetch(ahead(later).bus as usize);
     }
 }
 

@@ -16,6 +16,7 @@ mod sweeps;
 mod trunk;
 
 use grid::Period;
+use grid::cache::prefetch;
 use grid::lanes::{F32s, dispatch};
 
 use super::lanes::{LANES, fit, grow, refill};
@@ -37,7 +38,7 @@ pub use trunk::{State, Trunk, ratios, state};
 const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
 /// The most that a last round may move a squared voltage. The next would move it a tenth as far.
 /// A misfit costs only its share of the losses, but a mesh's residual counts in full.
-const SETTLED: f32 = 8e-3;
+const SETTLED: f32 = 0.03;
 const MESHES_SETTLED: f32 = 1e-3;
 const AT_REST: f32 = 1e-6;
 /// A response's misfit costs its slope.
@@ -87,6 +88,16 @@ impl Witnesses {
         );
         grow(&mut self.batches, batches);
         refill(&mut self.scratch.sums, model.slots);
+        // Most of these are read in no order.
+        for list in [
+            &period.p_max,
+            &period.firm_cap,
+            &period.shortfall,
+            &period.firm_shortfall,
+        ] {
+            prefetch(list);
+        }
+        prefetch(&model.device_sources);
         self.injections.begin(model, period, batches);
         self.loads.find(model, &self.injections);
         self.responses.begin(&period.responses, batches);

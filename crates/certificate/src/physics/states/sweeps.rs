@@ -1,5 +1,6 @@
 //! The two halves of a round of the power flow, for a batch of witnesses at both ends of the band.
 
+use grid::cache::{ahead, behind};
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::injections::Injected;
@@ -28,7 +29,11 @@ pub fn up<S: Simd>(
     mut keep: impl FnMut(usize, Ends<C32<S>>),
 ) {
     let (squares, steps) = (&squares[..rows.len()], &mut steps[..rows.len()]);
-    for (index, row) in rows.iter().enumerate().rev() {
+    for (index, row) in rows.iter().map(behind).enumerate().rev() {
+        if let Some(later) = rows.get(index.wrapping_sub(6)) {
+            injected.prefetch(later.bus as usize);
+        }
+        let _ = (behind(&squares[index]), behind(&steps[index]));
         let own = injected.at(simd, row.bus as usize);
         let (below, others) = (sums[row.from as usize], sums[row.outlet.joins as usize]);
         let (onto, mut ratios) = (&mut sums[row.outlet.onto as usize], own);
@@ -59,10 +64,10 @@ pub fn down<S: Simd>(
     let (steps, squares) = (&steps[..rows.len()], &mut squares[..rows.len()]);
     let mut change = F32::splat(simd, 0.0);
     for index in first..rows.len() {
-        let above = squares[rows[index].parent as usize];
+        let above = squares[ahead(&rows[index]).parent as usize];
         for end in 0..2 {
-            let square = above[end].load(simd) + steps[index][end].load(simd);
-            change = change.max((square - squares[index][end].load(simd)).abs());
+            let square = above[end].load(simd) + ahead(&steps[index][end]).load(simd);
+            change = change.max((square - ahead(&squares[index][end]).load(simd)).abs());
             squares[index][end].store(square);
         }
     }

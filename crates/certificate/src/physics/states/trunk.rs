@@ -1,5 +1,6 @@
 //! Solves the trunk's power flow, for a batch of witnesses.
 
+use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 use grid::{Complex, widen};
 
@@ -68,7 +69,7 @@ impl Trunk {
         let mut extremes = Extremes::NONE;
         dispatch!(simd => {
             all_down(simd, given.0, &scratch.steps, &mut self.linear);
-            for (squares, linear) in self.squares.iter().zip(&self.linear) {
+            for (squares, linear) in self.squares.iter().map(ahead).zip(&self.linear) {
                 extremes.include(simd, squares, linear);
             }
         });

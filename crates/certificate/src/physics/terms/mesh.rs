@@ -3,6 +3,7 @@
 //! q is a quadratic form, so a blend's is that of its witnesses, less that of each edge's change.
 //! Each bus's row has a term too, like any other.
 
+use grid::cache::prefetch_one;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 
 use super::rows::{Swing, weighted};
@@ -51,6 +52,7 @@ impl Blocks {
         places: &[[usize; LANES]],
     ) {
         let (height, witnesses) = (places.len(), batches.len() * LANES);
+        let all_places = places;
         let round_up = model.round_up();
         (self.height, self.round_up, self.is_split) = (height, round_up, model.is_split());
         fit(&mut self.squares, witnesses);
@@ -69,6 +71,12 @@ impl Blocks {
                     *found = F32::splat(simd, 1.0) / *found;
                 }
                 for (block, places) in places.iter().enumerate() {
+                    // All at once, so that the waits overlap.
+                    for &place in all_places.get(block + 1).unwrap_or(&all_places[0]) {
+                        for list in [&trunk.meshes.rises, &trunk.meshes.currents] {
+                            prefetch_one(&list[place], end + usize::from(block + 1 == height));
+                        }
+                    }
                     for (part, list) in [&trunk.meshes.rises, &trunk.meshes.currents]
                         .into_iter()
                         .enumerate()

@@ -12,6 +12,7 @@ mod rows;
 mod strands;
 mod table;
 
+use grid::cache::ahead;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::lanes::{LANES, fit, prefetch, turn_into};
@@ -101,7 +102,7 @@ impl Terms {
         self.ranges.clear();
         for (block, axes) in model.axes.iter().enumerate() {
             // One line of the next block is asked for with each term.
-            let ahead = |term: usize| {
+            let next = |term: usize| {
                 let (batch, line) = (batches.get(term / (6 * LANES))?, term % (6 * LANES));
                 batch
                     .trunk
@@ -115,7 +116,7 @@ impl Terms {
                 let (range, swing) = Range::new(simd, &self.states[..witnesses.count], axes);
                 self.ranges.push(range);
                 self.rows.fill(simd, &self.list, block * LANES..(block + 1) * LANES, #[inline(always)] |term| {
-                    prefetch(ahead(terms).map_or(&[], std::slice::from_ref));
+                    prefetch(next(terms).map_or(&[], std::slice::from_ref));
                     terms += 1;
                     [rows::of_trunk(simd, term, (&self.states, &swing), packer)]
                 });
@@ -135,7 +136,7 @@ impl Terms {
         for place in first..first + model.meshed() {
             let mut most = F32::splat(simd, f32::MIN);
             for batch in batches {
-                most = most.max(batch.trunk.meshes.extents[self.extents.len()].load(simd));
+                most = most.max(ahead(&batch.trunk.meshes.extents[self.extents.len()]).load(simd));
             }
             let (extent, range, lane) = (
                 Extent::new(most),

@@ -1,5 +1,6 @@
 //! The terms of a ring: three weighted sums of the variances D of its branches' d. Each is a row's term.
 
+use grid::cache::prefetch;
 use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*, transposed};
 
 use super::interval::Packer;
@@ -77,6 +78,11 @@ impl Rings {
             );
             self.squares
                 .extend((0..LANES).map(|lane| [root[0].0[lane], root[1].0[lane]]));
+            prefetch(
+                trunk.meshes.rises[mesh.places.end..]
+                    .get(..rises.len())
+                    .unwrap_or_default(),
+            );
             for part in 0..4 {
                 let inverse = F32::splat(simd, 1.0) / root[part / 2].load(simd);
                 for (index, block) in ring.blocks.iter().enumerate() {

@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 
+use grid::cache::ahead;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 use num_complex::Complex32;
 
@@ -161,7 +162,7 @@ pub fn feedback(
     dispatch!(simd => {
         for batch in batches {
             [slots[0], slots[sweep.zero]] = [F32s::ZERO; 2];
-            let flows = batch.trunk.meshes.flows[mesh.places.clone()].iter().zip(&*gains);
+            let flows = batch.trunk.meshes.flows[mesh.places.clone()].iter().map(ahead).zip(&*gains);
             for ((slot, most), (flow, gain)) in slots[1..].iter_mut().zip(&mut most).zip(flows) {
                 slot.store((flow.load(simd) + gain.excess) * (gain.growths[0] * round_up));
                 most[0].store(most[0].load(simd).max(slot.load(simd)));

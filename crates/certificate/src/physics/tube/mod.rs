@@ -18,6 +18,7 @@ mod widths;
 
 use std::ops::Range;
 
+use grid::cache::{ahead, behind};
 use grid::lanes::{F32s, dispatch};
 
 use super::lanes::{UNIT, refill};
@@ -167,7 +168,7 @@ impl Tube {
         terms: &Terms,
         (index, bounds): (usize, Bounds),
     ) -> Option<()> {
-        let (model, row) = (scene.model, &scene.model.rows[index]);
+        let (model, row) = (scene.model, behind(&scene.model.rows[index]));
         let noise = scene.row_noise(
             [row.z.size, row.slack],
             bounds,
@@ -313,6 +314,6 @@ fn add(sums: &mut [f32; 2], [firm, whole]: [f32; 2]) {
 }
 
 fn bounds_of(scene: Scene, terms: &Terms, row: usize, fall: f32) -> Bounds {
-    let (range, lane) = terms.range(&scene.model.rows[row]);
+    let (range, lane) = terms.range(ahead(&scene.model.rows[row]));
     Bounds::of_lane(range, lane, fall, scene.model.round_up())
 }
