@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** Clusters' names keep it from voting in another. But it would have been stuck in the trial. So a log that doesn't name the replica must name most of the others in its config, and so must one that
   replaces a later log. A replica with no leader also copies only a voter's log now.
 - **Cost:** A newcomer whose config lists mostly replicas that are no members starts to copy only once it is added.
-- **Test:** `an_empty_replica_that_reaches_only_a_listed_trial_waits_for_its_own_cluster` in `crates/simulation/tests/scenarios/strays.rs`, seen to fail without the fix.
+- **Test:** `an_empty_replica_that_reaches_only_a_listed_test_cluster_waits_for_its_own_cluster` in `crates/simulation/tests/scenarios/strays.rs`, seen to fail without the fix.

@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** A running majority holds all that was acknowledged, so a starting voter's log of a later era is passed over. The cluster moves to an era above it.
   If no majority runs, the answers are also those of a real override that one replica missed and another has forgotten. No rule can choose, so they all wait, and log the cause.
 - **Cost:** In that second case a power-up takes one `admin force-join`.
-- **Test:** `a_disk_from_a_rehearsal_or_a_trial_gives_way_to_a_running_majority` and `…_is_not_followed_after_a_power_cut` in `crates/simulation/tests/scenarios/strays.rs`, seen to fail without the fix. `nothing_is_lost_if_each_election_begins_an_era` in `crates/registry/src/rule/model.rs` checks that the rule is safe.
+- **Test:** `a_disk_from_a_rehearsal_or_a_test_cluster_gives_way_to_a_running_majority` and `…_is_not_followed_after_a_power_cut` in `crates/simulation/tests/scenarios/strays.rs`, seen to fail without the fix. `nothing_is_lost_if_each_election_begins_an_era` in `crates/registry/src/rule/model.rs` checks that the rule is safe.

@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** Clusters' names, as in [trial-spares-stop-live](trial-spares-stop-live.md). Two clusters with one name have the same first entry, unless
   [an earlier release formed them](nameless-trial-outranks-live.md).
 - **Cost:** None more.
-- **Test:** `spares_from_a_trial_that_shared_a_number_disturb_no_live_replica` in `crates/simulation/tests/scenarios/strays.rs`, seen to fail without names. The tester's script holds.
+- **Test:** `spares_from_a_test_cluster_that_shared_a_number_disturb_no_live_replica` in `crates/simulation/tests/scenarios/strays.rs`, seen to fail without names. The tester's script holds.

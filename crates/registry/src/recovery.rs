@@ -411,7 +411,7 @@ impl Recovery {
         if !foreign.is_empty() {
             tracing::warn!(
                 ?silent,
-                "waiting: replicas {foreign:?} hold another cluster's history than this one does. Empty the state folder of any that is from a trial"
+                "waiting: replicas {foreign:?} hold another cluster's history than this one does. Empty the state folder of any that is from a test cluster"
             );
         } else if let Some(doubt) = round.best_so_far().and_then(|best| round.doubt(best)) {
             tracing::warn!(

@@ -1,4 +1,4 @@
-"""Spare 5 runs a trial of {3, 5} with another machine. The two clusters' names differ. A new, empty replica 4 lists that spare in its config.
+"""Spare 5 runs a test cluster of {3, 5} with another machine. The two clusters' names differ. A new, empty replica 4 lists that spare in its config.
 
 No live replica may exit, and 4 may wait. --control leaves the spare out of that config.
 """
@@ -13,14 +13,14 @@ def check():
     c = Linked(replicas=3, spare=2)
     c.ports[13] = free_port()
     c.issue(13, "replica:3")
-    trial = {3: 13, 5: 5}
-    peers = ", ".join(f'{{ id = {n}, address = "{c.address(it)}" }}' for n, it in trial.items())
-    for n, it in trial.items():
+    stray = {3: 13, 5: 5}
+    peers = ", ".join(f'{{ id = {n}, address = "{c.address(it)}" }}' for n, it in stray.items())
+    for n, it in stray.items():
         (c.folder(it) / "config.toml").write_text(
             f'id = {n}\nlisten = "{c.address(it)}"\nstate = "state"\nidentity = "keys"\nreplicas = [{peers}]\n'
         )
-    c.start(*trial.values())
-    c.flexgate("admin", "form", "--config", c.only(*trial.values()))
+    c.start(*stray.values())
+    c.flexgate("admin", "form", "--config", c.only(*stray.values()))
     c.configure_replica(4, [1, 2, 3] if CONTROL else [1, 2, 3, 5])
     c.start(4)
     exits = []

@@ -171,7 +171,7 @@ mod tests {
     }
 
     #[test]
-    fn a_trial_that_was_heard_alone_does_not_shut_out_the_live_cluster() {
+    fn a_test_cluster_that_was_heard_alone_does_not_shut_out_the_live_cluster() {
         let mut roster = roster("r1 r2 r9");
         assert_eq!(learn(&mut roster, &[says("r9", (5, 0), &[9])]), (5, 0));
         assert_eq!(learn(&mut roster, &[says("r1", (1, 9), &[1, 2])]), (1, 9));

@@ -44,15 +44,15 @@ pub enum Unsure {
     #[error("no cluster that answers has this replica as a member: has it been added?")]
     Unclaimed,
     #[error(
-        "the cluster of replica {0} lacks replicas in this config, and may be a trial: if those have left, or are spares, take them out of `replicas`"
+        "the cluster of replica {0} lacks replicas in this config, and may be a test cluster: if those have left, or are spares, take them out of `replicas`"
     )]
     Unlisted(ReplicaId),
     #[error(
-        "replicas {0} and {1} hold the histories of two clusters: empty the state folder of any that is from a trial"
+        "replicas {0} and {1} hold the histories of two clusters: empty the state folder of any that is from a test cluster"
     )]
     TwoClusters(ReplicaId, ReplicaId),
     #[error(
-        "replica {0} has the best log, and none that this one knew has heard of it: if it was added while this one was away, run `admin force-join` at replica {0}, or empty this one's state folder if replica {0} serves already. Empty that of replica {0} only if it is from a trial"
+        "replica {0} has the best log, and none that this one knew has heard of it: if it was added while this one was away, run `admin force-join` at replica {0}, or empty this one's state folder if replica {0} serves already. Empty that of replica {0} only if it is from a test cluster"
     )]
     Stranger(ReplicaId),
 }
@@ -185,7 +185,7 @@ impl Census {
     }
 
     /// Unnamed logs take the name of the best, so one that missed a change of members goes with the rest.
-    /// Only members tell that log from a trial's, so this replica or a fellow must know its holder.
+    /// Only members tell that log from a test cluster's, so this replica or a fellow must know its holder.
     fn for_an_upgrade(&self, forced: bool) -> Result<ClusterId, Unsure> {
         let claims = self.claims();
         let unminted = claims.iter().filter(|(cluster, _)| !cluster.is_minted());

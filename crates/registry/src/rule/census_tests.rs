@@ -1,4 +1,4 @@
-//! Replica 3 of a live cluster of 1, 2 and 3 starts beside a trial.
+//! Replica 3 of a live cluster of 1, 2 and 3 starts beside a test cluster.
 
 use std::collections::BTreeMap;
 
@@ -64,7 +64,7 @@ fn enters(card: &Card) -> Result<Verdict, Unsure> {
 }
 
 #[test]
-fn an_empty_replica_enters_no_trial_that_had_its_number() {
+fn an_empty_replica_enters_no_test_cluster_that_had_its_number() {
     let mut of_0_3_0 = wiped(&live(true));
     of_0_3_0.answer.landmark_cluster = None;
     for own in [wiped(&live(true)), of_0_3_0, Card::default()] {
@@ -72,11 +72,11 @@ fn an_empty_replica_enters_no_trial_that_had_its_number() {
             .into_iter()
             .flat_map(|it| [(it, &[1, 2][..]), (it, &[1, 2, 4, 5])])
         {
-            let trial = minted(served(era, &[3, 4, 5], true));
-            let verdict = |listed| census(&own, listed, &[(&[4, 5], &trial)]).verdict(false);
+            let test_cluster = minted(served(era, &[3, 4, 5], true));
+            let verdict = |listed| census(&own, listed, &[(&[4, 5], &test_cluster)]).verdict(false);
             assert_eq!(verdict(listed), Err(Unsure::Unlisted(5)));
             // Had 4 and 5 replaced them, an up-to-date config would say so.
-            assert_eq!(verdict(&[4, 5]), enters(&trial));
+            assert_eq!(verdict(&[4, 5]), enters(&test_cluster));
             let at_home = census(&own, &[1, 2], &[(&[1, 2], &live(true))]);
             assert_eq!(at_home.verdict(false), enters(&live(true)));
         }
@@ -85,19 +85,21 @@ fn an_empty_replica_enters_no_trial_that_had_its_number() {
 
 #[test]
 fn an_empty_replica_that_hears_two_clusters_goes_by_its_landmark_or_config_and_by_no_override() {
-    for (live_runs, trial_runs) in [(true, false), (false, false), (false, true), (true, true)] {
-        let (live, trial) = (
+    for (live_runs, test_cluster_runs) in
+        [(true, false), (false, false), (false, true), (true, true)]
+    {
+        let (live, test_cluster) = (
             live(live_runs),
-            minted(served(LATER, &[3, 4, 5], trial_runs)),
+            minted(served(LATER, &[3, 4, 5], test_cluster_runs)),
         );
-        let both = [(&[1, 2][..], &live), (&[4, 5], &trial)];
+        let both = [(&[1, 2][..], &live), (&[4, 5], &test_cluster)];
         for forced in [false, true] {
             let verdict = |own, listed| census(&own, listed, &both).verdict(forced);
             assert_eq!(verdict(Card::default(), &[1, 2]), enters(&live));
             assert_eq!(verdict(wiped(&live), &[1, 2, 4, 5]), enters(&live));
             for unsure in [
                 verdict(Card::default(), &[1, 2, 4, 5]),
-                verdict(wiped(&trial), &[1, 2]),
+                verdict(wiped(&test_cluster), &[1, 2]),
             ] {
                 assert!(matches!(unsure, Err(Unsure::TwoClusters(..))));
             }
@@ -108,7 +110,7 @@ fn an_empty_replica_that_hears_two_clusters_goes_by_its_landmark_or_config_and_b
 }
 
 #[test]
-fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
+fn a_test_cluster_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
     let of_era_0 = |voters: &[ReplicaId], is_unnamed: bool| Card {
         is_unnamed,
         ..named(Answer {
@@ -117,16 +119,19 @@ fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
             ..served(0, voters, !is_unnamed)
         })
     };
-    let trials = [&[3, 4, 5][..], &[2, 3, 4], &[1, 2, 3, 4, 5]];
-    for (voters, unnamed) in trials.iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
+    let all_voters = [&[3, 4, 5][..], &[2, 3, 4], &[1, 2, 3, 4, 5]];
+    for (voters, unnamed) in all_voters
+        .iter()
+        .flat_map(|it| (0..8).map(move |n| (it, n)))
+    {
         let [own, fellow] = [1, 2].map(|bit| of_era_0(&[1, 2, 3], unnamed & bit > 0));
-        let mut trial = of_era_0(voters, unnamed & 4 > 0);
-        trial.answer.last.as_mut().unwrap().index += 1;
+        let mut test_cluster = of_era_0(voters, unnamed & 4 > 0);
+        test_cluster.answer.last.as_mut().unwrap().index += 1;
         for fellows in [&[1, 2][..], &[2], &[]] {
             let census = census(
                 &own,
                 &[1, 2, 4, 5],
-                &[(fellows, &fellow), (&[4, 5], &trial)],
+                &[(fellows, &fellow), (&[4, 5], &test_cluster)],
             );
             let verdict = census.verdict(false);
             assert!(verdict.is_err() || verdict == enters(&own), "{voters:?}");
@@ -200,7 +205,7 @@ fn an_empty_replica_turns_to_no_sleeper_when_the_best_log_takes_its_name() {
         };
         assert_eq!(verdict(&sleeper, &overridden), enters(&best));
         assert_eq!(verdict(&following, &best), enters(&best));
-        // Otherwise it has run under that name without them, as a trial would have.
+        // Otherwise it has run under that name without them, as a test cluster would have.
         let unsure = verdict(&sleeper, &best);
         assert!(matches!(unsure, Err(Unsure::TwoClusters(..))));
     }

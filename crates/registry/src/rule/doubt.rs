@@ -8,7 +8,7 @@ use super::{Answer, Choice, Position, ReplicaId, Round, is_majority};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
     #[error(
-        "replica {0} has seen a change of members, or an override, that is in none of the logs (delete `landmark` in its identity folder, and restart it, if that was a rehearsal or a trial, or if an earlier release has restored a backup since)"
+        "replica {0} has seen a change of members, or an override, that is in none of the logs (delete `landmark` in its identity folder, and restart it, if that was a rehearsal or a test cluster, or if an earlier release has restored a backup since)"
     )]
     Outdated(ReplicaId),
     #[error("most replicas have lost all that they knew, and the rest may have been removed")]

@@ -51,7 +51,7 @@ fn round(me: ReplicaId, answers: &[Answer]) -> Round {
 }
 
 #[test]
-fn a_trial_of_one_under_a_live_number_is_followed_by_none() {
+fn a_test_cluster_of_one_under_a_live_number_is_followed_by_none() {
     for running in [false, true] {
         let answers = [live(false), live(running), served(LATER, &[3], running)];
         let first = round(1, &answers);
@@ -185,11 +185,17 @@ fn a_spare_on_a_rehearsals_disk_holds_up_no_voter_beside_a_running_majority() {
 
 /// The two have one name, and the live one has since begun an era.
 #[test]
-fn an_older_trial_that_runs_replaces_no_log() {
-    let trial = served(LIVE - 1, &[3, 4, 5], true);
+fn an_older_test_cluster_that_runs_replaces_no_log() {
+    let test_cluster = served(LIVE - 1, &[3, 4, 5], true);
     let mut round = round(
         3,
-        &[live(true), live(true), live(false), trial.clone(), trial],
+        &[
+            live(true),
+            live(true),
+            live(false),
+            test_cluster.clone(),
+            test_cluster,
+        ],
     );
     let fits = |round: &Round| round.fits_config(round.safe_choice().unwrap(), 1..=5);
     assert!(fits(&round));
@@ -197,7 +203,7 @@ fn an_older_trial_that_runs_replaces_no_log() {
     assert!(!fits(&round));
 }
 
-fn with_a_trials_landmark(answer: Answer) -> Answer {
+fn with_a_test_clusters_landmark(answer: Answer) -> Answer {
     Answer {
         landmark_members: [3, 4, 5].into(),
         landmark_cluster: Some(ClusterId::minted(Name::default(), 7)),
@@ -207,8 +213,8 @@ fn with_a_trials_landmark(answer: Answer) -> Answer {
 
 /// Only its identity tells this from `a_landmark_that_names_silent_replicas_is_waited_for`.
 #[test]
-fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
-    for spare in [Answer::default(), live(false)].map(with_a_trials_landmark) {
+fn a_test_clusters_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
+    for spare in [Answer::default(), live(false)].map(with_a_test_clusters_landmark) {
         for me in 1..=3 {
             let choice = round(me, &[live(false), live(false), spare.clone()]).safe_choice();
             assert_eq!(choice.unwrap().last, end_in(LIVE));
@@ -218,7 +224,7 @@ fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() 
 
 #[test]
 fn logs_that_most_landmarks_are_not_of_are_not_joined() {
-    for disk in [live(false), Answer::default()].map(with_a_trials_landmark) {
+    for disk in [live(false), Answer::default()].map(with_a_test_clusters_landmark) {
         assert_eq!(
             round(1, &[live(false), disk.clone(), disk]).safe_choice(),
             None

@@ -486,16 +486,16 @@ fn a_replica_that_was_restored_and_overridden_in_vain_stops_no_live_one() {
 #[test]
 fn a_backup_takes_no_other_exchange_of_the_same_era() {
     for cycles in [0, 8] {
-        let (mut live, mut trial) = (world(62, 3), World::new(63, 3));
+        let (mut live, mut test_cluster) = (world(62, 3), World::new(63, 3));
         (0..cycles).for_each(|_| live.run_cycle().unwrap());
         let backup = backup_of(&mut live);
-        trial.run_for(Duration::from_millis(500));
-        trial.begin().unwrap();
+        test_cluster.run_for(Duration::from_millis(500));
+        test_cluster.begin().unwrap();
         for _ in 0..4 {
-            restart(&mut trial, &REPLICAS[..3], Loss::Unsynced);
-            assert!(serves_within(&mut trial, REPLICAS[0], LONG));
+            restart(&mut test_cluster, &REPLICAS[..3], Loss::Unsynced);
+            assert!(serves_within(&mut test_cluster, REPLICAS[0], LONG));
         }
-        let refusal = copy_state(trial.disk(REPLICAS[0]), &backup).unwrap_err();
+        let refusal = copy_state(test_cluster.disk(REPLICAS[0]), &backup).unwrap_err();
         assert!(
             refusal.to_string().contains("doesn't continue"),
             "{refusal}"

@@ -12,7 +12,7 @@ use crate::backups::{backup_of, cycles, force_join, restore};
 use crate::members::add_replica;
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
-/// A live cluster, and one that is younger: a rehearsed restore of it, or a trial.
+/// A live cluster, and one that is younger: a rehearsed restore of it, or a test cluster.
 fn live_and_spare(is_rehearsal: bool) -> (World, World) {
     let (mut live, mut spare) = (world(80, 3), World::new(81, 3));
     let backup = backup_of(&mut live);
@@ -27,7 +27,7 @@ fn live_and_spare(is_rehearsal: bool) -> (World, World) {
 }
 
 #[test]
-fn a_disk_from_a_rehearsal_or_a_trial_gives_way_to_a_running_majority() {
+fn a_disk_from_a_rehearsal_or_a_test_cluster_gives_way_to_a_running_majority() {
     for is_rehearsal in [true, false] {
         let (mut live, spare) = live_and_spare(is_rehearsal);
         let published = cycles(&mut live);
@@ -47,7 +47,7 @@ fn a_disk_from_a_rehearsal_or_a_trial_gives_way_to_a_running_majority() {
 }
 
 #[test]
-fn a_disk_from_a_rehearsal_or_a_trial_is_not_followed_after_a_power_cut() {
+fn a_disk_from_a_rehearsal_or_a_test_cluster_is_not_followed_after_a_power_cut() {
     for is_rehearsal in [true, false] {
         let (mut live, spare) = live_and_spare(is_rehearsal);
         let published = cycles(&mut live);
@@ -91,7 +91,7 @@ fn form_a_loner(world: &mut World) {
 }
 
 #[test]
-fn an_empty_replica_that_reaches_only_a_listed_trial_waits_for_its_own_cluster() {
+fn an_empty_replica_that_reaches_only_a_listed_test_cluster_waits_for_its_own_cluster() {
     let mut world = world(86, 3);
     form_a_loner(&mut world);
     world.config(REPLICAS[2]).insert(4, REPLICAS[3].into());
@@ -144,39 +144,39 @@ fn a_replica_that_formed_a_cluster_by_itself_is_neither_added_nor_followed() {
     }
 }
 
-/// A trial of 3, 4 and 5, whose era begins this long after the live cluster's.
-pub fn trial_after(time: Duration) -> World {
-    let mut trial = World::new(85, 5);
-    trial.run_for(time);
+/// A test cluster of 3, 4 and 5, whose era begins this long after the live cluster's.
+pub fn test_cluster_after(time: Duration) -> World {
+    let mut test_cluster = World::new(85, 5);
+    test_cluster.run_for(time);
     for name in &REPLICAS[2..] {
-        trial.config(name).retain(|&id, _| id >= 3);
-        trial.start(name);
+        test_cluster.config(name).retain(|&id, _| id >= 3);
+        test_cluster.start(name);
     }
-    trial.run_for(Duration::from_secs(1));
+    test_cluster.run_for(Duration::from_secs(1));
     let members = (3..).zip(&REPLICAS[2..]).map(|(id, &address)| Member {
         id,
         address: address.into(),
     });
-    let (admin, members) = (trial.admin(), members.collect());
+    let (admin, members) = (test_cluster.admin(), members.collect());
     let formed = async move { admin.call_at(REPLICAS[2], Form { members }).await };
-    trial.call(LONG, formed).unwrap().unwrap();
-    trial.run_for(Duration::from_secs(1));
-    trial
+    test_cluster.call(LONG, formed).unwrap().unwrap();
+    test_cluster.run_for(Duration::from_secs(1));
+    test_cluster
 }
 
-/// Replicas 4 and 5 start on the trial's disks.
+/// Replicas 4 and 5 start on the test cluster's disks.
 fn live_beside_spares() -> World {
-    let (mut live, trial) = (world(84, 3), trial_after(4 * LONG));
+    let (mut live, test_cluster) = (world(84, 3), test_cluster_after(4 * LONG));
     live.add_spare(5);
     for name in &REPLICAS[3..] {
-        live.swap_disk(name, trial.disk(name));
+        live.swap_disk(name, test_cluster.disk(name));
         live.start(name);
     }
     live
 }
 
 #[test]
-fn spares_from_a_trial_that_shared_a_number_disturb_no_live_replica() {
+fn spares_from_a_test_cluster_that_shared_a_number_disturb_no_live_replica() {
     let mut live = live_beside_spares();
     let published = cycles(&mut live);
     let term = |world: &World| [0, 1, 2].map(|at| world.health(REPLICAS[at]).map(|it| it.term));
@@ -198,7 +198,7 @@ fn spares_from_a_trial_that_shared_a_number_disturb_no_live_replica() {
 }
 
 #[test]
-fn a_wiped_replica_joins_no_trial_that_answers_first() {
+fn a_wiped_replica_joins_no_test_cluster_that_answers_first() {
     let mut live = live_beside_spares();
     restart_while_only_spares_answer(&mut live, Loss::Wipe);
     restart(&mut live, &REPLICAS[3..], Loss::Wipe);
@@ -210,11 +210,11 @@ pub fn restart_while_only_spares_answer(live: &mut World, loss: Loss) {
     restart(live, &REPLICAS[2..3], loss);
     live.run_for(Duration::from_millis(500));
     (REPLICAS[..2].iter()).for_each(|name| live.set_paused(name, false));
-    let follows_trial = |world: &World| {
+    let follows_test_cluster = |world: &World| {
         let voters = world.replica(REPLICAS[2])?.voters();
         voters.iter().any(|it| it.contains(&5)).then_some(())
     };
-    assert_eq!(live.run_until(LONG, follows_trial), None);
+    assert_eq!(live.run_until(LONG, follows_test_cluster), None);
 }
 
 #[test]
@@ -233,8 +233,8 @@ pub fn list_spares(live: &mut World, name: &str) {
     live.config(name).extend(spares);
 }
 
-/// The spares run the trial. An empty replica 3 hears both clusters.
-fn live_beside_a_running_trial() -> World {
+/// The spares run the test cluster. An empty replica 3 hears both clusters.
+fn live_beside_a_running_test_cluster() -> World {
     let mut live = live_beside_spares();
     list_spares(&mut live, REPLICAS[2]);
     restart_while_only_spares_answer(&mut live, Loss::Wipe);
@@ -244,8 +244,8 @@ fn live_beside_a_running_trial() -> World {
 }
 
 #[test]
-fn a_new_machine_waits_for_the_silent_replicas_that_a_listed_trial_lacks() {
-    let mut live = live_beside_a_running_trial();
+fn a_new_machine_waits_for_the_silent_replicas_that_a_listed_test_cluster_lacks() {
+    let mut live = live_beside_a_running_test_cluster();
     (REPLICAS[..2].iter()).for_each(|name| live.set_cut(name, true));
     restart(&mut live, &REPLICAS[2..3], Loss::Wipe);
     assert!(!serves_within(&mut live, REPLICAS[2], LONG));
@@ -280,11 +280,15 @@ fn an_empty_replica_that_hears_two_clusters_refuses_an_override() {
 }
 
 #[test]
-fn a_trials_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
+fn a_test_clusters_landmark_that_names_outsiders_holds_up_no_start_after_a_power_cut() {
     for loss in [Loss::Unsynced, Loss::Wipe] {
-        let (mut live, trial) = (world(84, 3), trial_after(4 * LONG));
+        let (mut live, test_cluster) = (world(84, 3), test_cluster_after(4 * LONG));
         let published = cycles(&mut live);
-        let landmark = trial.keys(REPLICAS[2]).read("landmark").unwrap().unwrap();
+        let landmark = test_cluster
+            .keys(REPLICAS[2])
+            .read("landmark")
+            .unwrap()
+            .unwrap();
         live.kill(REPLICAS[2], loss);
         disk::replace(live.keys(REPLICAS[2]), "landmark", &landmark).unwrap();
         restart(&mut live, &REPLICAS[..3], Loss::Unsynced);

@@ -9,7 +9,7 @@ use registry::{Image, copy_state};
 use crate::backups::{cycles, force_join, restore};
 use crate::damage::remove_replica;
 use crate::members::add_replica;
-use crate::strays::{list_spares, restart_while_only_spares_answer, trial_after};
+use crate::strays::{list_spares, restart_while_only_spares_answer, test_cluster_after};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
 /// Stops the replicas, and leaves their disks as an earlier release would have.
@@ -27,18 +27,18 @@ fn unname(world: &mut World, names: &[&str]) {
 }
 
 #[test]
-fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
+fn a_test_cluster_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
     for is_upgraded_first in [true, false] {
-        let (mut live, mut trial) = (world(84, 3), trial_after(Duration::ZERO));
+        let (mut live, mut test_cluster) = (world(84, 3), test_cluster_after(Duration::ZERO));
         for _ in 0..30 {
-            restart(&mut trial, &REPLICAS[2..], Loss::Unsynced);
-            assert!(serves_within(&mut trial, REPLICAS[3], LONG));
+            restart(&mut test_cluster, &REPLICAS[2..], Loss::Unsynced);
+            assert!(serves_within(&mut test_cluster, REPLICAS[3], LONG));
         }
         let published = cycles(&mut live);
         unname(&mut live, &REPLICAS[..3]);
-        unname(&mut trial, &REPLICAS[3..]);
+        unname(&mut test_cluster, &REPLICAS[3..]);
         let end = |world: &World, name| Image::load(world.disk(name)).unwrap().last().unwrap();
-        let (ours, theirs) = (end(&live, REPLICAS[2]), end(&trial, REPLICAS[3]));
+        let (ours, theirs) = (end(&live, REPLICAS[2]), end(&test_cluster, REPLICAS[3]));
         assert!(ours < theirs && ours.start_of_era() == theirs.start_of_era());
         if is_upgraded_first {
             REPLICAS[..3].iter().for_each(|name| live.start(name));
@@ -47,7 +47,7 @@ fn a_trial_that_an_earlier_release_formed_replaces_no_log_of_the_same_era() {
 
         live.add_spare(5);
         for name in &REPLICAS[3..] {
-            live.swap_disk(name, trial.disk(name));
+            live.swap_disk(name, test_cluster.disk(name));
             live.config(name).clear();
             live.start(name);
         }
