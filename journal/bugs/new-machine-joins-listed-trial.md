@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** No answer tells the two apart, so it waits, and says why. That is when it is empty, no landmark vouches for the log, and two or more in its config are silent, of which the log lacks one.
   One silent replica is not enough, since a cluster of two would have lost half of its disks. So a config with one replica that has left keeps no one out by itself. Nor does any config keep out one that is being added.
 - **Cost:** A new machine under an old number waits while its config lists two spares that don't run, or one that has left beside a dead member. Correcting the config ends that.
-- **Test:** `a_new_machine_waits_for_the_silent_replicas_that_a_listed_test_cluster_lacks` in `crates/simulation/tests/scenarios/strays.rs`, and `a_new_machine_joins_no_test_cluster_whose_spares_its_config_lists` in `crates/registry/src/rule/tests.rs`, seen to fail without the fix.
+- **Test:** `a_new_machine_waits_for_the_silent_replicas_that_a_listed_test_cluster_lacks` in `crates/simulation/tests/scenarios/strays.rs`, and `an_empty_replica_enters_no_test_cluster_that_had_its_number` in `crates/registry/src/rule/census_tests.rs`, seen to fail without the fix.

@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** It must hear from a member of that log whom its landmark names, or its config if it has no landmark. Or else the log must name most of its config, or have been founded by just those.
   The last was added when a scenario with an outdated config failed. That left [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md).
 - **Cost:** An empty replica whose config lists mostly replicas that have left may wait until that is corrected. It logs so. One that hears both clusters waits until the trial is stopped.
-- **Test:** `a_wiped_replica_joins_no_test_cluster_that_had_its_number` in `crates/registry/src/rule/tests.rs`, seen to fail without the fix.
+- **Test:** `an_empty_replica_enters_no_test_cluster_that_had_its_number` in `crates/registry/src/rule/census_tests.rs`, seen to fail without the fix.

@@ -76,6 +76,8 @@ pub struct Recovery {
     starting: Mutex<()>,
     /// Whether an administrator has told it to stop waiting.
     forced: AtomicBool,
+    /// Whether its last census left even an override no cluster to enter.
+    is_torn: AtomicBool,
     /// The size of the largest log that it has heard of.
     log_bytes: AtomicUsize,
 }
@@ -100,6 +102,7 @@ impl Recovery {
             revoked,
             starting: Mutex::new(()),
             forced: AtomicBool::new(false),
+            is_torn: AtomicBool::new(false),
             log_bytes: AtomicUsize::new(0),
         }
     }
@@ -120,6 +123,16 @@ impl Recovery {
     /// Makes it join with the answers that it can get, though they are too few.
     pub fn force(&self) {
         self.forced.store(true, Ordering::Relaxed);
+    }
+
+    /// The same, at another replica's word. One that couldn't obey refuses, so that the next is asked.
+    pub fn take_override(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.is_torn.load(Ordering::Relaxed),
+            "it can't tell which cluster is meant"
+        );
+        self.force();
+        Ok(())
     }
 
     /// Tells as many waiting replicas to do the same as it takes for a majority to run. The rest
@@ -223,6 +236,7 @@ impl Recovery {
             };
             let forced = is_forced();
             let entered = self.belonging.enter(&mut census, forced).await?;
+            (self.is_torn).store(census.verdict(true).is_err(), Ordering::Relaxed);
             let round = match entered {
                 Ok(_) => Ok(self.ask_around(&census).await),
                 Err(unsure) => Err(unsure),

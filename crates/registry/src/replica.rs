@@ -104,10 +104,7 @@ impl Replica {
         let log = LogStore::open(id, disk.clone(), tuning.log_room_bytes);
         let mut writers = Workers::default();
         let store = Store::open(disk.clone(), clock.own.clone(), &tuning, &mut writers);
-        let former = Former {
-            state: disk.clone(),
-            keys: world.keys.clone(),
-        };
+        let mut former = Former::new(disk.clone(), world.keys.clone());
         let life = async { Ok(former.begin_life(id, boot).await) };
         let landmark = async { Ok(Landmark::read(&world.keys).await) };
         let ((log, log_writer), store, life, landmark) =

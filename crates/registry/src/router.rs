@@ -103,7 +103,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: Introduce => own.recovery.belonging.introduce(call),
         _call: Recover => own.recovery.answer().await?,
         _call: CopyLog => own.node.log.image(),
-        _call: Override => own.recovery.force(),
+        _call: Override => own.recovery.take_override()?,
         _call: StoredMembers => own.members.stored().await?,
         task: Task => own.leader.lead(task).await,
         upload: Upload => own.spreader.keep(upload).await?,

@@ -187,6 +187,12 @@ fn follows(later: Folder, earlier: Folder) -> Result<bool> {
     let (Some(new), Some(old)) = (later.1.last(), earlier.1.last()) else {
         return Ok(true);
     };
+    // A rehearsal holds every event of the backup that it came from.
+    let clusters = later.1.identity().zip(earlier.1.identity());
+    ensure!(
+        !clusters.is_some_and(|(new, old)| new.surely_differs(old)),
+        "the backup holds another cluster's history, which this replica doesn't continue: use a new folder"
+    );
     ensure!(
         new >= old,
         "its log (entry {}) is older than the backup's (entry {}): back up a replica that has caught up, or use a new folder",

@@ -18,13 +18,20 @@ const FORMAT: Format = Format {
 
 /// The folders that hold the files. One that fails stops no start.
 pub struct Former {
-    pub state: Arc<dyn Disk>,
-    pub keys: Arc<dyn Disk>,
+    state: Arc<dyn Disk>,
+    keys: Arc<dyn Disk>,
+    /// What was last saved beside the key.
+    own: Vec<Boot>,
 }
 
 impl Former {
+    pub fn new(state: Arc<dyn Disk>, keys: Arc<dyn Disk>) -> Self {
+        let own = Vec::new();
+        Self { state, keys, own }
+    }
+
     /// A new life, which is saved before any other replica hears of it.
-    pub async fn begin_life(&self, me: ReplicaId, process: u128) -> Life {
+    pub async fn begin_life(&mut self, me: ReplicaId, process: u128) -> Life {
         let load = async |disk, file| {
             let loaded = offload(disk, move |disk| FORMAT.load::<Vec<Boot>>(disk, file)).await;
             loaded.ok().flatten().unwrap_or_default()
@@ -37,13 +44,18 @@ impl Former {
     }
 
     /// Says whether a start will recall the others' boots. Two calls must not overlap.
-    pub(super) async fn save(&self, life: &Life, rivals: &[Boot]) -> bool {
+    pub(super) async fn save(&mut self, life: &Life, rivals: &[Boot]) -> bool {
+        let [all, own] = [life.to_save(), life.own_starts()].map(|it| [&it, rivals].concat());
         let save = |disk, file, boots: Vec<Boot>| {
-            let boots = [&boots, rivals].concat();
             offload(disk, move |disk| FORMAT.save(disk, file, &boots))
         };
-        let all = save(&self.state, BOOTS_FILE, life.to_save());
-        let own = save(&self.keys, OWN_FILE, life.own_starts());
-        tokio::join!(all, own).0.is_ok()
+        // Another replica's start waits for this, and needs nothing of the key's disk.
+        let beside_the_key = async {
+            if own != self.own && save(&self.keys, OWN_FILE, own.clone()).await.is_ok() {
+                self.own = own;
+            }
+        };
+        let (all, ()) = tokio::join!(save(&self.state, BOOTS_FILE, all), beside_the_key);
+        all.is_ok()
     }
 }

@@ -220,7 +220,7 @@ impl Peers {
 
     /// Keeps what it knows of boots for its next start, and says whether it could.
     pub async fn save_boots(&self) -> bool {
-        let former = self.former.lock().await;
+        let mut former = self.former.lock().await;
         let (life, rivals) = {
             let known = self.known();
             (known.life.clone(), known.rivals.clone())

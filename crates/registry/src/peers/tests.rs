@@ -37,7 +37,7 @@ fn disk() -> Arc<dyn disk::Disk> {
 
 fn former(folders: &[Arc<dyn disk::Disk>; 2]) -> Former {
     let [state, keys] = folders.clone();
-    Former { state, keys }
+    Former::new(state, keys)
 }
 
 fn peers(life: Life, former: Former) -> Peers {
@@ -83,7 +83,7 @@ async fn a_forgotten_start_ousts_only_once() {
     let folders = [disk(), disk()];
     let forgotten = Life::begin(1, 9, &[]);
     for (process, is_ousted) in [(1, true), (2, false)] {
-        let former = former(&folders);
+        let mut former = former(&folders);
         let peers = peers(former.begin_life(1, process).await, former);
         assert!(peers.settle(peers.fingerprint()));
         peers.learn_boots(forgotten.boots());
@@ -100,7 +100,7 @@ async fn a_state_folder_from_elsewhere_brings_no_boot_of_another_replica() {
         former(&[disk.clone(), disk.clone()]).save(other, &[]).await;
     }
     for process in 1..3 {
-        let former = former(&disks);
+        let mut former = former(&disks);
         let peers = peers(former.begin_life(1, process).await, former);
         peers.learn_boots(live.boots());
         assert!(peers.is_latest(live.own()));
@@ -112,7 +112,7 @@ async fn a_state_folder_from_elsewhere_brings_no_boot_of_another_replica() {
 #[tokio::test]
 async fn a_rehearsals_starts_never_pass_for_the_successors_of_live_ones() {
     let start = async |id, process, folders: &[Arc<dyn disk::Disk>; 2]| {
-        let former = former(folders);
+        let mut former = former(folders);
         peers(former.begin_life(id, process).await, former)
     };
     let boots = |peers: &Peers| peers.known().life.boots().clone();

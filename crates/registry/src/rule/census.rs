@@ -27,6 +27,10 @@ impl Card {
     pub fn has_history(&self) -> bool {
         self.answer.last.is_some_and(|last| last.index > 0)
     }
+
+    fn agrees_on_addresses(&self, other: &Self) -> bool {
+        (self.addresses.iter()).all(|(id, at)| other.addresses.get(id).is_none_or(|it| it == at))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +43,9 @@ pub enum Verdict {
 /// Why a replica enters no cluster yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unsure {
-    #[error("no replica that answers has a log: is the cluster formed?")]
+    #[error(
+        "no replica that answers has a log: is the cluster formed? If it is, list its present members in `replicas`, and start them"
+    )]
     Unformed,
     #[error("no cluster that answers has this replica as a member: has it been added?")]
     Unclaimed,
@@ -196,7 +202,15 @@ impl Census {
         if let Some(named) = holders.find(|id| *id != holder && !self.cards[id].is_unnamed) {
             return Err(Unsure::TwoClusters(holder, named));
         }
-        let own = self.own();
+        let (own, theirs) = (self.own(), &self.cards[&holder]);
+        // A test cluster may have had the very same numbers, on other machines.
+        let agrees = |id| {
+            (self.cards.get(&id))
+                .is_some_and(|it| it.cluster.is_some() && it.agrees_on_addresses(theirs))
+        };
+        if !agrees(self.me) && !is_majority(&own.answer.voters, agrees) {
+            return Err(Unsure::TwoClusters(holder, self.me));
+        }
         let vouches = |(&id, it): (_, &Card)| own.answer.knows(id) && it.answer.knows(holder);
         match forced || own.cluster == Some(cluster) || self.cards.iter().any(vouches) {
             true => Ok(cluster),

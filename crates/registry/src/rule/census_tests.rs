@@ -46,17 +46,22 @@ fn wiped(was: &Card) -> Card {
 }
 
 fn census(own: &Card, listed: &[ReplicaId], others: &[(&[ReplicaId], &Card)]) -> Census {
+    census_at(3, own, listed, others)
+}
+
+fn census_at(
+    me: ReplicaId,
+    own: &Card,
+    listed: &[ReplicaId],
+    others: &[(&[ReplicaId], &Card)],
+) -> Census {
     let mut cards = BTreeMap::new();
     for (ids, card) in others {
         cards.extend(ids.iter().map(|&id| (id, Card::clone(card))));
     }
-    cards.insert(3, own.clone());
+    cards.insert(me, own.clone());
     let listed = addresses(listed, "as listed");
-    Census {
-        me: 3,
-        listed,
-        cards,
-    }
+    Census { me, listed, cards }
 }
 
 fn enters(card: &Card) -> Result<Verdict, Unsure> {
@@ -106,6 +111,58 @@ fn an_empty_replica_that_hears_two_clusters_goes_by_its_landmark_or_config_and_b
         }
         let spares_are_silent = census(&wiped(&live), &[1, 2, 4, 5], &both[..1]);
         assert_eq!(spares_are_silent.verdict(false), enters(&live));
+    }
+}
+
+#[test]
+fn an_empty_spare_that_only_the_test_cluster_claims_joins_neither() {
+    let test_cluster = minted(served(LATER, &[3, 4, 5], false));
+    for live in [live(true), live(false)] {
+        let both = [(&[1, 2, 3][..], &live), (&[5], &test_cluster)];
+        let census = |listed| census_at(4, &Card::default(), listed, &both);
+        for listed in [&[1, 2, 3][..], &[1, 2, 3, 5]] {
+            assert_eq!(census(listed).verdict(false), Err(Unsure::Unlisted(5)));
+        }
+        // Its config may mean the test cluster, but the live replica 3 doesn't count for that.
+        let census = census(&[3, 5]);
+        assert_eq!(census.verdict(false), enters(&test_cluster));
+        assert_eq!(census.preview(test_cluster.cluster).safe_choice(), None);
+    }
+}
+
+#[test]
+fn a_config_that_lists_the_founders_means_their_cluster_after_they_have_left() {
+    let renewed = Card {
+        cluster: live(true).cluster,
+        ..minted(served(LIVE, &[3, 4, 5], true))
+    };
+    let mut census = census(&Card::default(), &[1, 2], &[(&[4, 5], &renewed)]);
+    assert_eq!(census.verdict(false), Err(Unsure::Unlisted(5)));
+    census.listed = addresses(&[1, 2], "as formed");
+    assert_eq!(census.verdict(false), enters(&renewed));
+}
+
+/// Replica 2 has the disk of a test cluster that its machine ran with others.
+#[test]
+fn an_unnamed_log_with_the_same_numbers_at_other_addresses_needs_a_majority_behind_it() {
+    for voters in [&[1, 2, 3][..], &[1, 2, 3, 4, 5]] {
+        let own = Card {
+            is_unnamed: true,
+            ..named(served(0, voters, false))
+        };
+        let mut stray = own.clone();
+        stray.addresses.insert(1, "elsewhere".into());
+        stray.cluster = Some(Name::of(&stray.addresses).into());
+        stray.answer.last.as_mut().unwrap().index += 1;
+        let (few, most) = (voters.len() / 2, voters.len() / 2 + 1);
+        for forced in [false, true] {
+            let verdict = |strays| {
+                let others = [(voters, &own), (&[2, 1, 4][..strays], &stray)];
+                census(&own, &[1, 2], &others).verdict(forced)
+            };
+            assert_eq!(verdict(few), Err(Unsure::TwoClusters(2, 3)));
+            assert_eq!(verdict(most), enters(&stray));
+        }
     }
 }
 

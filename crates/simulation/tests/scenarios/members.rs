@@ -316,3 +316,11 @@ fn one_stuck_disk_of_three_keeps_neither_other_from_starting() {
     restart(&mut world, &REPLICAS[1..3], Loss::Unsynced);
     assert!(any_writes(&mut world, &REPLICAS[1..3], LONG));
 }
+
+#[test]
+fn a_stuck_identity_folder_keeps_no_empty_replica_out() {
+    let mut world = crate::world_with_keys_apart(49, 3);
+    world.keys(REPLICAS[0]).set_max_latency(400 * LONG);
+    restart(&mut world, &REPLICAS[2..3], Loss::Wipe);
+    assert!(serves_within(&mut world, REPLICAS[2], LONG));
+}

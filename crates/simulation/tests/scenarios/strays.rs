@@ -6,7 +6,7 @@ use disk::Disk;
 use flexgate_simulation::{Loss, World};
 use protocol::Member;
 use protocol::calls::{AddReplica, ForceJoin, Form};
-use registry::{Image, rehearse_state};
+use registry::{Image, copy_state, rehearse_state};
 
 use crate::backups::{backup_of, cycles, force_join, restore};
 use crate::members::add_replica;
@@ -360,4 +360,43 @@ fn a_rehearsal_within_reach_takes_over_no_live_replica() {
     restart(&mut world, &REPLICAS[..2], Loss::Wipe);
     force_join(&mut world, REPLICAS[2]);
     assert_eq!(cycles(&mut world), published);
+}
+
+/// As when a rehearsal's machine is a clone of a live one, with its nightly job.
+#[test]
+fn a_rehearsal_is_not_backed_up_over_the_backup_that_it_came_from() {
+    let (mut live, mut rehearsal) = (world(80, 3), World::new(81, 3));
+    let backup = backup_of(&mut live);
+    for name in &REPLICAS[..3] {
+        rehearse_state(&backup, rehearsal.disk(name)).unwrap();
+        rehearsal.start(name);
+    }
+    assert!(serves_within(&mut rehearsal, REPLICAS[0], LONG));
+    let refusal = copy_state(rehearsal.disk(REPLICAS[0]), &backup).unwrap_err();
+    assert!(refusal.to_string().contains("new folder"), "{refusal}");
+
+    live.run_cycle().unwrap();
+    live.run_for(Duration::from_secs(2));
+    let published = cycles(&mut live);
+    copy_state(live.disk(REPLICAS[0]), &backup).unwrap();
+    restore(&mut live, &backup, &REPLICAS[..3]);
+    assert_eq!(cycles(&mut live), published);
+}
+
+#[test]
+fn an_override_passes_over_an_empty_replica_that_has_come_to_hear_two_clusters() {
+    let (mut live, mut other) = (world(90, 5), World::new(91, 5));
+    other.run_for(4 * LONG);
+    other.begin().unwrap();
+    other.run_for(Duration::from_secs(1));
+    let published = cycles(&mut live);
+    REPLICAS.iter().for_each(|it| live.kill(it, Loss::Unsynced));
+    live.kill(REPLICAS[1], Loss::Wipe);
+    live.swap_disk(REPLICAS[4], other.disk(REPLICAS[4]));
+    REPLICAS[..4].iter().for_each(|it| live.start(it));
+    live.run_for(Duration::from_secs(5));
+    live.start(REPLICAS[4]);
+    live.run_for(Duration::from_secs(5));
+    force_join(&mut live, REPLICAS[0]);
+    assert_eq!(cycles(&mut live), published);
 }
