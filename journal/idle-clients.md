@@ -55,3 +55,8 @@ It was not taken, since compressing old history or decoding a large summary woul
 
 Idle is a third of 0.3.0's and a cycle two thirds, where a tenth and a third are required. The profile is flat, and a fifth is the kernel waking threads.
 The roof above, 150 ms a second, is itself just over a tenth. So that goal needs fewer heartbeats, from areas and from the leader, and so slower failover.
+
+## A direct comparison
+
+The ratios above were chained from single runs. Three runs in turn with 0.3.0, on 32 quiet cores, gave [0.45 idle and 0.92 for a cycle](../docs/figures/registry.md#the-replicas-cpu).
+The method differed in two ways: only the first cycle was timed, and 0.3.0's clients were given no pings for the time. Which of those explains the gap was not found. 0.4.0's own figures are as before.

@@ -4,11 +4,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 
 | part | lead | from |
 | --- | --- | --- |
-| Registry | At an upgrade, a trial of an earlier release with the very same numbers is not told apart, if its disk is in a live replica | Reading |
-| | Two empty replicas that each heard another cluster go on ignoring each other once those are gone | Seen once |
-| | At an upgrade, `pass_on_override` may pick an empty replica that hears two names, and so refuses | Reading |
-| | A hung `identity` disk may keep an empty replica out, since `Former::save` waits for it | Reading |
-| | A wiped replica that lists only departed ones asks whether the cluster is formed, which misleads | Seen |
 | Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
 | Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Inputs | A tap controller whose dead band is narrower than a step is accepted, and hunts in pandapower | Seen |
@@ -17,12 +12,9 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning | Reading |
 | | The referee reads no `chp`, and calls every point of a regulated split substation unsafe | Seen |
 | Optimiser | Seed 1829 of the ignored test `so_do_thousands_more` ends unproven, so that test fails | Seen |
-| Clients | An idle console lost the cluster when all its replicas were replaced within seconds. With 40 s between them it followed | Seen |
-| | A revoked console at times calls a replica "not answering", probably as its connection is closed in mid-call | Seen |
 | Scheduler | With 380 small areas on 6,470 buses, a drill published after 77 s on 32 cores, at just the cost on plan | Seen |
 | | With tight ramps on one small grid, the whole day's steps became NaN, so its first cycle was secure but saved nothing | Seen |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | 1,200 clients on three overloaded cores cost 77 CPU seconds a cycle, which may be a storm of retries | Seen |
 | Standby | At seed 10600 with two copies, a handover waited over 15 s for a gate that it foresaw two minutes early, from the date of the last | Seen once |
-| History | An area of 0.3.0 stalls if it is fetching an old schedule as every store goes down | Reading |
