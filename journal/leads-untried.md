@@ -17,4 +17,3 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | 1,200 clients on three overloaded cores cost 77 CPU seconds a cycle, which may be a storm of retries | Seen |
-| Standby | At seed 10600 with two copies, a handover waited over 15 s for a gate that it foresaw two minutes early, from the date of the last | Seen once |
