@@ -25,7 +25,7 @@ const AMPLE_DAYS: f64 = 1.2;
 const REACH: f64 = 0.998;
 /// With poles, a few short stores would set a level at which all others are booked far more than they give.
 const REACH_WITH_POLES: f64 = 0.97;
-/// Poles take the place of one ring.
+/// Poles take the place of one ring, except on a strained network, where they do little.
 const MOST_RINGS: usize = 4;
 /// The levels to choose from are this many quarter octaves, from 1 down.
 const LEVEL_STEPS: usize = 48;
@@ -40,6 +40,9 @@ const SPACING_PRICE: f64 = 0.03;
 
 /// For each side and store, the share of what it has to spend that its allowances are.
 pub type Portions = [Vec<f32>; 2];
+
+/// See [`levels`]. Both lists end at the same level.
+pub type Levels = [Vec<f32>; 2];
 
 /// Each period's frame, given each period's baseline.
 ///
@@ -153,12 +156,12 @@ pub fn shorten(energy: f64) -> f32 {
     f32::from_bits((energy as f32).next_down().max(0.0).to_bits() & !0xfff)
 }
 
-/// The levels of energy use at which to trace rings, from 0 upwards.
+/// The levels of energy use at which to trace rings, from 0 upwards: usually, and on a strained network.
 ///
 /// The stores' joint range of power is concave in the level, and slices between two rings follow
 /// the straight line. The levels are those that keep the most of that range. There are fewer where
 /// the stores are a small part of the area's flexibility.
-pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
+pub fn levels(day: &Day, frames: &[Frame]) -> Levels {
     let steps = (0..LEVEL_STEPS)
         .rev()
         .map(|step| 0.5_f32.powf(step as f32 / 4.0));
@@ -207,7 +210,8 @@ pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
     let mut best = vec![(f64::INFINITY, vec![0.0]); top + 1];
     best[0].0 = 0.0;
     let rings = 2 + (8.0 * whole / of_all) as usize;
-    for _ in 1..rings.min(most_rings) {
+    let mut usual = Vec::new();
+    for count in 2..=rings.min(MOST_RINGS) {
         for high in (1..=top).rev() {
             let ways = (0..high).map(|low| (best[low].0 + cost(low, high), low));
             let (total, low) = ways
@@ -215,14 +219,17 @@ pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
                 .expect("there is a lower step");
             best[high] = (total, [&best[low].1[..], &[shares[high]]].concat());
         }
+        if count <= most_rings {
+            usual.clone_from(&best[top].1);
+        }
     }
-    best.swap_remove(top).1
+    [usual, best.swap_remove(top).1]
 }
 
 /// Where the top level needs only a small share of the allowances, halves them until it doesn't.
 /// The set stays the same, and its facets are far better scaled for a solver.
-pub fn rescale(frames: &mut [Frame], levels: &mut [f32]) {
-    let top = levels[levels.len() - 1];
+pub fn rescale(frames: &mut [Frame], levels: &mut Levels) {
+    let top = levels[0][levels[0].len() - 1];
     if 0.0 < top && top < 0.25 {
         let scale = (2.0 * top).log2().ceil().exp2();
         let allowances = frames
@@ -230,6 +237,9 @@ pub fn rescale(frames: &mut [Frame], levels: &mut [f32]) {
             .flat_map(|frame| [&mut frame.up, &mut frame.down])
             .flat_map(Arc::make_mut);
         allowances.for_each(|energy| *energy *= scale);
-        levels.iter_mut().for_each(|level| *level /= scale);
+        levels
+            .iter_mut()
+            .flatten()
+            .for_each(|level| *level /= scale);
     }
 }

@@ -13,6 +13,7 @@ use crate::centres::Centre;
 use crate::facets::Chosen;
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
+use crate::strain::Strain;
 use crate::thin::{LEAST_WIDTH, Thin};
 use crate::{Error, Run, facets, retreat};
 
@@ -52,8 +53,7 @@ pub struct Drafts<'a> {
     spare_use: f64,
     /// The most that one period may need, unless its own share is more.
     most_use: f64,
-    /// Whether a proof has had to pull the poles far in.
-    pub is_weak: bool,
+    pub strain: Strain,
 }
 
 /// A period that is ready for the checker to bound.
@@ -127,7 +127,7 @@ impl<'a> Attempts<'a> {
             own_use: standing_use / run.day.periods as f64,
             spare_use: SPARE_USE,
             most_use: MOST_STANDING_USE,
-            is_weak: false,
+            strain: Strain::Ordinary,
         };
         let thin = Thin::new(run, frames);
         Self { drafts, thin }
@@ -255,7 +255,7 @@ impl Drafts<'_> {
             facets,
             least_use: mut least,
             reach,
-        } = facets::choose(triangulation, own_use, self.is_weak).ok_or_else(setback)?;
+        } = facets::choose(triangulation, own_use, self.strain).ok_or_else(setback)?;
         // A thin set is chosen by its size, so only what the limits on the exchange leave of it counts.
         let (cut, mut left) = (self.run.checker.cut(&proven, &facets), reach.clone());
         if cut.len() > facets.len() {

@@ -13,7 +13,7 @@ pub struct Pending<'a> {
     warm: &'a mut WarmStart,
     frames: Vec<Frame>,
     /// The rings' levels of energy use.
-    levels: Vec<f32>,
+    levels: allowances::Levels,
     open: Vec<usize>,
 }
 

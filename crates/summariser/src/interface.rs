@@ -31,8 +31,9 @@ impl<'a> Interface<'a> {
     pub fn new(checker: &'a Checker) -> Self {
         let day = checker.day();
         let span = |period| {
-            let figures = day.period(period);
-            figures.p_max.iter().sum::<f64>() - figures.p_min.iter().sum::<f64>()
+            let ranges = (0..day.devices.len()).map(|device| day.range(period, device));
+            let (least, most) = ranges.fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            most - least
         };
         let span = (0..day.periods)
             .step_by(SAMPLING)

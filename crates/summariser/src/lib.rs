@@ -38,6 +38,7 @@ mod retreat;
 mod reuse;
 mod run;
 mod sketch;
+mod strain;
 mod thin;
 mod walk;
 

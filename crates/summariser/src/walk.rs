@@ -16,6 +16,7 @@ use jiff::Timestamp;
 use tracer::Calibration;
 
 use crate::across::Across;
+use crate::allowances::Levels;
 use crate::attempt::{Attempt, Attempts, Prices, SPARE_USE};
 use crate::centres::Centre;
 use crate::layout::{Layout, Outline, Pace};
@@ -23,6 +24,7 @@ use crate::model::firmly;
 use crate::point::{Point, Scribe};
 use crate::poles::{self, Key};
 use crate::sketch::Sketch;
+use crate::strain::Strain;
 use crate::{Error, Run};
 use contest::Contest;
 use probing::learn;
@@ -76,7 +78,7 @@ pub struct Ending {
     contest: Contest,
     layout: Layout,
     usual: Option<Usual>,
-    is_weak: bool,
+    strain: Strain,
     count: usize,
 }
 
@@ -87,7 +89,7 @@ pub struct Job<'a> {
     pub tolerance: f64,
     pub frames: &'a [Frame],
     pub prices: &'a Prices,
-    pub levels: Vec<f32>,
+    pub levels: Levels,
     /// For each period, where the last run's probes stood at about that time.
     pub outlines: &'a [Option<Trail>],
     pub endings: &'a [Option<Ending>; 2],
@@ -119,6 +121,11 @@ impl Walked<Attempt> {
 }
 
 impl Job<'_> {
+    /// The levels that a layout is for, unless it suits another day's.
+    fn levels(&self, layout: &Layout) -> Option<&Vec<f32>> {
+        self.levels.iter().find(|it| it.len() == layout.levels())
+    }
+
     /// In street grids, blends may fall as far as they rise, and the reserves' estimate is too low.
     fn is_meshed(&self) -> bool {
         self.run.checker.model().is_mostly_street_grids()
@@ -173,7 +180,9 @@ struct Stance {
     rest: (usize, f64),
     /// The further tries that its leg has left.
     retries: usize,
-    is_weak: bool,
+    strain: Strain,
+    /// How far the last proof pulled the boundary in.
+    pull: f64,
     /// The last period, and how many came before it.
     last: Option<usize>,
     count: usize,
@@ -181,8 +190,9 @@ struct Stance {
 
 impl Stance {
     fn new(job: &Job) -> Self {
+        let strains = job.endings.iter().flatten().map(|it| it.strain);
         Self {
-            layout: Layout::new(job.levels.len(), job.tolerance),
+            layout: Layout::new(job.levels[0].len(), job.tolerance),
             contest: Contest::default(),
             calibration: (job.endings.iter().flatten().next())
                 .map(|it| it.calibration.clone())
@@ -194,7 +204,8 @@ impl Stance {
             },
             rest: (0, 0.0),
             retries: 2 * LEG_RETRIES,
-            is_weak: job.endings.iter().flatten().any(|it| it.is_weak),
+            strain: strains.fold(Strain::Ordinary, Strain::max),
+            pull: 1.0,
             last: None,
             count: 0,
         }
@@ -240,17 +251,18 @@ impl<'a> Walker<'a> {
     }
 
     fn is_weak(&self) -> bool {
-        self.leg.stance.is_weak
+        self.leg.stance.strain == Strain::Weak
     }
 
     fn finds_weakness(&self, attempt: &Attempt) -> bool {
-        !self.is_weak() && poles::show_weakness(attempt.triangulation())
+        !self.is_weak() && Strain::shown_by(attempt.triangulation()) == Strain::Weak
     }
 
     /// Proves the leg's next period. If that shows the network to be weak, it starts the period again.
     fn step(&mut self, spare_use: f64, fork: Fork) -> Result<Walked<Attempt>, Error> {
         let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
-        (*self.attempts.spare_use(), self.attempts.drafts.is_weak) = (spare_use, self.is_weak());
+        (*self.attempts.spare_use(), self.attempts.drafts.strain) =
+            (spare_use, self.leg.stance.strain);
         self.across.tracer.calibrate(&self.leg.stance.calibration);
         let key = self.key()?;
         // Across a gap in the open periods, the last run's layout is the better start.
@@ -267,7 +279,7 @@ impl<'a> Walker<'a> {
         let attempt = self.prove(period, &key, fork)?;
         let (finds_weakness, stance) = (self.finds_weakness(&attempt), &mut self.leg.stance);
         if finds_weakness {
-            (stance.is_weak, stance.last) = (true, Some(period));
+            (stance.strain, stance.last) = (Strain::Weak, Some(period));
             return self.step(spare_use, fork);
         }
         if stance.count.is_multiple_of(STRIDE) {
@@ -285,7 +297,7 @@ impl<'a> Walker<'a> {
             contest: stance.contest.verdict(),
             layout: stance.layout.clone(),
             usual: stance.usual,
-            is_weak: stance.is_weak,
+            strain: stance.strain,
             count: stance.count,
         });
         Ok(Walked {
@@ -304,8 +316,9 @@ impl<'a> Walker<'a> {
         if leg.steps[leg.next].1.is_none() {
             let mut steps = Vec::from_iter(leg.steps.range_mut(leg.stretch(STRETCH)));
             steps.sort_by_key(|step| step.0);
+            let is_weak = leg.stance.strain == Strain::Weak;
             let periods = Vec::from_iter(steps.iter().map(|step| step.0));
-            let keys = poles::trace(run, frames, &periods, leg.stance.is_weak, &mut self.across)?;
+            let keys = poles::trace(run, frames, &periods, is_weak, &mut self.across)?;
             for (step, key) in steps.into_iter().zip(keys) {
                 step.1 = Some(key);
             }
@@ -332,9 +345,8 @@ impl<'a> Walker<'a> {
         let gap = |it: &Ending| {
             (time.duration_since(it.time).abs().as_secs() / PERIOD.as_secs()) as usize
         };
-        let is_near = |it: &&Ending| {
-            gap(it) <= LONGEST_STEP && it.layout.levels() == self.leg.stance.layout.levels()
-        };
+        let is_near =
+            |it: &&Ending| gap(it) <= LONGEST_STEP && self.job.levels(&it.layout).is_some();
         if let Some(ending) = self.job.endings.iter().flatten().rfind(is_near) {
             (self.gap, self.leg.stance.count) = (gap(ending), ending.count);
             self.leg.stance.contest = ending.contest.clone();
@@ -493,6 +505,10 @@ impl<'a> Walker<'a> {
             self.calibrate(scribe.stage.period());
         }
         let attempt = self.recentre(scribe, sketch, attempt);
+        // Weakness calls for other poles, so that waits for the period to start again.
+        let shown = Strain::shown_by(attempt.triangulation()).min(Strain::Strained);
+        self.leg.stance.strain = self.leg.stance.strain.max(shown);
+        self.leg.stance.pull = attempt.boundary_pull(sketch);
         Ok((attempt.merit() / sketch.area(), attempt))
     }
 }

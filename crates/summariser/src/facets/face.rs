@@ -5,6 +5,7 @@ use certificate::{Cell, Facet, MOST_POLES, Triangulation};
 use grid::Complex;
 
 use super::lattice::Lattice;
+use crate::strain::Strain;
 
 /// A wall is turned by ever smaller angles between these, in radians.
 const FIRST_TURN: f64 = 0.016;
@@ -15,8 +16,8 @@ const GIVEN_SAG: f64 = 0.08;
 const GIVEN_DEPTH: f64 = 0.05;
 /// A sag below this share of that width hardly holds a pole back, and is given less.
 const DEEP_SAG: f64 = 1.0;
-/// On a weak or resistive network the usual share would cost coverage, and other things hold the poles back.
-const WEAK_GIVEN_SAG: f64 = 0.02;
+/// On a resistive network the usual share would cost coverage, and other things hold the poles back.
+const RESISTIVE_GIVEN_SAG: f64 = 0.02;
 /// A network is resistive if blends sag in P by this share of what they do in Q, and not at all up to this one.
 const RESISTIVE: f64 = 0.7;
 const REACTIVE: f64 = 0.5;
@@ -33,14 +34,17 @@ pub struct Face {
 }
 
 /// The share of its worst sag to a pole by which a facet moves in.
-pub fn given_share(triangulation: &Triangulation, outline: &[u8], is_weak: bool) -> f64 {
+pub fn given_share(triangulation: &Triangulation, outline: &[u8], strain: Strain) -> f64 {
+    if strain == Strain::Weak {
+        return 0.0;
+    }
     let edges = outline
         .iter()
         .flat_map(|&slot| triangulation.to_poles(slot));
     let bend: Complex = edges.map(|edge| edge.bend()).sum();
     let ratio = bend.re.abs() / bend.im.abs().max(f64::MIN_POSITIVE);
-    let weakness = ((ratio - REACTIVE) / (RESISTIVE - REACTIVE)).clamp(is_weak.into(), 1.0);
-    GIVEN_SAG + weakness * (WEAK_GIVEN_SAG - GIVEN_SAG)
+    let weakness = ((ratio - REACTIVE) / (RESISTIVE - REACTIVE)).clamp(0.0, 1.0);
+    GIVEN_SAG + weakness * (RESISTIVE_GIVEN_SAG - GIVEN_SAG)
 }
 
 impl Face {

@@ -14,6 +14,7 @@ use certificate::{Cell, Facet, Triangulation, least_use};
 use grid::Complex;
 
 use crate::layout::bearing;
+use crate::strain::Strain;
 use charge::{Weights, charge};
 use face::Face;
 use lattice::Lattice;
@@ -38,6 +39,8 @@ const BOUNDARY_WEIGHT: f32 = 10.0;
 const WALL_WEIGHT: f32 = 100.0;
 /// The same where it takes from what costs no energy.
 const GROUND_WEIGHT: f32 = 10.0;
+/// On a strained network it always counts this much, since a floor there may cut off the plants' own output.
+const STRAINED_GROUND_WEIGHT: f32 = 3.0;
 /// The finest lattice, for a set that has hardly any inside.
 const FINEST: f64 = 1.0 / 4096.0;
 
@@ -68,7 +71,7 @@ pub struct Chosen {
 
 /// Facets that the triangulation supports. It tries harder while their least use is over `enough`.
 /// `None` if the triangulation is flat, or surrounds nothing.
-pub fn choose(triangulation: &Triangulation, enough: f64, is_weak: bool) -> Option<Chosen> {
+pub fn choose(triangulation: &Triangulation, enough: f64, strain: Strain) -> Option<Chosen> {
     let shape = Shape::new(triangulation)?;
     let mut best: Option<Chosen> = None;
     let first = (shape.fullness < SLIVER).then_some(Care::Width);
@@ -76,7 +79,7 @@ pub fn choose(triangulation: &Triangulation, enough: f64, is_weak: bool) -> Opti
         .into_iter()
         .chain([Care::Reach, Care::Ground, Care::Winding])
     {
-        let facets = assign(triangulation, &shape, care, is_weak)
+        let facets = assign(triangulation, &shape, care, strain)
             .filter(|(facets, _)| triangulation.supports(facets).is_ok());
         if let Some((facets, reach)) = facets
             && let Some(least) = least_use(triangulation, &facets)
@@ -99,9 +102,10 @@ fn assign(
     triangulation: &Triangulation,
     shape: &Shape,
     care: Care,
-    is_weak: bool,
+    strain: Strain,
 ) -> Option<(Vec<Facet>, Polygon)> {
     let (fineness, ground) = match care {
+        Care::Reach if strain.is_any() => (shape.fullness, STRAINED_GROUND_WEIGHT),
         Care::Reach => (shape.fullness, 0.0),
         Care::Ground => (0.1 * shape.fullness, GROUND_WEIGHT),
         Care::Winding | Care::Width => (FINEST, GROUND_WEIGHT),
@@ -154,7 +158,7 @@ fn assign(
         Care::Width => faces,
         _ => lean(triangulation, shape, lattice, faces),
     };
-    let share = face::given_share(triangulation, &shape.outline, is_weak);
+    let share = face::given_share(triangulation, &shape.outline, strain);
     let (mut facets, given): (Vec<Facet>, Vec<f64>) = faces
         .iter()
         .map(|it| it.facet(triangulation, lattice, share))

@@ -45,8 +45,8 @@ pub struct Probe {
     /// How far the proof would lately have pulled it in, had it left no extra margin.
     pub strain: f64,
     /// Stored energy is bought for its active power, so each inner ring that uses any has a probe
-    /// that always seeks the most export.
-    is_pinned: bool,
+    /// that always seeks the most export. On a strained network so has the lowest.
+    pub is_pinned: bool,
 }
 
 impl Probe {
@@ -138,6 +138,41 @@ impl Layout {
             width: f64::MAX.sqrt(),
             levels,
             tolerance,
+        }
+    }
+
+    /// For a strained network: gives it so many `levels`, and pins a probe of the lowest ring. The plan
+    /// breaks a limit there, so only that probe finds the least curtailment.
+    pub fn refine(&mut self, levels: usize) {
+        let ground = self.probes.iter_mut().filter(|it| it.level == 0);
+        let nearest = ground.min_by(|a, b| a.direction.re.total_cmp(&b.direction.re));
+        if let Some(probe) = nearest.filter(|it| !it.is_pinned && self.levels > 1) {
+            *probe = Probe {
+                is_pinned: true,
+                lane: probe.lane,
+                ..Probe::new(0, PI, probe.point)
+            };
+        }
+        while self.levels < levels {
+            // A copy of the highest inner ring goes between that and the boundary.
+            let top = self.levels - 1;
+            let copies = self.probes.iter().filter(|it| it.level + 1 == top);
+            let raised = |it: &Probe| Probe {
+                level: it.level + 1,
+                ..*it
+            };
+            let (boundary, inner) = self.probes.split_at(self.boundary().len());
+            let probes = boundary.iter().map(raised).chain(inner.iter().copied());
+            let probes = Vec::from_iter(probes.chain(copies.map(raised)));
+            if self
+                .time(boundary.len(), probes.len() - boundary.len())
+                .is_infinite()
+            {
+                *self = Self::new(levels, self.tolerance);
+                return self.refine(levels);
+            }
+            self.levels += 1;
+            self.replace(probes);
         }
     }
 

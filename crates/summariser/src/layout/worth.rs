@@ -5,7 +5,8 @@ use super::{Layout, Probe};
 
 /// What each ring may leave out, in tolerances. A witness has an edge to every pole, so each makes it dearer.
 const BOUNDARY_TOLERANCE: f64 = 0.4;
-const POLE_TOLERANCE: f64 = 0.1;
+/// The second is for beside a fourth ring, which would otherwise take the boundary's lanes.
+const POLE_TOLERANCES: [f64; 2] = [0.1, 0.05];
 const INNER_TOLERANCE: f64 = 30.0;
 /// Where the proof pulls a ring, its long edges cost more than they seem to.
 const HALVING_STRAIN: f64 = 0.012;
@@ -28,7 +29,8 @@ impl Layout {
         let strain = strains.sum::<f64>() / rings[level].len() as f64;
         let (tolerances, strained) = match level == top {
             true => (
-                BOUNDARY_TOLERANCE + POLE_TOLERANCE * self.poles as f64,
+                BOUNDARY_TOLERANCE
+                    + POLE_TOLERANCES[usize::from(self.levels > 3)] * self.poles as f64,
                 (strain / HALVING_STRAIN).powi(4),
             ),
             false => (INNER_TOLERANCE, strain / INNER_HALVING_STRAIN),

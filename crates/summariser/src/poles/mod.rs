@@ -8,7 +8,7 @@ mod search;
 
 use std::sync::Arc;
 
-use certificate::{Frame, Leeway, Role, Triangulation};
+use certificate::{Frame, Leeway, Role};
 use tracer::{Seed, Witness};
 
 use crate::across::Across;
@@ -19,8 +19,6 @@ use search::{Search, Setting, slowed};
 /// A key serves a run of at most this many periods. The first, which are followed, are their own keys.
 const STRIDE: usize = 4;
 const FIRST_KEYS: usize = 2;
-/// A network is weak once a proof pulls the poles in by this much, on average. Ordinary ones stay below 0.25.
-const WEAK_PULL: f64 = 0.5;
 
 /// A pole's role and dispatch, where the network can carry one.
 pub type Pole = Option<(Role, Witness)>;
@@ -32,15 +30,6 @@ pub struct Key {
     p_max: Vec<f64>,
     /// Each pole's purpose, and any dispatch for it with the share of its rates that this has.
     found: Vec<(Purpose, Option<(f32, Witness)>)>,
-}
-
-/// Whether a proof shows the network to be weak.
-pub fn show_weakness(triangulation: &Triangulation) -> bool {
-    let pulls = triangulation
-        .poles
-        .iter()
-        .map(|&pole| triangulation.corner(pole).pull);
-    pulls.sum::<f64>() > WEAK_PULL * triangulation.poles.len() as f64
 }
 
 /// For each of `periods`, its key. On a weak network the poles keep their voltages low wherever they

@@ -5,7 +5,7 @@ use certificate::{Role, Triangulation};
 use grid::Complex;
 use tracer::{Margin, Outputs, Task};
 
-use super::{Job, Walker};
+use super::Walker;
 use crate::across::HOPELESS_SLACK;
 use crate::layout::{Layout, Probe};
 use crate::model::firmly;
@@ -18,14 +18,18 @@ const TOP_MARGIN: Margin = Margin {
     voltage: 5e-5,
     current: 5e-4,
 };
-/// What an inner ring's voltages keep on a weak network, where they would be pulled too.
-const WEAK_MARGIN: f64 = 0.002;
+/// What an inner ring's voltages keep on a strained network, where they would be pulled too, and
+/// what those of its most export keep.
+const INNER_MARGIN: f64 = 0.002;
+const TIP_MARGIN: f64 = 7e-4;
 /// What a probe adds to its margin for each unit of strain: about what the centre has. Room
 /// at the limits that bind costs less than a pull, which moves every device.
 const STRAIN_MARGIN: Margin = Margin {
     voltage: 0.02,
     current: 0.25,
 };
+/// Where the boundary is pulled in this far, finer inner rings gain little, and slow areas that are slow already.
+const FUTILE_PULL: f64 = 0.04;
 /// A witness's two ends have parted once they are this share of the way to the centre apart.
 const PARTED: f64 = 0.04;
 
@@ -33,17 +37,22 @@ impl Walker<'_> {
     /// Runs every probe, and makes the sketch's rings of where they end.
     pub(super) fn trace(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(), Error> {
         let period = scribe.stage.period();
-        let Job {
-            run: Run { day, meter, .. },
-            levels,
-            ..
-        } = self.job;
+        let (Run { day, meter, .. }, stance) = (self.job.run, &mut self.leg.stance);
+        let is_strained = stance.strain.is_any();
+        let is_refined = is_strained && stance.pull < FUTILE_PULL;
+        if is_refined {
+            stance.layout.refine(self.job.levels[1].len());
+        }
+        let levels = self
+            .job
+            .levels(&stance.layout)
+            .expect("it was made for them");
         let powers = levels
             .iter()
             .map(|&level| scribe.stage.leeway().powers(Role::Share(level)));
         let powers: Vec<_> = powers.collect();
         sketch.points.clear();
-        let (is_weak, base) = (self.is_weak(), day.network.base_mva);
+        let base = day.network.base_mva;
         let centre = sketch.centre.exchange / base;
         // Outputs that follow the voltage would trade power between busbars, which widens their tap steps.
         let is_steady = day.may_trade_across_steps() && sketch.centre.witness.ends.len() == 1;
@@ -70,9 +79,10 @@ impl Walker<'_> {
             let is_on_boundary = |probe: &Probe| probe.level + 1 == levels.len();
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: margin(probe, is_on_boundary(probe), is_weak),
-                one_dispatch: is_steady || (!is_on_boundary(probe) && !is_weak),
-                rough: !is_on_boundary(probe),
+                margin: margin(probe, is_on_boundary(probe), is_strained),
+                one_dispatch: is_steady || (!is_on_boundary(probe) && !is_strained),
+                // Whatever a pinned one falls short by is curtailed all day.
+                rough: !(is_on_boundary(probe) || is_refined && probe.is_pinned),
                 hasty: true,
                 ..Task::new(
                     periods[usize::from(self.leg.stance.contest.is_firm(probe))],
@@ -118,11 +128,15 @@ fn place(counts: [f64; 2], ends: impl Iterator<Item = [f64; 2]>, centre: Complex
     ends.map(complex).find(is_better).unwrap_or(counts)
 }
 
-fn margin(probe: &Probe, is_on_boundary: bool, is_weak: bool) -> Margin {
-    let usual = match (is_on_boundary, is_weak) {
+fn margin(probe: &Probe, is_on_boundary: bool, is_strained: bool) -> Margin {
+    let usual = match (is_on_boundary, is_strained) {
         (true, _) => TOP_MARGIN,
         (false, true) => Margin {
-            voltage: WEAK_MARGIN,
+            voltage: if probe.is_pinned {
+                TIP_MARGIN
+            } else {
+                INNER_MARGIN
+            },
             ..Margin::default()
         },
         (false, false) => Margin::default(),

@@ -28,6 +28,7 @@ mod split_busbars;
 mod stated_limits;
 mod steadiness;
 mod stored;
+mod strain;
 mod tap_steps;
 mod thin;
 mod town;
