@@ -15,6 +15,9 @@ pub trait Progress: Sync {
         false
     }
 
+    /// Hears from a thread that has nothing to do until its next step.
+    fn rest(&self) {}
+
     /// Hears of work that has been done. Unlike the time, its sum is the same on any machine.
     fn count(&self, _work: Work) {}
 }
@@ -92,6 +95,10 @@ impl<'a> Meter<'a> {
 
     pub fn has_spare_core(&self) -> bool {
         self.progress.has_spare_core()
+    }
+
+    pub fn rest(&self) {
+        self.progress.rest();
     }
 
     pub fn count(&self, steps: usize, proofs: usize) {

@@ -261,6 +261,17 @@ impl Claim {
         self.renew_at(urgency, now())
     }
 
+    /// Leaves the board until its next renewal, which takes up the same place.
+    pub fn withdraw(&mut self) {
+        if let Some((slot, renewed)) = self.own() {
+            slot.renewed
+                .compare_exchange(renewed, 0, SeqCst, SeqCst)
+                .ok();
+            self.board.admit(now());
+        }
+        self.posted = None;
+    }
+
     /// After a renewal that gave no turn, sleeps until it may be worth another.
     pub fn nap(&self) {
         let unseen = AtomicU32::new(1);
@@ -302,11 +313,6 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        if let Some((slot, renewed)) = self.own() {
-            slot.renewed
-                .compare_exchange(renewed, 0, SeqCst, SeqCst)
-                .ok();
-            self.board.admit(now());
-        }
+        self.withdraw();
     }
 }

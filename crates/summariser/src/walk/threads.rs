@@ -140,6 +140,9 @@ impl<'a> Crew<'a> {
     fn take(&self) -> Option<(Chore, Busy<'_, 'a>)> {
         let is_early =
             |it: &mut State| it.waiting.is_empty() && it.unbounded.is_empty() && it.busy > 0;
+        if is_early(&mut self.lock()) {
+            self.job.run.meter.rest();
+        }
         let state = self.changed.wait_while(self.lock(), is_early);
         let mut state = state.unwrap_or_else(PoisonError::into_inner);
         // The longest leads to most others. A lone thread takes the shortest, to keep few copies of its lanes.

@@ -199,6 +199,13 @@ impl summariser::Progress for Pace<'_> {
         }
     }
 
+    fn rest(&self) {
+        self.with_turn(|turn| {
+            self.pause(turn);
+            turn.claim.withdraw();
+        });
+    }
+
     /// A summary takes another thread if it would otherwise clearly outlast the rest of the machine's work.
     fn has_spare_core(&self) -> bool {
         let settled = (self.asked + SPREAD_AFTER).max(self.outlook.restless_until);

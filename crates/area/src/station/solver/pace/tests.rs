@@ -57,6 +57,17 @@ fn an_area_with_a_coarse_summary_gives_way_to_one_with_none() {
 }
 
 #[test]
+fn a_thread_that_waits_for_a_leg_leaves_its_core_to_others() {
+    let board = board(1);
+    let pace = pace(board, HOUR);
+    for _ in 0..2 {
+        assert!(pace.step(0, 96).is_continue() && !has_room(board, Urgency::FirstSummary));
+        pace.rest();
+        assert!(has_room(board, Urgency::FirstSummary));
+    }
+}
+
+#[test]
 fn a_summary_is_late_by_the_work_ahead_of_it() {
     let board = board(2);
     let mut pace = pace(board, Duration::ZERO);
