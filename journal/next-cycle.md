@@ -71,7 +71,7 @@ On a quiet 32-core machine with AVX2, the plain fleet's next cycle went from 3.9
 
 ## What is left
 
-[The whole cycle](whole-cycle.md) took this further.
+[The whole cycle](whole-cycle.md) and [the calm summary](calm-summary.md) took this further.
 
 Set-up is now the largest part, and none of its pieces is over 5% of the cycle's work: the prover's model 4 ms, the outer bound's 3, the tracer's 8, the plan's flows 5 and the
 fingerprints 3. The first two depend only on the wiring, but borrow the day. Keeping them needs their owned tables split from that borrow, so that no stale
