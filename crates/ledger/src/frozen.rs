@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
-use summary::{Basis, FallbackReason, Part, Schedule, Summary};
+use summary::{Basis, FallbackReason, Part, Schedule, StoredSummary};
 
 use crate::outcome::require;
 use crate::{Cycle, Refusal, Rule, Target, Terms};
@@ -114,12 +114,12 @@ impl FrozenArea {
     }
 }
 
-/// Checks a part's setpoints against every facet and link of the summary that it names.
+/// Checks a part's setpoints against every facet and link of the summary that it names, which must be valid.
 pub fn check_setpoints(part: &Part, payload: &[u8]) -> Result<Target, Refusal> {
-    let summary = Summary::decode(payload).map_err(|cause| misfit(part, cause))?;
+    let summary = StoredSummary::open(payload).map_err(|cause| misfit(part, cause))?;
     let inside = summary.contains(&part.setpoints);
     inside.map_err(|cause| misfit(part, cause))?;
-    Ok(Target::of(part, summary.periods.first()))
+    Ok(Target::of(part, summary.first_plan()))
 }
 
 fn misfit(part: &Part, cause: impl Display) -> Refusal {

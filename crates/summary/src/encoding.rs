@@ -27,27 +27,28 @@ const NAMING: Envelope = Envelope {
     ..ENVELOPE
 };
 
+/// A summary whose tables are still packed.
 #[derive(Serialize, Deserialize)]
-struct StoredSummary<'a> {
+pub struct StoredSummary<'a> {
     area: String,
     quality: Quality,
     interface_voltage_pu: [f64; 2],
     #[serde(borrow)]
-    periods: Vec<StoredPeriod<'a>>,
+    pub(crate) periods: Vec<StoredPeriod<'a>>,
     /// Each link's number of terms, and its `max`.
-    links: Table<'a>,
+    pub(crate) links: Table<'a>,
     /// Every link's terms, end to end.
-    terms: Table<'a>,
+    pub(crate) terms: Table<'a>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredPeriod<'a> {
+pub(crate) struct StoredPeriod<'a> {
     start_s: i64,
     plan: [f64; 2],
     /// Empty if they are the last period's.
     columns: Vec<String>,
     #[serde(borrow)]
-    facets: Table<'a>,
+    pub facets: Table<'a>,
     outer: Table<'a>,
     error_mva: f64,
     tolerance_mva: Option<f64>,
@@ -124,14 +125,7 @@ impl Summary {
 
     /// Decodes and validates untrusted bytes, in bounded time and memory.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.len() > MAX_SUMMARY_BYTES {
-            return Err(DecodeError::TooLarge(bytes.len()));
-        }
-        let stored: StoredSummary = match Self::named_proof(bytes) {
-            Some(_) => NAMING.open::<(Digest, _)>(bytes)?.1,
-            None => ENVELOPE.open(bytes)?,
-        };
-        stored.check_size()?;
+        let stored = StoredSummary::open(bytes)?;
         let summary = Self {
             format: JsonFormat,
             area: stored.area,
@@ -145,7 +139,24 @@ impl Summary {
     }
 }
 
-impl StoredSummary<'_> {
+impl<'a> StoredSummary<'a> {
+    /// It bounds the time and memory that unpacking can take, and validates nothing else.
+    pub fn open(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        if bytes.len() > MAX_SUMMARY_BYTES {
+            return Err(DecodeError::TooLarge(bytes.len()));
+        }
+        let stored: Self = match Summary::named_proof(bytes) {
+            Some(_) => NAMING.open::<(Digest, _)>(bytes)?.1,
+            None => ENVELOPE.open(bytes)?,
+        };
+        stored.check_size().map(|()| stored)
+    }
+
+    /// The first period's `plan` and `tolerance_mva`.
+    pub fn first_plan(&self) -> Option<([f64; 2], Option<f64>)> {
+        self.periods.first().map(|it| (it.plan, it.tolerance_mva))
+    }
+
     fn check_size(&self) -> Result<(), DecodeError> {
         let of_periods = self.periods.iter().flat_map(|p| [&p.facets, &p.outer]);
         let tables = of_periods.chain([&self.links, &self.terms]);

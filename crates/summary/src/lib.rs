@@ -23,7 +23,7 @@ mod violation;
 
 pub use containment::{CONTAINMENT_TOLERANCE, Outside};
 pub use digest::Digest;
-pub use encoding::{Encoded, MAX_SUMMARY_BYTES};
+pub use encoding::{Encoded, MAX_SUMMARY_BYTES, StoredSummary};
 pub use envelope::DecodeError;
 pub use facets::Facets;
 pub use findings::{Binding, Ending, Findings};

@@ -92,20 +92,35 @@ impl Packed<'_> {
 
     /// Fills every `stride`th place, from the first. There must be a number for each.
     pub fn unpack_into(&self, places: &mut [f64], stride: usize) -> Result<(), DecodeError> {
+        self.unpack(places, stride, |place, number| *place = number)
+    }
+
+    /// The same, but `put` decides what each number does to its place.
+    #[inline]
+    pub fn unpack(
+        &self,
+        places: &mut [f64],
+        stride: usize,
+        put: impl Fn(&mut f64, f64),
+    ) -> Result<(), DecodeError> {
         match self.scale {
             Scale::Grid(exponent) => {
                 let step = power_of_two(exponent.into());
-                self.fill(places, stride, |code| code as f64 * step)
+                self.fill(places, stride, put, |code| code as f64 * step)
             }
-            Scale::Single => self.fill(places, stride, |code| f32::from_bits(code as u32).into()),
-            Scale::Double => self.fill(places, stride, |code| f64::from_bits(code as u64)),
+            Scale::Single => self.fill(places, stride, put, |code| {
+                f32::from_bits(code as u32).into()
+            }),
+            Scale::Double => self.fill(places, stride, put, |code| f64::from_bits(code as u64)),
         }
     }
 
+    #[inline]
     fn fill(
         &self,
         places: &mut [f64],
         stride: usize,
+        put: impl Fn(&mut f64, f64),
         number: impl Fn(i64) -> f64,
     ) -> Result<(), DecodeError> {
         const MISCOUNTED: DecodeError = DecodeError::Malformed("a list has the wrong length");
@@ -117,7 +132,7 @@ impl Packed<'_> {
         for (places, &(least, width)) in chunks.zip(&self.blocks) {
             let (places, width) = (places.chunks_mut(stride), usize::from(width));
             if width == 0 {
-                places.for_each(|row| row[0] = number(least));
+                places.for_each(|row| put(&mut row[0], number(least)));
                 continue;
             }
             if width > u64::BITS as usize {
@@ -134,7 +149,10 @@ impl Packed<'_> {
                     ..=56 => u64::from_le_bytes(from.as_chunks().0[0]) >> skipped,
                     _ => (u128::from_le_bytes(from.as_chunks().0[0]) >> skipped) as u64,
                 };
-                row[0] = number(least.wrapping_add_unsigned(word & mask));
+                put(
+                    &mut row[0],
+                    number(least.wrapping_add_unsigned(word & mask)),
+                );
             }
         }
         bits.is_empty().then_some(()).ok_or(MISCOUNTED)

@@ -53,6 +53,20 @@ impl Table<'_> {
         Ok(values)
     }
 
+    /// Fills `sums` with each row's product with `weights`, which has one for each column.
+    pub fn products(
+        &self,
+        weights: impl Iterator<Item = f64>,
+        sums: &mut Vec<f64>,
+    ) -> Result<(), DecodeError> {
+        sums.clear();
+        sums.resize(self.rows, 0.0);
+        for (column, weight) in self.columns.iter().zip(weights) {
+            column.unpack(sums, 1, |sum, number| *sum += number * weight)?;
+        }
+        Ok(())
+    }
+
     pub fn facets(&self, columns: usize) -> Result<Facets, DecodeError> {
         Ok(Facets::from_values(columns, self.values(columns + 1)?))
     }

@@ -99,6 +99,22 @@ proptest! {
     })]
 
     #[test]
+    fn packed_bytes_give_the_verdict_of_what_they_decode_to(
+        setpoints in prop::collection::vec((-1.5..1.5, -0.11..0.11, 0.0..0.8), 2),
+        damage in prop::option::of(any::<(prop::sample::Index, u8)>()),
+    ) {
+        let setpoints = Vec::from_iter(setpoints.into_iter().map(|(p, q, used)| vec![p, q, used]));
+        let mut bytes = sample().encode();
+        if let Some((place, byte)) = damage {
+            *place.get_mut(&mut bytes) = byte;
+        }
+        let packed = StoredSummary::open(&bytes).map(|it| it.contains(&setpoints));
+        if let Ok(summary) = Summary::decode(&bytes) {
+            prop_assert_eq!(packed, Ok(summary.contains(&setpoints)));
+        }
+    }
+
+    #[test]
     fn damaged_bytes_are_refused_or_valid(
         edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
         cut in prop::option::weighted(0.1, any::<prop::sample::Index>()),

@@ -125,6 +125,7 @@ impl Evidence {
                     Digest::of(payload) == digest,
                     "the summary of {area} is not the one that the schedule names"
                 );
+                Summary::decode(payload).with_context(|| format!("area {area}"))?;
                 ledger::check_setpoints(part, payload)?;
                 checked += 1;
                 unnamed += usize::from(Summary::named_proof(payload).is_none());

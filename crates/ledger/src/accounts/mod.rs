@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use summary::{PERIOD, Part, Period, Prices};
+use summary::{PERIOD, Part, Prices};
 
 use crate::record::Step;
 use crate::{Cycle, Declare, EventKind, Frozen, Ledger, Outcome, Record, Reply};
@@ -44,12 +44,12 @@ pub struct Target {
 }
 
 impl Target {
-    /// `first` is from the summary that the part names.
-    pub fn of(part: &Part, first: Option<&Period>) -> Self {
+    /// `first` is the first plan and tolerance of the summary that the part names.
+    pub fn of(part: &Part, first: Option<([f64; 2], Option<f64>)>) -> Self {
         Self {
             setpoint: [0, 1].map(|axis| part.setpoints[0][axis]),
-            plan: first.map(|it| it.plan),
-            tolerance_mva: first.and_then(|it| it.tolerance_mva).unwrap_or(0.0),
+            plan: first.map(|it| it.0),
+            tolerance_mva: first.and_then(|it| it.1).unwrap_or(0.0),
         }
     }
 }
