@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use tokio::time::{Instant, sleep};
 enum Conduct {
     /// Answers pings after the first time, and calls after the second.
     Answers(Duration, Duration),
+    /// Each ping takes 0.3 to 1.9 s, by chance, and each call 5 s.
+    Overloaded,
     Silent,
     /// Its link carries a transfer for this long, which pings queue behind, and it then answers.
     Narrow(Duration),
@@ -36,6 +39,7 @@ struct Script {
     others: Conduct,
     /// Where each attempt went, pings apart.
     attempts: Mutex<Vec<String>>,
+    pings: AtomicU64,
     began: Instant,
 }
 
@@ -49,6 +53,7 @@ impl Transport for Script {
         let is_ping = method == Ping::METHOD;
         let mut attempts = self.attempts.lock().unwrap();
         attempts.extend((!is_ping).then(|| address.to_owned()));
+        let chance = self.pings.fetch_add(is_ping.into(), Relaxed) * 7 % 17;
         let conduct = match attempts[0] == address {
             true => self.first.clone(),
             false => self.others.clone(),
@@ -61,6 +66,11 @@ impl Transport for Script {
             let (wait, reply) = match (conduct, is_ping) {
                 (Answers(wait, _), true) => (wait, health(true).encode()),
                 (Answers(_, wait), false) => (wait, Done {}.encode()),
+                (Overloaded, true) => (
+                    Duration::from_millis(300 + 100 * chance),
+                    health(true).encode(),
+                ),
+                (Overloaded, false) => (Duration::from_secs(5), Done {}.encode()),
                 (Fails(error), false) => return Err(error),
                 (Fails(_), true) => (Duration::ZERO, health(true).encode()),
                 (Isolated, true) => (Duration::ZERO, health(false).encode()),
@@ -99,6 +109,7 @@ impl Trial {
             first,
             others,
             attempts: Mutex::default(),
+            pings: AtomicU64::default(),
             began: Instant::now(),
         });
         let lines = Arc::<Mutex<Vec<Value>>>::default();
@@ -159,6 +170,25 @@ async fn a_saturated_cluster_is_sent_nothing_twice() {
     let trial = Trial::new(saturated.clone(), saturated, 1);
     trial.call().await;
     assert_eq!(trial.attempts().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_cluster_gets_few_pings_and_repeats_though_its_answers_come_in_any_order() {
+    let trial = Trial::new(Overloaded, Overloaded, 1);
+    for _ in 0..100 {
+        trial.call().await;
+    }
+    let sent = (trial.attempts().len(), trial.script.pings.load(Relaxed));
+    assert!(sent.0 <= 125 && sent.1 <= 400, "{sent:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_outage_is_sent_a_call_about_once_a_second() {
+    let recovering = || Fails(Error::Unavailable("it is recovering".into()));
+    let trial = Trial::new(recovering(), recovering(), 1);
+    trial.client.close(7).await.unwrap_err();
+    let attempts = trial.attempts().len();
+    assert!((300..350).contains(&attempts), "{attempts}");
 }
 
 #[tokio::test(start_paused = true)]

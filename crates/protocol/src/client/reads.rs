@@ -59,6 +59,26 @@ impl Client {
         self.watch_until(watch, |now| now.revision != after).await
     }
 
+    /// Brings an overview up to date, at the cost of the areas that have changed.
+    pub async fn refresh(&self, overview: &mut Overview) -> Result<(), Error> {
+        let changes = WatchFleet {
+            wait_ms: 0,
+            changed_only: true,
+            ..any_change(overview.revision)
+        };
+        let before = std::mem::replace(overview, self.call(changes).await?);
+        // After a restore from a backup, all are listed.
+        if overview.revision >= before.revision {
+            for new in std::mem::replace(&mut overview.areas, before.areas) {
+                match (overview.areas).binary_search_by(|it| it.area.cmp(&new.area)) {
+                    Ok(place) => overview.areas[place] = new,
+                    Err(place) => overview.areas.insert(place, new),
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Waits until the gate has closed or the cycle has ended, since the overview `seen`.
     pub async fn watch_gate(&self, seen: &Overview) -> Result<Overview, Error> {
         let phase = |at: &Overview| (at.cycle.number, at.cycle.closed_at);

@@ -7,6 +7,9 @@
 //!
 //! On a narrow link the ping queues behind the client's own transfers, and an idle replica would
 //! always answer first. So a replica isn't silent while those are crossing.
+//!
+//! In an overloaded cluster, pings would be most of the load, and chance would decide who answers
+//! first. So the client is more patient, and pings less often, for as long as its pings are slow.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -35,6 +38,10 @@ const BEAT_VOUCHES_FOR: Duration = HEARTBEAT.saturating_add(Duration::from_milli
 const PING_SLOWLY: Duration = Duration::from_millis(600);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
 const PATIENCE: Duration = Duration::from_millis(170);
+/// After a slow ping, it waits this many times as long as that took, up to [`PING_LIMIT`].
+const LAGS_WAITED: u32 = 2;
+/// How long a slow ping counts, if no other follows.
+const LAG_LIFE: Duration = Duration::from_secs(10);
 /// Sooner than the others are, so that after an election a client usually stays where it is.
 const ASK_HOME_AGAIN: Duration = Duration::from_millis(50);
 /// Pings can be lost too. This doubles for each one that goes unanswered, twice at most.
@@ -50,6 +57,8 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(30);
 const LOOK_FOR_MEMBERS: Duration = Duration::from_millis(250);
 const BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// Once no replica serves, each pause is at least this part of the outage so far, up to a limit.
+const OUTAGE_PAUSE: (u32, Duration) = (8, Duration::from_secs(1));
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Replicas {
@@ -65,6 +74,10 @@ pub struct Replicas {
     crossing_at: Mutex<HashMap<String, Instant>>,
     /// Where a heartbeat was last served, and when.
     last_beat: Mutex<Option<(String, Instant)>>,
+    /// When a replica last answered a ping before any other did, and how long that took.
+    last_ping: Mutex<Option<(Instant, Duration)>>,
+    /// Since when it has had nothing but failures.
+    failing_since: Mutex<Option<Instant>>,
     random: Mutex<StdRng>,
 }
 
@@ -88,6 +101,8 @@ impl Replicas {
             transport,
             crossing_at: Mutex::default(),
             last_beat: Mutex::default(),
+            failing_since: Mutex::default(),
+            last_ping: Mutex::default(),
             configured: addresses,
             home: Mutex::new(order[0].clone()),
             order: Mutex::new(order),
@@ -145,6 +160,7 @@ impl Replicas {
                     Ok(Err(error)) if error.is_transient() => error,
                     Ok(reply) => {
                         in_doubt = before;
+                        self.note_success();
                         if method == Heartbeat::METHOD {
                             self.note_beat(home, reply.clone().and_then(Health::decode));
                         }
@@ -163,7 +179,7 @@ impl Replicas {
                 }
                 last = error;
                 self.move_home(home, &self.next_after(home));
-                sleep(self.backoff(failures)).await;
+                sleep(self.backoff(failures).max(self.note_failure())).await;
                 failures += 1;
             }
         };
@@ -225,7 +241,7 @@ impl Replicas {
             _ => PING_AFTER,
         };
         loop {
-            sleep(pause).await;
+            sleep(pause.max(self.allowance_for_lag())).await;
             pause = (2 * pause).min(PING_SLOWLY).max(pause);
             if method == Watch::METHOD && self.takes_beats(home) {
                 continue;
@@ -236,7 +252,7 @@ impl Replicas {
             let rival = async {
                 loop {
                     let before = self.transport.flow(home);
-                    sleep(head_start).await;
+                    sleep(head_start.max(self.allowance_for_lag())).await;
                     if !is_held_up(before) {
                         let next = self.first_other_serving(home).await;
                         if !is_held_up(before) {
@@ -259,7 +275,7 @@ impl Replicas {
             let race = (0..)
                 .zip(self.others(home))
                 .map(|(turn, address)| async move {
-                    sleep(STAGGER * turn).await;
+                    sleep(STAGGER.max(self.allowance_for_lag() / LAGS_WAITED) * turn).await;
                     self.until_serving(&address, PING_AFTER, || ()).await;
                     address
                 });
@@ -282,15 +298,42 @@ impl Replicas {
     async fn until_serving(&self, address: &str, pause: Duration, note_stop: impl Fn()) {
         let mut limit = PING_LIMIT;
         loop {
+            let sent = Instant::now();
             match timeout(limit, self.call_at(address, Ping {})).await {
-                Ok(Ok(Health { serving: true, .. })) => return,
+                Ok(Ok(Health { serving: true, .. })) => {
+                    self.note_success();
+                    // One that queued behind a transfer says nothing of the cluster.
+                    if !self.is_crossing(address, None) {
+                        let ping = Some((Instant::now(), sent.elapsed()));
+                        *self.last_ping.lock().expect("no holder panics") = ping;
+                    }
+                    return;
+                }
                 Ok(answer) => {
                     _ = answer.inspect(|_| note_stop());
-                    sleep(pause).await;
+                    sleep(pause.max(self.note_failure())).await;
                 }
                 Err(_) => limit = (limit * 2).min(PING_LIMIT * 4),
             }
         }
+    }
+
+    fn note_success(&self) {
+        *self.failing_since.lock().expect("no holder panics") = None;
+    }
+
+    /// Returns the least pause before the next try.
+    fn note_failure(&self) -> Duration {
+        let mut since = self.failing_since.lock().expect("no holder panics");
+        (since.get_or_insert_with(Instant::now).elapsed() / OUTAGE_PAUSE.0).min(OUTAGE_PAUSE.1)
+    }
+
+    fn allowance_for_lag(&self) -> Duration {
+        let last = *self.last_ping.lock().expect("no holder panics");
+        let recent = last.filter(|(at, _)| at.elapsed() < LAG_LIFE);
+        recent.map_or(Duration::ZERO, |(_, took)| {
+            PING_LIMIT.min(took * LAGS_WAITED)
+        })
     }
 
     /// Whether a transfer has got on since `before`, or was lately seen to.
