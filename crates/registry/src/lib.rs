@@ -27,6 +27,7 @@ mod replica;
 mod roll;
 mod router;
 mod rule;
+mod schedules;
 mod server;
 mod store;
 mod stranded;

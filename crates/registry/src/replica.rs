@@ -19,7 +19,6 @@ use tokio::time::timeout;
 use crate::belonging::Belonging;
 use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Node};
-use crate::containment::Containment;
 use crate::health::Vitals;
 use crate::horizon::Keeper;
 use crate::landmark::Landmark;
@@ -29,6 +28,7 @@ use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stockta
 use crate::peers::{Former, Lanes, Peers};
 use crate::recovery::Recovery;
 use crate::rule::ReplicaId;
+use crate::schedules::Schedules;
 use crate::store::Store;
 use crate::stranded::catch_up_when_stranded;
 use crate::vault::{Stores, Vault};
@@ -73,7 +73,7 @@ pub struct Parts {
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) spreader: Arc<Spreader>,
     pub(crate) repair: Arc<Repair>,
-    pub(crate) containment: Containment,
+    pub(crate) schedules: Arc<Schedules>,
     landmark: Arc<Landmark>,
     pub(crate) recovery: Arc<Recovery>,
     pub(crate) members: Members,
@@ -171,7 +171,7 @@ impl Replica {
             moved_before: Default::default(),
         });
         let replica = Self(Arc::new(Parts {
-            containment: Containment::new(node.clone(), peers.clone(), fetcher.clone()),
+            schedules: Arc::default(),
             members: Members::new(&node, &peers, &leader, &repair, &landmark, &recovery),
             vitals: Vitals::new(&node, &peers, &store, &repair, &landmark, &keeper),
             keeper,

@@ -10,7 +10,6 @@ use crate::Replica;
 use crate::belonging::Introduce;
 use crate::clock::{FirstTime, Time};
 use crate::consensus::{Append, Ask, Beat, HandOver, Install, Probe, Sound, State};
-use crate::containment::Check;
 use crate::horizon::Witness;
 use crate::leader::Task;
 use crate::membership::StoredMembers;
@@ -106,9 +105,13 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         _call: Override => own.recovery.take_override()?,
         _call: StoredMembers => own.members.stored().await?,
         task: Task => own.leader.lead(task).await,
-        upload: Upload => own.spreader.keep(upload).await?,
+        upload: Upload => {
+            if let Some(bytes) = upload.schedule() {
+                own.schedules.clone().foresee(bytes);
+            }
+            own.spreader.keep(upload).await?
+        },
         call: Fetch => own.fetcher.answer(call).await?,
-        call: Check => own.containment.check_share(call.0).await?,
         call: IsWhole => own.repair.is_whole(call).await,
         call: Witness => own.fetcher.vault.stores.witness(Some(call.0)).await?,
         call: Collect => own.leader.roll.take_notes(call),

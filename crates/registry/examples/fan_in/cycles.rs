@@ -121,7 +121,7 @@ async fn update(
     Ok(area.session.submit(submission).await?)
 }
 
-async fn watch(area: Area) -> Result<()> {
+pub async fn watch(area: Area) -> Result<()> {
     let mut revision = 0;
     loop {
         revision = area.client.watch(&area.name, revision).await?.revision;

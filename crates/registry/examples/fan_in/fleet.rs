@@ -186,18 +186,23 @@ async fn every<F: Future>(client: &Client, seconds: u64, call: impl Fn() -> F) {
     }
 }
 
+/// An area's only version for a cycle.
+pub fn submission(cycle: u64, payload: Bytes) -> Submission {
+    Submission {
+        version: cycle,
+        cycle,
+        ties: Default::default(),
+        terms: Terms {
+            price_per_mwh: 50.0,
+            ..Terms::default()
+        },
+        payload,
+    }
+}
+
 pub async fn time_burst(areas: &[Area], summaries: &[Bytes]) -> Result<Figures> {
     let upload = |(area, payload): (&Area, &Bytes)| {
-        let submission = Submission {
-            version: 1,
-            cycle: 1,
-            ties: Default::default(),
-            terms: Terms {
-                price_per_mwh: 50.0,
-                ..Terms::default()
-            },
-            payload: payload.clone(),
-        };
+        let submission = submission(1, payload.clone());
         let session = area.session.clone();
         async move { Ok(session.submit(submission).await?) }
     };
@@ -264,7 +269,7 @@ pub async fn report_all(areas: &[Area], cycle: u64) -> Result<()> {
 }
 
 async fn report(area: Area, cycle: u64) -> Result<()> {
-    let delivery = area.client.receive(&area.name, cycle).await?;
+    let delivery = area.client.await_delivery(&area.name, cycle).await?;
     let passed = Verification {
         verdict: Verdict::Passed,
         detail: String::new(),

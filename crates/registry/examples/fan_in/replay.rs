@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use summary::{Facets, Summary};
+use protocol::Client;
+use summary::{Digest, Facets, PERIOD, Summary};
 use tokio::process::Command;
+use tokio::task::JoinSet;
 
-use crate::Figures;
-use crate::burst::millis;
-use crate::fleet::{self, Fleet, WITHDRAWERS, name};
+use crate::burst::{all, millis, timed};
+use crate::fleet::{self, Area, Fleet, WITHDRAWERS, name};
 use crate::servers::Servers;
+use crate::{Figures, cycles};
 
 /// The scheduler gets this long to fetch the summaries, as it would have before a real gate.
 const BEFORE_THE_GATE: Duration = Duration::from_secs(5);
@@ -47,10 +49,7 @@ impl Replay {
             shrink(&mut part, self.parts as f64);
             for _ in 0..self.parts {
                 part.area = name(summaries.len());
-                summaries.push(
-                    part.encode_naming(summary::Digest::of(b"a stand-in"))
-                        .into(),
-                );
+                summaries.push(part.encode_naming(Digest::of(b"a stand-in")).into());
                 buses.push(bus.to_owned());
             }
         }
@@ -89,39 +88,68 @@ impl Replay {
         )?;
         let mut scheduler = Servers::default();
         let mut command = Command::new(&self.flexgate);
-        scheduler.start(
-            command
-                .env("RUST_LOG", "error")
-                .arg("scheduler")
-                .arg("--config")
-                .arg(config),
-        )?;
+        scheduler.start(command.arg("scheduler").arg("--config").arg(config))?;
+
+        let mut pollers = JoinSet::new();
+        for area in &areas {
+            pollers.spawn(cycles::watch(area.clone()));
+        }
 
         let mut figures = fleet::time_burst(&areas, summaries).await?;
         tokio::time::sleep(BEFORE_THE_GATE).await;
-        let gate = Instant::now();
-        gatekeeper.close(1).await?;
-        let mut view = areas[0].client.view(&areas[0].name).await?;
-        while view.last_ended.is_none() {
-            view = areas[0].client.watch(&areas[0].name, view.revision).await?;
-        }
-        figures.push(("gate to published, ms", millis(gate.elapsed())));
-        let published = view
-            .last_ended
-            .and_then(|it| it.schedule)
-            .context("no schedule")?;
-        ensure!(
-            published.on_fallback as usize == WITHDRAWERS,
-            "a summary went unused"
-        );
-        fleet::report_all(&areas, 1).await?;
-        figures.push(("gate to the last result, ms", millis(gate.elapsed())));
+        let before = servers.cpu_ms()?;
+        let [published, reported] = time_gate(&gatekeeper, &areas, 1).await?;
+        figures.push(("gate to published, ms", published));
+        figures.push(("gate to the last result, ms", reported));
+        figures.push(("replicas' CPU in that, ms", servers.cpu_ms()? - before));
+
+        let later = summaries.iter().map(|it| a_period_later(it));
+        let later: Vec<_> = later.collect::<Result<_>>()?;
+        let (began, before) = (Instant::now(), servers.cpu_ms()?);
+        let submit = |(area, payload): (&Area, Bytes)| {
+            let (session, submission) = (area.session.clone(), fleet::submission(2, payload));
+            timed(async move { Ok(session.submit(submission).await?) })
+        };
+        all(areas.iter().zip(later).map(submit).collect()).await?;
+        figures.push(("a calm cycle's patches saved, ms", millis(began.elapsed())));
+        let [published, reported] = time_gate(&gatekeeper, &areas, 2).await?;
+        figures.push(("a gate then to published, ms", published));
+        figures.push(("and to the last result, ms", reported));
+        figures.push((
+            "replicas' CPU in that cycle, ms",
+            servers.cpu_ms()? - before,
+        ));
         figures.push(servers.peak_memory()?);
         figures.push(("and of the scheduler, MB", scheduler.peak_memory()?.1));
         scheduler.stop().await?;
         servers.stop().await?;
         Ok(figures)
     }
+}
+
+/// From the gate to the schedule, and to the last result.
+async fn time_gate(gatekeeper: &Client, areas: &[Area], cycle: u64) -> Result<[f64; 2]> {
+    let gate = Instant::now();
+    gatekeeper.close(cycle).await?;
+    let published = async {
+        gatekeeper.await_delivery(&areas[0].name, cycle).await?;
+        Ok(millis(gate.elapsed()))
+    };
+    let (published, ()) = tokio::try_join!(published, fleet::report_all(areas, cycle))?;
+    let reported = millis(gate.elapsed());
+    let ended = gatekeeper.view(&areas[0].name).await?.last_ended;
+    let schedule = ended.and_then(|it| it.schedule).context("no schedule")?;
+    ensure!(
+        schedule.on_fallback as usize == WITHDRAWERS,
+        "a summary went unused"
+    );
+    Ok([published, reported])
+}
+
+fn a_period_later(payload: &[u8]) -> Result<Bytes> {
+    let mut summary = Summary::decode(payload)?;
+    (summary.periods.iter_mut()).for_each(|it| it.start += PERIOD);
+    Ok(summary.encode_naming(Digest::of(b"a stand-in")).into())
 }
 
 /// The version that the drill's first schedule named.

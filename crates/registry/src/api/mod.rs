@@ -6,6 +6,7 @@ mod claims;
 mod inputs;
 mod limits;
 mod lists;
+mod lobby;
 mod reads;
 mod renewal;
 mod revocation;
@@ -17,21 +18,21 @@ mod writes;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use ledger::Command;
 use protocol::calls::{Call, Message, Method};
-use protocol::{Admission, Caller, Credentials, Error, Handler};
+use protocol::{Admission, Caller, Credentials, Error, Handler, Role};
 
 use crate::{Missing, Replica, Unavailable};
 use limits::{Limits, Use};
+use lobby::Lobby;
 use schedulers::Schedulers;
-use schedules::Schedules;
 
 /// Answers the calls of `registry.proto` at one replica.
 pub struct Service {
     replica: Replica,
     limits: Limits,
-    schedules: Schedules,
+    lobby: Lobby,
     schedulers: Schedulers,
     keys: Option<Credentials>,
 }
@@ -49,7 +50,7 @@ impl Service {
         Self {
             replica,
             limits: Limits::default(),
-            schedules: Schedules::default(),
+            lobby: Lobby::new(),
             schedulers: Schedulers::default(),
             keys: None,
         }
@@ -65,10 +66,17 @@ impl Service {
 impl Handler for Service {
     fn admit(&self, caller: &Caller, path: &str) -> Result<Admission, Error> {
         let method = permitted(caller, path)?;
-        let turn = || self.replica.spreader.clone().turn_to_upload().boxed();
+        let admission = self.limits.admit(&caller.identity, method)?;
+        let node = (caller.identity.role == Role::Area).then(|| self.replica.node.clone());
+        let wait = node.and_then(|node| self.lobby.wait(move || node.is_serving()));
+        let spreader = (method == Method::Submit).then(|| self.replica.spreader.clone());
+        let turn = (wait.is_some() || spreader.is_some()).then_some(async {
+            OptionFuture::from(wait).await;
+            spreader?.turn_to_upload().await
+        });
         Ok(Admission {
-            turn: (method == Method::Submit).then(turn),
-            ..self.limits.admit(&caller.identity, method)?
+            turn: turn.map(FutureExt::boxed),
+            ..admission
         })
     }
 

@@ -9,14 +9,11 @@ use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
 };
 use protocol::{Error, Role, Span};
-use summary::Schedule;
+use summary::{Digest, Schedule};
 
 use super::Visit;
+use crate::containment::check_every_set;
 use crate::payloads::Purpose;
-use crate::recent::Recent;
-
-/// The last few schedules, decoded once for the whole fleet that asks for them together.
-pub type Schedules = Recent<Schedule, 4>;
 
 impl Visit<'_> {
     pub async fn publish(self, offer: With<Offer, Option<Timestamp>>) -> Result<Done, Error> {
@@ -28,7 +25,12 @@ impl Visit<'_> {
             },
             deadline,
         ) = offer;
-        let schedule = Arc::new(Schedule::decode(&payload).map_err(Error::invalid)?);
+        let (digest, bytes) = (Digest::of(&payload), payload.clone());
+        let schedule = self
+            .replica
+            .schedules
+            .get(digest, async { Ok(bytes) })
+            .await?;
         let (schedule_id, cycle) = (schedule.id(), schedule.header().cycle);
         // The cycle and its refreezes name one frozen state, so this replica's own copy will do if
         // it has that one. The ledger checks both again.
@@ -56,8 +58,8 @@ impl Visit<'_> {
                 .store_payload(payload, Purpose::Schedule, Some(&frozen.cycle))
                 .await?)
         };
-        let checked = self.replica.containment.check_every_set(schedule.parts());
-        let (stored, targets) = futures::try_join!(stored, checked)?;
+        let checked = check_every_set(&self.replica.fetcher, &schedule);
+        let (targets, stored) = futures::try_join!(checked, stored)?;
 
         let parts = schedule.parts().iter();
         let publish = Publish {
@@ -74,7 +76,6 @@ impl Visit<'_> {
             alarms: schedule.alarms(),
             targets,
         };
-        _ = self.service.schedules.slot(schedule_id).set(schedule);
         let published = self.propose(Command::Publish(publish, particulars), Some(stored));
         published.await.map(|_| Done {})
     }
@@ -126,14 +127,8 @@ impl Visit<'_> {
 
     async fn schedule(self, cycle: u64) -> Result<Arc<Schedule>, Error> {
         let published = self.published(cycle).await?;
-        let load = || async {
-            let bytes = self.replica.payload(published.payload).await?;
-            Schedule::decode(&bytes)
-                .map(Arc::new)
-                .map_err(Error::invalid)
-        };
-        let slot = self.service.schedules.slot(published.id);
-        slot.get_or_try_init(load).await.cloned()
+        let bytes = async { Ok(self.replica.payload(published.payload).await?) };
+        self.replica.schedules.get(published.payload, bytes).await
     }
 
     /// A schedule never changes, so this replica's own copy will do if it has it.

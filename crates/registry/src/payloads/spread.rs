@@ -38,6 +38,14 @@ pub struct Upload {
 }
 call!(Upload -> (Digest, Boot), Bulk, 10);
 
+impl Upload {
+    /// The schedulers' inputs have the same purpose, but are for no cycle.
+    pub fn schedule(&self) -> Option<Bytes> {
+        let is_one = self.purpose == Purpose::Schedule && self.destination.is_some();
+        is_one.then(|| self.bytes.clone())
+    }
+}
+
 /// A payload that a majority has synced.
 pub struct Stored {
     pub digest: Digest,

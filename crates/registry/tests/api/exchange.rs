@@ -31,6 +31,12 @@ pub struct Exchange {
 
 impl Exchange {
     pub async fn new() -> Self {
+        let exchange = Self::unformed().await;
+        exchange.found().await;
+        exchange
+    }
+
+    pub async fn unformed() -> Self {
         let folder = TempDir::new().unwrap();
         let authority = Authority::create(&folder.path().join("ca")).unwrap();
         let identity = "replica:1".parse().unwrap();
@@ -61,17 +67,15 @@ impl Exchange {
         let front = Arc::new(Front::new(replica.clone(), service));
         tokio::spawn(running);
         tokio::spawn(async move { protocol::serve(listener, &keys, front).await });
-        let exchange = Self {
+        Self {
             folder,
             authority,
             address,
             replica,
-        };
-        exchange.found().await;
-        exchange
+        }
     }
 
-    async fn found(&self) {
+    pub async fn found(&self) {
         let admin = self.client("admin:admin");
         let address = self.address.clone();
         let members = vec![Member { id: 1, address }];

@@ -7,4 +7,5 @@ mod exchange;
 mod inputs;
 mod limits;
 mod lists;
+mod outage;
 mod statements;
