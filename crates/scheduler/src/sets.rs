@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::check_setpoints;
 use optimiser::{AreaSet, Shape, TEAM, grouped};
@@ -13,7 +13,7 @@ use protocol::{Client, Error};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Digest, Part, Summary};
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, OwnedMutexGuard, mpsc, oneshot};
 
 use crate::solver::digest;
 
@@ -23,7 +23,7 @@ const FETCHES_AT_ONCE: usize = 24;
 pub type Sets = HashMap<Digest, Result<Arc<AreaSet>, String>>;
 
 /// How much to do with summaries now.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Effort {
     Fetch,
     /// Prepares those that fill a team, since a team of one takes nearly as long.
@@ -38,6 +38,8 @@ pub struct Cache {
     stock: Arc<Mutex<Stock>>,
     pool: Arc<ThreadPool>,
 }
+
+type Held = OwnedMutexGuard<Stock>;
 
 /// Summaries, by how far each has come.
 #[derive(Default)]
@@ -65,12 +67,33 @@ impl Cache {
         let mut stock = self.stock.clone().lock_owned().await;
         let missing = stock.keep_only(digests.into_iter().collect());
         let batches: Vec<_> = missing.chunks(MAX_FETCH).map(|it| self.fetch(it)).collect();
+        let (arrivals, mut arrived) = mpsc::unbounded_channel();
         let found = stream::iter(batches).buffer_unordered(FETCHES_AT_ONCE);
-        stock.fetched.extend(found.try_concat().await?);
+        let fetch = found.try_for_each(move |batch| {
+            _ = arrivals.send(batch);
+            ready(Ok(()))
+        });
+        // A whole fleet's summaries take seconds to fetch, and as long to prepare.
+        let prepare = async {
+            let mut batches = Vec::new();
+            while arrived.recv_many(&mut batches, usize::MAX).await > 0 {
+                stock.fetched.extend(batches.drain(..).flatten());
+                if !arrived.is_closed() {
+                    stock = self.prepare(stock, effort.min(Effort::FullTeams)).await?;
+                }
+            }
+            Ok(self.prepare(stock, effort).await?.prepared.clone())
+        };
+        let (fetched, prepared) = tokio::join!(fetch, prepare);
+        fetched?;
+        prepared
+    }
+
+    async fn prepare(&self, mut stock: Held, effort: Effort) -> anyhow::Result<Held> {
         let (sender, done) = oneshot::channel();
         self.pool.spawn(move || {
             stock.prepare(effort);
-            _ = sender.send(stock.prepared.clone());
+            _ = sender.send(stock);
         });
         Ok(done.await?)
     }

@@ -135,6 +135,10 @@ impl Solver {
                 cache.load(digests, Effort::All),
                 recall.before(&frozen.cycle, &inputs)
             );
+            let (cycle, waited_s) = (frozen.cycle.number, began.elapsed().as_secs_f64());
+            if !sender.is_closed() {
+                tracing::debug!(cycle, waited_s, "every summary is prepared");
+            }
             spawn_blocking(move || {
                 let is_first = std::cell::Cell::new(true);
                 let solve = |haste: Hurry| match &given {
