@@ -64,6 +64,10 @@ pub struct Control {
 }
 
 impl Control {
+    pub fn as_admin(&self) -> Result<Client> {
+        Client::connect(&self.host.layout.admin(&self.replicas))
+    }
+
     pub fn as_scheduler(&self) -> Result<Client> {
         let layout = &self.host.layout;
         Client::connect(&layout.acting_as(layout.folder(Node::Scheduler(0)), &self.replicas))
@@ -104,7 +108,7 @@ impl Control {
         let enrolled = enrolled.buffer_unordered(ENROLMENTS_AT_ONCE);
         enrolled.try_collect::<Vec<_>>().await?;
         let fleet = &self.host.layout.fleet;
-        for tie in &fleet.ties {
+        let ties = stream::iter(&fleet.ties).map(|tie| {
             let [feeder, neighbour] =
                 (tie.ends.each_ref()).map(|end| fleet.name(Node::Area(end.area)));
             let tie = tie.id.clone();
@@ -113,9 +117,10 @@ impl Control {
                 feeder,
                 neighbour,
             };
-            self.client.call(add).await?;
-        }
-        Ok(())
+            self.client.call(add)
+        });
+        let ties = ties.buffer_unordered(ENROLMENTS_AT_ONCE);
+        Ok(ties.try_collect::<Vec<_>>().await.map(drop)?)
     }
 
     /// Waits until every area but the `excused` is ready or keeps saying that it can't be, or `limit`
@@ -161,18 +166,16 @@ impl Control {
                 .count()
         };
         let look = async {
-            let mut cycle = self.client.overview().await?.cycle;
+            let mut overview = self.client.overview().await?;
             loop {
-                timeout(LOOK_ANYWAY, self.readiness.await_claims(&cycle, &is_done))
-                    .await
-                    .ok();
-                let overview = self.client.overview().await?;
+                let claims = self.readiness.await_claims(&overview.cycle, &is_done);
+                timeout(LOOK_ANYWAY, claims).await.ok();
+                self.client.refresh(&mut overview).await?;
                 states = self.readiness.states(&overview).await;
                 if done(&states) == areas.len() {
                     return anyhow::Ok(());
                 }
                 progress.set(done(&states));
-                cycle = overview.cycle;
                 sleep(look_again(areas.len() - done(&states))).await;
             }
         };
@@ -289,14 +292,16 @@ impl Control {
     /// Waits until no area owes a result.
     pub async fn results(&self) -> Result<()> {
         let mut progress = Progress::new("results", self.host.layout.fleet.areas.len());
+        let mut overview = self.client.overview().await?;
         loop {
-            let areas = self.client.overview().await?.areas;
+            let areas = &overview.areas;
             let done = areas.iter().filter(|area| area.results_owed == 0).count();
             if done == areas.len() {
                 return Ok(());
             }
             progress.set(done);
             sleep(look_again(areas.len() - done).max(POLL)).await;
+            self.client.refresh(&mut overview).await?;
         }
     }
 

@@ -73,7 +73,7 @@ pub(crate) async fn take_notes(
             export_outputs(&scheduler()?, &folder.0.join(claim::SCHEDULES)).await?;
             export_statement(&stage.control.client, &folder.0.join(claim::STATEMENT)).await?;
         }
-        read_back(&stage.control.client, scheduler, &folder, export).await
+        read_back(|| stage.control.as_admin(), scheduler, &folder, export).await
     };
     let (totals, outside) = match stage.patience.wait("reading back", read).await {
         Ok(read) => read,

@@ -149,10 +149,12 @@ impl Host {
 
     /// Replaces one of an area's files, if the area is on this machine.
     pub fn change(&self, area: usize, change: &Change) -> Result<()> {
-        let folder = self.layout.folder(Node::Area(area));
+        let Some(copy) = (self.layout.copies(area)).find(|&it| self.process(it).is_some()) else {
+            return Ok(());
+        };
+        let folder = self.layout.folder(copy);
         let input = folder.join(INPUT);
         let (name, bytes) = match change {
-            _ if self.process(Node::Area(area)).is_none() => return Ok(()),
             Change::Slowness(factor) => {
                 return self.put(&folder.join(SLOW), factor.to_string().as_bytes());
             }

@@ -3,7 +3,7 @@
 //! Each process has a folder of its own under `cluster/`, and its config names only relative
 //! paths, so the whole can be copied to other machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -47,6 +47,8 @@ pub struct Layout {
     /// Whether the machine may lose power, so that inputs and records must be synced. What the
     /// processes store is left to them.
     pub is_durable: bool,
+    /// The processes that other machines run.
+    pub elsewhere: BTreeSet<Node>,
 }
 
 impl Layout {
@@ -56,6 +58,7 @@ impl Layout {
             root,
             fleet,
             is_durable: false,
+            elsewhere: BTreeSet::new(),
         })
     }
 
@@ -181,9 +184,14 @@ impl Layout {
         Ok(())
     }
 
-    /// Where an area's inputs are delivered: to each of its copies.
+    /// Those of an area's processes that are on this machine.
+    pub fn copies(&self, area: usize) -> impl Iterator<Item = Node> {
+        (self.fleet.copies(area)).filter(|it| !self.elsewhere.contains(it))
+    }
+
+    /// Where an area's inputs are delivered: to each of those.
     pub fn inputs(&self, area: usize) -> Vec<PathBuf> {
-        let copies = self.fleet.copies(area);
+        let copies = self.copies(area);
         copies.map(|it| self.folder(it).join(INPUT)).collect()
     }
 

@@ -19,6 +19,7 @@ mod links;
 mod os;
 mod outputs;
 mod patience;
+mod placement;
 mod plant;
 mod player;
 mod probes;

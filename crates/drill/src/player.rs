@@ -78,6 +78,16 @@ impl Stage {
             patience: Patience::new(options.patience),
         })
     }
+
+    /// Notes any schedule that was made from the wrong inputs, or that breaks their rules.
+    pub async fn check_deliveries(&self) -> Result<()> {
+        let deliveries = self.deliveries.lock().await.clone();
+        let checked = deliveries.check(&self.control);
+        let checked = (self.patience).wait("the last inputs to be in force", checked);
+        let wrong = checked.await?;
+        self.replay.lock().await.findings.wrong_inputs = wrong;
+        Ok(())
+    }
 }
 
 struct Player {
@@ -102,7 +112,8 @@ pub async fn play(stage: Arc<Stage>, origin: Instant, last: Milestone) -> Result
     let (failures, mut failed) = mpsc::unbounded_channel();
     let mut player = Player {
         stage,
-        history: History::file(&layout.own_history(), "event", layout.is_durable)?.into(),
+        // Syncs would date the last of a storm's thousands of rows seconds late.
+        history: History::file(&layout.own_history(), "event", false)?.into(),
         failures,
         origin,
         gate: (open - 1, ready(()).boxed().shared()),
@@ -292,7 +303,7 @@ impl Player {
             faults,
             patience,
             replay,
-            deliveries,
+            ..
         } = &*self.stage;
         self.gate.1.clone().await;
         if milestone >= Milestone::Results {
@@ -307,13 +318,8 @@ impl Player {
             patience
                 .wait("the replicas' recovery", faults.probes.whole())
                 .await?;
-            let deliveries = deliveries.lock().await.clone();
-            let checked = deliveries.check(control);
-            let wrong = patience
-                .wait("the last inputs to be in force", checked)
-                .await?;
+            self.stage.check_deliveries().await?;
             let mut replay = replay.lock().await;
-            replay.findings.wrong_inputs = wrong;
             patience
                 .wait("the replay of outputs", replay.check(control))
                 .await?;

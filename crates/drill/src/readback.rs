@@ -1,13 +1,13 @@
 //! Reads everything back from the registry, and writes `final.json` and what is exported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use promises::{CertifiedSet, Entry, Final, Folder, Verdict, Violation};
 use protocol::{Client, Error, Span};
-use rayon::prelude::*;
 use summary::{Basis, Digest, Quality, Schedule, Summary};
 
 use crate::progress::Progress;
@@ -17,30 +17,31 @@ use crate::{files, supplies};
 pub const AREAS_AT_ONCE: usize = 16;
 /// Stands for the digest of bytes that the registry could not return.
 const LOST: &str = "lost";
+const CLIENTS: usize = 12;
+
+/// A summary that a schedule names.
+#[derive(Clone, Copy)]
+struct Named {
+    schedule: usize,
+    version: u64,
+    digest: Digest,
+}
 
 /// Returns each schedule's totals, and any setpoints that lie outside the sets that they name.
 pub async fn read_back(
-    client: &Client,
+    as_admin: impl Fn() -> Result<Client>,
     as_scheduler: impl Fn() -> Result<Client>,
     folder: &Folder,
     export: bool,
 ) -> Result<(Vec<Totals>, Vec<Violation>)> {
-    let areas = client.overview().await?.areas;
-    let mut end = Final::default();
-    let mut progress = Progress::new("areas read back", areas.len());
-    let versions = stream::iter(areas).map(|area| versions(client, area.area));
-    let mut versions = versions.buffer_unordered(AREAS_AT_ONCE);
-    while let Some((area, versions)) = versions.try_next().await? {
-        end.versions.insert(area, versions);
-        progress.set(end.versions.len());
-    }
-
-    let (mut totals, mut outside) = (Vec::new(), Vec::new());
+    let client = &as_admin()?;
+    let (mut end, mut totals) = (Final::default(), Vec::new());
+    let mut named = BTreeMap::<_, Vec<_>>::new();
     let cycles = client.cycles(Span::ALL).await?;
     let published = cycles
         .iter()
         .filter_map(|it| Some((&it.cycle, it.schedule.as_ref()?.inputs)));
-    progress = Progress::new("schedules read back", cycles.len());
+    let mut progress = Progress::new("schedules read back", cycles.len());
     for (cycle, inputs) in published {
         let schedule = client.schedule(cycle.number).await?;
         let mut with_results = with_results(client, &schedule).await?;
@@ -48,8 +49,19 @@ pub async fn read_back(
         for (area, entry) in &mut with_results.areas {
             entry.supply = supplies.get(area).copied();
         }
-        let export = export.then_some(folder);
-        outside.extend(check_sets(client, &schedule, &with_results, export).await?);
+        for part in schedule.parts() {
+            if let Basis::Summary {
+                version, digest, ..
+            } = part.basis
+            {
+                let schedule = end.schedules.len();
+                (named.entry(part.area.clone()).or_default()).push(Named {
+                    schedule,
+                    version,
+                    digest,
+                });
+            }
+        }
         let coarse =
             |basis| matches!(basis, Basis::Summary { quality, .. } if quality == Quality::Coarse);
         totals.push(Totals {
@@ -65,6 +77,27 @@ pub async fn read_back(
         end.schedules.push(with_results);
         progress.set(totals.len());
     }
+
+    // Each client keeps to one replica, and a nation's summaries are too many for one to serve soon.
+    let clients = (0..CLIENTS).map(|_| as_admin());
+    let clients: Vec<_> = clients.collect::<Result<_>>()?;
+    let areas = client.overview().await?.areas;
+    progress = Progress::new("areas read back", areas.len());
+    let schedules = Arc::new(std::mem::take(&mut end.schedules));
+    let read =
+        stream::iter(areas.into_iter().zip(clients.into_iter().cycle())).map(|(it, client)| {
+            let named = named.remove(&it.area).unwrap_or_default();
+            let export = export.then(|| folder.clone());
+            read_area(client, it.area, named, schedules.clone(), export)
+        });
+    let (mut read, mut outside) = (read.buffered(AREAS_AT_ONCE * CLIENTS), Vec::new());
+    while let Some((area, versions, found)) = read.try_next().await? {
+        end.versions.insert(area, versions);
+        outside.extend(found);
+        progress.set(end.versions.len());
+    }
+    drop(read);
+    end.schedules = Arc::unwrap_or_clone(schedules);
     files::write_json(&folder.end(), &end)?;
     Ok((totals, outside))
 }
@@ -95,14 +128,46 @@ pub async fn payload(client: &Client, digest: Digest) -> Result<Option<impl AsRe
     }
 }
 
-async fn versions(client: &Client, area: String) -> Result<(String, Vec<(u64, String)>)> {
-    let mut versions = Vec::new();
-    for version in client.versions(&area, Span::ALL).await? {
-        let bytes = payload(client, version.digest).await?;
-        let digest = bytes.map_or(LOST.into(), |bytes| Digest::of(bytes.as_ref()).to_string());
-        versions.push((version.number, digest));
+/// Its versions, each with the digest of the bytes read, and any setpoints outside their sets.
+async fn read_area(
+    client: Client,
+    area: String,
+    named: Vec<Named>,
+    schedules: Arc<Vec<promises::Schedule>>,
+    export: Option<Folder>,
+) -> Result<(String, Vec<(u64, String)>, Vec<Violation>)> {
+    let saved = client.versions(&area, Span::ALL).await?;
+    let digests = saved.iter().map(|it| it.digest);
+    let (mut found, mut sets) = (BTreeMap::new(), Vec::new());
+    for digest in BTreeSet::from_iter(digests.chain(named.iter().map(|it| it.digest))) {
+        // Promise 1 reports bytes that are lost.
+        if let Some(bytes) = payload(&client, digest).await? {
+            found.insert(digest, Digest::of(bytes.as_ref()));
+            let own = named.iter().filter(|it| it.digest == digest);
+            sets.extend(own.map(|&it| (it, bytes.as_ref().to_vec())));
+        }
     }
-    Ok((area, versions))
+    let text = |digest| found.get(&digest).map_or(LOST.into(), Digest::to_string);
+    let versions = saved
+        .iter()
+        .map(|it| (it.number, text(it.digest)))
+        .collect();
+    let check = move || {
+        let checked = sets.iter().map(|(it, bytes)| {
+            check_set(
+                &schedules[it.schedule],
+                &area,
+                it.version,
+                bytes,
+                export.as_ref(),
+            )
+        });
+        let outside = checked
+            .filter_map(Result::transpose)
+            .collect::<Result<_>>()?;
+        Ok((area, versions, outside))
+    };
+    tokio::task::spawn_blocking(check).await?
 }
 
 async fn with_results(client: &Client, schedule: &Schedule) -> Result<promises::Schedule> {
@@ -134,36 +199,19 @@ async fn with_results(client: &Client, schedule: &Schedule) -> Result<promises::
 }
 
 /// The checker reads each summary as the JSON that would be exported, whether or not it is.
-async fn check_sets(
-    client: &Client,
-    schedule: &Schedule,
-    listed: &promises::Schedule,
+fn check_set(
+    schedule: &promises::Schedule,
+    area: &str,
+    version: u64,
+    bytes: &[u8],
     export: Option<&Folder>,
-) -> Result<Vec<Violation>> {
-    let named = schedule.parts().iter().filter_map(|part| match part.basis {
-        Basis::Summary {
-            version, digest, ..
-        } => Some((&part.area, version, digest)),
-        Basis::Fallback(_) => None,
-    });
-    let fetched = stream::iter(named).map(async |(area, version, digest)| {
-        anyhow::Ok((area, version, payload(client, digest).await?))
-    });
-    let fetched: Vec<_> = fetched.buffered(AREAS_AT_ONCE).try_collect().await?;
-    // Promise 1 reports bytes that are lost.
-    let fetched = fetched
-        .into_par_iter()
-        .filter_map(|(a, v, bytes)| Some((a, v, bytes?)));
-    let checked = fetched.map(|(area, version, bytes)| {
-        let summary = Summary::decode(bytes.as_ref());
-        let json =
-            serde_json::to_vec(&summary.with_context(|| format!("{area}'s version {version}"))?)?;
-        if let Some(folder) = export {
-            files::create_folder(&folder.summaries().join(area))?;
-            files::replace(&folder.summary(area, version), &json)?;
-        }
-        let set: CertifiedSet = serde_json::from_slice(&json)?;
-        Ok(promises::check_setpoints(listed, area, &set))
-    });
-    checked.filter_map(Result::transpose).collect()
+) -> Result<Option<Violation>> {
+    let summary = Summary::decode(bytes).with_context(|| format!("{area}'s version {version}"))?;
+    let json = serde_json::to_vec(&summary)?;
+    if let Some(folder) = export {
+        files::create_folder(&folder.summaries().join(area))?;
+        files::replace(&folder.summary(area, version), &json)?;
+    }
+    let set: CertifiedSet = serde_json::from_slice(&json)?;
+    Ok(promises::check_setpoints(schedule, area, &set))
 }

@@ -134,5 +134,13 @@ fn bears_out(saved: &AreaStatus, claim: &State) -> bool {
 /// For an area that is down with no new input, or on another machine.
 fn by_registry(saved: &AreaStatus, given_at: Option<Timestamp>) -> Option<State> {
     let since = given_at.is_none_or(|at| at < saved.changed_at);
-    full_version(saved).filter(|_| since).map(State::Ready)
+    let refusal = saved
+        .basis
+        .reason()
+        .filter(|it| *it == FallbackReason::Uncertified);
+    let refusal = refusal.map(|it| State::Uncertified(it.to_string()));
+    full_version(saved)
+        .filter(|_| since)
+        .map(State::Ready)
+        .or(refusal)
 }

@@ -11,7 +11,7 @@ mod site;
 mod stores;
 mod watcher;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -108,10 +108,10 @@ impl Plant {
     pub fn open(host: &Host, settings: Settings) -> Result<Arc<Self>> {
         let (layout, start) = (&host.layout, settings.start);
         let areas = host.nodes().filter_map(|node| match node {
-            Node::Area(area) => Some(area),
+            Node::Area(area) | Node::Copy(area) => Some(area),
             _ => None,
         });
-        let areas: Vec<_> = areas.collect();
+        let areas = Vec::from_iter(BTreeSet::from_iter(areas));
         let sections = layout.fleet.ties.iter().map(|_| Bank::new(start).into());
         let sections: Vec<_> = sections.collect();
         let posts = areas.par_iter().map(|&area| {

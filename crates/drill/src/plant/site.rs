@@ -37,6 +37,8 @@ pub struct Site {
     /// The folder of the copy that it follows.
     home: PathBuf,
     copies: Copies,
+    /// The active copy is on another machine, whose control system has the plant.
+    is_relieved: bool,
     /// Each of its ties' place in the fleet.
     ties: Vec<usize>,
     /// Those behind each tie, and then its own.
@@ -60,7 +62,8 @@ impl Site {
         start: Timestamp,
         sections: &[Mutex<Bank>],
     ) -> Result<Self> {
-        let (fleet, home) = (&layout.fleet, layout.folder(Node::Area(area)));
+        let first = layout.copies(area).next().context("it runs elsewhere")?;
+        let (fleet, home) = (&layout.fleet, layout.folder(first));
         let model = Area::read(&home.join(INPUT))?;
         let is_closed = |(tie, branch): (usize, _)| (branch, fleet.ties[tie].ends[0].area == area);
         let branches = fleet.ends_of(area).map(is_closed).collect();
@@ -83,6 +86,7 @@ impl Site {
             courier: Courier::new(layout.inputs(area), layout.is_durable),
             delivered: None,
             copies: Copies::default(),
+            is_relieved: false,
             told: Vec::new(),
             overruns: Vec::new(),
             seen: Seen {
@@ -176,16 +180,40 @@ impl Site {
         Ok(std::mem::replace(&mut self.seen.copy, copy) != copy)
     }
 
-    pub fn look(&mut self, plant: &Plant, mut news: u8) -> Result<()> {
-        if self.layout.fleet.copies(self.area).count() > 1 && self.choose_copy()? {
-            news |= news::STATUS | news::ANY_OUTPUTS;
+    /// Returns whether its copy has just taken over from one on another machine. It then carries on
+    /// from the readings that that one shipped.
+    fn take_over(&mut self, plant: &Plant) -> Result<bool> {
+        let Some(status) = self.seen.status.take() else {
+            return Ok(false);
+        };
+        self.is_relieved |= status.waiting.is_some();
+        let takes_over =
+            self.is_relieved && status.waiting.is_none() && status.incarnation.is_some();
+        if takes_over {
+            let (layout, start) = (self.layout.clone(), plant.settings.start);
+            *self = Self::open(layout, self.area, start, &plant.sections)?;
         }
-        if news & news::FIRST_OUTPUTS != 0 {
-            self.note_outputs(plant.settings.keeps_outputs)?;
+        self.seen.status = Some(status);
+        Ok(takes_over)
+    }
+
+    pub fn look(&mut self, plant: &Plant, mut news: u8) -> Result<()> {
+        let here = self.layout.copies(self.area).count();
+        if here > 1 && self.choose_copy()? {
+            news |= news::STATUS | news::ANY_OUTPUTS;
         }
         if news & news::STATUS != 0 {
             let bytes = fs::read(area::status_path(&self.home.join(STATE)));
             self.seen.status = serde_json::from_slice(&bytes.unwrap_or_default()).ok();
+        }
+        if here < self.layout.fleet.copies(self.area).count() && self.take_over(plant)? {
+            news |= news::ANY_OUTPUTS;
+        }
+        if self.is_relieved {
+            return Ok(());
+        }
+        if news & news::FIRST_OUTPUTS != 0 {
+            self.note_outputs(plant.settings.keeps_outputs)?;
         }
         // The area refuses files that can't be read, and so says why.
         if news & news::MODEL != 0

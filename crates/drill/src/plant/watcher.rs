@@ -35,7 +35,7 @@ impl Watcher {
             queue: queue.context("can't watch files: raise fs.inotify.max_user_instances")?,
             watched: Mutex::default(),
         };
-        let copies = |&area: &usize| layout.fleet.copies(area).map(move |it| (area, it));
+        let copies = |&area: &usize| layout.copies(area).map(move |it| (area, it));
         for (area, copy) in areas.iter().flat_map(copies) {
             for folder in ["", INPUT, STATE, OUTPUTS] {
                 let home = layout.folder(copy);

@@ -34,7 +34,7 @@ enum Step {
     },
     /// Form the cluster and enrol the fleet, once the replicas run and before the areas do
     Form,
-    /// Give one host's areas their weather, from an RFC 3339 time
+    /// Give one host's areas and schedulers their new inputs, from an RFC 3339 time
     Feed {
         /// Its name in the hosts file
         host: String,

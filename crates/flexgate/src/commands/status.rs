@@ -257,10 +257,9 @@ fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
         let line = |text: &String| format!("ALARM: {}", text.replace(char::is_control, " "));
         area.troubles().map(move |text| (&area.area, line(text)))
     });
-    let is_left_out = |area: &&&AreaStatus| {
-        let mut same = areas.iter().filter(|it| it.operator == area.operator);
-        !area.has_ready_standby() && same.any(|it| it.has_ready_standby())
-    };
+    let covered = areas.iter().filter(|it| it.has_ready_standby());
+    let covered = BTreeSet::from_iter(covered.map(|it| &it.operator));
+    let is_left_out = |it: &&&AreaStatus| !it.has_ready_standby() && covered.contains(&it.operator);
     let left_out = (areas.iter().filter(is_left_out)).map(|area| (&area.area, "no standby".into()));
     let mut concerns = troubles.chain(failures).chain(fallbacks).chain(left_out);
     for (area, concern) in concerns.by_ref().take(AREAS_LISTED) {
