@@ -3,9 +3,9 @@
 ## The problem
 
 [An earlier profile](flat-profile.md) found no large part, and little to gain from the caches. But it compared one copy with 32, and one copy waits too.
-The tracer, the proof and the outer bound take turns in each period. Each has 1 to 3 MB of tables, and leaves none of the next one's in a cache of 512 KB.
+The tracer, the proof and the outer bound take turns in each period. Each leaves few of the next one's tables in a cache of 1 MB.
 
-`perf` charges a wait to the instruction after it. So sort its samples by whether the instruction before is a load, and then by address. With AVX2 on a busy Zen 3,
+`perf` charges a wait to the instruction after it. So sort its samples by whether the instruction before is a load, and then by address. With AVX2 on a busy AMD EPYC,
 34% of a summary's samples followed a load, and 18% a scalar one. Most of those were in lists that are read in order, several at once.
 
 ## The change
@@ -17,7 +17,7 @@ an earlier build's that ran beside them. They are good to about 1%.
 | --- | --- | --- | --- | --- |
 | time | 0.971 | 0.945 | 0.921 | 0.936 |
 
-**Roofline.** With no waits at all, a summary would take 0.66 of its time. This gets 5% of the 34%. The rest is spread over gathers by bus and device, and over some hundred short loops.
+**Roofline.** With no waits at all, a summary would take 0.66 of its time. This gets 5% of the 34%. The rest is spread over gathers by bus and device, and over many short loops.
 
 ## What failed
 
