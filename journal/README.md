@@ -47,6 +47,8 @@ The [docs](../README.md) describe the present.
 | | [layout](layout.md) | Fewer witnesses, placed by a shortest path |
 | | [mesh-tail](mesh-tail.md) | Street grids with forecast errors |
 | | [flat-profile](flat-profile.md) | What limits a storm, and why its time resists cuts |
+| | [waiting](waiting.md) | Asking for tables before they are read |
+| | [stretches](stretches.md) | How an easy day is walked, and what else was tried for a storm's time |
 | Areas | [area](area.md) | The area process |
 | | [station](station.md) | The station as a state machine |
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |

@@ -20,7 +20,7 @@ Of the first row's time, radial areas took 43%, rings 35%, street grids 15% and 
 | change | by itself | its roof |
 | --- | --- | --- |
 | [Asking for tables ahead](waiting.md) | 5% of the time | 34% |
-| A day that starts easily has one or three [stretches](threads.md#a-star-of-eight-stretches), and not eight | Up to a tenth of the tracer's steps | Seven posts, each about a period's work |
+| A day that starts easily has one or three [stretches](threads.md#a-star-of-eight-stretches), and not eight | 14% of the tracer's steps on 15 small areas, and 7% on the radial one | Seven posts, each about a period's work |
 | A tree's power flow stops at a move of 0.03, where it went on to 0.008 | 5 to 10% of its rounds | One round |
 | A mesh's link is weighed only if a screen finds it near a limit | 0.6% of the time | 1.7% |
 | The careful pass aims where `error_mva` is measured | 7% of its stages, and 4% of the error on other generators' areas | 7 to 18% of the time |

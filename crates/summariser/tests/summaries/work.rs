@@ -73,7 +73,7 @@ fn a_small_region_that_its_load_carries_along_takes_few_steps() {
         "store,3,battery,0.1,0.05,0.4,0.5,,",
         "roof,3,solar,0.3,0.1,,,,sun",
     ];
-    within(&Town::new("", &devices).day(), 380, 102);
+    within(&Town::new("", &devices).day(), 170, 102);
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn a_band_that_leaves_voltages_little_room_takes_few_steps() {
         voltages: [0.955, 1.045],
         ..Town::new("interface_voltage_pu = [0.97, 1.03]", &devices)
     };
-    within(&town.day(), 800, 104);
+    within(&town.day(), 460, 104);
 }
 
 #[test]
