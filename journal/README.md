@@ -29,6 +29,7 @@ The [docs](../README.md) describe the present.
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |
 | | [weak-poles](weak-poles.md) | Poles on weak networks |
+| | [strained-rings](strained-rings.md) | Finer inner rings where the poles are pulled in |
 | | [storage-pace](storage-pace.md) | The pace of the poles, and the closed loop |
 | | [outer-bound](outer-bound.md) | How the error is bounded |
 | | [evidence](evidence.md) | How proofs are stored and read back |
@@ -59,6 +60,7 @@ The [docs](../README.md) describe the present.
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
 | | [after-the-gate](after-the-gate.md) | Where the time from publication to the last result goes |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
+| | [calm-summary](calm-summary.md) | Working out only what a cycle has changed |
 | | [early-gates](early-gates.md) | When to make a coarse summary |
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |

@@ -27,10 +27,14 @@ The last column is the mean share of the trader's savings in twelve generated ar
 | with no weight on what costs no energy | 0.41 | 0.26 | 0.28 | 0.448 |
 | only from a pull of 0.5, not 0.2 | 0.41 | 0.42 | 0.18 | 0.439 |
 | **as kept** | 0.42 | 0.40 | 0.32 | |
+| the same, once easy days had longer stretches | 0.39 | 0.38 | 0.32 | 0.448 |
 
 The fourth ring took lanes from the boundary, and one set shrank by 1.3%. Beside it the boundary now has a finer tolerance, and none of those sets is smaller.
 A large weak area whose boundary is pulled in by 0.1 to 0.3 went from 22 s to 33 s. Such periods now get neither the ring nor the fine probes, and it takes 22 s again.
 On weak networks facets no longer move in for the poles, which adds up to 2.5% of area and costs no value.
+
+`rolling` on `two-peaks` gains far less. From the earlier set's zero it went from −0.03, −0.21 and 0.13 to about 0.03, −0.08 and 0.19, if the best repeating day is the same.
+On the four samples it moved by 0.002 at most. `referee safety --series 10` found nothing on these three areas and three generated ones.
 
 About one generated area in twenty is strained in some stretch, and one of 38 foreign ones at most. The others' sets and work are unchanged.
 **The aims of 0.70, 0.70 and 0.60 are missed,** and `mixed-stores`, whose poles aren't pulled, stays at 0.55 against 0.65.
@@ -56,3 +60,4 @@ On the 16 most curbed of about 700 fleet areas it moved savings by −7% to +6%.
 
 `energy_use` is booked as both filling and emptying, so it can sell what the stores hold, but can't cycle them. That needs poles with cells of their own.
 On the very weakest feeders every witness is pulled by 0.125 to 0.375 before any tube holds, and no ring mends that.
+One such area's set grew by 5%, while its share wandered between −0.06 and 0.08 from variant to variant. It was 0.06 before, and is −0.02 as kept.

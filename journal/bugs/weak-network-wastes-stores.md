@@ -4,10 +4,10 @@ State: open. Rank 3.
 
 - **Found by:** the project's own benchmarks.
 - **How it showed:** Strained areas keep [a third to a half](../../docs/figures/storage.md) of what an AC optimum saves with their stores, where the aim is 70%. a001 of
-  `generate --areas 1 --seed 1 --mix weak-feeders --buses 100` keeps only a few percent.
+  `generate --areas 1 --seed 1 --mix weak-feeders --buses 100` keeps under 1% of the trader's.
 - **Cause:** A pole is in every cell, so it needs room for the rise in voltage along its edge to every corner of the boundary. The proof pulls it far in, and it curtails plants.
   On a001 no tube holds until every witness is pulled in by a quarter or more.
-- **Fix:** Part of one. [Finer inner rings](../strained-rings.md) took three areas from 3%, 14% and 18% to 42%, 40% and 32%. They do nothing for a001. What is left is cells of their own for the poles,
+- **Fix:** Part of one. [Finer inner rings](../strained-rings.md) took three areas from 3%, 14% and 18% to 39%, 38% and 32%. They do nothing for a001. What is left is cells of their own for the poles,
   and a tube for each sector. Both are new arguments in the checker.
 - **Cost:** None. The set is safe.
 - **Test:** `tests/bugs/certify/weak-network-wastes-stores.py`, an expected failure.
