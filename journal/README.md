@@ -24,6 +24,7 @@ The [docs](../README.md) describe the present.
 | | [proof-speed](proof-speed.md) | The proof's time with forecast errors, and why low-voltage grids weren't reduced |
 | | [forecast-error](forecast-error.md) | How forecast error is bounded |
 | | [responding](responding.md) | Q(P) curves, and regulators inside an area |
+| | [curves-at-scale](curves-at-scale.md) | Hundreds of Q(U) curves, behind loops and on weak feeders |
 | | [responses](responses.md) | Injections that follow their voltage |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |

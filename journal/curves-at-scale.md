@@ -64,10 +64,13 @@ Taking the band after three rounds confirmed all twelve, together with the hull 
 
 The tighter prover then beat the verifier in three more areas, one with no curve at all. The verifier's tube was a quarter wider than it need be, and in one reached a steep ramp that the prover's didn't. Its second effort now trims the tube.
 
+Of 266 fresh random areas it then refused two, and a model reviewer found a third, a tree with heavy losses. The prover knows that a response has a range and that a loss is never negative, and the verifier knew only slopes. It now has that bound too.
+
+One mutant is caught by nothing, and is not in the list: dropping the verifier's (g − 1) x, which other slack hides. The prover's is caught.
+
 ## What is left
 
 - The upper voltage limits now set the pulls on weak feeders. A spoke's gap is greatest where there is room, but its bound counts most at the boundary.
 - The exchange's error is a disc, though a gap is nearly all in Q.
 - Every responding bus is in the prover's trunk, and every bus with a ramp is a section of the tracer's. Behind a mesh each term takes up to seven sweeps. That is most of the time.
 - Inside a mesh, M takes |Z| where Q(U) meets only X.
-- The prover clears a rating if it holds over each response's whole range. The verifier knows only slopes, so it could still refuse such a summary.

@@ -6,11 +6,9 @@ Testers and developers, all models, left these. None has been shown to break a p
 | --- | --- | --- |
 | Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
 | Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
-| Inputs | A tap controller whose dead band is narrower than a step is accepted, and hunts in pandapower | Seen |
-| | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
-| | A file that loses its tap changer keeps a stated supply that is wider than its band | Reading |
-| Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning | Reading |
-| | The referee reads no `chp`, and calls every point of a regulated split substation unsafe | Seen |
+| Inputs | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
+| Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning. Archives need that, and nothing shows which release made it | Reading |
+| | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
 | Optimiser | Seed 1829 of the ignored test `so_do_thousands_more` ends unproven, so that test fails | Seen |
 | Scheduler | With 380 small areas on 6,470 buses, a drill published after 77 s on 32 cores, at just the cost on plan | Seen |
 | | With tight ramps on one small grid, the whole day's steps became NaN, so its first cycle was secure but saved nothing | Seen |

@@ -8,6 +8,7 @@ mod gains;
 mod limits;
 mod relief;
 mod responses;
+mod saturation;
 mod state;
 mod sweep;
 mod terms;
@@ -33,7 +34,7 @@ use sweep::{Deviation, Sweeper};
 use terms::Term;
 pub use tube::Tube;
 
-const MOST_TUBES: usize = 12;
+const MOST_TUBES: usize = 30;
 
 /// One period's witnesses, with their states.
 pub struct Blends<'a> {
@@ -187,8 +188,9 @@ impl<'a> Blends<'a> {
             let watched = self.watched(tube);
             let (effects, reached) =
                 self.follow((tube, &sweeper), |y| watched.effect(self.network, &y));
+            let reached = self.saturated(tube, reached);
             *tube = match tube.holds(&reached) {
-                false => reached.grown(0.25),
+                false => reached.grown([0.25, 0.05][effort as usize]),
                 true if std::mem::take(&mut is_to_trim) => reached.grown(1e-3),
                 true => return Ok((sweeper, watched, effects)),
             };

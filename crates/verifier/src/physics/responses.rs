@@ -14,7 +14,7 @@ use crate::network::Network;
 use crate::numbers::{Disc, Interval, Region, max, min};
 
 /// The flow that a response adds where its bus has this ω.
-pub fn flow(network: &Network, response: &Response, square: f64) -> Disc {
+pub fn flow(network: &Network, response: &Response, square: impl Into<Interval>) -> Disc {
     let square = network.scales[response.bus] * square;
     let v = square.sqrt();
     let power = by_part(|part| {

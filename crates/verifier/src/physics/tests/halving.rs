@@ -36,6 +36,11 @@ fn the_middle_of_an_edge_has_the_exchange_of_that_blend_in_every_part_of_the_ban
             case.day.by_busbar(&(found.exchange, found.voltages))
         });
         let drawn = Vec::from_iter(drawn);
+        for (part, end) in [(0, 1), (1, 0)] {
+            for (own, exact) in exchange.0[part].states[&10].iter().zip(&drawn[4]) {
+                assert!((own[end].centre.conj() * case.day.network.base_mva + exact).norm() < 1e-5);
+            }
+        }
         let least = |busbar: usize| {
             drawn
                 .iter()

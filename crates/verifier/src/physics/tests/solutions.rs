@@ -3,6 +3,7 @@
 use grid::Complex;
 
 use super::cases::{Blend, Case, RESPONDING};
+use crate::network::RatedFlow;
 use crate::numbers::{Disc, Interval, Region};
 use crate::physics::state::State;
 use crate::physics::{Blends, ByTerm, Exchanges};
@@ -102,6 +103,14 @@ fn confirmed_of(seeds: std::ops::Range<u64>) -> usize {
                         network.rated(rating, &it.f, &it.squares).centre
                     });
                     let moved = current * scaled(rating.frame).conj() - blended * own.limits[end];
+                    if let RatedFlow::Branch(alpha) = rating.flow {
+                        let width = tube.0[rating.frame];
+                        let most = alpha.size() * width.f + rating.beta.size() * width.w.size();
+                        assert!(
+                            moved.norm() <= most * own.limits[end] + SLACK,
+                            "seed {seed}"
+                        );
+                    }
                     let bound: Region = (parts.iter().filter(|it| it.0 > 0.0))
                         .map(|(weight, y)| {
                             y.rated(network, rating)
