@@ -12,28 +12,32 @@ use sampling::{narrow, random_outputs, solve};
 const BUSBARS: usize = 3;
 
 /// Each busbar feeds a loop of cables, with a load and two batteries. Some loops are capacitive, so
-/// that what blends lose behind one busbar cancels what they lose behind another.
-fn day(random: &mut impl Rng) -> Day {
+/// that what blends lose behind one busbar cancels what they lose behind another. If it `responds`, loads of
+/// constant impedance take the place of the cables' charging, and cancel too.
+fn day(random: &mut impl Rng, responds: bool) -> Day {
     let (mut buses, mut branches) = (
         "1 3 0 0 0 0 1 1 0 110 1 1.1 0.9;\n".to_owned(),
         String::new(),
     );
-    let mut devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc\n".to_owned();
+    let mut devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,const_z_q\n".to_owned();
     for first in (2..).step_by(4).take(BUSBARS) {
         let [a, b, c, d] = [0, 1, 2, 3].map(|it| first + it);
         let sign = if random.random() { 1.0 } else { -1.0 };
         branches += &format!("1 {a} 0.01 0.3 0 40 0 0 1 0 1 -360 360;\n");
         for (from, to) in [(a, b), (b, c), (c, d), (d, a), (b, d)] {
-            let [r, x, charging] =
-                [0.01, sign * 0.4, 0.02].map(|it| it * random.random_range(0.5..1.0));
+            let [r, x, charging] = [0.01, sign * 0.4, 0.02 * f64::from(!responds)]
+                .map(|it| it * random.random_range(0.5..1.0));
             branches += &format!("{from} {to} {r} {x} {charging} 0 0 0 0 0 1 -360 360;\n");
         }
         for bus in [a, b, c, d] {
             buses += &format!("{bus} 1 0 0 0 0 1 1 0 20 1 1.2 0.8;\n");
         }
         devices += &format!(
-            "l{b},{b},load,3,1,,\nb{c},{c},battery,4,3,40,0.5\nb{d},{d},battery,2,2,40,0.5\n"
+            "l{b},{b},load,3,1,,,\nb{c},{c},battery,4,3,40,0.5,\nb{d},{d},battery,2,2,40,0.5,\n"
         );
+    }
+    if responds {
+        devices += "coil,2,load,0.1,20,,,1\nbank,6,load,0.1,-20,,,1\n";
     }
     let area = Area::parse(&AreaFiles {
         settings: "id = 'a'\noperator = 'o'\nnetwork = 'network.m'\n\
@@ -53,10 +57,19 @@ fn day(random: &mut impl Rng) -> Day {
 
 #[test]
 fn the_exchange_is_within_its_bound_at_any_voltage_of_each_busbar() {
+    assert_within_bound(false);
+}
+
+#[test]
+fn so_it_is_where_their_loads_follow_it_in_opposite_ways() {
+    assert_within_bound(true);
+}
+
+fn assert_within_bound(responds: bool) {
     let mut nearest = 0.0_f64;
     for seed in 0..48 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let day = day(&mut random);
+        let day = day(&mut random, responds);
         let (period, [low, high]) = (day.period(0), day.band);
         assert_eq!(day.split_busbars.len(), BUSBARS);
         // Where both ends have one dispatch the bound is small, and the cables' charging tells.

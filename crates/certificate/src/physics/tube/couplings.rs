@@ -132,6 +132,14 @@ impl Couplings {
                     }
                 };
                 if let Some(taker) = taker {
+                    // Each split busbar has its own share of the interface's y_w, so their slopes don't cancel.
+                    let [low, high] = match taker == 0 && model.is_split() {
+                        true => [
+                            Complex::new(low.re.min(0.0), low.im.min(0.0)),
+                            Complex::new(high.re.max(0.0), high.im.max(0.0)),
+                        ],
+                        false => [low, high],
+                    };
                     let sum = self.below[taker].get_or_insert_default();
                     *sum = [sum[0] + low, sum[1] + high];
                 }
