@@ -98,7 +98,7 @@ impl Answer {
             Ending::Optimal if !(self.is_strict && is_loose) => Ending::Optimal,
             _ => Ending::Stopped,
         };
-        let security = report(day, &best, savings);
+        let security = report(day, &best);
         let insecurity = best.periods.iter().map(|it| it.insecurity);
         let insecurity = security
             .unsecured()

@@ -74,18 +74,17 @@ pub fn optimise_from(
             let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
             day.set_restless(false);
             let (mut on_plan, mut saved) = (None, Vec::new());
-            let (first, prices) =
-                straight::solve(&day, last.is_near_plan, haste).unwrap_or_else(|| {
-                    let (plans, warm) = day.on_plan(haste);
-                    if !plans.is_lawful() && !day.is_intricate() {
-                        saved = crew.map(&warm.periods, GridIterate::save);
-                    }
-                    let prices = on_plan.insert(plans.clone()).prices();
-                    (
-                        search(&day, &prices, Incumbent::new(plans), warm, haste),
-                        prices,
-                    )
-                });
+            let (first, prices) = straight::solve(&day, haste).unwrap_or_else(|| {
+                let (plans, warm) = day.on_plan(haste);
+                if !plans.is_lawful() && !day.is_intricate() {
+                    saved = crew.map(&warm.periods, GridIterate::save);
+                }
+                let prices = on_plan.insert(plans.clone()).prices();
+                (
+                    search(&day, &prices, Incumbent::new(plans), warm, haste),
+                    prices,
+                )
+            });
             let mut answer = Answer::new(first);
             if !answer.schedule().is_lawful() {
                 lessen_violation(

@@ -14,28 +14,23 @@ use crate::secure::scout_plans;
 use crate::{Haste, Hurry};
 
 /// Gaps, as shares of the cost: to which each period is solved alone, and then within its ramps.
-/// Those go further if the areas are not expected to move the prices.
 const ALONE: f64 = 4.0;
-const JOINED: [f64; 2] = [1.0, 0.03];
+const JOINED: f64 = 1.0;
 /// So many periods go on alone to this gap, for the prices that set the worth of stored energy.
 const PRICED: (usize, f64) = (16, 2e-3);
 
 /// If that suits the day, and gives a schedule. Also returns some periods' prices on plan.
-pub fn solve(day: &Day, is_near_plan: bool, haste: Hurry) -> Option<(Found, Vec<Vec<Complex>>)> {
+pub fn solve(day: &Day, haste: Hurry) -> Option<(Found, Vec<Vec<Complex>>)> {
     if !day.model.grid.is_large() || !day.is_intricate() || haste() >= Haste::Utmost {
         return None;
     }
-    let (warm, prices) = head_start(day, is_near_plan, haste);
+    let (warm, prices) = head_start(day, haste);
     let found = search(day, &prices, Incumbent::new(Candidate::none()), warm, haste);
     found.best.is_balanced.then_some((found, prices))
 }
 
 /// A period's steps on its own cost a fraction of the whole day's.
-fn head_start<'a>(
-    day: &'a Day<'a>,
-    is_near_plan: bool,
-    haste: Hurry,
-) -> (Warm<'a>, Vec<Vec<Complex>>) {
+fn head_start<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>>) {
     let (exchanges, is_taught) = (day.exchanges_with(&[]), day.is_taught());
     if day.is_guarded() && !is_taught {
         scout_plans(day, 0.0, haste);
@@ -74,9 +69,7 @@ fn head_start<'a>(
     let (mut periods, prices): (Vec<_>, Vec<_>) = each.into_iter().unzip();
     let mut ramps = day.slopes.can_bind.then(|| Ramps::new(day, &mut periods));
     if let Some(ramps) = &mut ramps {
-        Chain::new(&mut periods, ramps).approach(JOINED[usize::from(is_near_plan)], &|| {
-            haste() < Haste::Utmost
-        });
+        Chain::new(&mut periods, ramps).approach(JOINED, &|| haste() < Haste::Utmost);
     }
     (
         Warm {

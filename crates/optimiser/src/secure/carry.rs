@@ -29,8 +29,6 @@ pub struct Legacy {
 pub struct Hindsight {
     /// The names of the contingencies that it could not secure.
     pub unsecured: BTreeSet<String>,
-    /// Whether the areas saved so little that they hardly moved the prices.
-    pub is_near_plan: bool,
 }
 
 #[derive(Serialize, Deserialize)]

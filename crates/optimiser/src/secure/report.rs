@@ -12,8 +12,6 @@ use crate::outage::Point;
 
 /// A large grid keeps its concessions from cycle to cycle, but each period's are decided afresh once it is this near.
 const RETRIED_PERIOD: u32 = 8;
-/// As a share of the cost.
-const SLIGHT_SAVINGS: f64 = 1e-3;
 
 /// One period's part, or one of its islands'.
 #[derive(Default)]
@@ -41,7 +39,7 @@ fn gravity(trouble: &Trouble) -> f64 {
 }
 
 /// Takes a schedule that has been [audited](super::audit).
-pub fn report(day: &Day, schedule: &Candidate, savings: f64) -> Security {
+pub fn report(day: &Day, schedule: &Candidate) -> Security {
     let (model, contingencies) = (&day.model, &day.model.rules.contingencies);
     if contingencies.is_empty() || !schedule.is_balanced {
         return Security::default();
@@ -82,7 +80,6 @@ pub fn report(day: &Day, schedule: &Candidate, savings: f64) -> Security {
                 .unsecured()
                 .map(|it| it.contingency.clone())
                 .collect(),
-            is_near_plan: savings < SLIGHT_SAVINGS * schedule.cost.abs(),
         },
     };
     security.carried = carry::encode(model.grid, model.rules, &legacy);
