@@ -88,6 +88,7 @@ The [docs](../README.md) describe the present.
 | | [shared-inputs](shared-inputs.md) | One set of inputs for both schedulers |
 | | [ramps](ramps.md) | A banded coupling, and where the first period ramps from |
 | | [national](national.md) | Ramps and N-1 on national grids, and the deadline |
+| | [corridors](corridors.md) | Periods take their last steps alone, and still keep the ramps |
 | | [no-margin](no-margin.md) | Why a schedule keeps no room for an area's tolerance |
 | | [contingencies](contingencies.md) | Preventive N-1 in AC |
 | | [both-solve](both-solve.md) | Whether the standby solves too |

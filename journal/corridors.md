@@ -23,7 +23,7 @@ The machine at hand was too busy for timing, so these are counts, mostly on 12 t
 | Take the bound before settling | A weak one costs a quarter of what a failed proof did |
 | Laggards aim at half of their mean product at most, with no relief after a short step | 2,869 buses: up to 2 steps of 24. At 0.35 that grid gained most, but 1,354 buses took 3 more |
 | Review the last cycle's guards at 2% of the cost, not 0.1% | 1 to 3 steps of 22. The first review broke guards in 17 of 32 periods, which is cheap while the barrier is high |
-| Reopen the barrier less, and with slight savings join the grid further before the areas come in | Each about one whole step. The second costs three joined ones |
+| Reopen the barrier less for broken guards | About one step |
 | Factor, aim and steer in one pass | One pass less over the iterate and the factor. Not timed alone |
 | Start the grid at the areas' centres, not their plans | One step of 23, which is within rounding |
 
@@ -37,8 +37,14 @@ The machine at hand was too busy for timing, so these are counts, mostly on 12 t
 | Add a guard's jump to its slack when it is fitted again | 20 to 22 against 19 |
 | Damp every period near the end, or throughout | We took the gradients for wandering that damping would stop. 25 steps against 20, and on 9,241 buses no proof in 70 |
 | A higher barrier on the grid's side | No fewer steps |
+| With slight savings, join the grid further before the areas come in, to 3% of the cost | On 32 periods it gained a step. **On the whole day it jammed:** 54 steps and 10.7 s. At the earlier 15% it took over 35, and with no such rule 25, so the rule is gone |
+
+## Parts of a day mislead
+
+Nearly all of the tuning was on 12 to 32 periods, and whole days gained far less. The congested one takes 51 to 57 steps, where 24 of its periods take 21, and 9,241 buses take 70 against 30.
+Their time goes on the first two thirds of the solve, and finishing apart doesn't touch that. The bolder aim for laggards was not compared on those two whole days.
 
 ## Roofline
 
-On 9,241 buses a period's whole check takes 1.4 to 2.5 CPU-s on a busy Zen 5 core, and each of its 30 steps 0.05. With its start and its settling the day is about 400 CPU-s, or 13 s on 32 such cores if memory kept up.
-Memory [doesn't](national.md#roofline), so fewer bytes a step is what is left: directions in single precision, and no slacks for balances that are far from their penalty.
+On 9,241 buses a period's whole check takes 1.4 to 2.5 CPU-s on a busy Zen 5 core, and each of its 30 steps 0.05. With its start and its settling a day of 30 steps would be about 400 CPU-s, or 13 s on 32 such cores if memory kept up. It takes 65 s.
+Memory [doesn't](national.md#roofline), so besides fewer steps, fewer bytes are what is left: directions in single precision, and no slacks for balances that are far from their penalty.

@@ -9,8 +9,8 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Inputs | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
 | Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning. Archives need that, and nothing shows which release made it | Reading |
 | | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
-| Optimiser | Seed 1829 of the ignored test `so_do_thousands_more` ends unproven, so that test fails | Seen |
-| Scheduler | With 380 small areas on 6,470 buses, a drill published after 77 s on 32 cores, at just the cost on plan | Seen |
+| Optimiser | Where prices are negative, as at night on 6,470 buses, `cost_lower_bound` is true but below zero, and says nothing | Seen |
+| Scheduler | With a violation on a large grid, both schedulers search on after publishing. A start that has begun can't be cancelled, so it may slow the next solve | Read |
 | | With tight ramps on one small grid, the whole day's steps became NaN, so its first cycle was secure but saved nothing | Seen |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |

@@ -87,7 +87,7 @@ Those were tuned on grids where one takes milliseconds. On 12 of the periods, th
 
 | change | effect |
 | --- | --- |
-| From 500 buses, further starts wait until the schedule is published | The whole day takes 192 CPU-s, with a proven 0.004 pu. **It costs** a distant dispatch its first cycle |
+| From 500 buses, further starts wait until the schedule is published | The whole day takes 14 s on 32 cores, and the drill 26 s, with a proven 0.004 pu. **It costs** a distant dispatch its first cycle |
 | A lead is kept only if it was better | Following one can take 300 checked steps a period |
 | Lawful periods keep their warm starts from the first solve | They were solved again, for about 20 CPU-s |
 

@@ -24,7 +24,7 @@ Four more proofs followed, of 40 settling steps each, and then the day was solve
 | The band by cyclic reduction | Three times the work, but on all cores. With 512 ramps held, one thread needed seconds a step |
 | Ramps read and change a solve half way, along their paths, eight to a vector | Half of the solves in a step. Not timed alone |
 | Leave out angle limits that a rating implies | A quarter of an iterate's bytes. Not timed alone |
-| If the last cycle's savings were slight, bring the areas in later | 27 whole steps became 19 on 2,869 buses, for 5 joined ones. Where areas move the prices, 28 became 35 |
+| If the last cycle's savings were slight, bring the areas in later | 27 whole steps became 19 on 2,869 buses, for 5 joined ones. Where areas move the prices, 28 became 35. [Since removed](corridors.md#what-lost) |
 | Ten times the error in the coupling, until near the end | At that error throughout, 144 rounds became 81 in as many steps |
 
 ## What lost

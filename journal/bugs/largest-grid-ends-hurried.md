@@ -3,8 +3,8 @@
 State: open. Rank 2.
 
 - **Found by:** `bench/national.py`.
-- **How it showed:** With ramps and every branch's outage, 9,241 buses took 84 to 88 s and 9.4 GB on 32 cores. One hurried schedule passed a ramp by 584 MW, and one on eight busy cores by 976 MW with nothing secured. Both said so.
-- **Cause:** A late surprise in one period has the whole day solved and checked again. See [the journal](../national.md).
-- **Fix:** None yet. The last resort now keeps the ramps, which is tested only on a small grid.
+- **How it showed:** With ramps and every branch's outage, 9,241 buses take 65 to 67 s and 9.9 GB on 32 cores, and prove 91 to 95% of the savings.
+- **Cause:** The gap falls slowly, and each review of the guards sets some periods back. Twelve periods alone converge in 30 steps. See [the journal](../corridors.md).
+- **Fix:** None yet. Such a schedule now [keeps its ramps](hurried-schedule-passes-ramps.md).
 - **Cost:** None.
 - **Test:** None.
