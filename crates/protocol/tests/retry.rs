@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flexgate_protocol::calls::{Call, Done, Message, Ping};
+use flexgate_protocol::calls::{Call, Done, Message, Offer, Ping};
 use flexgate_protocol::{Client, Error, Flow, Health, History, Transport};
 use futures::future::BoxFuture;
 use ledger::{Rule, Skip};
@@ -189,6 +189,22 @@ async fn a_long_outage_is_sent_a_call_about_once_a_second() {
     trial.client.close(7).await.unwrap_err();
     let attempts = trial.attempts().len();
     assert!((300..350).contains(&attempts), "{attempts}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_schedule_stays_with_the_replica_that_it_slows_but_leaves_a_silent_one() {
+    let busy = Answers(Duration::from_millis(600), Duration::from_secs(2));
+    for (conduct, attempts) in [(busy, 1), (Silent, 2)] {
+        let (trial, began) = (Trial::new(conduct, HEALTHY, 1), Instant::now());
+        let offer = Offer {
+            refreezes: 0,
+            payload: vec![0; 24 << 20].into(),
+            inputs: None,
+        };
+        trial.client.call(offer).await.unwrap();
+        assert_eq!(trial.attempts().len(), attempts);
+        assert!(began.elapsed() <= Duration::from_secs(2));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::{Call, HEARTBEAT, Heartbeat, Message, Ping, Receive, Watch};
+use crate::calls::{Call, HEARTBEAT, Heartbeat, Message, Offer, Ping, Receive, Watch};
 use crate::{Error, Flow, Health, Transport};
 
 /// How long a call waits before its replica is pinged.
@@ -38,6 +38,8 @@ const BEAT_VOUCHES_FOR: Duration = HEARTBEAT.saturating_add(Duration::from_milli
 const PING_SLOWLY: Duration = Duration::from_millis(600);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
 const PATIENCE: Duration = Duration::from_millis(170);
+/// A schedule adds this for each whole MB. It keeps its replica busy, and would do the same to the next.
+const PATIENCE_A_MB: Duration = Duration::from_millis(50);
 /// After a slow ping, it waits this many times as long as that took, up to [`PING_LIMIT`].
 const LAGS_WAITED: u32 = 2;
 /// How long a slow ping counts, if no other follows.
@@ -210,6 +212,11 @@ impl Replicas {
         moves: u32,
     ) -> Result<Result<Bytes, Error>, String> {
         let stretch = 1 << moves.min(4);
+        let megabytes = match method {
+            Offer::METHOD => body.len() as u32 >> 20,
+            _ => 0,
+        };
+        let head_start = PATIENCE * stretch + PATIENCE_A_MB * megabytes;
         let mut left = self.left.subscribe();
         let has_been_left =
             async { while left.changed().await.is_ok() && *left.borrow() != home {} };
@@ -222,7 +229,7 @@ impl Replicas {
         tokio::select! {
             biased;
             reply = self.transport.call(home, method, body) => Ok(reply),
-            next = self.find_better(home, method, PATIENCE * stretch) => {
+            next = self.find_better(home, method, head_start) => {
                 self.move_home(home, &next);
                 self.left.send_replace(home.to_owned());
                 Err(next)
