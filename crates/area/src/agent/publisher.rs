@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::maybe_done;
@@ -40,17 +40,24 @@ struct Sent {
     current_in: AtomicU64,
     /// No earlier cycle's proof is waiting to be archived.
     archived_before: AtomicU64,
+    /// The registry may hold that no summary is coming, so that no gate waits for one.
+    has_given_up: AtomicBool,
+    /// The last attempt at a summary failed, and so may the next. An input that can't be used is no attempt.
+    is_failing: AtomicBool,
 }
 
 impl<S: Site> Agent<'_, S> {
     pub(super) async fn publish_summaries(&self) -> Result<Infallible, Error> {
-        let last_version = self.view().status.last_version;
+        let status = self.view().status;
+        let last_version = status.last_version;
         let sent = Sent {
             version: last_version.as_ref().map_or(0, |last| last.number).into(),
             current_in: (last_version.filter(|_| self.may_have_kept))
                 .map_or(0, |it| it.cycle)
                 .into(),
             archived_before: 0.into(),
+            has_given_up: (status.basis.reason() == Some(FallbackReason::Uncertified)).into(),
+            is_failing: false.into(),
         };
         tokio::select! {
             biased;
@@ -129,6 +136,8 @@ impl<S: Site> Work<'_, S> {
     }
 
     fn note_saved(&self, version: u64, quality: Quality) {
+        self.sent.has_given_up.store(false, Relaxed);
+        self.sent.is_failing.store(false, Relaxed);
         self.tell(Progress::Saved(Saved {
             version,
             cycle: self.task.cycle,
@@ -193,7 +202,11 @@ impl<S: Site> Work<'_, S> {
             return pending().await;
         }
         let cause = match study {
-            Ok(study) => self.summarise(&study).await?,
+            Ok(study) => {
+                let cause = self.summarise(&study).await?;
+                self.sent.is_failing.store(true, Relaxed);
+                cause
+            }
             Err(cause) => cause,
         };
         tracing::warn!(cause, "there is no summary");
@@ -211,6 +224,9 @@ impl<S: Site> Work<'_, S> {
         _ = futures::poll!(&mut full);
         if self.may_be_current() {
             self.withdraw(false, "its input changed").await?;
+        } else if self.sent.has_given_up.load(Relaxed) && !self.sent.is_failing.load(Relaxed) {
+            self.withdraw(false, "its input is mended, and a new one is coming")
+                .await?;
         }
         let full = async {
             full.as_mut().await;
@@ -265,6 +281,8 @@ impl<S: Site> Work<'_, S> {
     }
 
     async fn withdraw(&self, uncertified: bool, cause: &str) -> Result<(), Error> {
+        // It may arrive though this work is abandoned.
+        self.sent.has_given_up.fetch_or(uncertified, Relaxed);
         let withdraw = || self.agent.session.withdraw(uncertified, cause);
         let mut withdrawn = pin!(async {
             while survive(persist(withdraw).await)?.is_none() {
@@ -282,6 +300,7 @@ impl<S: Site> Work<'_, S> {
             }
         }
         self.sent.current_in.store(0, Relaxed);
+        self.sent.has_given_up.store(uncertified, Relaxed);
         Ok(())
     }
 
@@ -360,6 +379,7 @@ impl<S: Site> Work<'_, S> {
     async fn await_leave(&self, cause: String) -> Result<(), Error> {
         tracing::warn!(cause, "there is no summary");
         let (mut views, terms) = (self.agent.views.subscribe(), self.agent.view().status.terms);
+        self.sent.is_failing.store(true, Relaxed);
         self.withdraw(true, &cause).await?;
         self.tell(Progress::Uncertified(cause));
         let enrolled_anew = views.wait_for(|view| view.status.terms != terms);

@@ -1,5 +1,6 @@
 //! However late a live area hears of a tie's switch, its results and fallbacks are right.
 
+mod awaited;
 mod live;
 mod rig;
 

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use grid::{AreaFiles, PERIOD};
 use jiff::{SignedDuration, Timestamp, TimestampRound, Unit};
 use ledger::{AddTie, AreaView, Begin, Declare, Enrol, Fallback, Report, Settings, Standing};
-use protocol::calls::{Call, Form, Message, Watch};
+use protocol::calls::{Call, Form, Message, Upload, Watch};
 use protocol::{Caller, Client, Connection, Credentials, Error, Handler, Member, Transport};
 use registry::api::Service;
 use registry::{Lanes, Replica, Surroundings, Tuning};
@@ -24,7 +24,7 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
-const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
+pub const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
 mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.5 0 0 0 1 1 0 20 1 1.1 0.9;
   3 1 2 0 0 0 1 1 0 20 1 1.1 0.9];
 mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
@@ -67,6 +67,9 @@ pub struct Traffic {
     pub is_cut: bool,
     /// Answers to reports wait on the line.
     pub holding_reports: bool,
+    /// Summaries are lost on the line.
+    pub losing_summaries: bool,
+    pub has_lost_summary: bool,
     /// How long a declaration takes to arrive.
     pub declaration_lag: Duration,
     /// The method of each call that has been answered or refused.
@@ -95,6 +98,10 @@ impl Transport for Line {
             if method == Declare::METHOD {
                 let lag = self.traffic.borrow().declaration_lag;
                 tokio::time::sleep(lag).await;
+            }
+            if method == Upload::METHOD && self.traffic.borrow().losing_summaries {
+                self.traffic.send_modify(|it| it.has_lost_summary = true);
+                return std::future::pending().await;
             }
             let service = self.service.get().expect("one replica calls no other");
             let answer = service.handle(&self.caller, method, request).await;
