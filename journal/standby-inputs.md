@@ -39,10 +39,12 @@ Every seed of the simulation with two copies now ends with one of the three bugs
 
 - Readings were left out of the journal, to save a sync. A restored one was then dated by its stamp, and after the registry's time had skipped it seemed the newer. An independent checker found that in 3 of 3 rollbacks. All dates are now logged, with no sync.
 - A restored copy shipped a refusal from its old journal. The standby then seemed unfit too, and the area stayed stopped, in 1 seed of 24. A refusal now counts only beside the file that stood.
+- A file's stamp was taken for its delivery, which [lost a list that had been prepared earlier](bugs/old-dated-delivery-lost-at-takeover.md). To date every change by when it is seen would let a paused copy, or a sender's late retry, outrank a newer file. So a stamp gives way to the time of arrival only if it is before that copy's last change.
 
 ## What is left
 
 - A file system that is rolled back in place, with no boot, passes for the original until its area reaches the registry.
 - An input that came while the active copy reached neither the registry nor its standby is known to nobody else.
+- An old-dated file that is given only to a stopped copy passes for a restored one, and gives way.
 - A standby whose journal is lost can't date its files. They give way to the active copy's, and are kept in `state/replaced`.
 - Clocks that are within 5 s of the registry's are not corrected. Two deliveries that are nearer than that, to different copies with no link, may be taken in the wrong order.

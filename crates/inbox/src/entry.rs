@@ -101,9 +101,11 @@ impl Entry {
             read => read.map_err(|error| error.to_string())?,
         };
         let modified = metadata.modified().map_err(failed)?;
+        let placed = stamp.2.min(SystemTime::now());
         let file = File {
             bytes: bytes.into(),
-            delivered: modified.min(stamp.2).min(SystemTime::now()),
+            delivered: modified.min(placed),
+            placed,
         };
         let unfinished = self.unfinished.take();
         let same = self.taken.as_mut().filter(|it| it.stamp.0 == stamp.0);

@@ -218,10 +218,7 @@ impl<R: Reader> Inbox<R> {
             names.dedup();
             return Err(format!("the inputs are {}", names.join(", ")));
         }
-        let file = File {
-            bytes: bytes.into(),
-            delivered: SystemTime::now(),
-        };
+        let file = File::new(bytes.into(), SystemTime::now());
         let sent = Arrival {
             at: file.delivered,
             was_watched: true,

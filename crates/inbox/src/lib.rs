@@ -28,6 +28,19 @@ pub struct File {
     pub bytes: Arc<[u8]>,
     /// When it was last modified, but no later than when it arrived.
     pub delivered: SystemTime,
+    /// When it was put in the folder, which no sender can set. It doesn't tell two files apart.
+    pub placed: SystemTime,
+}
+
+impl File {
+    /// One that wasn't found in a folder.
+    pub fn new(bytes: Arc<[u8]>, delivered: SystemTime) -> Self {
+        Self {
+            bytes,
+            delivered,
+            placed: delivered,
+        }
+    }
 }
 
 impl PartialEq for File {

@@ -81,7 +81,7 @@ impl Saved {
                         .ok_or_else(|| io::Error::other(format!("its {name} is damaged")))?,
                 };
                 let (bytes, delivered) = (bytes.into(), UNIX_EPOCH + *delivered);
-                files.insert(name.clone(), File { bytes, delivered });
+                files.insert(name.clone(), File::new(bytes, delivered));
             }
             io::Result::Ok((files, index))
         };

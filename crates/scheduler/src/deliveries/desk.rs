@@ -199,10 +199,7 @@ impl State {
 
 /// In the registry's set, only the content tells two files apart.
 pub fn undated(bytes: &Arc<[u8]>) -> File {
-    File {
-        bytes: bytes.clone(),
-        delivered: SystemTime::UNIX_EPOCH,
-    }
+    File::new(bytes.clone(), SystemTime::UNIX_EPOCH)
 }
 
 /// The folder need not hold a whole set, or a new one, so its files are judged with the registry's.

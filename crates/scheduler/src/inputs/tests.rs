@@ -85,7 +85,7 @@ fn files(branches: &[&str], interfaces: &str, outages: &str) -> Files {
     );
     let file = |(name, text): (&str, String)| {
         let (bytes, delivered) = (text.as_bytes().into(), std::time::UNIX_EPOCH);
-        (name.to_owned(), File { bytes, delivered })
+        (name.to_owned(), File::new(bytes, delivered))
     };
     let texts = [
         (CASE, case),

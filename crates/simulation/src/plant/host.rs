@@ -156,10 +156,7 @@ impl Host {
     }
 
     pub fn deliver(&self, name: &str, text: &str) {
-        let file = File {
-            bytes: text.as_bytes().into(),
-            delivered: self.now().files,
-        };
+        let file = File::new(text.as_bytes().into(), self.now().files);
         self.machine().folder.insert(name.into(), file);
         self.ring();
     }

@@ -143,7 +143,15 @@ impl Station {
                 let bytes = bytes
                     .map(|it| it.into_vec().into())
                     .or(known.map(|it| it.bytes.clone()))?;
-                Some((name, File { bytes, delivered }))
+                let placed = self.now().files;
+                Some((
+                    name,
+                    File {
+                        bytes,
+                        delivered,
+                        placed,
+                    },
+                ))
             };
             let files: Option<Files> = described.into_iter().map(file).collect();
             let files = files.context("it has missed a file")?;

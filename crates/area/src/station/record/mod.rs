@@ -47,6 +47,8 @@ pub struct Mark {
     pub file: Option<(Digest, SystemTime)>,
     /// By the registry's clock. `None` is older than any other.
     pub at: Option<Timestamp>,
+    /// When it happened here, by the clock that stamps files.
+    pub placed: Option<SystemTime>,
 }
 
 pub type Marks = BTreeMap<String, Mark>;

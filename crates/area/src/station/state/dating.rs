@@ -90,7 +90,7 @@ impl Dating {
             // Each shipment dates the same change a little differently.
             if file.as_ref() != self.marked.get(&name) || mark.at < at.map(|it| it - FINISHING) {
                 mark.file = file.map(|it| (Digest::of(&it.bytes), it.delivered));
-                mark.at = at;
+                (mark.at, mark.placed) = (at, None);
                 self.marked.remove(&name);
             }
         }
@@ -189,19 +189,28 @@ impl State {
                 (Some(same), Some((digest, _))) if same == file => digest,
                 _ => Digest::of(&file.bytes),
             };
-            let dated = Some(clock.date(stamp, now));
+            let date = |it| Some(clock.date(it, now));
             let missed = (own.witnessed.get(name)).filter(|_| own.missed.contains_key(name));
+            let replaced = old.at.max(missed.map(|it| it.0));
+            let later = |it| date(it).max(replaced.map(|it| it + INSTANT));
+            let is_other = old.file.is_none_or(|it| it.0 != digest);
+            let is_early = Some(stamp) < old.placed;
             let at = match old.file {
                 Some(same) if same == (digest, stamp) => old.at,
-                _ if copied.is_some_and(|it| stamp < it.0) => {
-                    old.at.filter(|_| old.file.is_some_and(|it| it.0 == digest))
-                }
+                _ if copied.is_some_and(|it| stamp < it.0) => old.at.filter(|_| !is_other),
                 // The folder has gone back.
-                Some((_, last)) if start.is_some() && stamp < last => dated,
-                _ => dated.max(old.at.max(missed.map(|it| it.0)).map(|it| it + INSTANT)),
+                Some((_, last)) if start.is_some() && (stamp < last || is_early) => date(stamp),
+                // It came after the last change, so its stamp is that of its making.
+                _ if start.is_none() && is_other && (is_early || date(stamp) < replaced) => {
+                    // A link or a folder that is swapped in leaves its files untouched.
+                    let was_moved = Some(file.placed) >= old.placed;
+                    later(if was_moved { file.placed } else { now.files })
+                }
+                _ => later(stamp),
             };
-            let file = Some((digest, stamp));
-            own.marks.insert(name.clone(), Mark { file, at });
+            let placed = old.placed.filter(|_| old.file == Some((digest, stamp)));
+            let (file, placed) = (Some((digest, stamp)), placed.or(Some(file.placed)));
+            own.marks.insert(name.clone(), Mark { file, at, placed });
         }
         for (name, old) in before.into_iter().filter(|it| !files.contains_key(&it.0)) {
             let at = match absence(&name) {
@@ -214,7 +223,8 @@ impl State {
                 // It was lost, which says nothing of the other copy's.
                 _ => continue,
             };
-            own.marks.insert(name, Mark { file: None, at });
+            let (file, placed) = (None, old.file.map(|_| now.files).or(old.placed));
+            own.marks.insert(name, Mark { file, at, placed });
         }
         own.marked = files.clone();
     }

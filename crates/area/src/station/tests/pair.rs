@@ -225,6 +225,71 @@ async fn a_delivery_keeps_its_date_though_a_shipment_has_the_same_bytes() {
     assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
 }
 
+/// Renames in a list that has kept the date of its making.
+fn move_in(rig: &Rig, outages: &str, made: SystemTime) {
+    let [draft, file] = ["draft", "outages.csv"].map(|it| rig.folder.path().join(it));
+    fs::write(&draft, outages).unwrap();
+    fs::File::open(&draft).unwrap().set_modified(made).unwrap();
+    fs::rename(draft, file).unwrap();
+}
+
+#[tokio::test]
+async fn a_list_that_was_prepared_earlier_outlasts_a_takeover() {
+    let check = async |is_shipped, minutes| {
+        let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+        let ago = |minutes| SystemTime::now() - Duration::from_mins(minutes);
+        let deliver = |outages, made| {
+            std::thread::sleep(DELAY);
+            move_in(&copies.active, outages, made);
+            copies.active.inbox.scan();
+            copies.active.guard();
+        };
+        deliver("id", ago(10));
+        copies.standby.put("outages.csv", "id");
+        copies.standby.guard();
+        copies.ship_until(|_| true).await;
+        deliver(FARM_IS_OUT, ago(minutes));
+        if is_shipped {
+            copies.ship_until(|_| true).await;
+        }
+        let (standby, witnessed) = (
+            &copies.standby,
+            copies.active.station.next_inputs(&[]).await,
+        );
+        standby.station.hear_inputs(&witnessed);
+        standby.station.take_over(2, 0).await;
+        match is_shipped {
+            true => assert_eq!(outages(standby).unwrap(), FARM_IS_OUT),
+            false => assert!(standby.digest().unwrap_err().contains("a newer one")),
+        }
+    };
+    // It was made before the one that it replaces, or after.
+    tokio::join!(
+        check(true, 20),
+        check(true, 5),
+        check(false, 20),
+        check(false, 5)
+    );
+}
+
+#[tokio::test]
+async fn a_restored_list_undoes_no_delivery_that_was_prepared_before_it() {
+    let mut copies = Copies::in_step("id").await;
+    let made = copies.standby.inbox.snapshot().files["outages.csv"].delivered;
+    move_in(&copies.active, FARM_IS_OUT, made - Duration::from_mins(10));
+    copies.active.inbox.scan();
+    copies.ship_until(|_| true).await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+    let date = |rig: &Rig| rig.station.step(|it| it.marks()).unwrap()["outages.csv"].at;
+    let delivered = date(&copies.standby);
+    move_in(&copies.standby, "id", made);
+    copies.restart_standby();
+    copies.standby.guard();
+    assert!(date(&copies.standby) < delivered);
+    copies.ship_until(|_| true).await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+}
+
 #[tokio::test]
 async fn a_removal_stands_whichever_copy_saw_it() {
     let check = async |is_on_standby| {

@@ -30,7 +30,7 @@ impl Scheduler {
 
     fn get(&mut self, (content, made): (u32, u64), second: u64, was_watched: bool, is_new: bool) {
         let (bytes, delivered) = (content.to_le_bytes().into(), self.now(made).1);
-        let (file, at) = (File { bytes, delivered }, self.now(second).1);
+        let (file, at) = (File::new(bytes, delivered), self.now(second).1);
         let (arrival, last) = (Arrival { at, was_watched }, self.receipt.as_ref());
         self.receipt = Some(Receipt::of_file(
             &file,
@@ -189,7 +189,7 @@ fn a_return_to_a_former_file_whose_receipt_is_lost_raises_an_alarm() {
     }
     let (bytes, at) = (1_u32.to_le_bytes().into(), scheduler.now(3).1);
     let (delivered, was_watched, since) = (at, false, Some(scheduler.now(0).1));
-    let (file, arrival) = (File { bytes, delivered }, Arrival { at, was_watched });
+    let (file, arrival) = (File::new(bytes, delivered), Arrival { at, was_watched });
     scheduler.receipt = Some(Receipt::of_file(&file, arrival, None, None, since));
     assert_eq!(scheduler.sync(&mut registry, 4), Some(Precedence::Doubtful));
 }
