@@ -88,6 +88,7 @@ impl State {
         if let Some(steady) = self.booking.took_over.take() {
             self.close_gap(&heard, self.time_at(steady));
         }
+        self.redate_future_gap();
         let running = period_at(self.time(), heard.start);
         if self.booking.booked != Some((self.basis, running)) {
             self.book_live(&heard, self.time_at(steady));
@@ -127,6 +128,20 @@ impl State {
             self.add_gap(since.max(span.start)..until.min(span.end));
         }
         self.note(Entry::Until(Some(until)));
+    }
+
+    /// An earlier process may have gone by a clock that was ahead. No reading could end its gap, so that
+    /// moves into the past, as when the time is set back.
+    fn redate_future_gap(&mut self) {
+        let (time, clock) = (self.time(), self.horizon.clock);
+        if let Some(end) = self.record.account.gaps.last().map(|it| it.end)
+            && end > time + WRONG
+            && clock.is_told()
+            && clock.is_sure(self.now)
+        {
+            self.note(Entry::Mistimed(time));
+            self.add_gap(time - end.duration_since(time).min(LONGEST_PROJECTION)..time);
+        }
     }
 
     /// Notes that no other copy had taken over when the registry was `asked`.

@@ -175,3 +175,29 @@ async fn a_clock_that_was_ahead_leaves_no_input_dated_after_its_delivery() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_reading_ends_the_doubt_that_a_process_with_a_fast_clock_has_left() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.mwh = [0.15; 2];
+    plant.wait(SECOND);
+    plant.read();
+    plant.load.insert(0, 2.5);
+    plant.forecast(-1);
+    plant.pass_fallback(1.5).await;
+    plant.wait(SECOND);
+    assert!(plant.is_scheduled(0));
+    *lock(&plant.rig.machine.paused) = plant.now().as_duration().unsigned_abs() - 10 * SECOND;
+    plant.set_clock_ahead(200.0);
+    plant.start();
+    plant.wait(SECOND);
+    plant.wait(PATIENCE);
+    plant.wait(SECOND);
+    plant.set_clock_ahead(0.0);
+    plant.restart();
+    plant.rig.compare_clocks();
+    plant.wait(10 * SECOND);
+    plant.read();
+    plant.wait(SECOND);
+    assert!(plant.is_scheduled(0));
+}
