@@ -57,9 +57,16 @@ def tunnel(port):
                 writer.write(piece)
         writer.close()
 
+    async def dial():
+        """Waits for the listener, since c104 can crash if a link closes just before its STARTDT."""
+        while True:
+            with suppress(ConnectionRefusedError):
+                return await asyncio.open_connection("127.0.0.1", port, ssl=context)
+            await asyncio.sleep(0.1)
+
     async def join(reader, writer):
         with suppress(OSError):
-            far = await asyncio.open_connection("127.0.0.1", port, ssl=context)
+            far = await dial()
             await asyncio.gather(copy(reader, far[1]), copy(far[0], writer))
         writer.close()
 
