@@ -177,7 +177,7 @@ that surely has, and it fails if a restart alone is let excuse a hold.
 | --- | --- |
 | `test_a_killed_leader_is_replaced` | Stricter. It still kills the leader and requires another to lead, and adds the alarm, a new cycle and the return as a follower. The pipe only delays the restart. Its first form was never committed, so that is judged from [console.md](console.md). From the hidden config to the pipe, no assertion changed. |
 | `a_section_that_moves_while_its_neighbours_are_paused_is_counted_once` | Stricter: the same events, and 1e-6 MVA for each area in place of 25% between them. A section counted twice or never would fail. It no longer compares the neighbours with each other; the audit's fleets, whose sections have one constant load, do. |
-| `an_entry_acknowledged_before_its_sync_is_caught` | Stricter. It requires promise 1 in particular to be reported with the bug, and a clean run without it. Its first form is known only from [simulation.md](simulation.md). |
+| `an_entry_acknowledged_before_its_sync_is_caught` | Stricter. It requires promise 1 in particular to be reported with the bug, and a clean run without it. Its one seed lost the bug when clients' retries changed, while 13 of 20 seeds showed it. It now plays all 20: each must be clean without the bug, and five must show it. Its first form is known only from [simulation.md](simulation.md). |
 | `an_area_with_no_feasible_day_falls_back_once_a_ready_gate_has_waited_its_limit`, `an_area_whose_network_changes_after_publication_reports_a_failure_and_holds` | Stricter. The same events and assertions, with 30 s in place of 120 s before a drill counts as stalled. The first also requires a `ready` gate to wait out its limit. |
 | The simulation | Stricter. It has the same seeds and faults, and also checks a joining replica's payloads. Its stand-in area finishes a full summary at the same time as before, and a coarse one up to 0.1 s sooner. Its scenarios moved to a folder unchanged. |
 | The `slow` event | The same on an idle core, and **lighter** on a busy machine: it multiplies processor time, so waits for a core no longer count. No check of a promise rests on it, but straggler figures from before and after can't be compared. |

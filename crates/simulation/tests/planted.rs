@@ -11,6 +11,9 @@ use summary::Summary;
 
 const REPLICAS: [&str; 3] = ["registry-1", "registry-2", "registry-3"];
 const LIMIT: Duration = Duration::from_secs(15);
+const EVERY_SEED: usize = 20;
+/// Where chance decides what a fault destroys, only about three seeds in five show the bug.
+const SOME_SEEDS: usize = 5;
 
 /// Tries seeds in turn until the checker names the promise.
 fn assert_caught(bug: Bug, promise: Promise) {
@@ -71,21 +74,25 @@ fn a_schedule_from_old_inputs_is_caught() {
 }
 
 /// For a bug whose moment is too brief for random faults to find soon.
-fn assert_caught_in(scenario: fn(&mut World), bug: Bug, promise: Promise) {
-    let play = |bug| {
+fn assert_caught_in(scenario: fn(&mut World), bug: Bug, promise: Promise, least: usize) {
+    let play = |bug, seed| {
         planted::plant(bug);
-        let mut world = World::new(12, 3);
+        let mut world = World::new(seed, 3);
         world.begin().and_then(|()| world.run_cycle()).unwrap();
         world.run_for(Duration::from_secs(1));
         scenario(&mut world);
         world.finish()
     };
-    let (planted, sound) = (play(Some(bug)), play(None));
+    let is_caught = |&seed: &u64| {
+        let (planted, sound) = (play(Some(bug), seed), play(None, seed));
+        assert!(sound.is_clean(), "seed {seed}: {sound}");
+        planted.violations.iter().any(|it| it.promise == promise)
+    };
+    let caught = Vec::from_iter((0..EVERY_SEED as u64).filter(is_caught));
     assert!(
-        planted.violations.iter().any(|it| it.promise == promise),
-        "{planted}"
+        caught.len() >= least,
+        "only these seeds catch it: {caught:?}"
     );
-    assert!(sound.is_clean(), "{sound}");
 }
 
 #[test]
@@ -112,6 +119,7 @@ fn an_entry_acknowledged_before_its_sync_is_caught() {
         power_cut_after_a_submit,
         Bug::EntryAcknowledgedBeforeSync,
         Promise::Saved,
+        SOME_SEEDS,
     );
 }
 
@@ -131,7 +139,12 @@ fn unchecked_ties_are_caught() {
         });
         world.start("a1");
     };
-    assert_caught_in(submit_after_a_switch, Bug::TiesUnchecked, Promise::Ties);
+    assert_caught_in(
+        submit_after_a_switch,
+        Bug::TiesUnchecked,
+        Promise::Ties,
+        EVERY_SEED,
+    );
 }
 
 /// The first area's last summary, under the next version, and with bytes that the area's own
@@ -182,5 +195,6 @@ fn a_move_that_is_not_read_back_is_caught() {
         a_store_drops_one_bundle,
         Bug::MoveNotReadBack,
         Promise::Saved,
+        SOME_SEEDS,
     );
 }
