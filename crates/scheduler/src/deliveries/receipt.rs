@@ -241,9 +241,12 @@ impl Receipt {
             return self.digest.map_or(InForce, |_| Due);
         };
         let dated = self.date(now);
+        let predates = |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0);
+        let is_older = predates(self.modified);
         if saved.digest == self.digest {
             // To deliver it again is to overrule what another scheduler may have been given since.
-            let is_news = dated > saved.dated && matches!(self.origin, Watched | Saved);
+            let is_delivery = self.origin == Saved || self.origin == Watched && !is_older;
+            let is_news = dated > saved.dated && is_delivery;
             return if is_news { Due } else { InForce };
         }
         if dated <= saved.dated {
@@ -253,8 +256,6 @@ impl Receipt {
         let is_former = self.digest.is_none()
             || self.is_former(name, version)
             || self.unseen.iter().any(|it| it.contains(&self.modified));
-        let predates = |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0);
-        let is_older = predates(self.modified);
         match self.origin {
             Watched if is_former && is_older => Doubtful,
             Copied => Doubtful,

@@ -207,3 +207,15 @@ fn a_file_that_was_replaced_unseen_does_not_come_back_with_a_backup() {
         Some(Precedence::Doubtful)
     );
 }
+
+#[test]
+fn an_old_copy_of_the_file_in_force_overrules_no_delivery_on_its_way() {
+    for (made, in_force) in [(19, 3), (31, 2)] {
+        let ((mut restored, mut registry), mut other) = (settled(), Scheduler::default());
+        other.get((3, 30), 30, true, false);
+        restored.get((2, made), 31, true, false);
+        restored.sync(&mut registry, 32);
+        other.sync(&mut registry, 33);
+        assert_eq!(registry.files[NAME].digest, digest(in_force));
+    }
+}
