@@ -5,13 +5,14 @@ Testers and developers, all models, left these. None has been shown to break a p
 | part | lead | from |
 | --- | --- | --- |
 | Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
+| Standby | An input stays dated too late if its process ended on a fast clock, and the next learns the time only after that date | Reading |
 | Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Inputs | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
 | Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning. Archives need that, and nothing shows which release made it | Reading |
 | | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
 | Optimiser | Where prices are negative, as at night on 6,470 buses, `cost_lower_bound` is true but below zero, and says nothing | Seen |
 | Scheduler | With a violation on a large grid, both schedulers search on after publishing. A start that has begun can't be cancelled, so it may slow the next solve | Reading |
-| | With tight ramps on one small grid, the whole day's steps became NaN, so its first cycle was secure but saved nothing | Seen |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
+| | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | 1,200 clients on three overloaded cores cost 77 CPU seconds a cycle, which may be a storm of retries | Seen |
