@@ -10,6 +10,7 @@ The [docs](../README.md) describe the present.
 | | [releases](releases.md) | The times of earlier releases |
 | | [whole-cycle](whole-cycle.md) | Where a cycle's time goes, around the summaries |
 | | [many-machines](many-machines.md) | What changed on real networks |
+| | [national-exchange](national-exchange.md) | What limits 3,800 areas on many machines |
 | | [one-of-each](one-of-each.md) | One solver and one meaning for a name, and why two physics stay |
 | Inputs | [readers](readers.md) | How files are read, and what is refused |
 | | [substations](substations.md) | Real substations, and limits on the exchange |

@@ -15,4 +15,4 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
-| Replicas | 1,200 clients on three overloaded cores cost 77 CPU seconds a cycle, which may be a storm of retries | Seen |
+| Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |

@@ -1,7 +1,7 @@
 # On many machines
 
 Loopback hides round trips, bandwidth and real power loss. The shape to test is 380 areas on 40 two-core machines, 30 ms and 100 Mbit/s from five
-replicas on three sites. [The figures](../docs/figures/many-machines.md) are of the last run. Machines differ between runs, so the rows only show a trend.
+replicas on three sites. [A national exchange](national-exchange.md) has the later runs. Machines differ between runs, so the rows only show a trend.
 
 | run | fleet | storm, s | gate to published, s | 1,520 areas, s |
 | --- | --- | --- | --- | --- |

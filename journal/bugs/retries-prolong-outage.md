@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A recovering replica refused each call at once. Every waiting call of every area came again four to eight times a second, summaries with their bodies. Each replica's link was full, with 90,000 packets a second each way, so the replicas' own calls timed out.
 - **Fix:** A replica that isn't serving holds all but 200 of the areas' calls a second, unread, until it serves (`registry/src/api/lobby.rs`). That tames areas of any release. Clients also slow down as an outage lasts, and while their pings are slow.
 - **Cost:** In a large fleet, a call that comes during an election may wait 0.25 s more. After an outage of 8 s or more, a client comes back within 1 s, where it took 0.25 s.
-- **Test:** `registry/tests/api/outage.rs`, and two tests in `protocol/tests/retry.rs`. [The same fault](../national-exchange.md) was played again.
+- **Test:** `registry/tests/api/outage.rs`, which is of new code and was not seen to fail, and two tests in `protocol/tests/retry.rs`, which were. [The same fault](../national-exchange.md) was played again.
