@@ -18,7 +18,7 @@ The machine at hand was too busy for timing, so these are counts, mostly on 12 t
 | --- | --- |
 | Settle each period in its corridors | On 1,354 buses, 1.5 CPU-s against 6 to 8. A period takes four steps on average |
 | Mend a surprise in the corridors, and check only that period again | Not measured alone. With the rest, 24 congested periods of 2,869 buses went from 38 steps to 21 |
-| Polish each period for the bound, and wait less for gradients | 12 periods of 9,241 buses: 36 steps, from 42 or more |
+| Polish each period for the bound, and wait less for gradients | 12 periods of 9,241 buses: 36 steps, from 42 or more. That bound was [faulty](bugs/polishing-overstates-bound.md), so counts taken with it may be too low |
 | Guards give 10⁻⁴ MW more for each unit of price | The same: 30 steps, from 37. Their weight had been 10¹² times the losses' curvature, by estimate, and rounding called for damping of hundreds |
 | Take the bound before settling | A weak one costs a quarter of what a failed proof did |
 | Laggards aim at half of their mean product at most, with no relief after a short step | 2,869 buses: up to 2 steps of 24. At 0.35 that grid gained most, but 1,354 buses took 3 more |

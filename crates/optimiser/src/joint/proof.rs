@@ -97,12 +97,21 @@ impl Joint<'_> {
             let saved = (day.finishes_apart() && grid.doubt() > most_doubt).then(|| grid.save());
             saved.inspect(|_| grid.polish(most_doubt))
         });
+        self.measure_ramps();
         let bound = self.lagrangian_bound(allowance);
         day.crew
             .map(self.periods.all.iter_mut().zip(rough), |(period, saved)| {
                 saved.inspect(|it| period.grid.go_back(it));
             });
+        self.measure_ramps();
         bound
+    }
+
+    /// The Lagrangian's parts sum to a bound only if all are taken at the same outputs.
+    fn measure_ramps(&mut self) {
+        if let Some(ramps) = &mut self.periods.ramps {
+            ramps.measure(&mut self.periods.all);
+        }
     }
 
     /// At the grid's present prices, or the floor if that is more.

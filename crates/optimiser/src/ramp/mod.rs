@@ -269,6 +269,15 @@ impl<'a> Ramps<'a> {
         self.set_tolls(periods);
     }
 
+    /// Call it once periods have moved on their own. The tolls stay as they are.
+    pub fn measure(&mut self, periods: &mut [impl Period<'a>]) {
+        let rises = self.rises(periods, |it| it.outputs_mw());
+        let each = self.links.iter_mut().zip(rises);
+        self.day
+            .crew
+            .map(each, |(link, rises)| link.measure(&rises));
+    }
+
     pub fn penalty(&self) -> f64 {
         let excess_mw: f64 = self.accounts().iter().map(|it| it.excess_mw).sum();
         excess_mw * self.day.model.penalties.ramp_per_mw

@@ -126,3 +126,22 @@ fn a_collapse_that_is_found_late_waits_for_a_later_cycle_only_if_it_is_not_immin
     }
     assert_eq!(last.unsecured().next(), None);
 }
+
+/// Haste leaves the periods rough, so polishing moves their outputs far.
+#[test]
+fn with_ramps_no_schedule_costs_less_than_the_bound() {
+    let days = [(2, 15.0), (17, 1.0), (59, 5.0), (83, 5.0), (92, 1.0)];
+    days.into_par_iter().for_each(|(seed, mw)| {
+        let mut fleet = meshed(seed);
+        fleet.rules.contingencies.clear();
+        fleet.rules.ramps.iter_mut().for_each(|it| it.mw = mw);
+        let known = fleet.solve().costs.cost;
+        let fleet = enlarged(fleet, 3);
+        let all = hurried(&fleet, Haste::None, 0).1;
+        for part in 3..=8 {
+            let outcome = hurried(&fleet, Haste::Utmost, part * all / 8).0;
+            let bound = outcome.costs.cost_lower_bound;
+            assert!(bound <= known, "{seed} {part}: {bound} is above {known}");
+        }
+    });
+}
