@@ -68,6 +68,13 @@ Of 266 fresh random areas it then refused two, and a model reviewer found a thir
 
 One mutant is caught by nothing, and is not in the list: dropping the verifier's (g − 1) x, which other slack hides. The prover's is caught.
 
+## The review
+
+A model that wrote none of this held each new step against its code, and found none unsound. Its own power flow replayed the dispatches of 1,890 small networks in 581,100 states, and none broke a limit.
+
+It found that [split busbars' slopes cancelled](bugs/split-slopes-cancel.md), and that the verifier refused 8 of 831 summaries of very lossy networks. The bound by ranges confirmed seven.
+The eighth had no tube, so the verifier now halves the longest edges then. That came after the review, and has no test of its own.
+
 ## What is left
 
 - The upper voltage limits now set the pulls on weak feeders. A spoke's gap is greatest where there is room, but its bound counts most at the boundary.

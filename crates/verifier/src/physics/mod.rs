@@ -20,9 +20,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use grid::{Day, Period};
 
-use crate::network::Network;
+use crate::network::{Network, Part};
 use crate::numbers::{Disc, Interval, Region, up};
-use crate::skeleton::{Skeleton, Star};
+use crate::skeleton::{Edges, Skeleton, Star};
 use crate::{Cause, Setback, Witness};
 use estimate::estimate;
 pub use exchange::{Exchange, Exchanges};
@@ -35,6 +35,8 @@ use terms::Term;
 pub use tube::Tube;
 
 const MOST_TUBES: usize = 30;
+/// So many edges are blamed where no tube holds.
+const LONGEST: usize = 16;
 
 /// One period's witnesses, with their states.
 pub struct Blends<'a> {
@@ -155,7 +157,10 @@ impl<'a> Blends<'a> {
         effort: Effort,
         tube: &mut Tube,
     ) -> Result<Exchange, Setback> {
-        let (sweeper, watched, effects) = self.enclose(effort, tube)?;
+        let (sweeper, watched, effects) = self.enclose(effort, tube).map_err(|cause| {
+            *tube = Tube::default();
+            cause.at(self.longest_edges())
+        })?;
         self.keeps_limits(&watched, &effects)?;
         let drawn = |ends: &[State; 2]| {
             let own = |&busbar: &usize| ends.each_ref().map(|it| Disc::of(it.f[busbar]).into());
@@ -171,6 +176,24 @@ impl<'a> Blends<'a> {
             drifts: drifts.collect(),
             play_mva: self.play_mva(tube, &sweeper),
         })
+    }
+
+    /// Those that change the drops most, and so call for the widest tube.
+    fn longest_edges(&self) -> Edges {
+        let mut drops = vec![1.0; self.network.len()];
+        self.network.busbars.iter().for_each(|&it| drops[it] = 0.0);
+        for &part in &self.network.parts {
+            if let Part::Branch { bus, z, .. } = part {
+                drops[bus] = z.size;
+            }
+        }
+        let mut edges = Vec::from_iter(self.skeleton.edges.keys().map(|&edge| {
+            let [one, other] = edge.map(|k| &self.states[&k][0].u);
+            let change = |(bus, drop): (usize, &f64)| drop * (one[bus] - other[bus]).norm();
+            (drops.iter().enumerate().map(change).sum::<f64>(), edge)
+        }));
+        edges.sort_by(|a, b| b.0.total_cmp(&a.0));
+        edges.iter().take(LONGEST).map(|it| it.1).collect()
     }
 
     /// Widens the tube until it holds the deviations that its own gains give. The utmost effort then trims it.
