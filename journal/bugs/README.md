@@ -11,16 +11,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 1 | open |
+| [prepared-file-loses-to-standby](prepared-file-loses-to-standby.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | open, and mostly mended |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
+| [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
-| [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | open |
+| [handover-waits-for-misdated-gate](handover-waits-for-misdated-gate.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open, and no fix is possible |
+| [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
-| [verifier-refuses-curves](verifier-refuses-curves.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
@@ -66,6 +67,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
+| [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | fixed |
 | [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
 | [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | fixed |
 | [first-copy-needs-name-server](first-copy-needs-name-server.md) | 1 | fixed |
@@ -127,6 +129,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
+| [old-dated-delivery-lost-at-takeover](old-dated-delivery-lost-at-takeover.md) | 1 | fixed |
 | [old-disk-overwrites-newer](old-disk-overwrites-newer.md) | 1 | fixed |
 | [old-disk-stays-active](old-disk-stays-active.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
@@ -147,12 +150,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
 | [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
 | [plant-below-least-fails-schedule](plant-below-least-fails-schedule.md) | 1 | fixed |
+| [polishing-overstates-bound](polishing-overstates-bound.md) | 1 | fixed |
 | [power-cut-blanks-saved-switches](power-cut-blanks-saved-switches.md) | 1 | fixed |
 | [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
 | [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
 | [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
+| [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | fixed |
 | [reimport-misleads-old-area](reimport-misleads-old-area.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
@@ -174,6 +179,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restore-undone](restore-undone.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
+| [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
 | [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | fixed |
 | [revoke-padded-serial](revoke-padded-serial.md) | 1 | fixed |
 | [revoke-unretires](revoke-unretires.md) | 1 | fixed |
@@ -182,6 +188,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rollback-overwrites-backup](rollback-overwrites-backup.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
+| [same-numbers-outrank-live](same-numbers-outrank-live.md) | 1 | fixed |
 | [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
 | [saved-taps](saved-taps.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
@@ -231,6 +238,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
+| [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 1 | fixed |
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed in the upgrade's steps |
 | [void-leader](void-leader.md) | 1 | fixed |
@@ -289,6 +297,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fallback-fails-inside-set](fallback-fails-inside-set.md) | 2 | fixed |
 | [far-scheduler-idle](far-scheduler-idle.md) | 2 | fixed |
 | [fast-boot-reading-believed](fast-boot-reading-believed.md) | 2 | fixed |
+| [fast-clock-leaves-stores-idle](fast-clock-leaves-stores-idle.md) | 2 | fixed |
 | [fast-clock-lifts-deadline](fast-clock-lifts-deadline.md) | 2 | fixed |
 | [fast-clock-loss-outlasts-restart](fast-clock-loss-outlasts-restart.md) | 2 | fixed |
 | [fast-clock-move-idles-batteries](fast-clock-move-idles-batteries.md) | 2 | fixed |
@@ -314,8 +323,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
 | [held-firm-below-least](held-firm-below-least.md) | 2 | fixed |
 | [held-up-cycle-takes-older-reading](held-up-cycle-takes-older-reading.md) | 2 | fixed |
+| [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | fixed |
 | [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
+| [hunting-taps-leave-band](hunting-taps-leave-band.md) | 2 | fixed |
+| [hurried-schedule-passes-ramps](hurried-schedule-passes-ramps.md) | 2 | fixed |
 | [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | rarer, and the rest is [a limit](../limits.md) |
 | [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
 | [import-cuts-plant](import-cuts-plant.md) | 2 | fixed |
@@ -349,6 +361,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
 | [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
+| [lost-tap-changer-keeps-supply](lost-tap-changer-keeps-supply.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | fixed |
@@ -437,6 +450,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
 | [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
+| [split-slopes-cancel](split-slopes-cancel.md) | 2 | fixed |
 | [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | fixed |
 | [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
@@ -456,6 +470,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
 | [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
+| [tight-ramps-break-solve](tight-ramps-break-solve.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
 | [tolerant-set-is-a-stump](tolerant-set-is-a-stump.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
@@ -488,6 +503,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
 | [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | fixed |
+| [curves-behind-loops-refused](curves-behind-loops-refused.md) | 3 | fixed |
 | [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | fixed |
 | [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | fixed |
 | [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
@@ -507,6 +523,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [explain-ignores-trial](explain-ignores-trial.md) | 3 | fixed |
 | [explain-misses-skip](explain-misses-skip.md) | 3 | fixed |
 | [explain-says-it-held](explain-says-it-held.md) | 3 | fixed |
+| [failed-handover-lingers](failed-handover-lingers.md) | 3 | fixed |
 | [failed-period-overloads-without-alarm](failed-period-overloads-without-alarm.md) | 3 | fixed |
 | [failed-period-shows-no-shortfall](failed-period-shows-no-shortfall.md) | 3 | fixed |
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
@@ -517,8 +534,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
+| [gate-ignores-mended-area](gate-ignores-mended-area.md) | 3 | fixed |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | fixed |
 | [handover-fails-after-move](handover-fails-after-move.md) | 3 | fixed |
+| [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
 | [healthy-schedule-falls-short](healthy-schedule-falls-short.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
@@ -537,6 +556,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
+| [live-restore-overrules-delivery](live-restore-overrules-delivery.md) | 3 | fixed |
 | [load-edit-pins-charger](load-edit-pins-charger.md) | 3 | fixed |
 | [lone-regulator-advice](lone-regulator-advice.md) | 3 | fixed |
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
@@ -555,6 +575,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
+| [override-spent-on-torn-replica](override-spent-on-torn-replica.md) | 3 | fixed |
 | [override-then-rollback-waits](override-then-rollback-waits.md) | 3 | fixed |
 | [past-fallback-draws-todays-summary](past-fallback-draws-todays-summary.md) | 3 | fixed |
 | [play-keeps-last-misfit](play-keeps-last-misfit.md) | 3 | fixed |
@@ -595,6 +616,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
+| [stuck-keys-block-empty-replica](stuck-keys-block-empty-replica.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
@@ -611,6 +633,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unwritable-landmark-stays-healthy](unwritable-landmark-stays-healthy.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
+| [verifier-refuses-curves](verifier-refuses-curves.md) | 3 | fixed |
 | [verifier-refuses-play](verifier-refuses-play.md) | 3 | fixed |
 | [watch-misses-delay](watch-misses-delay.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
