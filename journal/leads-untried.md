@@ -6,6 +6,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | --- | --- | --- |
 | Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
 | Standby | An input stays dated too late if its process ended on a fast clock, and the next learns the time only after that date | Reading |
+| | Soon after a start, a standby's alarm twice named a proof that had just been removed | Seen |
 | Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Inputs | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
 | Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning. Archives need that, and nothing shows which release made it | Reading |
@@ -13,6 +14,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Optimiser | Where prices are negative, as at night on 6,470 buses, `cost_lower_bound` is true but below zero, and says nothing | Seen |
 | Scheduler | With a violation on a large grid, both schedulers search on after publishing. A start that has begun can't be cancelled, so it may slow the next solve | Reading |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
+| | `simbench-day`'s coverage fell from 0.980 in 0.3.0 to 0.951, and `city-mesh`'s from 0.973 to 0.963. Nobody has traced why | Seen |
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |

@@ -39,7 +39,7 @@ Every seed of the simulation with two copies now ends with one of the three bugs
 
 - Readings were left out of the journal, to save a sync. A restored one was then dated by its stamp, and after the registry's time had skipped it seemed the newer. An independent checker found that in 3 of 3 rollbacks. All dates are now logged, with no sync.
 - A restored copy shipped a refusal from its old journal. The standby then seemed unfit too, and the area stayed stopped, in 1 seed of 24. A refusal now counts only beside the file that stood.
-- A file's stamp was taken for its delivery, which [lost a list that had been prepared earlier](bugs/old-dated-delivery-lost-at-takeover.md). To date every change by when it is seen would let a paused copy, or a sender's late retry, outrank a newer file. So a stamp gives way to the time of arrival only if it is before that copy's last change.
+- A file's stamp was taken for its delivery, which [lost a list that had been prepared earlier](bugs/old-dated-delivery-lost-at-takeover.md). To date every change by when it is seen would let a paused copy, or a sender's late retry, outrank a newer file. So a stamp gives way to the time of arrival only if it is before that copy's last change. A retry that comes after the newer file does then outrank it.
 
 ## What is left
 

@@ -6,5 +6,5 @@ State: fixed. Rank 1.
 - **How it showed:** An outage that had kept an earlier date, as by `mv` or `rsync -t`, reached the active copy alone. After a takeover the area ran on the list from before it, and used the battery that was out, with no alarm.
 - **Cause:** A change was dated by its file's stamp, or else a microsecond after the last. The standby had got that last one a little later, so its old file seemed the newer.
 - **Fix:** Each copy notes when each file was put in its folder. If a running copy gets other bytes that are stamped before the last change, it dates them by their arrival. Found at a start, such a file is a restored one, and keeps its old date.
-- **Cost:** To restore the inputs of a *running* copy is to deliver them. A stamp that is after the copy's last change is still believed, so a delivery to the standby alone, between a file's making and its arrival, outranks it. The active copy then raises an alarm.
+- **Cost:** To restore the inputs of a *running* copy is to deliver them. A stamp that is after the copy's last change is still believed, so a delivery to the standby alone, between a file's making and its arrival, [outranks it](prepared-file-loses-to-standby.md).
 - **Test:** `a_list_that_was_prepared_earlier_outlasts_a_takeover` and `a_restored_list_undoes_no_delivery_that_was_prepared_before_it` in `crates/area/src/station/tests/pair.rs`.

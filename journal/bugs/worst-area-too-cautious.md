@@ -4,7 +4,7 @@ State: open. Rank 3.
 
 - **Found by:** a model tester, on `0e0760a`.
 - **How it showed:** a187 of `generate --areas 380 --seed 1` keeps 0.85 of its region's largest convex part in one period. Its error is 13.9% at most, and 7.7% at the median.
-  [The benchmarks'](../../docs/benchmarks.md#coverage) `city-mesh` also misses, with 6.0% at the median.
+  [The benchmarks'](../../docs/benchmarks.md#coverage) `city-mesh` also misses.
 - **Cause:** The proof pulls four neighbouring witnesses of the boundary in by 0.12 to 0.17, and the tip towards import and most Q given is cut off by 11 MVA. Others go in by up to 0.08, and `outer` is
   up to 5 MVA beyond the true region. A blend with the centre has less loss, and so passes a ceiling. See [centres](../centres.md).
 - **Fix:** In part. A tighter bound on how far a loss strays took that period from 0.870 to 0.888, and the worst error from 13.7 to 11.7%.
