@@ -43,3 +43,20 @@ But its slowest verification took 1.5 s against 0.35, so the last result came 1.
 ## Release 0.3.0 against 0.2.0
 
 In turn on seed 2702 with no forecast errors, `66f55b3` took 16.5 to 18.7 s for a storm and 4.7 to 5.3 s for the next cycle. 0.2.0 took 15.8 to 17.7 s and 4.1 to 4.6 s.
+
+## Before the last speed work
+
+`e1fe7d9` ran in turn with 0.3.0, three times each, on a host that was not quiet. The other networks are an earlier generator's.
+
+| seconds, unless named | with errors | no errors | 0.3.0 | other networks | 0.3.0 |
+| --- | --- | --- | --- | --- | --- |
+| storm cycle | 17.9 to 20.3 | 15.7 to 17.3 | 21.7 to 26.2 | 8.6 to 10.0 | |
+| its last summary saved | 15.9 to 17.5 | 13.4 to 14.5 | 18.9 to 23.4 | 6.0 to 6.4 | 11.5 to 12.5 |
+| its gate to published | 0.77 to 0.93 | 0.84 to 1.19 | 0.86 to 1.09 | 0.16 to 0.22 | 0.66 to 0.86 |
+| its gate to the last result | 1.9 to 2.5 | 2.0 to 2.5 | 2.6 to 2.9 | 0.9 to 1.2 | 1.5 to 2.2 |
+| next cycle | 5.2 to 6.3 | 4.6 to 5.5 | 7.1 to 8.2 | 6.6 to 7.2 | |
+| the storm's share of the provable savings | 99.97% | 99.98% | 99.98% | 99.98% | 99.98% |
+| the areas' peaks of memory added up, GB | 29 to 30 | 27 | 27 | 19 | 18 |
+
+Three of the other networks are refused and fall back, and four in 0.3.0. The drill waits 3 s after each refusal, which those cycles include. 0.3.0's waits for all of `--patience`, so its cycles are left out.
+With errors, 0.3.0 ran on another host: one storm took 49.6 s, and two drills hadn't ended after 130 s, start-up included.
