@@ -53,7 +53,7 @@ pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;
 pub use edition::{Basis, Edition, Validity};
-pub use elements::{Elements, Identity, Reference};
+pub use elements::{Bindings, Elements, Identity, Reference};
 pub use error::{Error, Problem, Problems, Result, some_of};
 pub use exchange::ExchangeLimits;
 pub use fill::least_fill;

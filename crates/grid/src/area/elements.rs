@@ -80,7 +80,8 @@ impl Area {
             .check_kept(earlier.branches(), listed.filter(had))
     }
 
-    fn numbered_devices(&self) -> Elements {
+    /// Those whose id is an index or a row of a network file. Any other id is the operator's own, and can't move.
+    pub fn numbered_devices(&self) -> Elements {
         let element = |device: &Device| {
             let name = self.circuit.device_names.get(&device.id);
             let label = Label {

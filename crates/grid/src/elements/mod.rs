@@ -3,6 +3,7 @@
 //! Switching, ties and outages outlive the file that they were written for. One more row in the
 //! next file, or a fresh index, must not point them at other equipment.
 
+mod bindings;
 mod losses;
 mod reference;
 
@@ -12,6 +13,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::error::quoted;
+pub use bindings::Bindings;
 pub(crate) use losses::{BusLimits, lost_limits};
 pub use reference::Reference;
 
@@ -76,6 +78,16 @@ impl Element {
         self.label.id.split(':').next().unwrap_or_default()
     }
 
+    fn has_counted_name(&self) -> bool {
+        let index = self
+            .label
+            .id
+            .split(':')
+            .nth(1)
+            .and_then(|it| it.parse().ok());
+        index.is_some_and(|it| is_counted(&self.label.name, it))
+    }
+
     /// Its name by its buses, as in `bus:4-7`.
     fn site(&self) -> String {
         site(&self.buses)
@@ -89,6 +101,17 @@ fn site(buses: &[u64]) -> String {
 
 fn name_key(name: &str) -> String {
     format!("name:{}", name.trim().to_lowercase())
+}
+
+/// That of a name such as `007`. No reference is this, since they are looked up in lower case.
+fn number_key(number: usize) -> String {
+    format!("Number:{number}")
+}
+
+/// Whether a name may have been made from an index, as `Line 3` is, and so would stay with the index.
+fn is_counted(name: &str, index: u64) -> bool {
+    let numbers = name.split(|it: char| !it.is_ascii_digit());
+    (numbers.filter_map(|it| it.parse::<u64>().ok())).any(|it| it.abs_diff(index) <= 1)
 }
 
 impl fmt::Display for Element {
@@ -108,7 +131,11 @@ impl Elements {
             let Label { id, name } = &element.label;
             let id = (!id.is_empty()).then(|| id.to_lowercase());
             let name = (!name.trim().is_empty()).then(|| name_key(name));
-            for key in [Some(element.site()), id, name].into_iter().flatten() {
+            let number = element.label.name.trim().parse().ok().map(number_key);
+            for key in [Some(element.site()), id, name, number]
+                .into_iter()
+                .flatten()
+            {
                 by_name.entry(key).or_default().push(at);
             }
         }
@@ -213,7 +240,9 @@ impl Elements {
     /// What can't be told is not the same.
     fn is_same(&self, row: usize, meant: &Identity) -> bool {
         let then = &meant.element;
-        if let Some(at) = self.namesake(then).filter(|_| meant.has_own_name) {
+        if let Some(at) = self.namesake(then).filter(|_| meant.has_own_name)
+            && !self.may_have_taken_name(at, then)
+        {
             return at + 1 == row;
         }
         let found = self.identity(row);
@@ -239,6 +268,20 @@ impl Elements {
         let has_index = !now.label.id.is_empty() && now.label.id == then.label.id;
         let [before, after] = [meant, &found].map(|it| it.twins.len());
         has_stayed && (before == after || (before < after && has_index))
+    }
+
+    /// Whether the element `at` may have the name of one from another file only because an export counts them.
+    fn may_have_taken_name(&self, at: usize, then: &Element) -> bool {
+        let now = &self.all[at];
+        if (&now.buses, &now.figures) == (&then.buses, &then.figures) {
+            return false;
+        }
+        let is_still_there = || {
+            self.twins(then)
+                .any(|it| self.all[it].figures == then.figures)
+        };
+        (now.label.id == then.label.id && then.has_counted_name())
+            || (then.label.name.contains(|it: char| it.is_ascii_digit()) && is_still_there())
     }
 
     fn listed(&self, key: &str) -> &[usize] {

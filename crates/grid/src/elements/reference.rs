@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Elements, name_key, number_key};
 use crate::Result;
 use crate::table::{Column, Row, any_number};
 
@@ -23,6 +24,32 @@ impl Reference {
             "" => Err(row.bad_cell(column, "but needs a name or a row number")),
             text if any_number(text).is_none() => Ok(Self::Name(text.to_owned())),
             _ => Ok(Self::Row(row.whole_number(column)? as usize)),
+        }
+    }
+}
+
+impl Elements {
+    /// What a cell calls one of these. It refuses a number that is one's row and another's name.
+    pub fn reference_in(&self, row: Row, column: impl Column) -> Result<Reference> {
+        let (reference, text) = (Reference::in_cell(row, column)?, row.text(column));
+        let Reference::Row(number) = reference else {
+            return Ok(reference);
+        };
+        if text.starts_with('0') && !self.listed(&name_key(text)).is_empty() {
+            return Ok(Reference::Name(name_key(text)));
+        }
+        let mut namesakes = self.listed(&number_key(number)).iter();
+        match namesakes.find(|&&at| at + 1 != number) {
+            Some(&at) if self.row(&reference).is_ok() => {
+                let cause = format!(
+                    "which is the name of one {} and the row of another: write {} for the first, or {} for the second",
+                    self.noun,
+                    name_key(&self.all[at].label.name),
+                    self.stable_name(number - 1)
+                );
+                Err(row.bad_cell(column, cause))
+            }
+            _ => Ok(reference),
         }
     }
 }

@@ -202,3 +202,21 @@ fn a_limit_that_is_lost_is_named_and_one_that_changes_is_not() {
         assert!(now.lost_limits(&then).is_some() && then.lost_limits(&now).is_none());
     }
 }
+
+#[test]
+fn a_name_that_an_export_counts_hides_no_move() {
+    for [first, second] in [["Switch 0", "Switch 1"], ["S101", "S102"]] {
+        let then = with_switches(town(), &[(1, first)]);
+        let now = with_switches(town(), &[(3, first), (1, second)]);
+        for reference in ["switch:0", first] {
+            assert!(kept(&then, &now, reference).is_err_and(|it| it.ends_with("call it switch:1")));
+        }
+        let appended = with_switches(town(), &[(1, first), (3, second)]);
+        assert_eq!(
+            kept(&then, &appended.set("switch", "in_ka", 0.4), first),
+            Ok(())
+        );
+    }
+    let [then, rebuilt] = [1, 3].map(|bus| with_switches(town(), &[(bus, "Mill Lane 17")]));
+    assert_eq!(kept(&then, &rebuilt, "Mill Lane 17"), Ok(()));
+}

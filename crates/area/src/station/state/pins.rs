@@ -3,16 +3,22 @@
 //! To deliver the same row again doesn't move its pin, since a feed that repeats itself knows nothing of
 //! a new network. The pin goes with the row.
 
+use std::collections::BTreeSet;
+
+use grid::Bindings;
+
 use super::State;
 use crate::Tie;
 use crate::station::inputs::{Inputs, SWITCHING};
-use crate::station::record::{Entry, Pins};
+use crate::station::record::Entry;
 
 /// Listed with the refused files while a new network has put another element in such a branch's place.
 pub const MOVED: &str = "branches";
 
+const TIE: &str = "the config file's tie ";
+
 fn user_of(tie: &Tie) -> String {
-    format!("the config file's tie {}", tie.tie)
+    format!("{TIE}{}", tie.tie)
 }
 
 impl State {
@@ -24,32 +30,37 @@ impl State {
         edited.map(|it| it.0).collect()
     }
 
-    pub(super) fn unpin(&mut self, users: &[String]) {
-        let mut pins = self.record.pins.clone();
-        pins.retain(|key, _| !users.contains(&key.0));
-        self.note(Entry::Pins(pins));
-    }
-
-    pub(super) fn check_pins(&mut self, inputs: &Inputs) {
-        let switched = inputs.switched.iter().map(|it| (SWITCHING.to_owned(), it));
-        let ties = (self.config.ties.iter()).map(|it| (user_of(it), &it.branch));
-        let (branches, mut pins) = (inputs.area.branches(), Pins::new());
-        self.unused.remove(MOVED);
-        for (user, branch) in switched.chain(ties) {
-            let key = (user, branch.to_string());
-            let mut pin = branches.identity(branches.row(branch).expect("the inputs are valid"));
-            if let Some(meant) = self.record.pins.get(&key)
-                && let Err(cause) = branches.check(branch, meant)
-            {
-                self.unused
-                    .entry(MOVED)
-                    .or_insert(format!("{}: {cause}", key.0));
-                pin = meant.clone();
-            }
-            pins.insert(key, pin);
-        }
+    /// Uses the bindings, and notes what that changes. Each user must forget its own.
+    pub(super) fn bind<T>(&mut self, work: impl FnOnce(&mut Bindings) -> T) -> T {
+        let mut bindings = Bindings::from(self.record.pins.clone());
+        let outcome = work(&mut bindings);
+        let pins = bindings.into();
         if pins != self.record.pins {
             self.note(Entry::Pins(pins));
         }
+        outcome
+    }
+
+    pub(super) fn unpin(&mut self, users: &[String]) {
+        self.bind(|it| it.retain(|user, _| users.iter().all(|it| it != user)));
+    }
+
+    pub(super) fn check_pins(&mut self, inputs: &Inputs) {
+        let switched = (inputs.switched.iter()).map(|it| (SWITCHING.to_owned(), it.clone()));
+        let ties = (self.config.ties.iter()).map(|it| (user_of(it), it.branch.clone()));
+        let standing = Vec::from_iter(switched.chain(ties));
+        let keys = BTreeSet::from_iter(standing.iter().map(|it| (it.0.clone(), it.1.to_string())));
+        let causes = self.bind(|bindings| {
+            let is_own = |user: &str| user == SWITCHING || user.starts_with(TIE);
+            bindings
+                .retain(|user, text| !is_own(user) || keys.contains(&(user.into(), text.into())));
+            let branches = inputs.area.branches();
+            Vec::from_iter(
+                (standing.iter()).filter_map(|it| bindings.resolve(&it.0, branches, &it.1).err()),
+            )
+        });
+        self.unused.remove(MOVED);
+        self.unused
+            .extend(causes.into_iter().next().map(|it| (MOVED, it)));
     }
 }
