@@ -1,0 +1,36 @@
+"""The standby has refused a list, which was cut short on its way there. The active copy has only refused a late meter reading.
+The operator runs `flexgate handover`.
+
+It may fail, but the outputs must stand. `--control` leaves out the late reading, and the handover is then rightly refused.
+"""
+
+import time
+
+from harness import CONTROL, iso, main
+from harness.formats import meter_text
+from harness.pair import Pair
+from harness.plant import battery
+
+
+def check():
+    x = Pair([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0})
+    x.read()
+    x.pass_gate(0)
+    x.go_to(0, 1)
+    x.read()
+    x.deliver("a", "switching.csv", "branch,closed\n")
+    time.sleep(1)
+    x.deliver("b", "switching.csv", "branch,cl")
+    if not CONTROL:
+        x.deliver("a", "meter.csv", meter_text(iso(int(x.now()) - 60), 1.9, 0))
+    time.sleep(3)
+    x.show("before")
+    code, _ = x.run("handover", "a", "--patience", "10")
+    time.sleep(15)
+    return bool(x.plant.told(0)), (
+        f"15 s after the handover's exit {code}, {x.plant.followed} tells {x.plant.told(0)};"
+        f" the line is at {x.loading():.0%}; summary current: {x.has_summary('t')}"
+    )
+
+
+main(check)

@@ -1,0 +1,34 @@
+"""Promise 9: a successor uses no list older than one that its predecessor told the registry of.
+
+A sender dates each list as it sends it to both copies. The first list's transfer to the standby is held up.
+The second, with battery y out, reaches both. Then the first reaches the standby, with its true date, and the active machine fails.
+With `--control` the first is not held up.
+"""
+
+import time
+
+from harness import CONTROL, main
+from harness.cut_lists import Y_OUT, Z_OUT, move_in, next_period, running_pair
+
+
+def check():
+    x = running_pair()
+    first = time.time()
+    for who in "ab" if CONTROL else "a":
+        move_in(x, who, Z_OUT, first)
+    time.sleep(7)
+    x.plant.out, second = {"y", "z"}, time.time()
+    for who in "ab":
+        move_in(x, who, Y_OUT, second)
+    x.expect("a to obey it", lambda: set(x.plant.told(0)) == {"x"})
+    time.sleep(3)
+    if not CONTROL:
+        move_in(x, "b", Z_OUT, first)
+    time.sleep(5)
+    x.show("with y out")
+    x.fail("a")
+    x.wait_followed("b")
+    return next_period(x)
+
+
+main(check)

@@ -1,0 +1,28 @@
+"""If the active machine fails, the standby has outputs within 15 s.
+
+The active copy loses only its network file, or with `--settings` its `area.toml`. The standby has every file.
+With `--control` it loses its whole input folder.
+"""
+
+import shutil
+import sys
+
+from harness import CONTROL, main, until
+from harness.cut_lists import running_pair
+
+
+def check():
+    x = running_pair()
+    folder = x.folder("a") / "input"
+    shutil.rmtree(folder) if CONTROL else (
+        folder / ("area.toml" if "--settings" in sys.argv else "network.m")
+    ).unlink()
+    until(lambda: not x.plant.told(0), 5)
+    holds = until(lambda: x.plant.told(0), 45)
+    return (
+        bool(holds),
+        f"{x.plant.followed} tells {x.plant.told(0)}, and the line is at {x.loading():.0%}; a says {x.complaints('a')[1:]}",
+    )
+
+
+main(check)
