@@ -13,7 +13,7 @@ use rstest::rstest;
 use summary::{Basis, Digest, Quality};
 use tokio::net::TcpSocket;
 
-use crate::stored::{FIRST, Release, SECOND, Stored, THIRD};
+use crate::stored::{FIRST, FOURTH, Release, SECOND, Stored, THIRD};
 
 const AREAS: [&str; 2] = ["east", "west"];
 /// It was open when the files were saved, with a full summary of each area.
@@ -21,9 +21,16 @@ const OPEN_CYCLE: u64 = 17;
 /// Only so that a stuck test ends with its logs.
 const STUCK: Duration = Duration::from_secs(120);
 
-struct Exchange {
-    stored: Stored,
-    admin: Client,
+pub fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    socket
+}
+
+pub struct Exchange {
+    pub stored: Stored,
+    pub admin: Client,
     running: Vec<(String, Child)>,
     /// Keeps other tests off the replicas' ports.
     _ports: [TcpSocket; 3],
@@ -31,13 +38,8 @@ struct Exchange {
 
 impl Exchange {
     /// Starts the replicas and the scheduler.
-    fn start(stored: Stored) -> Self {
-        let ports = [(); 3].map(|()| {
-            let socket = TcpSocket::new_v4().unwrap();
-            socket.set_reuseaddr(true).unwrap();
-            socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-            socket
-        });
+    pub fn start(stored: Stored) -> Self {
+        let ports = [(); 3].map(|()| reserve_port());
         let authority = Authority::create(&stored.path("ca")).unwrap();
         let replicas =
             (1..=3).map(|n| (format!("replica:{n}"), format!("registry-{n}/config.toml")));
@@ -81,7 +83,7 @@ impl Exchange {
         }
     }
 
-    fn run(&mut self, role: &str, name: &str) {
+    pub fn run(&mut self, role: &str, name: &str) {
         let log = File::create(self.stored.path(&format!("{name}.log"))).unwrap();
         let arguments = format!("{role} --config {name}/config.toml");
         let child = self.stored.command(&arguments).stderr(log).spawn();
@@ -143,7 +145,7 @@ impl Exchange {
         text
     }
 
-    async fn assert_whole(&self) {
+    pub async fn assert_whole(&self) {
         let history = self.history().await;
         for (found, stored) in history.lines().zip(self.stored.history.lines()) {
             assert_eq!(found, stored);
@@ -166,7 +168,7 @@ impl Exchange {
         }
     }
 
-    async fn until(&self, holds: impl Fn(&Overview) -> bool) -> Overview {
+    pub async fn until(&self, holds: impl Fn(&Overview) -> bool) -> Overview {
         let started = Instant::now();
         loop {
             let overview = self.admin.overview().await.unwrap();
@@ -187,13 +189,13 @@ impl Exchange {
             .await
     }
 
-    async fn publish(&self, cycle: u64) {
+    pub async fn publish(&self, cycle: u64) {
         self.admin.close(cycle).await.unwrap();
         self.until(|it| it.cycle.number > cycle).await;
     }
 
     /// Every area passed the cycle's schedule under a summary, and wrote its outputs.
-    async fn assert_passed(&self, cycle: u64) {
+    pub async fn assert_passed(&self, cycle: u64) {
         let overview = self.until(|it| it.areas.iter().all(|area| area.results_owed == 0));
         for area in overview.await.areas {
             let report = area.last_report.unwrap();
@@ -220,7 +222,7 @@ impl Exchange {
 
     /// Delivers meter readings for the open cycle, and waits for full summaries of it. The charges
     /// are projected from the stored readings, along the stored record of what was followed.
-    async fn prepare(&self) -> Overview {
+    pub async fn prepare(&self) -> Overview {
         let now = self.admin.overview().await.unwrap().cycle.start;
         for area in AREAS {
             let draft = self.stored.path("draft");
@@ -281,7 +283,7 @@ async fn carry_on(stored: Stored) -> Exchange {
 #[rstest]
 #[tokio::test]
 async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wipe(
-    #[values(FIRST, SECOND, THIRD)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
 ) {
     let mut exchange = carry_on(Stored::unpack(release)).await;
     exchange.stop();
@@ -341,7 +343,7 @@ async fn an_upgraded_area_that_is_enrolled_anew_stays_off_its_fallback() {
     exchange.assert_passed(OPEN_CYCLE).await;
 }
 
-fn restore_all(stored: &Stored) {
+pub fn restore_all(stored: &Stored) {
     for n in 1..=3 {
         fs::remove_dir_all(stored.path(&format!("registry-{n}/state"))).unwrap();
         stored.succeed(&format!("admin restore backup registry-{n}/state"));
@@ -529,7 +531,7 @@ async fn assert_retrieved(exchange: &Exchange, names: &[String]) {
 #[rstest]
 #[tokio::test]
 async fn an_old_archive_moves_whole_but_not_while_its_store_is_away(
-    #[values(FIRST, SECOND, THIRD)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
 ) {
     let mut exchange = Exchange::start(Stored::unpack(release));
     let names = archive_to(&mut exchange, "folder = '../proofs'");

@@ -3,5 +3,6 @@
 
 mod exchange;
 mod files;
+mod paired;
 mod stored;
 mod verifier;

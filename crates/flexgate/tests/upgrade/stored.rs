@@ -31,6 +31,7 @@ macro_rules! release {
 pub const FIRST: Release = release!("fc1ba1d");
 pub const SECOND: Release = release!("0e0760a");
 pub const THIRD: Release = release!("59979ae");
+pub const FOURTH: Release = release!("7cef2689");
 
 pub struct Stored {
     folder: TempDir,
@@ -58,6 +59,17 @@ impl Stored {
     /// in its `summarized`.
     pub fn kinds(release: Release) -> Self {
         Self::of(release.kinds, "")
+    }
+
+    /// The fourth release's exchange four cycles later. `east` has a `standby` and a store of `proofs`,
+    /// its old history is in `store-1` and `store-2`, and every process has lists in force.
+    pub fn paired() -> Self {
+        Self::of(include_bytes!("7cef2689/paired.tar.xz"), FOURTH.history)
+    }
+
+    /// Areas with curves, regulators and loads that follow the voltage, summarised by the fourth release.
+    pub fn responding() -> Self {
+        Self::of(include_bytes!("7cef2689/responding.tar.xz"), "")
     }
 
     /// `least` has a plant that the first release held below its least output.
