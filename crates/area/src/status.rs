@@ -25,6 +25,9 @@ pub(crate) const STANDBY: &str = ledger::AreaStatus::STANDBY;
 /// A second copy waits, and has no link to this one.
 pub(crate) const TWIN: &str = ledger::AreaStatus::TWIN;
 
+/// By signal and name: whether it is on.
+pub type PointStates = BTreeMap<String, BTreeMap<String, bool>>;
+
 pub fn status_path(state: &Path) -> PathBuf {
     state.join("status.json")
 }
@@ -51,6 +54,9 @@ pub struct Status {
     pub uncertified: Option<String>,
     /// Why each input file was refused, until a good one replaces it.
     pub refused: BTreeMap<String, String>,
+    /// The states that gateways have brought, where they count.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub points: PointStates,
     /// What an operator should look into, by topic, though the area carries on.
     #[serde(default)]
     pub warnings: BTreeMap<String, String>,

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use area::telecontrol::{Picture, Readings, Receipt, TieBreaker};
+use area::telecontrol::{Picture, PointId, PointKind, PointReading, Readings, Receipt, Switchgear};
 use jiff::Timestamp;
 
 use crate::Config;
 use crate::gauge::{Gauge, Reading, Rules};
 use crate::points::{Input, Signal};
 
-/// States are repeated this often, in case somebody has replaced their file. The area ignores old news.
+/// States are repeated this often, so the area knows which are still vouched for.
 const REPEAT_S: i64 = 10;
 /// Charges come this long after each multiple of their interval, to keep clear of the usual gate.
 const CHARGE_LAG_S: i64 = 60;
@@ -22,14 +22,10 @@ const RETRY: Duration = Duration::from_secs(1);
 /// What goes in one delivery. The network comes first, since the rest is judged on it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Lot {
-    Breakers,
-    Outages,
-    Ties,
+    Switchgear,
     Meter,
     Charges,
 }
-
-const NETWORK: [Lot; 3] = [Lot::Breakers, Lot::Outages, Lot::Ties];
 
 /// A lot is delivered whenever this changes: the copy, a trial's cycle, and the interval's number.
 type Occasion = (Option<u64>, Option<Timestamp>, i64);
@@ -52,19 +48,21 @@ struct Round {
 }
 
 pub struct Courier {
+    gateway: String,
     pub gauges: Vec<Gauge>,
     pub rules: Rules,
     meter_every_s: i64,
     charge_every_s: i64,
-    rounds: [Round; 5],
+    rounds: [Round; 3],
     /// A meter reading for each interval since the last that the area took. Its payment rests on them all.
     samples: BTreeMap<i64, (Timestamp, [f64; 2])>,
     metered_until: Timestamp,
 }
 
 impl Courier {
-    pub fn new(gauges: Vec<Gauge>, rules: Rules, config: &Config) -> Self {
+    pub fn new(gateway: &str, gauges: Vec<Gauge>, rules: Rules, config: &Config) -> Self {
         Self {
+            gateway: gateway.into(),
             gauges,
             rules,
             meter_every_s: config.meter_every_s.into(),
@@ -77,11 +75,11 @@ impl Courier {
 
     /// Notes the meter, whether or not any copy can be reached.
     pub fn sample(&mut self, time: Timestamp) {
-        if let Some(Readings::Meter(rows)) =
-            self.readings(Lot::Meter, &self.members(Lot::Meter, time))
-            && rows[0].0 > self.metered_until
+        let interval = |time: Timestamp| time.as_second() / self.meter_every_s;
+        if interval(time) > interval(self.metered_until)
+            && let Some(row) = self.meter(time)
         {
-            (self.samples.entry(time.as_second() / self.meter_every_s)).or_insert(rows[0]);
+            self.samples.entry(interval(time)).or_insert(row);
             if self.samples.len() == MOST_SAMPLES {
                 self.samples.pop_first();
             }
@@ -91,15 +89,8 @@ impl Courier {
     /// Whether the area goes by a network that is known not to be the real one.
     pub fn is_misinformed(&self, time: Timestamp) -> bool {
         let is_overdue = |it: &Gauge| it.owed_since.is_some_and(|it| time >= it + OVERDUE);
-        let is_behind = |lot| {
-            self.of_lot(lot).any(|it| is_overdue(it.1))
-                && self.readings(lot, &self.members(lot, time)).is_some()
-        };
-        self.has_refused_state() || NETWORK.into_iter().any(is_behind)
-    }
-
-    fn has_refused_state(&self) -> bool {
-        (NETWORK.iter()).any(|lot| self.rounds[*lot as usize].refusal.is_some())
+        let is_refused = self.rounds[Lot::Switchgear as usize].refusal.is_some();
+        (self.of_lot(Lot::Switchgear)).any(|it| is_refused || is_overdue(it.1))
     }
 
     /// The first thing that is wrong with the inputs.
@@ -116,17 +107,14 @@ impl Courier {
 
     /// The next delivery to the copy with this picture, if one is due.
     pub fn due(&self, picture: &Picture, time: Timestamp, now: Instant) -> Option<Parcel> {
-        let mut lots = NETWORK.into_iter().chain([Lot::Meter, Lot::Charges]);
+        let mut lots = [Lot::Switchgear, Lot::Meter, Lot::Charges].into_iter();
         lots.find_map(|lot| {
             let (round, second) = (&self.rounds[lot as usize], time.as_second());
-            // With no meter, a summary of the wrong network lapses.
-            let is_withheld = lot == Lot::Meter && self.has_refused_state();
-            if is_withheld || round.retry_at.is_some_and(|it| now < it) {
+            if round.retry_at.is_some_and(|it| now < it) {
                 return None;
             }
             let (cycle, interval) = match lot {
-                Lot::Ties => (None, 0),
-                Lot::Breakers | Lot::Outages => (None, second / REPEAT_S),
+                Lot::Switchgear => (None, second / REPEAT_S),
                 Lot::Meter => (picture.trial_cycle, second / self.meter_every_s),
                 Lot::Charges => (
                     picture.trial_cycle,
@@ -137,7 +125,7 @@ impl Courier {
                 (picture.incarnation, cycle, interval),
                 self.members(lot, time),
             );
-            let is_prompt = NETWORK.contains(&lot) || cycle.is_some();
+            let is_prompt = lot == Lot::Switchgear || cycle.is_some();
             if let Some(last) = round.last.as_ref().filter(|it| it.occasion == occasion) {
                 let is_news = |&(place, gauge, _): &Member| match is_prompt {
                     true => gauge.owed_since.is_some(),
@@ -146,7 +134,7 @@ impl Courier {
                 members.iter().find(|it| is_news(it))?;
             }
             let mut parcel = Parcel {
-                readings: self.readings(lot, &members)?,
+                readings: self.readings(lot, &members, (now, time))?,
                 gauges: members.iter().map(|it| (it.0, it.1.changes)).collect(),
                 lot,
                 occasion,
@@ -156,7 +144,7 @@ impl Courier {
                 (it.occasion.0, it.occasion.1) == (occasion.0, occasion.1)
                     && (&it.readings, &it.gauges) == (&parcel.readings, &parcel.gauges)
             });
-            let is_idle = is_repeat && round.refusal.is_none() && !NETWORK.contains(&lot);
+            let is_idle = is_repeat && round.refusal.is_none() && lot == Lot::Charges;
             if let Readings::Meter(rows) = &mut parcel.readings {
                 let newest = rows[0].0;
                 rows.splice(
@@ -170,9 +158,7 @@ impl Courier {
 
     fn of_lot(&self, lot: Lot) -> impl Iterator<Item = (usize, &Gauge)> {
         let lot_of = |it: &Gauge| match it.point.signal {
-            Signal::In(Input::Breaker) => Lot::Breakers,
-            Signal::In(Input::Outage) => Lot::Outages,
-            Signal::In(Input::Tie) => Lot::Ties,
+            Signal::In(Input::Breaker | Input::Outage | Input::Tie) => Lot::Switchgear,
             Signal::In(Input::Charge) => Lot::Charges,
             _ => Lot::Meter,
         };
@@ -182,68 +168,54 @@ impl Courier {
     /// Those that are believed, and any state whose last move the area has yet to hear of.
     fn members(&self, lot: Lot, time: Timestamp) -> Vec<Member<'_>> {
         let members = self.of_lot(lot).filter_map(|(place, gauge)| {
-            let is_owed = NETWORK.contains(&lot) && gauge.owed_since.is_some();
+            let is_owed = lot == Lot::Switchgear && gauge.owed_since.is_some();
             let reading = gauge.reading(time, &self.rules).ok();
             Some((place, gauge, reading.or(gauge.last.filter(|_| is_owed))?))
         });
         members.collect()
     }
 
-    fn readings(&self, lot: Lot, members: &[Member]) -> Option<Readings> {
-        let newest = members.iter().map(|it| it.2.time).max()?;
-        let named = members.iter().map(|it| (it.1.point.name.clone(), it.2));
-        Some(match lot {
-            Lot::Meter if members.len() < self.of_lot(lot).count() => return None,
-            Lot::Meter => {
-                let total = |half| {
-                    let parts = members
-                        .iter()
-                        .filter(|it| it.1.point.signal == Signal::In(half));
-                    parts.map(|it| it.2.value).sum()
-                };
-                Readings::Meter(vec![(newest, [Input::MeterP, Input::MeterQ].map(total))])
-            }
-            Lot::Charges => {
-                Readings::Charges(named.map(|it| (it.0, it.1.time, it.1.value)).collect())
-            }
-            Lot::Outages => Readings::Outages(named.map(|it| (it.0, it.1.value > 0.0)).collect()),
-            Lot::Breakers => {
-                Readings::Breakers(Some(self.branches(members)).filter(|it| !it.is_empty())?)
-            }
-            Lot::Ties => Readings::Ties(Vec::from_iter(members.iter().map(|it| TieBreaker {
-                tie: it.1.point.name.clone(),
-                is_closed: it.2.value > 0.0,
-                since: it.2.since,
-                has_moved: it.1.changes > it.1.delivered.max(1),
-            }))),
-        })
+    fn readings(&self, lot: Lot, members: &[Member], at: (Instant, Timestamp)) -> Option<Readings> {
+        let charge = |it: &Member| (it.1.point.name.clone(), it.2.time, it.2.value);
+        match lot {
+            Lot::Switchgear => Some(Readings::Switchgear(self.switchgear(at))),
+            Lot::Meter => Some(Readings::Meter(vec![self.meter(at.1)?])),
+            Lot::Charges if members.is_empty() => None,
+            Lot::Charges => Some(Readings::Charges(members.iter().map(charge).collect())),
+        }
     }
 
-    /// A branch is open if any of its breakers is, and closed only if all are known to be.
-    fn branches(&self, members: &[Member]) -> Vec<(String, bool)> {
-        let mut branches = BTreeMap::<_, Vec<_>>::new();
-        for (place, gauge) in self.of_lot(Lot::Breakers) {
-            let is_member = members.binary_search_by_key(&place, |it| it.0).is_ok();
-            branches
-                .entry(&gauge.point.name)
-                .or_default()
-                .push((gauge, is_member));
+    /// The exchange, if all of its parts are believed. A value stands until its source sends another, and a
+    /// reading counts for the time before its date. So it is dated now, and not when it began.
+    fn meter(&self, time: Timestamp) -> Option<(Timestamp, [f64; 2])> {
+        let mut exchange = None;
+        for (_, gauge) in self.of_lot(Lot::Meter) {
+            let half = usize::from(gauge.point.signal == Signal::In(Input::MeterQ));
+            exchange.get_or_insert([0.0; 2])[half] += gauge.reading(time, &self.rules).ok()?.value;
         }
-        let state = |breakers: &[(&Gauge, bool)]| {
-            // A doubted breaker's last state stands, but only another's move is worth telling.
-            let has_moved = breakers.iter().any(|it| it.0.owed_since.is_some());
-            let mut states = breakers
-                .iter()
-                .map(|it| Some(it.0.last.filter(|_| it.1 || has_moved)?.value > 0.0));
-            match states.clone().any(|it| it == Some(false)) {
-                true => Some(false),
-                false => states.all(|it| it.is_some()).then_some(true),
-            }
+        // One row that is no number would have the area refuse all those that wait with it.
+        let is_number = |it: &[f64; 2]| it.iter().all(|it| it.abs() <= grid::limits::MAGNITUDE);
+        Some((time, exchange.filter(is_number)?))
+    }
+
+    fn switchgear(&self, at: (Instant, Timestamp)) -> Switchgear {
+        let reading = |(_, gauge): (_, &Gauge)| PointReading {
+            id: PointId {
+                kind: match gauge.point.signal {
+                    Signal::In(Input::Breaker) => PointKind::Breaker,
+                    Signal::In(Input::Outage) => PointKind::Outage,
+                    _ => PointKind::Tie,
+                },
+                name: gauge.point.name.clone(),
+                address: (gauge.point.station, gauge.point.address),
+            },
+            last: gauge.state(at),
+            is_believed: gauge.reading(at.1, &self.rules).is_ok(),
         };
-        let known = branches
-            .into_iter()
-            .filter_map(|it| Some((it.0.clone(), state(&it.1)?)));
-        known.collect()
+        Switchgear {
+            gateway: self.gateway.clone(),
+            points: self.of_lot(Lot::Switchgear).map(reading).collect(),
+        }
     }
 
     /// `None` says that the area didn't answer.

@@ -1,5 +1,8 @@
 //! One input, and whether to believe it.
 
+use std::time::Instant;
+
+use area::telecontrol::PointState;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 
@@ -8,6 +11,8 @@ use crate::wire::asdu::{Object, Value, quality};
 
 /// How far a source's clock may be from the area's.
 const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
+/// The area's time seems to fall by less than this, unless it is set back.
+const SET_BACK: SignedDuration = SignedDuration::from_secs(1);
 const TOO_OLD: &str = "it is older than max_age_s";
 
 #[derive(Clone)]
@@ -23,17 +28,21 @@ pub struct Reading {
     pub time: Timestamp,
     /// The time of the first reading with this value.
     pub since: Timestamp,
-    is_tagged: bool,
+    /// The latest time tag so far. Only tags are compared with tags, since a source's clock may lag.
+    tag: Option<Timestamp>,
+    /// Its age counts from then.
+    true_at: Timestamp,
+    /// When it came, by both clocks.
+    came: (Instant, Timestamp),
 }
 
 pub struct Gauge {
     pub point: Point,
     /// The last that was believed.
     pub last: Option<Reading>,
-    /// How many values it has had, and how many it had had when the area last took one.
+    /// How many values it has had.
     pub changes: u64,
-    pub delivered: u64,
-    /// Since when those have differed.
+    /// Since when the area has lacked the last.
     pub owed_since: Option<Timestamp>,
     /// Why it is no longer believed, unless that is only its age.
     doubt: Option<&'static str>,
@@ -45,7 +54,6 @@ impl Gauge {
             point,
             last: None,
             changes: 0,
-            delivered: 0,
             owed_since: None,
             doubt: None,
         }
@@ -54,13 +62,31 @@ impl Gauge {
     pub fn reading(&self, now: Timestamp, rules: &Rules) -> Result<Reading, &'static str> {
         self.doubt.map_or(Ok(()), Err)?;
         let last = self.last.ok_or("its source has not sent it")?;
-        (now <= last.time + rules.max_age)
+        (now <= last.true_at + rules.max_age)
             .then_some(last)
             .ok_or(TOO_OLD)
     }
 
+    /// The last good one, however doubtful it is now.
+    pub fn state(&self, (now, time): (Instant, Timestamp)) -> Option<PointState> {
+        let last = self.last?;
+        let (came, by_age) = (
+            last.came.1,
+            time - now.saturating_duration_since(last.came.0),
+        );
+        let confirmed = if came > by_age + SET_BACK {
+            by_age
+        } else {
+            came
+        };
+        Some(PointState {
+            is_on: last.value > 0.0,
+            since: last.since.min(confirmed),
+            confirmed,
+        })
+    }
+
     pub fn note_delivered(&mut self, changes: u64) {
-        self.delivered = changes;
         self.owed_since.take_if(|_| changes == self.changes);
     }
 
@@ -70,7 +96,14 @@ impl Gauge {
 
     /// `is_asked` says that it is of an interrogation or a scan, and no event. Returns whether to interrogate: a state with
     /// a bad time may be an old event, or news by a bad clock.
-    pub fn take(&mut self, object: Object, is_asked: bool, now: Timestamp, rules: &Rules) -> bool {
+    pub fn take(
+        &mut self,
+        object: Object,
+        is_asked: bool,
+        came: (Instant, Timestamp),
+        rules: &Rules,
+    ) -> bool {
+        let now = came.1;
         let is_state = self.point.signal.is_state();
         let value = match self.value(object) {
             Ok(value) => value,
@@ -81,12 +114,15 @@ impl Gauge {
         };
         // One that is dated ahead came before the time was set back.
         let before = self.last.filter(|it| it.time <= now + CLOCK_ERROR);
-        // A state that was asked for is the present one, however long ago it last changed.
-        let tag = object.tag.filter(|_| !(is_state && is_asked));
+        // What was asked for is the present value, however long ago it last changed.
+        let is_steady = |tag: &Option<Timestamp>| tag.is_some_and(|it| now > it + rules.max_age);
+        let tag = object.tag.map(|it| it.time(&rules.zone));
+        let tag = tag.filter(|it| !(is_asked && (is_state || is_steady(it))));
         let is_overtaken = |time: Timestamp| {
-            before.is_some_and(|it| time + CLOCK_ERROR * i32::from(!it.is_tagged) < it.time)
+            !is_asked
+                && before.is_some_and(|it| Some(time) < it.tag || time + CLOCK_ERROR < it.time)
         };
-        let time = match tag.map(|it| it.time(&rules.zone)) {
+        let time = match tag {
             None => Ok(now),
             Some(None) => Err("its time is invalid"),
             Some(Some(time)) if time > now + CLOCK_ERROR => Err("its time is in the future"),
@@ -108,9 +144,12 @@ impl Gauge {
             value,
             time,
             since: same.map_or(time, |it| it.since),
-            is_tagged: tag.is_some(),
+            tag: tag.flatten().or(before.and_then(|it| it.tag)),
+            true_at: if is_asked { now } else { time },
+            came,
         });
-        false
+        // It is late news or a replay, and only the source can say which.
+        is_state && same.is_none() && tag.flatten().is_some_and(|it| it < time)
     }
 
     fn value(&self, object: Object) -> Result<f64, &'static str> {

@@ -75,8 +75,10 @@ impl Area {
 }
 
 impl Hub {
+    /// `name` tells it from its areas' other gateways.
     pub fn share(
         config: &Config,
+        name: &str,
         points: &Points,
         copies: impl Fn(&str) -> Copies,
         (now, time): (Instant, Timestamp),
@@ -99,7 +101,7 @@ impl Hub {
             areas.push(Area {
                 id: id.clone(),
                 copies: copies(id),
-                courier: Courier::new(gauges, rules.clone(), config),
+                courier: Courier::new(name, gauges, rules.clone(), config),
                 bell: Arc::default(),
                 good_until: now,
                 misinformed_until: now,
@@ -201,7 +203,7 @@ impl Hub {
         let time = copies.time(now);
         let time = time.round(jiff::Unit::Millisecond).unwrap_or(time);
         bell.notify_one();
-        courier.gauges[gauge].take(object, is_asked, time, &courier.rules)
+        courier.gauges[gauge].take(object, is_asked, (now, time), &courier.rules)
     }
 
     /// The link to these stations is down.

@@ -79,7 +79,7 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
         let count = routes.get(id).map_or(0, |it| it.copies());
         Copies::new(count, highest.get(id).copied().unwrap_or(0), clock)
     };
-    let hub = Hub::share(&config, &points, copies, clock)?;
+    let hub = Hub::share(&config, &own_name(&config)?, &points, copies, clock)?;
 
     let (address, (acceptor, connector)) = (config.address(), tls.unzip());
     let listener = TcpListener::bind(address).await;
@@ -121,6 +121,14 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
         }
     });
     Ok(tasks)
+}
+
+/// No two gateways on one machine share a state folder.
+fn own_name(config: &Config) -> Result<String> {
+    let machine = std::fs::read_to_string("/proc/sys/kernel/hostname");
+    let machine = machine.context("this machine's name")?;
+    let folder = config.state.canonicalize()?;
+    Ok(format!("{}:{}", machine.trim(), folder.display()))
 }
 
 fn attend_areas(hub: &Shared, routes: &BTreeMap<String, Arc<Route>>) -> JoinSet<Infallible> {

@@ -161,6 +161,7 @@ pub fn accept<R: Reader>(
 }
 
 /// The inputs in force.
+#[derive(Clone)]
 pub struct Snapshot<T> {
     /// Until some set has been valid, whatever the folder holds.
     pub files: Files,

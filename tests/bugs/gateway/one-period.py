@@ -93,12 +93,16 @@ def steps(room):
     room.measure(one, "breaker", last, 0)
     room.measure(one, "breaker", first, None)
     room.measure(one, "tie", tie, 0)
-    switched = lambda: {it["branch"]: it["closed"] for it in live("switching.csv")}
-    yield "an outage is delivered", lambda: live("outages.csv") == [{"id": device}]
-    yield "a breaker is, and other rows stay", lambda: switched() == {first: "1", last: "0"}
+    points = lambda signal: room.status(one).get("points", {}).get(signal, {})
+    yield "an outage is delivered", lambda: points("outage").get(device) is True
+    yield "a breaker is", lambda: points("breaker").get(last) is False
+    own = [{"branch": first, "closed": "1"}]
+    yield "the files stay", lambda: (live("switching.csv"), live("outages.csv")) == (own, [])
+    yield "an open tie leaves no summary", lambda: "is off" in str(room.status(one)["uncertified"])
+    room.measure(two, "tie", tie, 1)
     yield "the registry has the tie's switch", lambda: room.view(one).ties[tie].feeder == two
     room.measure(one, "outage", device, 0)
-    yield "the outage ends", lambda: live("outages.csv") == []
+    yield "the outage ends", lambda: points("outage").get(device) is False
 
 
 main(lambda: play(ControlRoom(), steps))

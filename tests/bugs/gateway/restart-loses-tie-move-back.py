@@ -5,9 +5,8 @@ Only t's gateway has a point for the tie, since either neighbour may report. `--
 
 import time
 
-from harness.formats import rows_if_any
 from harness.room import Gateway, Room
-from harness.script import CONTROL, TOP, main, say
+from harness.script import CONTROL, main, say
 from harness.waiting import until
 
 
@@ -20,7 +19,7 @@ def check():
     room.run_first_period(t, u)
     room.stop(1, 2)
     source.set(10, False)
-    until(lambda: rows_if_any(TOP / "t/input/ties.csv"), 10)
+    until(lambda: room.status("t")["uncertified"], 10)
     time.sleep(1)
     if not CONTROL:
         room.stop("gateway-t")

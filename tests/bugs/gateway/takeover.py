@@ -4,7 +4,6 @@ import shutil
 import signal
 
 from harness.control_room import ControlRoom, play
-from harness.formats import rows_if_any
 from harness.processes import free_port
 from harness.script import TOP, main
 
@@ -37,8 +36,8 @@ def steps(room):
     room.measure(AREA, "outage", device, 1)
     yield "nothing is valid meanwhile", lambda: not room.orders(AREA)
     yield "the second copy is followed", lambda: room.follows(AREA, start, copy=SPARE)
-    outages = lambda: rows_if_any(TOP / SPARE / "input/outages.csv")
-    yield "it gets what the first missed", lambda: outages() == [{"id": device}]
+    outages = lambda: room.status(SPARE).get("points", {}).get("outage", {})
+    yield "it gets what the first missed", lambda: [*filter(outages().get, outages())] == [device]
     yield "that device has no output", lambda: ("p", device) not in room.orders(AREA)
     room.send(AREA, signal.SIGCONT)
     yield "the first copy gives way", lambda: room.status(AREA)["waiting"]

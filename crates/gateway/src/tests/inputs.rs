@@ -1,4 +1,4 @@
-use area::telecontrol::{Readings, Receipt};
+use area::telecontrol::{PointReading, Readings, Receipt};
 use jiff::SignedDuration;
 use jiff::tz::TimeZone;
 
@@ -54,13 +54,33 @@ impl Rig {
         (hub.image(self.now).slots.iter()).any(|it| it.is_valid && it.point.address > 1)
     }
 
+    /// The measurements that go.
     fn after(&mut self, seconds: u64) -> Vec<Readings> {
-        self.deliver(seconds, 1, Ok(Vec::new()))
+        measurements(self.deliver(seconds, 1, Ok(Vec::new())))
+    }
+
+    /// The two breakers and the outage, if they go: 1 or 0, with a ? if doubted, or - if never read.
+    fn states_after(&mut self, seconds: u64) -> String {
+        let all = self.deliver(seconds, 1, Ok(Vec::new()));
+        let Some(Readings::Switchgear(told)) = all.first() else {
+            return String::new();
+        };
+        let word = |it: &PointReading| match it.last {
+            Some(last) if it.is_believed => format!("{}", u8::from(last.is_on)),
+            Some(last) => format!("{}?", u8::from(last.is_on)),
+            None => "-".into(),
+        };
+        Vec::from_iter(told.points.iter().map(word)).join(" ")
+    }
+
+    fn answer(&self, object: Object) -> bool {
+        self.hub.lock().take(1, object, true, self.now)
     }
 }
 
-fn line(is_closed: bool) -> Readings {
-    Readings::Breakers(vec![("line:1".into(), is_closed)])
+fn measurements(mut all: Vec<Readings>) -> Vec<Readings> {
+    all.retain(|it| !matches!(it, Readings::Switchgear(_)));
+    all
 }
 
 #[test]
@@ -83,7 +103,8 @@ fn a_meter_is_delivered_only_while_all_of_its_parts_are_believed() {
         let mut rig = Rig::new();
         (1..=2).for_each(|it| rig.set(it, Value::Number(4.0)));
         rig.report(rig.object(3, value, flags, age_s));
-        let expected = is_believed.then(|| Readings::Meter(vec![(rig.time(), [2.0, 1.0])]));
+        let time = rig.time() + Duration::from_secs(10);
+        let expected = is_believed.then(|| Readings::Meter(vec![(time, [2.0, 1.0])]));
         assert_eq!(
             rig.after(10),
             expected.as_slice(),
@@ -93,15 +114,48 @@ fn a_meter_is_delivered_only_while_all_of_its_parts_are_believed() {
 }
 
 #[test]
-fn a_reading_is_delivered_again_only_to_a_new_incarnation_and_not_once_its_link_is_lost() {
+fn a_steady_meter_is_read_in_each_interval_until_its_link_is_lost() {
     let mut rig = Rig::new();
     rig.meter();
-    let first = rig.after(0);
-    assert_eq!((first.len(), rig.after(20)), (1, vec![]));
+    for seconds in [0, 10, 10] {
+        assert_eq!(
+            rig.after(seconds),
+            [Readings::Meter(vec![(rig.time(), [2.0, 4.0])])]
+        );
+        assert_eq!(rig.after(0), []);
+    }
     rig.report(rig.object(1, Value::Number(9.0), 0, 21));
-    assert_eq!(rig.deliver(0, 2, Ok(Vec::new())), first);
+    let again = measurements(rig.deliver(0, 2, Ok(Vec::new())));
+    assert_eq!(again, [Readings::Meter(vec![(rig.time(), [2.0, 4.0])])]);
     drop(Poller::new(&rig.hub, &[1], Duration::MAX, rig.now));
-    assert_eq!(rig.deliver(0, 3, Ok(Vec::new())), []);
+    assert_eq!(measurements(rig.deliver(0, 3, Ok(Vec::new()))), []);
+}
+
+#[test]
+fn an_answer_keeps_a_value_fresh_though_its_tag_is_old_and_hides_no_event_whose_tag_is_late() {
+    let mut rig = Rig::new();
+    for (address, age_s) in [(1, 3600), (2, 3600), (3, 295)] {
+        rig.answer(rig.object(address, Value::Number(4.0), 0, age_s));
+    }
+    rig.report(rig.object(1, Value::Number(9.0), 0, 40));
+    assert_eq!(
+        rig.after(10),
+        [Readings::Meter(vec![(rig.time(), [7.0, 4.0])])]
+    );
+}
+
+#[test]
+fn a_sum_that_is_no_number_holds_up_no_later_reading() {
+    let mut rig = Rig::new();
+    rig.meter();
+    rig.set(1, Value::Number(9e8));
+    rig.set(2, Value::Number(-9e8));
+    rig.deliver(0, 1, Err("no".into()));
+    rig.meter();
+    assert_eq!(
+        rig.after(10),
+        [Readings::Meter(vec![(rig.time(), [2.0, 4.0])])]
+    );
 }
 
 #[test]
@@ -113,8 +167,9 @@ fn an_area_that_was_down_gets_the_readings_that_it_missed() {
         assert!(rig.hub.lock().areas[0].due(rig.now).is_none());
         rig.now += Duration::from_secs(10);
     }
+    missed.push((rig.time(), [2.0, 4.0]));
     assert_eq!(rig.after(0), [Readings::Meter(missed)]);
-    assert_eq!(rig.after(10), []);
+    assert_eq!(rig.after(9), []);
 }
 
 #[test]
@@ -138,23 +193,20 @@ fn charges_keep_their_own_times_and_stay_clear_of_the_gate() {
 }
 
 #[test]
-fn a_branch_is_open_by_either_breaker_and_closed_only_by_both() {
+fn every_state_is_repeated_with_whether_it_is_still_believed() {
     let mut rig = Rig::new();
     rig.set(6, CLOSED);
-    assert_eq!(rig.after(0), []);
+    assert_eq!(rig.states_after(0), "1 - -");
     rig.set(7, OPEN);
-    assert_eq!(rig.after(0), [line(false)]);
+    assert_eq!(rig.states_after(0), "1 0 -");
     rig.set(7, Value::State(None));
-    assert_eq!(rig.after(10), []);
+    assert_eq!(rig.states_after(10), "1 0? -");
     rig.set(7, CLOSED);
     rig.set(8, OPEN);
-    // Moves that the area has missed still reach it.
     rig.hub.lock().lose(&[1]);
-    assert_eq!(
-        rig.after(0),
-        [line(true), Readings::Outages(vec![("d0".into(), true)])]
-    );
-    assert_eq!(rig.after(10), []);
+    assert_eq!(rig.states_after(0), "1? 1? 1?");
+    assert_eq!(rig.states_after(9), "");
+    assert_eq!(rig.states_after(1), "1? 1? 1?");
 }
 
 #[test]
@@ -162,19 +214,33 @@ fn an_old_event_moves_no_breaker_until_an_interrogation_bears_it_out() {
     let mut rig = Rig::new();
     let event = rig.object(6, OPEN, 0, 3600);
     assert!(rig.report(event));
-    assert_eq!(rig.after(0), []);
-    assert!(!rig.hub.lock().take(1, event, true, rig.now));
-    assert_eq!(rig.after(0), [line(false)]);
+    assert_eq!(rig.states_after(0), "- - -");
+    assert!(!rig.answer(event));
+    assert_eq!(rig.states_after(0), "0 - -");
 }
 
 #[test]
-fn an_area_that_refuses_a_breaker_has_no_valid_outputs_and_gets_no_meter() {
+fn a_replay_of_events_leaves_the_last() {
+    let mut rig = Rig::new();
+    let events = [rig.object(6, CLOSED, 0, 20), rig.object(6, OPEN, 0, 10)];
+    events.iter().for_each(|it| _ = rig.report(*it));
+    rig.answer(events[1]);
+    rig.report(events[0]);
+    assert_eq!(rig.states_after(0), "0? - -");
+    rig.report(events[1]);
+    assert_eq!(rig.states_after(10), "0 - -");
+}
+
+#[test]
+fn an_area_that_refuses_a_breaker_has_no_valid_outputs_and_still_gets_its_meter() {
     let mut rig = Rig::new();
     rig.set(6, OPEN);
+    rig.after(0);
     rig.meter();
-    assert_eq!(rig.deliver(0, 1, Err("no".into())), [line(false)]);
+    assert_eq!(measurements(rig.deliver(10, 1, Err("no".into()))).len(), 1);
     assert!(!rig.has_outputs());
-    assert_eq!(rig.after(1).len(), 2);
+    rig.set(6, Value::State(None));
+    assert_eq!(rig.states_after(1), "0? - -");
     rig.after(2);
     assert!(!rig.has_outputs());
     rig.after(1);
@@ -188,12 +254,12 @@ fn an_area_that_missed_a_breaker_has_no_valid_outputs_until_it_has_had_time_to_c
     rig.now += Duration::from_secs(5);
     rig.see(0, Some(rig.picture(1, 0..2)), Duration::ZERO);
     assert!(!rig.has_outputs());
-    assert_eq!(rig.after(0), [line(false)]);
+    assert_eq!(rig.states_after(0), "0 - -");
     rig.after(2);
     assert!(!rig.has_outputs());
     rig.after(1);
     rig.set(8, OPEN);
-    assert!(rig.after(1).len() == 1 && rig.has_outputs());
+    assert!(rig.states_after(1) == "0 - 1" && rig.has_outputs());
 }
 
 #[test]

@@ -47,7 +47,7 @@ impl Rig {
         let points = Points::parse("", text.as_bytes()).unwrap();
         let origin = (Instant::now(), "2027-06-01T12:00:00Z".parse().unwrap());
         let copies = |_: &str| Copies::new(2, 0, origin);
-        let hub = Hub::share(&Config::default(), &points, copies, origin).unwrap();
+        let hub = Hub::share(&Config::default(), "g", &points, copies, origin).unwrap();
         let rig = Self {
             hub,
             origin,

@@ -55,6 +55,7 @@ pub fn absence(name: &str) -> Absence {
 /// One set of files that was put in force. It never changes.
 pub type Revision = Arc<Snapshot<Inputs>>;
 
+#[derive(Clone)]
 pub struct Inputs {
     pub area: Arc<Area>,
     /// The [`AreaFiles::digest`] of the files that `area` was read from.

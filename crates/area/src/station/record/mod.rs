@@ -32,6 +32,7 @@ pub use recall::{Figures, Model, Recall};
 use super::clock::Clock;
 use super::inputs::Switch;
 use super::outputs::Told;
+use super::telecontrol::Points;
 use crate::agent::Setting;
 
 /// By who refers to a branch, and how: the element that it has always meant.
@@ -87,6 +88,7 @@ pub struct Record {
     /// Those that the registry has yet to take, in order.
     pub switches: Vec<Switch>,
     pub pins: Pins,
+    pub points: Arc<Points>,
     /// A cycle's start, and how many bytes of its quota are used.
     pub quota: (Timestamp, u64),
     pub refusals: Refusals,
@@ -136,6 +138,7 @@ pub enum Entry {
     Marks(Marks),
     Proved(Arc<Proved>),
     Mistimed(Timestamp),
+    Points(Arc<Points>),
 }
 
 impl Default for Record {
@@ -152,6 +155,7 @@ impl Default for Record {
             recall: Recall::default(),
             switches: Vec::new(),
             pins: Pins::new(),
+            points: Arc::default(),
             quota: Default::default(),
             refusals: Refusals::new(),
             heard: None,
@@ -188,6 +192,7 @@ impl Record {
             Entry::Sheets(sheets) => self.recall.set_sheets(sheets),
             Entry::Switches(switches) => self.switches = switches,
             Entry::Pins(pins) => self.pins = pins,
+            Entry::Points(points) => self.points = points,
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
@@ -217,6 +222,7 @@ impl Record {
             Entry::Foreign(self.is_foreign),
             Entry::Writer(self.writer),
             Entry::Pins(self.pins.clone()),
+            Entry::Points(self.points.clone()),
             Entry::Switches(self.switches.clone()),
             Entry::Quota(self.quota.0, self.quota.1),
             Entry::Mistimed(self.mistimed_until),

@@ -13,6 +13,7 @@ use crate::station::inputs::{Horizon, Revision, Switch};
 use crate::station::outputs::{Draft, Output, Writing, Written};
 use crate::station::record::{Entry, Orders, Proved, Record};
 use crate::station::search::{Checked, Decision, Search};
+use crate::station::telecontrol::Switchgear;
 use crate::turns::Urgency;
 
 pub enum Event {
@@ -57,6 +58,7 @@ pub enum Event {
     /// Why a file that could be read is not acted on.
     Unused(&'static str, Option<String>),
     Quota(Timestamp, u64),
+    Points(Arc<Switchgear>),
 }
 
 pub enum Command {

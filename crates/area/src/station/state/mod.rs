@@ -17,6 +17,8 @@ mod steering;
 mod stores;
 mod study;
 mod switches;
+mod switchyard;
+mod tie_points;
 mod time;
 
 use std::collections::BTreeMap;
@@ -91,6 +93,7 @@ pub struct State {
     failed: Option<Checked>,
     desk: desk::Desk,
     switching: switches::Switching,
+    switchyard: switchyard::Switchyard,
     /// Why each file that the inbox accepted is still not acted on.
     unused: BTreeMap<&'static str, String>,
     report: Report,
@@ -138,6 +141,7 @@ impl State {
             failed: None,
             desk: desk::Desk::default(),
             switching: switches::Switching::of(&start.record),
+            switchyard: switchyard::Switchyard::default(),
             unused: BTreeMap::new(),
             report: Report::default(),
             record: start.record,
@@ -178,6 +182,7 @@ impl State {
             self.keep_rows();
         }
 
+        self.review_points(is_tick);
         self.book(now.steady);
         self.steer();
         self.heartbeat(is_tick);
@@ -249,10 +254,12 @@ impl State {
             Event::Unused(file, Some(cause)) => drop(self.unused.insert(file, cause)),
             Event::Unused(file, None) => drop(self.unused.remove(file)),
             Event::Quota(start, used) => self.note(Entry::Quota(start, used)),
+            Event::Points(told) => self.take_points(&told),
         }
     }
 
     fn take_inputs(&mut self, revision: Revision, is_at_start: bool) {
+        let revision = self.lay_points(revision);
         let before = std::mem::replace(&mut self.revision, revision);
         self.dating.is_due = true;
         if self.is_mirror() {

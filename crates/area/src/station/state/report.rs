@@ -8,7 +8,7 @@ use super::course::Course;
 use super::{Command, State, Witnessed};
 use crate::station::inputs::TIE_SWITCHES;
 use crate::station::record::Duty;
-use crate::status::{OUTPUTS, STANDBY, UNSAFE_BAND};
+use crate::status::{OUTPUTS, PointStates, STANDBY, UNSAFE_BAND};
 use crate::{Alarm, Status};
 
 #[derive(Clone, Default, PartialEq)]
@@ -18,6 +18,7 @@ pub struct Report {
     pub alarms: Vec<Alarm>,
     pub warnings: BTreeMap<&'static str, Option<String>>,
     pub refused: BTreeMap<String, String>,
+    pub points: PointStates,
     /// What the registry should know of the inputs, while this copy is active.
     pub to_witness: Option<Witnessed>,
     /// Why the outputs or the journal can't be written.
@@ -36,6 +37,7 @@ impl Report {
             (status.files, status.saved, status.uncertified) = (None, None, None);
         }
         (status.incarnation, status.waiting) = (self.incarnation, self.waiting);
+        status.points = self.points;
         status.set_alarms(&self.alarms);
         for (topic, text) in self.warnings {
             status.warn(topic, text);
@@ -127,6 +129,7 @@ impl State {
             .flatten()
             .next();
         let report = Report {
+            points: self.points_in_force(),
             incarnation: self.desk.named.filter(|it| Some(*it) == self.writer()),
             waiting,
             alarms: if is_standby {

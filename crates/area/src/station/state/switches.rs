@@ -1,4 +1,4 @@
-//! Passes the switches in `ties.csv` on to the registry.
+//! Passes the switches in `ties.csv`, and those that points show, on to the registry.
 //!
 //! A switch is an event, so it waits in the record, whatever file comes after it. The registry
 //! knows a report that it has had before, so the file does no harm where it can't be moved.
@@ -24,8 +24,8 @@ const MOST_WAITING: usize = 8;
 pub struct Switching {
     /// By tie, the last that joined the queue. A row that repeats it is no new switch.
     last: BTreeMap<String, (Timestamp, String)>,
-    /// What the renamed file said last.
-    receipts: Vec<Switch>,
+    /// What the file and its renamed copy said last.
+    rows: Vec<Switch>,
     /// The stamp of `ties.csv`, and when it may be renamed, unless it has been.
     file: Option<(SystemTime, Option<Duration>)>,
     sending: Option<Switch>,
@@ -60,17 +60,21 @@ impl Switching {
 
 impl State {
     pub(super) fn take_switches(&mut self, inputs: &Inputs) {
+        let own = &mut self.switching;
+        let stamp = self.revision.files.get(TIE_SWITCHES).map(|it| it.delivered);
+        if stamp != own.file.map(|it| it.0) {
+            own.file = stamp.map(|it| (it, Some(self.now.steady + LEFT_FOR)));
+        }
+        let rows = inputs.receipts.iter().chain(&inputs.switches).cloned();
+        let before = std::mem::replace(&mut own.rows, rows.clone().collect());
+        let is_replaced =
+            |it: &Switch| it.is_receipt && inputs.switches.iter().any(|new| new.tie == it.tie);
+        self.queue_switches(rows.filter(|it| !before.contains(it) && !is_replaced(it)));
+    }
+
+    pub(super) fn queue_switches(&mut self, switches: impl IntoIterator<Item = Switch>) {
         let (own, mut queue) = (&mut self.switching, self.record.switches.clone());
-        let before = std::mem::replace(&mut own.receipts, inputs.receipts.clone());
-        let is_news = |it: &&Switch| {
-            !before.contains(it) && inputs.switches.iter().all(|new| new.tie != it.tie)
-        };
-        for switch in inputs
-            .receipts
-            .iter()
-            .filter(is_news)
-            .chain(&inputs.switches)
-        {
+        for switch in switches {
             let row = (switch.at, switch.feeder.clone());
             if own.last.insert(switch.tie.clone(), row.clone()) != Some(row) {
                 let places =
@@ -79,12 +83,8 @@ impl State {
                     // The first may be on its way.
                     queue.remove(places[1]);
                 }
-                queue.push(switch.clone());
+                queue.push(switch);
             }
-        }
-        let stamp = self.revision.files.get(TIE_SWITCHES).map(|it| it.delivered);
-        if stamp != own.file.map(|it| it.0) {
-            own.file = stamp.map(|it| (it, Some(self.now.steady + LEFT_FOR)));
         }
         if queue != self.record.switches {
             self.note(Entry::Switches(queue));
@@ -96,6 +96,7 @@ impl State {
         if self.is_waiting() {
             return self.switching.refused.clear();
         }
+        self.claim_ties();
         let (own, queue) = (&mut self.switching, &self.record.switches);
         own.refused.values_mut().for_each(|it| it.1 &= !is_tick);
         let due = queue
@@ -161,11 +162,13 @@ impl State {
             || !self.record.switches.iter().all(is_known)
     }
 
-    /// Whether `setting` has the feeders that the plant has.
+    /// Whether `setting` has the feeders that the plant has, and the points leave nothing in doubt.
     pub(super) fn check_switches(&self, setting: &Setting) -> Result<(), String> {
+        self.check_points()?;
         if self.awaits_switch(setting) {
             return Err(format!("the switches in {TIE_SWITCHES} are not yet saved"));
         }
-        setting.dispute.clone().map_or(Ok(()), Err)
+        let dispute = setting.dispute.clone();
+        (dispute.or_else(|| self.contradiction(setting))).map_or(Ok(()), Err)
     }
 }

@@ -1,5 +1,6 @@
 //! What a gateway and an area say to each other. It is JSON, so that either may gain a field first.
 
+use std::fmt;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -35,26 +36,76 @@ impl Request {
     }
 }
 
-/// They replace their own rows of a live input, and leave the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Readings {
     /// Oldest first.
     Meter(Vec<(Timestamp, [f64; 2])>),
     Charges(Vec<(String, Timestamp, f64)>),
-    /// Whether each branch is closed.
-    Breakers(Vec<(String, bool)>),
-    /// Whether each device is out of service.
-    Outages(Vec<(String, bool)>),
-    Ties(Vec<TieBreaker>),
+    Switchgear(Switchgear),
+}
+
+/// Every breaker, outage and tie that one gateway has a point for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Switchgear {
+    /// Tells it from the area's other gateways, and outlasts a restart.
+    pub gateway: String,
+    pub points: Vec<PointReading>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TieBreaker {
-    pub tie: String,
-    pub is_closed: bool,
+pub struct PointReading {
+    pub id: PointId,
+    /// The last good state that this process has had, and whether its source still stands by it.
+    pub last: Option<PointState>,
+    pub is_believed: bool,
+}
+
+/// This and the next two are also stored in the area's journal, where no field can be added.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PointId {
+    pub kind: PointKind,
+    pub name: String,
+    /// Its station's and its own.
+    pub address: (u16, u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PointKind {
+    /// On while it is closed.
+    Breaker,
+    /// On while the device is out of service.
+    Outage,
+    /// On while this area feeds it.
+    Tie,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PointState {
+    pub is_on: bool,
+    /// When it moved, or else was first seen.
     pub since: Timestamp,
-    /// Whether it was seen to move then, and not just seen for the first time.
-    pub has_moved: bool,
+    /// When its source last sent it, by the area's clock. A time tag may lag, so it can't order two gateways' news.
+    pub confirmed: Timestamp,
+}
+
+impl fmt::Display for PointKind {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Breaker => "breaker",
+            Self::Outage => "outage",
+            Self::Tie => "tie",
+        })
+    }
+}
+
+impl fmt::Display for PointId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (kind, (station, address)) = (self.kind, self.address);
+        write!(
+            out,
+            "the {kind} point at station {station}, address {address}"
+        )
+    }
 }
 
 /// Why each reading that names nothing was passed over, or why none was taken.

@@ -1,6 +1,7 @@
 //! Answers an operator's gateway, which holds the area's own key as its other copy does.
 
 mod messages;
+mod points;
 mod readings;
 
 use std::convert::Infallible;
@@ -15,7 +16,9 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 pub use messages::*;
+pub(super) use points::{Point, Points};
 
+use super::state::Event;
 use super::{Reader, Station, lock};
 use crate::status::UNSAFE_BAND;
 
@@ -25,8 +28,7 @@ const HOLD: Duration = Duration::from_millis(500);
 pub(crate) struct Counter {
     station: Arc<Station>,
     inbox: Arc<Inbox<Reader>>,
-    /// One look and one delivery at a time. A stuck disk then holds two threads, and no delivery
-    /// loses another's rows.
+    /// One look and one delivery at a time, so a stuck disk holds two threads.
     turns: [Arc<Mutex<()>>; 2],
 }
 
@@ -67,12 +69,33 @@ impl Counter {
     }
 
     async fn take(&self, readings: Readings) -> Receipt {
-        let (inbox, turn) = (self.inbox.clone(), self.turns[1].clone().lock_owned().await);
-        let take = move |station: &Station| {
-            let _turn = turn;
-            station.take_readings(&inbox, readings)
-        };
-        self.station.blocking(take).await
+        let (inbox, turn) = (self.inbox.clone(), self.turns[1].clone().lock_owned());
+        match readings {
+            Readings::Switchgear(told) => self.take_switchgear(told.into()).await,
+            Readings::Meter(rows) => {
+                let turn = turn.await;
+                let take = move |it: &Station| (it.take_meter(&inbox, rows), turn).0;
+                self.station.blocking(take).await
+            }
+            Readings::Charges(rows) => {
+                let turn = turn.await;
+                let take = move |it: &Station| (it.take_charges(&inbox, &rows), turn).0;
+                self.station.blocking(take).await
+            }
+        }
+    }
+
+    /// The states count at once, and are acknowledged when they are saved.
+    async fn take_switchgear(&self, told: Arc<Switchgear>) -> Receipt {
+        let mut stepped = self.station.stepped.subscribe();
+        self.station.post.send(Event::Points(told.clone()));
+        loop {
+            let told = told.clone();
+            if let Some(receipt) = self.station.ask(move |it| it.receipt(&told)).await {
+                return receipt;
+            }
+            _ = stepped.changed().await;
+        }
     }
 
     async fn await_news(&self, seen: Option<Digest>) -> Outlook {

@@ -19,6 +19,7 @@ mod remembered;
 mod restarts;
 mod returns;
 mod searches;
+mod switchyard;
 mod unknown;
 mod wire;
 

@@ -1,0 +1,283 @@
+//! Lays the gateways' points over the operator's files, which they never change.
+//!
+//! A point that a gateway vouches for outranks any row. One that none does keeps its last good state,
+//! until a row about the same thing is new since then.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use grid::{Elements, Identity, Reference};
+use inbox::Snapshot;
+
+use super::State;
+use crate::station::inputs::{Inputs, OUTAGES, Revision, SWITCHING};
+use crate::station::record::Entry;
+use crate::station::telecontrol::{Point, PointId, PointKind, Points, Receipt, Switchgear};
+use crate::status::PointStates;
+
+/// Listed with the refused files while a point leaves the network in doubt.
+pub const POINTS: &str = "points";
+/// How long a gateway's word holds. It repeats itself three times as often.
+const VOUCHED_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Switchyard {
+    /// The revision in force, as the files alone make it.
+    files: Option<Revision>,
+    /// Its devices' ids, and those devices whose id is an index.
+    devices: OnceLock<(BTreeSet<String>, Elements)>,
+    /// The points that were last laid over that, and what came of it.
+    laid: Arc<Points>,
+    outcome: Outcome,
+    /// By gateway: when it last spoke, and the points that it believed.
+    heard: BTreeMap<String, (Duration, BTreeSet<PointId>)>,
+    /// How many entries the record had once it had the last move.
+    noted: u64,
+}
+
+#[derive(Default, PartialEq)]
+struct Outcome {
+    branches: BTreeMap<usize, bool>,
+    outages: BTreeSet<String>,
+    in_force: PointStates,
+    /// Why a point no longer means what it did.
+    lost: Option<String>,
+}
+
+/// What a point is about.
+struct Subject {
+    branch: Option<usize>,
+    identity: Option<Identity>,
+    /// As [`Point::row`], but now.
+    row: Option<bool>,
+}
+
+impl State {
+    pub(super) fn take_points(&mut self, told: &Switchgear) {
+        if self.heard.is_none() {
+            return;
+        }
+        let believed = told.points.iter().filter(|it| it.is_believed);
+        let believed = believed.map(|it| it.id.clone()).collect();
+        (self.switchyard.heard).insert(told.gateway.clone(), (self.now.steady, believed));
+        let mut points = Points::clone(&self.record.points);
+        let moved = points.take(told, self.time());
+        points.disown(told, |it| self.switchyard.heard.contains_key(it));
+        if let Some(inputs) = self.filed() {
+            for (id, point) in &mut points.states {
+                let subject = self.subject(inputs, id, point.meant.as_ref()).ok();
+                if self.is_vouched_for(id) || moved.iter().any(|it| it.0 == *id) {
+                    point.row = subject.as_ref().and_then(|it| it.row);
+                }
+                point.meant = subject.and_then(|it| it.identity).or(point.meant.take());
+            }
+        }
+        // A row that a point has overruled is stale, and may be one that an earlier release's gateway
+        // wrote. So the point outlasts its removal, until that file is delivered again.
+        points.states.retain(|id, it| {
+            !it.gateways.is_empty() || id.kind != PointKind::Tie && it.row == Some(!it.state.is_on)
+        });
+        self.note_points(points);
+        for (id, was_known) in &moved {
+            if id.kind == PointKind::Tie {
+                self.take_tie_move(&id.name, *was_known);
+            }
+            self.switchyard.noted = self.saving.noted;
+        }
+    }
+
+    fn note_points(&mut self, points: Points) {
+        if points != *self.record.points {
+            self.note(Entry::Points(points.into()));
+        }
+    }
+
+    /// The revision that these files make with the points.
+    pub(super) fn lay_points(&mut self, files: Revision) -> Revision {
+        match self.switchyard.files.clone() {
+            Some(_) if Arc::ptr_eq(&files, &self.revision) => return self.overlaid(),
+            Some(before) if !self.is_mirror() => {
+                let is_new = |name| files.files.get(name) != before.files.get(name);
+                let mut points = Points::clone(&self.record.points);
+                points.states.retain(|id, it| match id.kind {
+                    _ if !it.gateways.is_empty() => true,
+                    PointKind::Breaker => !is_new(SWITCHING),
+                    _ => !is_new(OUTAGES),
+                });
+                self.note_points(points);
+            }
+            _ => {}
+        }
+        if self.filed().map(|it| it.files) != files.value.as_ref().ok().map(|it| it.files) {
+            self.switchyard.devices.take();
+        }
+        self.switchyard.files = Some(files);
+        self.overlaid()
+    }
+
+    /// Follows the points, and the gateways' falling silent.
+    pub(super) fn review_points(&mut self, is_tick: bool) {
+        let (yard, now) = (&mut self.switchyard, self.now.steady);
+        yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
+        let before = std::mem::replace(&mut yard.laid, self.record.points.clone());
+        let is_due = is_tick && !before.states.is_empty() || !Arc::ptr_eq(&before, &yard.laid);
+        if is_due && (self.filed()).is_some_and(|it| self.outcome(it) != self.switchyard.outcome) {
+            self.revision = self.overlaid();
+            self.change();
+        }
+        let doubt = self.heard.as_ref().and_then(|setting| {
+            let of_tie = || (!self.awaits_switch(setting)).then(|| self.contradiction(setting))?;
+            self.check_points().err().or_else(of_tie)
+        });
+        if doubt.as_ref() != self.unused.get(POINTS) {
+            self.unused.remove(POINTS);
+            self.unused.extend(doubt.map(|it| (POINTS, it)));
+            self.change();
+        }
+    }
+
+    pub(super) fn check_points(&self) -> Result<(), String> {
+        let doubt = self.switchyard.outcome.lost.clone();
+        doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
+    }
+
+    /// A restart would go back to the network before it.
+    fn unsaved_move(&self) -> Option<String> {
+        let cause = self.saving.failure.as_ref()?;
+        (self.saving.saved < self.switchyard.noted)
+            .then(|| format!("a point's new state can't be saved: {cause}"))
+    }
+
+    /// `None` until what a gateway has told is saved, or can't be.
+    pub fn receipt(&self, told: &Switchgear) -> Option<Receipt> {
+        if self.heard.is_none() {
+            return Some(Err("this copy doesn't run the area".into()));
+        }
+        if self.saving.saved < self.switchyard.noted {
+            return self.unsaved_move().map(Err);
+        }
+        let passed_over = told.points.iter().filter_map(|it| {
+            let point = self.record.points.states.get(&it.id);
+            let meant = point.and_then(|it| it.meant.as_ref());
+            self.subject(self.filed()?, &it.id, meant).err()
+        });
+        Some(Ok(passed_over.collect()))
+    }
+
+    pub(super) fn points_in_force(&self) -> PointStates {
+        self.switchyard.outcome.in_force.clone()
+    }
+
+    pub(super) fn is_vouched_for(&self, id: &PointId) -> bool {
+        self.switchyard.heard.values().any(|it| it.1.contains(id))
+    }
+
+    /// Whether `row` is later news than the point.
+    pub(super) fn gives_way(&self, id: &PointId, point: &Point, row: Option<bool>) -> bool {
+        row.is_some() && row != point.row && !self.is_vouched_for(id)
+    }
+
+    fn filed(&self) -> Option<&Inputs> {
+        self.switchyard.files.as_ref()?.value.as_deref().ok()
+    }
+
+    fn overlaid(&mut self) -> Revision {
+        let files = self.switchyard.files.clone().expect("a start brings one");
+        let Ok(inputs) = &files.value else {
+            self.switchyard.outcome = Outcome::default();
+            return files;
+        };
+        self.switchyard.outcome = self.outcome(inputs);
+        let outcome = &self.switchyard.outcome;
+        if (&outcome.branches, &outcome.outages) == (&inputs.branches, &inputs.outages) {
+            return files;
+        }
+        let mut inputs = Inputs::clone(inputs);
+        (inputs.branches, inputs.outages) = (outcome.branches.clone(), outcome.outages.clone());
+        Arc::new(Snapshot {
+            value: Ok(inputs.into()),
+            ..Snapshot::clone(&files)
+        })
+    }
+
+    fn outcome(&self, inputs: &Inputs) -> Outcome {
+        let mut outcome = Outcome::default();
+        let (mut closed, mut out) = (BTreeMap::new(), BTreeMap::new());
+        for (id, point) in &self.record.points.states {
+            let subject = match self.subject(inputs, id, point.meant.as_ref()) {
+                Ok(subject) if !self.gives_way(id, point, subject.row) => subject,
+                Err(cause) if point.meant.is_some() && !point.gateways.is_empty() => {
+                    let cure = "Mend the gateway's points file, and restart the gateway";
+                    (outcome.lost).get_or_insert(format!("{id}: {cause}. {cure}"));
+                    continue;
+                }
+                _ => continue,
+            };
+            let is_on = point.state.is_on;
+            let of_kind = outcome.in_force.entry(id.kind.to_string()).or_default();
+            let shown = of_kind.entry(id.name.clone()).or_insert(is_on);
+            if id.kind == PointKind::Outage {
+                *shown |= is_on;
+                out.insert(id.name.clone(), *shown);
+            } else {
+                *shown &= is_on;
+            }
+            if let Some(branch) = subject.branch {
+                *closed.entry(branch).or_insert(true) &= is_on;
+            }
+        }
+        outcome.branches = inputs.branches.clone().into_iter().chain(closed).collect();
+        let listed = inputs.outages.iter().filter(|it| !out.contains_key(*it));
+        let read = out.iter().filter(|it| *it.1).map(|it| it.0);
+        outcome.outages = listed.chain(read).cloned().collect();
+        outcome
+    }
+
+    fn subject(
+        &self,
+        inputs: &Inputs,
+        id: &PointId,
+        meant: Option<&Identity>,
+    ) -> Result<Subject, String> {
+        let (name, area) = (&id.name, &inputs.area);
+        let (reference, mut branch, mut identity) = (Reference::from(&**name), None, None);
+        let row = match id.kind {
+            PointKind::Breaker => {
+                let branches = area.branches();
+                let row = branches.row(&reference)?;
+                meant.map_or(Ok(()), |it| branches.check(&reference, it).map(drop))?;
+                if inputs.ties.values().any(|it| *it == row) {
+                    return Err(format!("branch {name:?} is a tie's"));
+                }
+                (branch, identity) = (Some(row), Some(branches.identity(row)));
+                inputs.branches.get(&row).copied()
+            }
+            PointKind::Outage => {
+                let (ids, numbered) = self.switchyard.devices.get_or_init(|| {
+                    let ids = area.devices.iter().map(|it| it.id.clone());
+                    (ids.collect(), area.numbered_devices())
+                });
+                if !ids.contains(name) {
+                    return Err(format!("there is no device {name:?}"));
+                }
+                meant.map_or(Ok(()), |it| numbered.check(&reference, it).map(drop))?;
+                let row = numbered.row(&reference).ok().filter(|_| name.contains(':'));
+                identity = row.map(|it| numbered.identity(it));
+                inputs.outages.contains(name).then_some(true)
+            }
+            PointKind::Tie if !inputs.ties.contains_key(name) => {
+                return Err(format!("there is no tie {name:?}"));
+            }
+            PointKind::Tie => {
+                let feeder = self.heard.as_ref().and_then(|it| it.feeders.get(name));
+                feeder.map(|it| *it == area.settings.id)
+            }
+        };
+        Ok(Subject {
+            branch,
+            identity,
+            row,
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! The last good state of each breaker, outage and tie that a gateway reads. It is part of the record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{PointId, PointState, Switchgear};
+
+/// A gateway's time is ahead of the area's by no more than this, unless that has been set back.
+const MOST_AHEAD: SignedDuration = SignedDuration::from_secs(5);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Points {
+    pub states: BTreeMap<PointId, Point>,
+    /// When one last came or moved.
+    pub moved_at: Option<Timestamp>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    pub state: PointState,
+    /// The gateway that brought that state, and those whose points files have it.
+    bringer: String,
+    pub gateways: BTreeSet<String>,
+    /// What the files or the registry said of the same thing, when a gateway last vouched for it.
+    pub row: Option<bool>,
+    /// The element that its name first meant.
+    pub meant: Option<grid::Identity>,
+}
+
+impl Points {
+    /// The state that was confirmed later wins. Returns the points that are new or have moved, each
+    /// with whether it was known.
+    pub fn take(&mut self, told: &Switchgear, now: Timestamp) -> Vec<(PointId, bool)> {
+        let mut moved = Vec::new();
+        for reading in &told.points {
+            let known = self.states.get_mut(&reading.id);
+            let Some(point) = known else {
+                if let Some(state) = reading.last {
+                    let point = Point::new(state, &told.gateway);
+                    self.states.insert(reading.id.clone(), point);
+                    moved.push((reading.id.clone(), false));
+                }
+                continue;
+            };
+            point.gateways.insert(told.gateway.clone());
+            // One gateway's words come in order, whatever the clock has done between them.
+            let is_later = |it: &PointState| {
+                it.confirmed > point.state.confirmed
+                    || point.bringer == told.gateway
+                    || reading.is_believed && point.state.confirmed > now + MOST_AHEAD
+            };
+            if let Some(state) = reading.last.filter(is_later) {
+                if state.is_on != point.state.is_on {
+                    moved.push((reading.id.clone(), true));
+                }
+                (point.state, point.bringer) = (state, told.gateway.clone());
+            }
+        }
+        let times = moved.iter().map(|it| self.states[&it.0].state.confirmed);
+        self.moved_at = self.moved_at.max(times.max());
+        moved
+    }
+
+    /// Takes a gateway's name off the points that it no longer has. Of the others that had such a point,
+    /// only those that are `running` keep it.
+    pub fn disown(&mut self, told: &Switchgear, running: impl Fn(&str) -> bool) {
+        let listed = BTreeSet::from_iter(told.points.iter().map(|it| &it.id));
+        let unread = Vec::from_iter(told.points.iter().filter(|it| it.last.is_none()));
+        for (id, point) in self.states.iter_mut().filter(|it| !listed.contains(it.0)) {
+            // It has a new name or a new address, under which nothing good has come yet.
+            let is_awaited = unread.iter().any(|it| {
+                it.id.kind == id.kind && (it.id.name == id.name || it.id.address == id.address)
+            });
+            if !is_awaited && point.gateways.remove(&told.gateway) {
+                point.gateways.retain(|it| running(it));
+            }
+        }
+    }
+}
+
+impl Point {
+    fn new(state: PointState, gateway: &str) -> Self {
+        Self {
+            state,
+            bringer: gateway.into(),
+            gateways: [gateway.into()].into(),
+            row: None,
+            meant: None,
+        }
+    }
+}
