@@ -3,7 +3,7 @@
 ## The problem
 
 A model tester metered an area 3 MW off its setpoint for four cycles. No alarm rose, `explain` said "nothing but passes", and nothing said what anyone was owed.
-We weighed the options below on paper, and built only the one that we chose.
+We weighed the options below on paper, and built only the one that we chose. [A later design](meter-readings.md) replaced the running sum, and the cap on stated errors.
 
 ## Who makes a period's mean
 

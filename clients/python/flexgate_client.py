@@ -1,5 +1,6 @@
 """A client for the flexgate registry. Run `generate` first, for the message classes."""
 
+import copy
 import random
 import time
 import tomllib
@@ -22,6 +23,7 @@ TRANSIENT = {
     grpc.StatusCode.INTERNAL,
     grpc.StatusCode.UNKNOWN,
 }
+ORDERS = (calls.EnrolRequest, calls.SetStandingRequest, calls.AddTieRequest, calls.RemoveTieRequest)
 FIRST_ATTEMPT_S = 3.0
 WATCH_MS = 2000
 MAX_WAIT_MS = 60_000
@@ -69,7 +71,11 @@ class Client:
         """Makes any call of registry.proto, going round the replicas until one answers.
 
         If it gives up after an attempt that may have taken effect, the failure is `unknown`.
+        An order with no `seen` is given the present revision, so no repeat can undo a later one.
         """
+        if isinstance(request, ORDERS) and not request.HasField("seen"):
+            request = copy.deepcopy(request)
+            request.seen = self.overview().revision
         wait_s = min(getattr(request, "wait_ms", 0), MAX_WAIT_MS) / 1000
         deadline = time.monotonic() + wait_s + self._timeout_s
         attempt_s, in_doubt = FIRST_ATTEMPT_S, False

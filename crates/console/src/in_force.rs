@@ -9,12 +9,12 @@ use summary::{FallbackReason, Part, ScheduleId, Studied};
 use tokio::sync::Mutex;
 
 use crate::Console;
-use crate::schedules::studied;
+use crate::schedules::{alarms, studied};
 
 pub struct InForce {
     id: ScheduleId,
     pub alarms: Vec<String>,
-    pub security: Studied,
+    pub security: Option<Studied>,
     /// Why each area on fallback is, and the MW that it holds.
     pub fallbacks: HashMap<String, (FallbackReason, f64)>,
 }
@@ -37,7 +37,7 @@ impl Console {
                 |it: &Part| Some((it.area.clone(), (it.basis.reason()?, it.setpoints[0][0])));
             *known = Some(Arc::new(InForce {
                 id,
-                alarms: schedule.alarms(),
+                alarms: alarms(&schedule, last.and_then(|it| it.schedule.as_ref())),
                 security: studied(&schedule),
                 fallbacks: schedule.parts().iter().filter_map(held).collect(),
             }));

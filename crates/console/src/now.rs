@@ -122,7 +122,7 @@ async fn look(console: &Arc<Console>, looks: &mut Looks) -> Value {
             "cycle": cycle,
             "gate": gate,
             "last_ended": last,
-            "security": in_force.map(|it| it.security.to_string()),
+            "security": in_force.and_then(|it| Some(it.security.as_ref()?.to_string())),
             "areas": areas.collect::<Vec<_>>(),
             // The page keeps these up while the registry is silent.
             "alarms": own,

@@ -55,7 +55,7 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
         })
     };
     let security = studied(&schedule);
-    let outages = security.worst.iter().map(|it| {
+    let outages = security.iter().flat_map(|it| &it.worst).map(|it| {
         json!({
             "contingency": it.contingency,
             "trouble": it.trouble.to_string(),
@@ -64,25 +64,31 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
         })
     });
     let binding = schedule.findings().into_iter().flat_map(|it| &it.binding);
+    let published = ended.pop().and_then(|it| it.schedule);
     Ok(Json(json!({
-        "security": security.to_string(),
+        "security": security.as_ref().map(Studied::to_string).unwrap_or_default(),
         "outages": Vec::from_iter(outages),
         "binding": Vec::from_iter(binding.map(|it| (it.to_string(), it.periods))),
         "id": schedule.id(),
-        "inputs": ended.pop().and_then(|it| it.schedule?.inputs),
+        "inputs": published.as_ref().and_then(|it| it.inputs),
         "header": schedule.header(),
-        "violations": schedule.alarms(),
+        "violations": alarms(&schedule, published.as_ref()),
         "findings": schedule.findings(),
         "periods": schedule.parts().first().map(|part| part.setpoints.len()),
         "parts": schedule.parts().iter().map(part).collect::<Vec<_>>(),
     })))
 }
 
-pub fn studied(schedule: &Schedule) -> Studied {
-    schedule
-        .findings()
-        .map(|it| it.security.clone())
-        .unwrap_or_default()
+/// `None` if that is withheld from this console.
+pub fn studied(schedule: &Schedule) -> Option<Studied> {
+    let studied = schedule.findings().map(|it| it.security.clone());
+    (!schedule.withholds_findings()).then(|| studied.unwrap_or_default())
+}
+
+/// Without the findings, only the registry's record has them all.
+pub fn alarms(schedule: &Schedule, published: Option<&ledger::Published>) -> Vec<String> {
+    let recorded = published.filter(|_| schedule.withholds_findings());
+    recorded.map_or_else(|| schedule.alarms(), |it| it.alarms.clone())
 }
 
 pub async fn export(

@@ -17,7 +17,20 @@ impl Command {
     /// Refuses a write that is too large, which must happen before it reaches the log.
     pub fn check_size(&self) -> Result<(), Refusal> {
         match self {
-            Self::Declare(declare, _, metering) => {
+            Self::AddReadings(add) => {
+                require!(
+                    add.readings.len() <= MAX_READINGS,
+                    Malformed,
+                    "a call may add {MAX_READINGS} readings at most"
+                );
+                require!(
+                    add.stamp.as_ref().is_none_or(|it| it.area == add.area),
+                    Malformed,
+                    "the stamp is another area's"
+                );
+                Ok(())
+            }
+            Self::Declare(declare, _, metering) | Self::DeclareV6(declare, _, metering) => {
                 require!(
                     metering.earlier.len() <= MAX_READINGS,
                     Malformed,

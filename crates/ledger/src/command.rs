@@ -31,7 +31,7 @@ impl Entry {
 /// A copy of a command may come at any later time, and does no harm. Add new ones at the end: the log stores the position.
 ///
 /// An entry must always come to what it first did. So a rule that changes gets a new command, and
-/// the `Old` one (of log version 3) or the `V4` or `V5` one is only ever read from a log.
+/// the `Old` one (of log version 3) or the `V4` to `V6` one is only ever read from a log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Begin(Begin),
@@ -59,7 +59,7 @@ pub enum Command {
     SwitchV4(Option<String>, Switch),
     SetAlarms(SetAlarms),
     /// With the ledger's revision before it was first sent.
-    Enrol(Enrol, u64),
+    EnrolV6(Enrol, u64),
     /// The same.
     SetStandingV5(SetStanding, u64),
     /// The same.
@@ -75,13 +75,13 @@ pub enum Command {
     RemoveTie(RemoveTie, u64),
     /// With the gate's delay, as its sender saw it.
     Close(Close, u32),
-    Skip(Skip),
+    SkipV6(Skip),
     SubmitV5(Submit, Option<Limits>),
     /// With the limits that its summary was checked against.
     Submit(Submit, Option<Limits>),
     /// With the ledger's revision before it was first sent.
     SetStanding(SetStanding, u64),
-    Publish(Publish, Particulars),
+    PublishV6(Publish, Particulars),
     Deliver(crate::Deliver),
     /// With whether the leader has found the active copy unheard.
     Claim(crate::Claim, bool),
@@ -94,9 +94,15 @@ pub enum Command {
     NoteAudit(crate::Audit),
     /// From any replica that has mended an object in a store.
     DoubtStores,
+    DeclareV6(Declare, bool, crate::Metering),
+    NoteInputs(crate::NoteInputs),
     /// With whether its base is the meter's own figure, sections and all.
     Declare(Declare, bool, crate::Metering),
-    NoteInputs(crate::NoteInputs),
+    AddReadings(crate::AddReadings),
+    /// With the ledger's revision before it was first sent.
+    Enrol(Enrol, u64),
+    Publish(Publish, Particulars),
+    Skip(Skip),
 }
 
 /// Opens cycle 1.
@@ -128,7 +134,7 @@ impl Default for Settings {
 }
 
 /// Adds an area. Enrolling it again changes its operator and terms, and its fallback too unless
-/// it is active and that is within the new limits.
+/// its own reading stands, and is within the new limits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enrol {
     pub area: String,

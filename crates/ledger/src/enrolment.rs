@@ -7,14 +7,28 @@ use crate::checks::{check_name, check_text};
 use crate::outcome::require;
 use crate::record::Step;
 use crate::submit::MAX_VERSION;
-use crate::{Enrol, EventKind, Ledger, Outcome, Refusal, Reply, Revoke, SetStanding, Standing};
+use crate::{
+    Enrol, EventKind, Ledger, Limits, Outcome, Refusal, Reply, Revoke, SetStanding, Standing,
+};
 
 impl Ledger {
+    /// Puts the area's own reading in an application that is older. Whoever held a revoked area's
+    /// key may have written that, so there the application stands.
+    pub(crate) fn sparing_reading(&self, mut enrol: Enrol) -> Result<Enrol, Refusal> {
+        let limits = self.check_application(&enrol)?;
+        if let Some(area) = self.areas.get(&enrol.area)
+            && area.standing != Standing::Revoked
+            && self.has_reading(&enrol.area)
+            && area.fallback.metered_at > enrol.fallback.metered_at
+            && area.fallback.check_within(&limits).is_ok()
+        {
+            enrol.fallback = area.fallback.clone();
+        }
+        Ok(enrol)
+    }
+
     pub(crate) fn enrol(&mut self, enrol: Enrol, step: &mut Step) -> Outcome {
-        self.check_enrolment(&enrol)?;
-        enrol.terms.check_plausible()?;
-        let limits = enrol.terms.limits();
-        enrol.fallback.check_within(&limits)?;
+        let limits = self.check_application(&enrol)?;
         let id = enrol.area.clone();
         let new = || Area::new(enrol.clone());
         let area = self.areas.entry(id.clone()).or_insert_with(new);
@@ -40,6 +54,14 @@ impl Ledger {
         let detail = format!("enrolled under operator {}, for {limits}", area.operator);
         area.tell(&id, step, EventKind::Enrolled, detail);
         Ok(Reply::Done)
+    }
+
+    fn check_application(&self, enrol: &Enrol) -> Result<Limits, Refusal> {
+        self.check_enrolment(enrol)?;
+        enrol.terms.check_plausible()?;
+        let limits = enrol.terms.limits();
+        enrol.fallback.check_within(&limits)?;
+        Ok(limits)
     }
 
     pub(crate) fn check_enrolment(&self, enrol: &Enrol) -> Result<(), Refusal> {

@@ -32,7 +32,7 @@ pub(crate) struct Reading {
 }
 
 /// A reading that is dated less far ahead than this may be right.
-const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_mins(1);
+pub(crate) const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_mins(1);
 /// No more sections are tried in every combination.
 const MOST_COMBINED: usize = 10;
 
@@ -131,7 +131,7 @@ impl Ledger {
         step: &mut Step,
         change: impl FnOnce(&mut Self, &mut Step) -> Outcome,
     ) -> Outcome {
-        let others = self.ties_of(id).map(|(_, tie)| tie.other(id).to_owned());
+        let others = self.neighbours(id).map(str::to_owned);
         let before = Vec::from_iter(others.map(|it| (self.fallback_exchange(&it), it)));
         let reply = change(self, step)?;
         for (exchange, other) in before {
@@ -206,6 +206,17 @@ impl Ledger {
             *reading.taken_out.entry(id.to_owned()).or_default() += is - was;
             self.readings.insert(area.clone(), reading);
         }
+    }
+
+    /// Whether its fallback is from its meter, and not from an application.
+    pub(crate) fn has_reading(&self, area: &str) -> bool {
+        let has_run = self.areas[area].incarnation > 0;
+        self.readings.get(area).map_or(has_run, |it| !it.is_bare)
+    }
+
+    /// The areas whose fallback may rest on this one's figures.
+    pub fn neighbours<'a>(&'a self, area: &'a str) -> impl Iterator<Item = &'a str> {
+        self.ties_of(area).map(move |(_, tie)| tie.other(area))
     }
 
     pub(crate) fn read_at(&self, area: &str) -> Option<Timestamp> {

@@ -14,10 +14,17 @@ use crate::{
     Published, Record, Refusal, Reply, Rule, Skip, Standing,
 };
 
-/// Without a bound, a stream of withdrawals would starve publishing. Whatever changes after the
-/// last refreeze is caught when the area verifies its setpoints. An administrator's orders are not,
-/// so they always count. Each counts once, so they too come to an end.
+/// A lost summary always has the cycle frozen again, as does an administrator's order. Each counts once,
+/// so those come to an end. But a tie between two areas on fallback could switch for ever, so there
+/// are only this many refreezes for that alone.
 pub const MAX_REFREEZES: u32 = 2;
+/// No order moves a cycle back, so a skip may take it only this far past the clock. Areas take a cycle
+/// that is further off for a trial's.
+const MOST_AHEAD: SignedDuration = SignedDuration::from_hours(24);
+const MOST_AHEAD_IN_TRIAL: SignedDuration = SignedDuration::from_hours(24 * 3653);
+
+/// Freezes again what has gone stale, and returns whether anything had.
+pub(crate) type RefreezeRule = fn(&mut Ledger, &mut Step) -> bool;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cycle {
@@ -208,15 +215,25 @@ impl Ledger {
         .collect()
     }
 
+    pub(crate) fn refreeze(&mut self, step: &mut Step) -> bool {
+        let mut frozen = self.frozen.iter().flat_map(|it| &it.areas);
+        let is_major = self.is_overruled()
+            || frozen.any(|(id, then)| then.basis.version().is_some() && self.is_stale(id, then));
+        let is_allowed = is_major || self.v7.minor_refreezes < MAX_REFREEZES;
+        let is_refrozen = is_allowed && self.freeze_stale(true, step);
+        self.v7.minor_refreezes += u32::from(is_refrozen && !is_major);
+        is_refrozen
+    }
+
     /// Freezes again the areas that have gone stale since the gate, and returns whether there were
     /// any. Doing so only when a schedule arrives spends one refreeze on a whole solve's changes.
-    fn refreeze(&mut self, is_ordered: bool, step: &mut Step) -> bool {
-        let is_allowed = |it: &mut Frozen| is_ordered || it.refreezes < MAX_REFREEZES;
+    pub(crate) fn freeze_stale(&mut self, is_forced: bool, step: &mut Step) -> bool {
+        let is_allowed = |it: &mut Frozen| is_forced || it.refreezes < MAX_REFREEZES;
         let Some(mut frozen) = self.frozen.take_if(is_allowed) else {
             return false;
         };
         let members = frozen.areas.len();
-        if is_ordered {
+        if is_forced {
             (frozen.areas).retain(|id, _| self.areas[id].standing != Standing::Retired);
         }
         let stale = frozen
@@ -246,7 +263,7 @@ impl Ledger {
     }
 
     /// Whether an administrator has undone any of the frozen state.
-    fn is_overruled(&self) -> bool {
+    pub(crate) fn is_overruled(&self) -> bool {
         let mut frozen = self.frozen.iter().flat_map(|it| &it.areas);
         frozen.any(|(id, then)| {
             self.areas[id].standing == Standing::Retired
@@ -258,6 +275,7 @@ impl Ledger {
         &mut self,
         publish: Publish,
         particulars: Particulars,
+        refreeze: RefreezeRule,
         step: &mut Step,
     ) -> Outcome {
         if let (Some(deadline), Ok(_)) = (particulars.deadline, self.frozen(publish.cycle)) {
@@ -267,14 +285,14 @@ impl Ledger {
                 "the schedule came after its deadline, {deadline:.0}"
             );
         }
-        self.take_schedule(publish, particulars, self.is_overruled(), step)
+        self.take_schedule(publish, particulars, refreeze, step)
     }
 
     pub(crate) fn take_schedule(
         &mut self,
         publish: Publish,
         particulars: Particulars,
-        is_ordered: bool,
+        refreeze: RefreezeRule,
         step: &mut Step,
     ) -> Outcome {
         let last = self.last_ended.as_ref().and_then(|e| e.schedule.as_ref());
@@ -286,7 +304,7 @@ impl Ledger {
         frozen.check_versions(&publish.versions)?;
         let next = next_start(&frozen.cycle, 1)?;
         require!(
-            !self.refreeze(is_ordered, step),
+            !refreeze(self, step),
             Refrozen,
             "summaries went stale after the gate, so the cycle has been frozen again"
         );
@@ -320,6 +338,26 @@ impl Ledger {
         self.book(&frozen, &particulars.targets, next, step);
         step.records.push(Record::Frozen(frozen));
         self.end(cycle, Some(schedule), next, step)
+    }
+
+    pub(crate) fn check_advance(&self, skip: &Skip, step: &Step) -> Result<(), Refusal> {
+        // Any other is a repeat, or is refused for its cycle.
+        let Ok(cycle) = self.present(skip.cycle) else {
+            return Ok(());
+        };
+        let next = next_start(cycle, skip.advance)?;
+        let most = match self.settings.live {
+            true => MOST_AHEAD,
+            false => MOST_AHEAD_IN_TRIAL,
+        };
+        require!(
+            next.duration_since(cycle.start.max(step.at)) < most,
+            Malformed,
+            "advancing {} periods would leave no schedule until {next}, and a skip must end within {} hours",
+            skip.advance,
+            most.as_hours()
+        );
+        Ok(())
     }
 
     pub(crate) fn skip(&mut self, skip: Skip, step: &mut Step) -> Outcome {
@@ -365,6 +403,7 @@ impl Ledger {
             area.note_wait(step.at);
         }
         self.overruled.clear();
+        self.v7.minor_refreezes = 0;
         let number = cycle.number + 1;
         let ended = Ended {
             cycle,

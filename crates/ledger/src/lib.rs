@@ -36,7 +36,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use accounts::{
-    Booked, Booking, Course, Line, MAX_READINGS, MeterReading, Metered, Metering, Target, statement,
+    AddReadings, Booked, Booking, Course, Line, MAX_READINGS, Mean, MeterReading, Metered,
+    MeteredV6, Metering, Target, period_of, statement,
 };
 pub use bounds::check_summary;
 pub use checks::{MAX_ALARMS, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
@@ -98,6 +99,17 @@ pub struct Ledger {
     accounts: accounts::Accounts,
     /// By area.
     noted_inputs: BTreeMap<String, NoteInputs>,
+    /// A snapshot has it after the rest, which is all that one of log version 6 has.
+    #[serde(skip)]
+    v7: SinceV7,
+}
+
+/// The state that log version 7 added. No entry of an older log changes it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct SinceV7 {
+    meters: accounts::Meters,
+    /// How many of the present cycle's refreezes count towards [`MAX_REFREEZES`].
+    minor_refreezes: u32,
 }
 
 impl Ledger {
@@ -132,7 +144,7 @@ impl Ledger {
         command.check_size()?;
         match command {
             Command::Begin(begin) => self.begin(begin, step),
-            Command::Enrol(enrol, seen) => self.order(enrol, seen, step),
+            Command::Enrol(enrol, seen) => self.order(self.sparing_reading(enrol)?, seen, step),
             Command::AddTie(add, seen) => self.order(add, seen, step),
             Command::RemoveTie(remove, seen) => self.order(remove, seen, step),
             Command::SetStanding(change, seen) => self.change_standing(change, seen, step),
@@ -149,6 +161,7 @@ impl Ledger {
             Command::Declare(declare, is_whole, metering) => {
                 self.declare_metered(declare, is_whole, metering, step)
             }
+            Command::AddReadings(add) => self.add_readings(add, step),
             Command::Withdraw(withdraw) => self.withdraw(withdraw, step),
             Command::Submit(submit, checked) => {
                 self.submit(submit, checked, Terms::check_supply, step)
@@ -161,8 +174,13 @@ impl Ledger {
             Command::Delay(delay) => self.delay(delay, step),
             Command::Close(close, delay_s) => self.close(close, delay_s, step),
             Command::Deliver(deliver) => self.deliver(deliver, step),
-            Command::Publish(publish, particulars) => self.publish(publish, particulars, step),
-            Command::Skip(skip) => self.skip(skip, step),
+            Command::Publish(publish, particulars) => {
+                self.publish(publish, particulars, Self::refreeze, step)
+            }
+            Command::Skip(skip) => {
+                self.check_advance(&skip, step)?;
+                self.skip(skip, step)
+            }
             Command::Seal(shelves, before) => Self::seal(shelves, before, step),
             Command::Move(made) => self.take_move(made, step),
             Command::NoteAudit(audit) => self.note_audit(audit),
@@ -185,12 +203,20 @@ impl Ledger {
             Command::SkipV4(skip) => self.take_skip(skip, step),
             Command::CloseV4(close) => self.close(close, u32::MAX, step),
             Command::PublishV4(publish) => {
-                self.take_schedule(publish, Particulars::default(), false, step)
+                self.take_schedule(publish, Particulars::default(), Self::refreeze_v4, step)
             }
             Command::PublishV5(publish, deadline) => {
-                self.publish(publish, Particulars::by(deadline), step)
+                self.publish(publish, Particulars::by(deadline), Self::refreeze_v6, step)
             }
             Command::SetStandingV5(change, seen) => self.order(change, seen, step),
+            Command::EnrolV6(enrol, seen) => self.order(enrol, seen, step),
+            Command::DeclareV6(declare, is_whole, metering) => {
+                self.declare_v6(declare, is_whole, metering, step)
+            }
+            Command::PublishV6(publish, particulars) => {
+                self.publish(publish, particulars, Self::refreeze_v6, step)
+            }
+            Command::SkipV6(skip) => self.skip(skip, step),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The rules of the commands that log versions 3 to 5 held, and that have since changed.
+//! The rules of the commands that log versions 3 to 6 held, and that have since changed.
 //!
 //! Replicas replay such entries from different snapshots, and clients were told their outcomes. So
 //! nothing here may change, not even the text of an event.
@@ -34,6 +34,14 @@ impl Terms {
 }
 
 impl Ledger {
+    pub(crate) fn refreeze_v4(&mut self, step: &mut Step) -> bool {
+        self.freeze_stale(false, step)
+    }
+
+    pub(crate) fn refreeze_v6(&mut self, step: &mut Step) -> bool {
+        self.freeze_stale(self.is_overruled(), step)
+    }
+
     pub(crate) fn old_enrol(&mut self, enrol: Enrol, step: &mut Step) -> Outcome {
         self.check_enrolment(&enrol)?;
         let id = enrol.area.clone();

@@ -27,6 +27,7 @@ impl Command {
         matches!(
             self,
             Enrol(..)
+                | EnrolV6(..)
                 | SetStanding(..)
                 | SetStandingV5(..)
                 | AddTie(..)

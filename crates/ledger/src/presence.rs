@@ -75,7 +75,7 @@ impl AreaStatus {
 }
 
 impl Ledger {
-    /// The areas that have started, and may call.
+    /// The areas that may call. One that has never started is at incarnation 0, and falls silent too.
     pub fn roll(&self) -> impl Iterator<Item = (&String, Pulse, Presence)> {
         let ids = self.areas.keys();
         ids.filter_map(|id| Some((id, self.pulse(id)?, self.presence(id))))
@@ -83,7 +83,7 @@ impl Ledger {
 
     pub fn pulse(&self, id: &str) -> Option<Pulse> {
         let area = self.areas.get(id)?;
-        (area.incarnation > 0 && area.standing.may_call()).then_some(Pulse {
+        area.standing.may_call().then_some(Pulse {
             incarnation: area.incarnation,
             counter: area.summary_counter,
         })

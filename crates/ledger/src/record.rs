@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::{Booked, Ended, Frozen, Inputs, Metered, Report, Version};
+use crate::{Booked, Ended, Frozen, Inputs, Metered, MeteredV6, Report, Version};
 
 /// One row of the archive. Add new kinds at the end: the archive stores the position.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub enum Record {
     /// Never stored. It has the archive make a page of the shelf's records before this cycle.
     Seal(Shelf, u64),
     Booked(Booked),
+    MeteredV6(MeteredV6),
     Metered(Metered),
 }
 
@@ -53,7 +54,7 @@ impl Record {
             Self::Inputs { .. } => Shelf::Inputs,
             Self::Seal(shelf, _) => *shelf,
             Self::Booked(_) => Shelf::Booked,
-            Self::Metered(_) => Shelf::Metered,
+            Self::MeteredV6(_) | Self::Metered(_) => Shelf::Metered,
         }
     }
 
@@ -67,6 +68,7 @@ impl Record {
             Self::Event(event) => event.cycle,
             Self::Inputs { cycle, .. } | Self::Seal(_, cycle) => *cycle,
             Self::Booked(booked) => booked.cycle,
+            Self::MeteredV6(metered) => metered.cycle,
             Self::Metered(metered) => metered.cycle,
         }
     }

@@ -1,4 +1,4 @@
-//! The ledger's stored form, and reading those that log versions 3 to 5 held.
+//! The ledger's stored form, and reading those that log versions 3 to 6 held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,11 +15,11 @@ use crate::{
 };
 
 /// Version 3 starts with its number of periods, which is never 0. Then comes the log's version.
-const HEADER: [u8; 2] = [0, 6];
+const HEADER: [u8; 2] = [0, 7];
 
 impl Ledger {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, HEADER.to_vec()).expect("a vector accepts any bytes")
+        postcard::to_extend(&(self, &self.v7), HEADER.to_vec()).expect("a vector accepts any bytes")
     }
 
     /// Also gives the bytes that follow it.
@@ -28,6 +28,10 @@ impl Ledger {
             [0, 4, rest @ ..] => Old::<Area, TieV4>::decode(rest),
             [0, 5, rest @ ..] => Self::decode_v5(rest),
             [0, 6, rest @ ..] => postcard::take_from_bytes(rest),
+            [0, 7, rest @ ..] => {
+                let ((first, v7), rest) = postcard::take_from_bytes(rest)?;
+                Ok((Self { v7, ..first }, rest))
+            }
             [0, ..] => Err(postcard::Error::DeserializeBadEncoding),
             _ => Old::<OldArea, OldTie>::decode(bytes),
         }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
-    AddTie, AreaView, Begin, Claim, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Inputs,
-    Line, NoteInputs, Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip,
-    Stamp, Start, Switch, Terms, Verification, Version, Withdraw,
+    AddReadings, AddTie, AreaView, Begin, Claim, Close, Declare, Delay, Ended, Enrol, Event,
+    Frozen, Inputs, Line, NoteInputs, Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms,
+    SetStanding, Skip, Stamp, Start, Switch, Terms, Verification, Version, Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -81,6 +81,7 @@ calls! {
     Switch(Switch) -> Done;
     SetAlarms(SetAlarms) -> Done;
     NoteInputs(NoteInputs) -> Done;
+    AddReadings(AddReadings) -> Done;
     Report(Report) -> Verification;
     DeliverInputs(DeliverInputs) -> Done;
     Delay(Delay) -> Done;

@@ -219,6 +219,7 @@ structs! {
     Stamp = Stamp { area, incarnation, counter }
     Start = StartRequest { area, previous, token }
     Claim = ClaimRequest { start, succeeds, keeps }
+    AddReadings = AddReadingsRequest { area, stamp, readings }
     NoteInputs = NoteInputsRequest { stamp, inputs }
     Heartbeat = HeartbeatRequest { area, incarnation }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }

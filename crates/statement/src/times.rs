@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, anyhow, ensure};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 
 pub struct Times {
@@ -18,7 +19,8 @@ impl Times {
         zone: TimeZone::UTC,
     };
 
-    /// Each end is a date, which means its midnight, or a time. One with no offset is in `zone`.
+    /// Each end is a date, which means its midnight, or a time. One with no offset is in `zone`,
+    /// unless it names another in brackets.
     pub fn parse(from: &str, until: &str, zone: &str) -> Result<Self> {
         let unknown = |_| anyhow!("{zone:?} is not a time zone, such as UTC or Europe/Berlin");
         let zone = TimeZone::get(zone).map_err(unknown)?;
@@ -45,6 +47,9 @@ fn instant(text: &str, zone: &TimeZone) -> Result<Timestamp> {
     }
     let wrong = |_| anyhow!("{text:?} is not like 2027-03-28 or 2027-03-28T06:00");
     let local: DateTime = text.parse().map_err(wrong)?;
+    let named = Pieces::parse(text).and_then(|it| it.to_time_zone());
+    let named = named.map_err(|_| anyhow!("{text:?} names no time zone, such as Europe/Berlin"))?;
+    let zone = named.as_ref().unwrap_or(zone);
     // In some zones the clocks change at midnight.
     if local == local.start_of_day() {
         return Ok(zone.to_timestamp(local)?);
@@ -71,4 +76,12 @@ fn a_day_has_the_periods_that_its_clocks_give_it() {
     assert!(cause("2027-10-31T02:30", "2027-11-01").contains("clocks change"));
     assert!(cause("2027-10-31", "2027-10-31").contains("next day"));
     assert!(cause("31.10.2027", "2027-11-01").contains("is not like"));
+}
+
+#[test]
+fn a_time_is_in_the_zone_that_it_names() {
+    let from = |text| Times::parse(text, "2028-01-01", "UTC").map(|it| it.span.start.to_string());
+    let berlin = from("2027-01-08T23:00[Europe/Berlin]");
+    assert_eq!(berlin.unwrap(), "2027-01-08T22:00:00Z");
+    assert!(from("2027-01-08T23:00[Europe/Nowhere]").is_err());
 }

@@ -36,6 +36,11 @@ const WITH_FINDINGS: Envelope = Envelope {
     version: 4,
     ..SCHEDULE
 };
+/// The same, with only the leaf of its findings.
+const FINDINGS_WITHHELD: Envelope = Envelope {
+    version: 5,
+    ..SCHEDULE
+};
 /// The first, with its parts as they are. A schedule has the same ID in either form.
 const UNPACKED: Envelope = Envelope {
     version: 1,
@@ -215,14 +220,30 @@ impl GridPart {
     }
 }
 
+#[derive(Clone, Debug, PartialEq)]
+enum FindingsPart {
+    /// With the JSON that they were read from.
+    Whole(Box<Findings>, String),
+    /// Their leaf.
+    Withheld(Digest),
+}
+
+impl FindingsPart {
+    fn leaf(&self) -> Digest {
+        match self {
+            Self::Whole(_, json) => named_leaf("findings", json.as_bytes()),
+            Self::Withheld(leaf) => *leaf,
+        }
+    }
+}
+
 /// A whole schedule. It can't be changed, so its ID always matches its contents.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Schedule {
     header: Header,
     parts: Vec<Part>,
     grid: Option<GridPart>,
-    /// With the JSON that they were read from.
-    findings: Option<(Findings, String)>,
+    findings: Option<FindingsPart>,
     /// Its first leaf is the header, so it has a root even when there are no areas.
     tree: merkle::Tree,
 }
@@ -240,7 +261,7 @@ impl Schedule {
             header,
             parts,
             Some(GridPart::Whole(grid)),
-            Some((findings, json)),
+            Some(FindingsPart::Whole(findings.into(), json)),
         )
     }
 
@@ -248,7 +269,7 @@ impl Schedule {
         header: Header,
         mut parts: Vec<Part>,
         grid: Option<GridPart>,
-        findings: Option<(Findings, String)>,
+        findings: Option<FindingsPart>,
     ) -> Self {
         parts.sort_by(|a, b| a.area.cmp(&b.area));
         let mut leaves = vec![leaf(&header)];
@@ -257,7 +278,7 @@ impl Schedule {
         if bases.iter().any(|it| *it != it.as_delivered()) {
             leaves.push(named_leaf("bases", &to_bytes(&bases)));
         }
-        leaves.extend((findings.as_ref()).map(|it| named_leaf("findings", it.1.as_bytes())));
+        leaves.extend(findings.as_ref().map(FindingsPart::leaf));
         leaves.extend(grid.as_ref().map(GridPart::leaf));
         let tree = merkle::Tree::new(leaves);
         Self {
@@ -277,9 +298,16 @@ impl Schedule {
         &self.header
     }
 
-    /// `None` in a schedule of release 0.3.0 or before.
+    /// `None` in a schedule of release 0.3.0 or before, or if they are withheld.
     pub fn findings(&self) -> Option<&Findings> {
-        self.findings.as_ref().map(|it| &it.0)
+        match &self.findings {
+            Some(FindingsPart::Whole(findings, _)) => Some(findings),
+            _ => None,
+        }
+    }
+
+    pub fn withholds_findings(&self) -> bool {
+        matches!(self.findings, Some(FindingsPart::Withheld(_)))
     }
 
     /// Each kind of limit that it breaks, however slightly, and whether that may be avoidable.
@@ -314,11 +342,6 @@ impl Schedule {
         })
     }
 
-    /// Whether its ID covers a grid's schedule, which may be withheld.
-    pub fn has_grid(&self) -> bool {
-        self.grid.is_some()
-    }
-
     /// It has the same ID, and no [`Self::grid`].
     pub fn withholding_grid(&self) -> Self {
         Self {
@@ -330,10 +353,24 @@ impl Schedule {
         }
     }
 
+    /// As areas and operators get it: with the same ID, and neither [`Self::grid`] nor [`Self::findings`].
+    pub fn for_parties(&self) -> Self {
+        let leaf = self.findings.as_ref().map(FindingsPart::leaf);
+        Self {
+            findings: leaf.map(FindingsPart::Withheld),
+            ..self.withholding_grid()
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let parts: Vec<_> = self.parts.iter().map(StoredPart::new).collect();
         match (&self.grid, &self.findings) {
-            (Some(grid), Some((_, json))) => WITH_FINDINGS.seal(&(&self.header, parts, grid, json)),
+            (Some(grid), Some(FindingsPart::Withheld(leaf))) => {
+                FINDINGS_WITHHELD.seal(&(&self.header, parts, grid, leaf))
+            }
+            (Some(grid), Some(FindingsPart::Whole(_, json))) => {
+                WITH_FINDINGS.seal(&(&self.header, parts, grid, json))
+            }
             (Some(grid), None) => WITH_GRID.seal(&(&self.header, parts, grid)),
             (None, _) => SCHEDULE.seal(&(&self.header, parts)),
         }
@@ -358,7 +395,17 @@ impl Schedule {
             let findings = serde_json::from_str(&json)
                 .map_err(|_| DecodeError::Malformed("their findings can't be read"))?;
             let parts = StoredPart::unpack_all(parts)?;
-            return Ok(Self::of(header, parts, Some(grid), Some((findings, json))));
+            return Ok(Self::of(
+                header,
+                parts,
+                Some(grid),
+                Some(FindingsPart::Whole(findings, json)),
+            ));
+        }
+        if FINDINGS_WITHHELD.contents(bytes).is_ok() {
+            let (header, parts, grid, leaf) = FINDINGS_WITHHELD.open(bytes)?;
+            let (parts, findings) = (StoredPart::unpack_all(parts)?, FindingsPart::Withheld(leaf));
+            return Ok(Self::of(header, parts, Some(grid), Some(findings)));
         }
         let (header, parts) = SCHEDULE.open(bytes)?;
         Ok(Self::new(header, StoredPart::unpack_all(parts)?))

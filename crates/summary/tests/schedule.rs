@@ -129,13 +129,15 @@ fn with_findings(ending: Ending, violations: &[Violation], reason: FallbackReaso
 }
 
 #[test]
-fn everyone_gets_the_findings_and_the_id_covers_them() {
+fn the_id_covers_the_findings_whether_or_not_they_are_withheld() {
     let [unproven, stopped] = [Ending::Unproven, Ending::Stopped]
         .map(|ending| with_findings(ending, &[], FallbackReason::Missing));
     assert_ne!(unproven.id(), stopped.id());
     let read = Schedule::decode(&unproven.withholding_grid().encode()).unwrap();
     assert_eq!(read.id(), unproven.id());
     assert_eq!(read.findings().unwrap().ending, Ending::Unproven);
+    let read = Schedule::decode(&unproven.for_parties().encode()).unwrap();
+    assert_eq!((read.id(), read.findings()), (unproven.id(), None));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 """The registry's gRPC API: its messages, the project's Python client, and a plain one."""
 
+import copy
 import os
 import random
 import subprocess
@@ -18,6 +19,7 @@ sys.path[:0] = [str(_stubs), str(ROOT / "clients/python")]
 import grpc
 import records_pb2 as records
 import registry_pb2 as calls
+from flexgate_client import ORDERS
 from flexgate_client import Client as Client
 from flexgate_client import RegistryError as RegistryError
 
@@ -67,7 +69,15 @@ class Caller:
         except grpc.RpcError as error:
             raise Failed(error) from None
 
+    def with_seen(self, request):
+        """An order names the revision from before its first attempt."""
+        if isinstance(request, ORDERS) and not request.HasField("seen"):
+            request = copy.deepcopy(request)
+            request.seen = self.call("WatchFleet", calls.WatchFleetRequest()).revision
+        return request
+
     def call(self, method, request, patience_s=None, attempt_s=None):
+        request = self.with_seen(request)
         deadline = time.monotonic() + (patience_s or self.registry.CALL_S)
         attempt_s = attempt_s or self.registry.ATTEMPT_S
         while True:

@@ -29,7 +29,7 @@ def check():
         return c.admin.at(random.choice(healthy), "SetStanding", order, 1)
 
     order = calls.SetStandingRequest(
-        area="h00", standing=records.STANDING_ACTIVE, note="changes nothing"
+        area="h00", standing=records.STANDING_ACTIVE, note="changes nothing", seen=2**63
     )
     began, starts = time.monotonic(), 0
     while time.monotonic() - began < TRY_FOR_S:

@@ -279,9 +279,12 @@ class Soak:
     def orders(self):
         client, area, count = Caller(self.c, "admin"), self.c.hands[-1], 0
         while not self.over.wait(0.05):
+            if not (view := self.op(client, "Watch", calls.WatchRequest(area=area), area=area)):
+                continue
             count += 1
             standing = records.STANDING_HELD if count % 2 else records.STANDING_ACTIVE
             request = calls.SetStandingRequest(area=area, standing=standing, note=f"o{count}")
+            request.seen = view.revision
             self.op(
                 client,
                 "SetStanding",

@@ -1,4 +1,4 @@
-//! The periods that an area's meter has passed with no reading, which a late one may still fill.
+//! The periods that an area's meter has passed with no reading under log version 6.
 
 use std::ops::Range;
 

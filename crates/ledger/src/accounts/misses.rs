@@ -1,11 +1,11 @@
 //! Whether an area's meter keeps missing its setpoints.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::Target;
+use super::{Mean, Target};
 
 /// This many metered periods in a row raise the alarm. A tie's switch or a late start explains fewer.
 const LASTING: u32 = 3;
@@ -33,6 +33,37 @@ struct Run {
     allowed_mva: f64,
 }
 
+/// What each awaited period came to, since a late reading may change any of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Verdicts {
+    /// The run that the periods before those ended with.
+    before: Option<Run>,
+    /// Each mean, and the run of that period alone if it missed.
+    periods: BTreeMap<Timestamp, (Mean, Option<Run>)>,
+}
+
+impl Run {
+    fn of(start: Timestamp, mean: [f64; 2], target: &Target, drift_mva: f64) -> Option<Self> {
+        let off = [0, 1].map(|axis| mean[axis] - target.setpoint[axis]);
+        let slack = SLACK_MVA + SLACK_SHARE * length(target.setpoint);
+        let allowed_mva = drift_mva + target.tolerance_mva + slack;
+        (length(off) > allowed_mva).then_some(Self {
+            since: start,
+            periods: 1,
+            off,
+            allowed_mva,
+        })
+    }
+
+    fn join(before: Option<Self>, next: Option<Self>) -> Option<Self> {
+        next.map(|next| Self {
+            since: before.unwrap_or(next).since,
+            periods: before.map_or(0, |it| it.periods) + 1,
+            ..next
+        })
+    }
+}
+
 impl Misses {
     pub fn expect(&mut self, start: Timestamp, target: Target, drift_mva: f64) {
         if self.awaited.len() == AWAITED {
@@ -42,31 +73,60 @@ impl Misses {
     }
 
     /// A period with no setpoint, like one with no reading, neither ends a run nor adds to it.
-    pub fn judge(&mut self, start: Timestamp, mean: [f64; 2], drift_mva: f64) {
+    pub fn judge(
+        &mut self,
+        verdicts: &mut Verdicts,
+        start: Timestamp,
+        (mean, corrects): (Mean, bool),
+        drift_mva: f64,
+    ) {
+        let Some((_, target, drift_then)) = self.awaited.iter().find(|it| it.0 == start) else {
+            return;
+        };
+        let Verdicts { before, periods } = verdicts;
+        if periods.is_empty() {
+            *before = self.run;
+        }
+        if periods
+            .get(&start)
+            .is_none_or(|it| mean.displaces(&it.0, corrects))
+        {
+            let exchange = mean.exchange.unwrap_or([f64::INFINITY; 2]);
+            let miss = Run::of(start, exchange, target, drift_mva.max(*drift_then));
+            periods.insert(start, (mean, miss));
+        }
+        let settled = periods.extract_if(..self.awaited[0].0, |_, _| true);
+        *before = settled.map(|it| it.1.1).fold(*before, Run::join);
+        self.run = periods.values().map(|it| it.1).fold(*before, Run::join);
+    }
+
+    /// Only the newest period could be judged again.
+    pub fn judge_v6(&mut self, start: Timestamp, mean: [f64; 2], drift_mva: f64) {
         self.awaited.retain(|it| it.0 >= start);
         let Some((_, target, drift_then)) = self.awaited.front().filter(|it| it.0 == start) else {
             return;
         };
         let again = self.judged.filter(|it| it.0 == start);
         let before = self.judged.insert(again.unwrap_or((start, self.run))).1;
-        let off = [0, 1].map(|axis| mean[axis] - target.setpoint[axis]);
-        let slack = SLACK_MVA + SLACK_SHARE * length(target.setpoint);
-        let allowed_mva = drift_mva.max(*drift_then) + target.tolerance_mva + slack;
-        self.run = (length(off) > allowed_mva).then(|| Run {
-            since: before.map_or(start, |it| it.since),
-            periods: before.map_or(0, |it| it.periods) + 1,
-            off,
-            allowed_mva,
-        });
+        self.run = Run::join(
+            before,
+            Run::of(start, mean, target, drift_mva.max(*drift_then)),
+        );
     }
 
     pub fn alarm(&self) -> Option<String> {
         let run = self.run.filter(|it| it.periods >= LASTING)?;
         let [p, q] = run.off;
+        let last = match p.is_finite() {
+            true => format!(
+                "by {p:+.3} MW and {q:+.3} Mvar, where its stated errors allow {:.3} MVA",
+                run.allowed_mva
+            ),
+            false => "with a reading far beyond its connection's limits".into(),
+        };
         Some(format!(
-            "its meter has missed its setpoint in {} periods since {}: last by {p:+.3} MW and \
-             {q:+.3} Mvar, where its stated errors allow {:.3} MVA",
-            run.periods, run.since, run.allowed_mva
+            "its meter has missed its setpoint in {} periods since {}: last {last}",
+            run.periods, run.since
         ))
     }
 }

@@ -3,8 +3,11 @@
 //! Areas send readings, and the means are made here, so that no restart or takeover splits one.
 
 mod gaps;
+mod meters;
 mod misses;
+mod rows;
 mod statement;
+mod sums;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,21 +17,25 @@ use serde::{Deserialize, Serialize};
 use summary::{PERIOD, Part, Prices};
 
 use crate::record::Step;
-use crate::{Cycle, Declare, EventKind, Frozen, Ledger, Outcome, Record, Reply};
+use crate::{EventKind, Frozen, Ledger, Record};
 use gaps::Gaps;
+pub(crate) use meters::Meters;
+use meters::before;
+pub use meters::{AddReadings, Metered};
 use misses::Misses;
+pub use rows::{Mean, MeterReading, period_of};
 pub use statement::{Course, Line, statement};
-pub use tally::MeterReading;
+pub use tally::MeteredV6;
 use tally::Tally;
 
 pub const MAX_READINGS: usize = 4000;
-/// A reading counts until this many cycles have ended after its own: a week's.
-const CYCLES_OPEN: usize = 672;
+/// Under log version 6, a reading counted until this many cycles had ended after its own.
+const CYCLES_OPEN_V6: usize = 672;
 
 /// What a declaration brings besides its own reading.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Metering {
-    /// The readings since the last declaration, oldest first.
+    /// The readings since the last declaration, and all those of any earlier period that they mend.
     pub earlier: Vec<MeterReading>,
     /// How far the stated forecast errors can now move the exchange.
     pub drift_mva: Option<f64>,
@@ -73,15 +80,6 @@ pub struct Booking {
     pub target: Option<Target>,
 }
 
-/// One period's mean. A later record of the same period replaces it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Metered {
-    pub cycle: u64,
-    pub area: String,
-    pub start: Timestamp,
-    pub mean: [f64; 2],
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Accounts {
     /// The first cycle that they cover, and its start. No entry of an older log opens them, so each
@@ -114,107 +112,19 @@ impl Ledger {
         self.accounts.areas.entry(id.into()).or_default()
     }
 
-    /// Load and generation can each be well above what the connection carries, but not without bound.
-    /// That bound also serves for an area that states no figure.
+    /// Load and generation can each be well above what the connection carries, so its size gives only
+    /// a guess, for an area that states no figure. Log version 6 also capped a stated one by that.
     fn drift_mva(&mut self, id: &str) -> f64 {
         let terms = &self.areas[id].terms;
         let errors = terms.forecast_error.map_or(0.0, |it| it.load + it.solar);
         let most = 2.0 * errors * terms.limits().largest();
-        self.account(id).drift_mva.map_or(most, |it| it.min(most))
+        let is_capped = !self.v7.meters.areas.contains_key(id);
+        let stated = self.account(id).drift_mva.unwrap_or(most);
+        if is_capped { stated.min(most) } else { stated }
     }
 
-    pub(crate) fn declare_metered(
-        &mut self,
-        declare: Declare,
-        is_whole: bool,
-        metering: Metering,
-        step: &mut Step,
-    ) -> Outcome {
-        let id = &declare.stamp.area.clone();
-        if self.declare(declare, is_whole, step)? == Reply::Repeat {
-            return Ok(Reply::Repeat);
-        }
-        let (present, area) = (self.present(step.cycle)?.clone(), &self.areas[id]);
-        let (at, limits) = (area.fallback.metered_at, area.terms.limits());
-        let exchange = match is_whole {
-            true => area.fallback.base,
-            false => self.true_exchange(id),
-        };
-        (self.accounts.since).get_or_insert((present.number, present.start));
-        let account = self.account(id);
-        account.drift_mva = metering.drift_mva.or(account.drift_mva);
-        // A bad one among them is left out, since the fallback mustn't wait for it to be mended.
-        let is_sound = |it: &MeterReading| {
-            it.at < at && limits.admit(&it.exchange) && !it.exchange.iter().any(|x| x.is_nan())
-        };
-        let earlier = metering.earlier.into_iter().filter(is_sound);
-        let mut readings = Vec::from_iter(earlier.chain([MeterReading { at, exchange }]));
-        readings.sort_by_key(|it| it.at);
-        let period = |it: &MeterReading| it.period(present.start);
-        for readings in readings.chunk_by(|a, b| period(a) == period(b)) {
-            if let Some(start) = period(&readings[0])
-                && let Some(cycle) = self.cycle_at(start, &present)
-            {
-                self.take_readings(id, (cycle, start), readings, step);
-            }
-        }
-        Ok(Reply::Done)
-    }
-
-    fn cycle_at(&self, time: Timestamp, present: &Cycle) -> Option<u64> {
-        let mut starts = self.accounts.starts.iter().chain([&present.start]).rev();
-        Some(present.number - starts.position(|start| *start <= time)? as u64)
-    }
-
-    /// They are of one period, and in order.
-    fn take_readings(
-        &mut self,
-        id: &str,
-        (cycle, start): (u64, Timestamp),
-        readings: &[MeterReading],
-        step: &mut Step,
-    ) {
-        let mut new = Tally::new(cycle, start, readings[0]);
-        new.extend(readings);
-        let oldest = self
-            .accounts
-            .starts
-            .front()
-            .copied()
-            .unwrap_or(Timestamp::MIN);
-        let Account { tally, gaps, .. } = self.account(id);
-        match tally {
-            Some(tally) if start < tally.start => {
-                step.records
-                    .extend(gaps.fill(start).then(|| new.record(id)));
-            }
-            Some(tally) if start == tally.start => {
-                tally.extend(readings);
-                // Its cycle may have opened late, after the period had begun.
-                tally.is_filed &= std::mem::replace(&mut tally.cycle, cycle) == cycle;
-            }
-            _ => {
-                let since = tally.as_ref().map_or(oldest, |it| it.start + PERIOD);
-                gaps.add(since..start, oldest);
-                self.file(id, |_| true, step);
-                self.account(id).tally = Some(new);
-            }
-        }
-        self.file(id, Tally::is_whole, step);
-    }
-
-    /// Adds the area's latest mean to the history, if it is new and `is_due`.
-    fn file(&mut self, id: &str, is_due: impl Fn(&Tally) -> bool, step: &mut Step) {
-        let drift_mva = self.drift_mva(id);
-        let Account { tally, misses, .. } = self.account(id);
-        let Some(tally) = tally.as_mut().filter(|it| !it.is_filed && is_due(it)) else {
-            return;
-        };
-        tally.is_filed = true;
-        step.records.push(tally.record(id));
-        let had_alarm = misses.alarm().is_some();
-        misses.judge(tally.start, tally.mean(), drift_mva);
-        let alarm = misses.alarm();
+    fn tell_of_misses(&mut self, id: &str, had_alarm: bool, step: &mut Step) {
+        let alarm = self.missed_setpoints(id);
         if alarm.is_some() != had_alarm {
             let detail = alarm.unwrap_or("its meter meets its setpoint again".into());
             let area = self.areas.get_mut(id).expect("it is enrolled");
@@ -235,8 +145,17 @@ impl Ledger {
             return;
         }
         self.accounts.since.get_or_insert((cycle, start));
-        if self.accounts.starts.len() == CYCLES_OPEN {
-            self.accounts.starts.pop_front();
+        // No later reading may come to close these, as from an area that has been retired. A gate
+        // closes before its period, so the last two may still be running.
+        for id in Vec::from_iter(self.v7.meters.areas.keys().cloned()) {
+            let over = before(self.areas[&id].fallback.metered_at.max(step.at), 1);
+            let last = over.max(before(until, 3)).min(before(until, 1));
+            self.file_means(&id, last, &frozen.cycle, step);
+        }
+        if self.accounts.starts.len() == CYCLES_OPEN_V6
+            && let Some(oldest) = self.accounts.starts.pop_front()
+        {
+            self.v7.meters.keep_start(oldest);
         }
         self.accounts.starts.push_back(start);
         let mut areas = Vec::new();

@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use grid::PERIOD_HOURS;
 use jiff::Timestamp;
 use serde::Serialize;
 use summary::PERIOD;
 
-use super::Booking;
+use super::{Booking, Mean};
 use crate::{Record, Verdict};
 
 /// One area in one period.
@@ -66,7 +65,21 @@ pub fn statement(
     for record in records {
         match record {
             Record::Booked(it) => cycles.push(it),
-            Record::Metered(it) => _ = means.insert((it.cycle, &it.area, it.start), it.mean),
+            Record::MeteredV6(it) => {
+                let mean = Mean {
+                    exchange: Some(it.mean),
+                    ..Mean::default()
+                };
+                means.insert((it.cycle, &it.area, it.start), mean);
+            }
+            Record::Metered(it) => {
+                let stands = means
+                    .entry((it.cycle, &it.area, it.start))
+                    .or_insert(it.mean);
+                if it.mean.displaces(stands, it.corrects) {
+                    *stands = it.mean;
+                }
+            }
             Record::Report(it) => {
                 _ = verdicts.insert((it.cycle, &it.area), it.verification.verdict)
             }
@@ -79,7 +92,9 @@ pub fn statement(
         while start < booked.until.min(span.end) {
             for it in booked.areas.iter().filter(|it| is_shown(it)) {
                 let verdict = verdicts.get(&(cycle, &it.area)).copied();
-                let mean = means.get(&(cycle, &it.area, start)).copied();
+                let mean = means
+                    .get(&(cycle, &it.area, start))
+                    .and_then(|it| it.exchange);
                 lines.push(it.line(cycle, start, verdict, mean));
             }
             start += PERIOD;
@@ -115,9 +130,11 @@ impl Booking {
             if course != Course::Passed {
                 return Some(0.0);
             }
-            let (asked, moved) = (setpoint?[axis] - plan?[axis], metered?[axis] - plan?[axis]);
-            let delivered = (moved * asked.signum()).min(asked.abs()).max(0.0);
-            Some((delivered * PERIOD_HOURS * price * 100.0).round() / 100.0)
+            let [plan, setpoint, metered] =
+                [plan?, setpoint?, metered?].map(|it| millionths(it[axis]));
+            let (asked, moved) = (setpoint - plan, metered - plan);
+            let watts = (moved * asked.signum()).clamp(0, asked.abs());
+            Some(cents(watts, millionths(price)) as f64 / 100.0)
         };
         Line {
             operator: self.operator.clone(),
@@ -134,4 +151,14 @@ impl Booking {
             payment_q: pay(1, price_per_mvarh),
         }
     }
+}
+
+fn millionths(figure: f64) -> i128 {
+    ((figure * 1e6).round() as i64).into()
+}
+
+/// For one period, at a price in millionths for each MWh. Half a cent is rounded up.
+fn cents(watts: i128, price: i128) -> i128 {
+    const CENT: i128 = 10_000_000_000 * (3600 / PERIOD.as_secs()) as i128;
+    (watts * price + CENT / 2) / CENT
 }

@@ -1,25 +1,18 @@
-//! One period's mean exchange, from its meter readings so far.
+//! One period's mean exchange, from its meter readings so far, as log version 6 made it.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
 
-use crate::{Metered, Record};
+use crate::{MeterReading, Record};
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MeterReading {
-    pub at: Timestamp,
-    pub exchange: [f64; 2],
-}
-
-impl MeterReading {
-    /// The start of its period, given any other's. Meters date a mean by its end, so a reading on
-    /// a boundary belongs to the period that ends there.
-    pub(super) fn period(&self, any_start: Timestamp) -> Option<Timestamp> {
-        let just_before = self.at.as_nanosecond() - 1;
-        let into = (just_before - any_start.as_nanosecond()).rem_euclid(PERIOD.as_nanos());
-        Timestamp::from_nanosecond(just_before - into).ok()
-    }
+/// One period's mean. A later record of the same period replaces it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeteredV6 {
+    pub cycle: u64,
+    pub area: String,
+    pub start: Timestamp,
+    pub mean: [f64; 2],
 }
 
 /// Each reading stands for the time since the one before, and the last for the rest of the period too.
@@ -54,7 +47,7 @@ impl Tally {
     }
 
     pub fn record(&self, area: &str) -> Record {
-        Record::Metered(Metered {
+        Record::MeteredV6(MeteredV6 {
             cycle: self.cycle,
             area: area.into(),
             start: self.start,

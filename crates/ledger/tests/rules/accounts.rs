@@ -14,6 +14,10 @@ struct Story {
     counter: u64,
 }
 
+fn row(seconds: i64, mw: f64) -> (i64, [f64; 2]) {
+    (seconds, [mw, 0.0])
+}
+
 fn terms() -> Terms {
     let (load, solar) = (0.05, 0.05);
     Terms {
@@ -100,6 +104,15 @@ impl Story {
 
     /// Each has its seconds since the start.
     fn read(&mut self, rows: &[(i64, [f64; 2])]) {
+        let declare = self.declaration(rows, Command::Declare);
+        self.apply(declare);
+    }
+
+    fn declaration(
+        &mut self,
+        rows: &[(i64, [f64; 2])],
+        command: fn(Declare, bool, Metering) -> Command,
+    ) -> Command {
         let mut earlier = Vec::from_iter(rows.iter().map(|&(seconds, exchange)| MeterReading {
             at: START + SignedDuration::from_secs(seconds),
             exchange,
@@ -115,11 +128,7 @@ impl Story {
             },
         };
         let drift_mva = Some(0.5);
-        self.apply(Command::Declare(
-            declare,
-            true,
-            Metering { earlier, drift_mva },
-        ));
+        command(declare, true, Metering { earlier, drift_mva })
     }
 
     /// At the end of the period that was scheduled last.
@@ -130,6 +139,35 @@ impl Story {
 
     fn lines(&self) -> Vec<Line> {
         statement(&self.records, START..START + PERIOD * 99, |_| true)
+    }
+
+    fn means(&self) -> Vec<Option<f64>> {
+        Vec::from_iter(self.lines().iter().map(|it| Some(it.metered?[0])))
+    }
+
+    fn enrol_again(&mut self, limits: Option<Limits>, seconds: i64) {
+        let enrol = Enrol {
+            area: "a".into(),
+            operator: "op".into(),
+            terms: Terms { limits, ..terms() },
+            fallback: Fallback {
+                metered_at: START + SignedDuration::from_secs(seconds),
+                ..fallback(1.0, Default::default())
+            },
+        };
+        self.apply(Command::Enrol(enrol, u64::MAX));
+    }
+
+    fn set_standing(&mut self, standing: Standing) {
+        let (area, note) = ("a".into(), String::new());
+        self.apply(Command::SetStanding(
+            SetStanding {
+                area,
+                standing,
+                note,
+            },
+            u64::MAX,
+        ));
     }
 
     fn alarm(&self) -> Option<String> {
@@ -255,10 +293,9 @@ fn a_wild_reading_is_left_out_and_costs_no_fallback() {
 }
 
 #[test]
-fn a_late_reading_fills_a_missing_period_and_changes_no_other() {
+fn late_readings_mend_a_period_unless_they_are_only_some_of_its_own() {
     let mut story = Story::new();
     (0..5).for_each(|_| story.cycle(None, [0.0; 2], None));
-    let row = |seconds, mw| (seconds, [mw, 0.0]);
     story.read(&[row(1800, 2.0), row(4500, 5.0)]);
     story.read(&[
         row(300, 4.0),
@@ -267,9 +304,178 @@ fn a_late_reading_fills_a_missing_period_and_changes_no_other() {
         row(3600, 4.0),
         row(4500, 5.0),
     ]);
-    story.read(&[row(900, 9.0), row(4500, 5.0)]);
-    let means = Vec::from_iter(story.lines().iter().map(|it| Some(it.metered?[0])));
-    assert_eq!(means, [Some(2.0), Some(2.0), None, Some(4.0), Some(5.0)]);
+    story.cycle(None, [0.0; 2], None);
+    story.cycle(None, [0.0; 2], None);
+    story.read(&[row(6300, 7.0)]);
+    story.read(&[row(900, 9.0), row(6300, 7.0)]);
+    assert_eq!(
+        story.means()[..5],
+        [Some(2.0), Some(9.0), None, Some(4.0), Some(5.0)]
+    );
+}
+
+fn passed(cycles: usize) -> Story {
+    let mut story = Story::new();
+    (0..cycles).for_each(|_| story.cycle(Some([1.0, 0.0]), [0.0; 2], Some(Verdict::Passed)));
+    story
+}
+
+#[test]
+fn a_mean_that_is_dated_late_counts_for_its_own_period() {
+    let mut story = passed(8);
+    for (period, mw) in (0..).zip([0.0, 9.0, 0.0, 9.0]) {
+        story.read(&[row(900 * period + 1, mw)]);
+    }
+    story.skip(1);
+    assert_eq!(
+        story.means()[..4],
+        [Some(8.99), Some(0.01), Some(8.99), None]
+    );
+}
+
+#[test]
+fn a_retired_areas_last_readings_count() {
+    let mut story = passed(1);
+    story.read(&[row(870, 0.5)]);
+    story.set_standing(Standing::Retired);
+    (0..2).for_each(|_| story.skip(1));
+    assert_eq!(story.lines()[0].payment, Some(5.0));
+}
+
+#[test]
+fn what_was_overdrawn_counts_and_a_wild_figure_voids_its_period() {
+    let mut story = passed(2);
+    story.enrol_again(Some(Limits::either_way(1.2)), 0);
+    let overdrawn = story.declaration(&[row(810, 1.3)], Command::Declare);
+    assert_eq!(
+        apply(&mut story.ledger, overdrawn).unwrap_err().rule,
+        Rule::Limits
+    );
+    story.read(&[row(900, 0.0), row(1700, -200.0), row(1800, 0.0)]);
+    assert_eq!(story.means(), [Some(1.17), None]);
+    story.read(&[row(1700, 0.0), row(1800, 0.0)]);
+    assert_eq!(story.means()[1], Some(0.0));
+}
+
+#[test]
+fn readings_wait_for_the_cycle_that_covers_them() {
+    let mut story = passed(1);
+    let declare = story.declaration(&[1, 2, 3, 4].map(|it| row(900 * it, 2.0)), Command::Declare);
+    let entry = Entry::new(START + PERIOD * 4, declare);
+    story.ledger.apply(entry, &mut story.records).unwrap();
+    story.skip(1);
+    let (cycle, advance, cause) = (story.close(), 2, String::new());
+    let entry = Entry::new(
+        START + PERIOD * 4,
+        Command::Skip(Skip {
+            cycle,
+            advance,
+            cause,
+        }),
+    );
+    story.ledger.apply(entry, &mut story.records).unwrap();
+    assert_eq!(story.means(), [Some(2.0); 4]);
+}
+
+#[test]
+fn a_filled_gap_ends_a_run_of_misses() {
+    let mut story = Story::new();
+    story.read(&[row(0, 0.0)]);
+    (0..4).for_each(|_| story.cycle(None, [0.0; 2], None));
+    story.read(&[row(900, 5.0), row(1800, 5.0), row(3600, 5.0)]);
+    assert!(story.alarm().is_some());
+    story.read(&[row(2700, 0.0), row(3600, 5.0)]);
+    assert_eq!(story.alarm(), None);
+}
+
+#[test]
+fn a_stated_error_counts_whatever_the_connections_size() {
+    let mut story = Story::new();
+    story.enrol_again(Some(Limits::either_way(1.0)), 0);
+    for _ in 0..3 {
+        story.cycle(None, [0.0; 2], None);
+        story.meter([0.5, 0.0]);
+    }
+    assert_eq!(story.alarm(), None);
+}
+
+#[test]
+fn a_reading_counts_for_six_weeks_and_is_then_refused_on_the_timeline() {
+    let mut story = passed(2);
+    story.read(&[row(0, 1.0)]);
+    for cycle in 3..=6 * 672 + 1 {
+        let (advance, cause) = (1, String::new());
+        apply(&mut story.ledger, Command::Close(Close { cycle }, 0)).unwrap();
+        apply(
+            &mut story.ledger,
+            Command::Skip(Skip {
+                cycle,
+                advance,
+                cause,
+            }),
+        )
+        .unwrap();
+    }
+    story.read(&[row(900, 0.5), row(1800, 0.5), row(6 * 672 * 900, 1.0)]);
+    assert_eq!(story.means(), [None, Some(0.5)]);
+    let is_told = |it: &Record| matches!(it, Record::Event(it) if it.detail.contains("too late"));
+    assert!(story.records.iter().any(is_told));
+}
+
+#[test]
+fn half_a_cent_is_rounded_up() {
+    let mut story = passed(1);
+    for half_cents in (1..2000).step_by(2) {
+        story.read(&[row(900, 1.0 - f64::from(half_cents) / 2000.0)]);
+        let due = f64::from(half_cents + 1) / 200.0;
+        assert_eq!(story.lines()[0].payment, Some(due));
+    }
+}
+
+#[test]
+fn an_upgrade_changes_no_mean_and_splits_none() {
+    let mut story = passed(3);
+    let rows = [row(300, 3.0), row(900, 6.0), row(1200, 9.0), row(1500, 3.0)];
+    let old = story.declaration(&rows, Command::DeclareV6);
+    story.apply(old);
+    story.read(&[rows[1], rows[3], row(1800, 0.0), row(2700, 1.0)]);
+    assert_eq!(story.means(), [Some(5.0), Some(4.0), Some(1.0)]);
+}
+
+#[test]
+fn the_later_of_a_held_areas_reading_and_its_application_stands() {
+    let mut story = Story::new();
+    story.read(&[row(60, 3.4)]);
+    story.set_standing(Standing::Held);
+    for (seconds, mw) in [(0, 3.4), (120, 1.0)] {
+        story.enrol_again(None, seconds);
+        assert_eq!(story.ledger.view("a").unwrap().status.fallback[0], mw);
+    }
+}
+
+#[test]
+fn a_skip_may_not_end_far_ahead_of_the_clock() {
+    for (live, advance, is_taken) in [
+        (true, 95, true),
+        (true, 900, false),
+        (false, 79_000_000, false),
+    ] {
+        let mut ledger = begun(Settings {
+            live,
+            ..Settings::default()
+        });
+        let (cycle, cause) = (1, String::new());
+        apply(&mut ledger, Command::Close(Close { cycle }, 0)).unwrap();
+        let outcome = apply(
+            &mut ledger,
+            Command::Skip(Skip {
+                cycle,
+                advance,
+                cause,
+            }),
+        );
+        assert_eq!(outcome.is_ok(), is_taken);
+    }
 }
 
 #[test]
@@ -310,7 +516,11 @@ proptest! {
         for (period, line) in (0..6).zip(story.lines()) {
             let (first, last) = (15 * period + 1, 15 * period + 15);
             let at = |minute| {
-                let next = rows.range(minute..=last).next();
+                // The next period's first reading reaches back 16 minutes, and only into a period
+                // that has one of its own, unless it is just a minute late.
+                let before = rows.range(..=last).next_back().map_or(0, |it| *it.0);
+                let reach = (before + 16).min(if before < first { last + 1 } else { i64::MAX });
+                let next = rows.range(minute..=reach.max(last)).next();
                 Some(next.or(rows.range(first..=last).next_back())?.1.0 / 15.0)
             };
             let expected: Option<f64> = (first..=last).map(at).sum();

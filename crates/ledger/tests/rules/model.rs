@@ -105,7 +105,8 @@ impl Witness {
     fn published(&mut self, publish: &Publish, frozen: &Frozen) {
         let feeders = AREAS.map(|area| index(&frozen.areas[area].ties["t"]));
         self.expect(feeders[0] == feeders[1], "6: one state of a tie");
-        let last_chance = self.refreezes == MAX_REFREEZES;
+        let last_chance =
+            self.refreezes >= MAX_REFREEZES && publish.versions.values().all(Option::is_none);
         self.expect(
             last_chance || feeders[0] == self.feeder,
             "late switches count",
@@ -125,7 +126,7 @@ impl Witness {
             self.expect(version == self.highest[area].0, "2: unsuperseded");
             self.expect(self.current_at_gate[area], "3: current at the gate");
             self.expect(self.highest[area].1 == feeders[0], "6: one state of a tie");
-            self.expect(self.current[area] || last_chance, "late withdrawals count");
+            self.expect(self.current[area], "late withdrawals count");
         }
         let both = publish.versions.values().all(Option::is_some);
         self.named_both_after_a_switch |= both && self.feeder == 1;
@@ -137,6 +138,9 @@ impl Witness {
         (self.current, self.current_at_gate) = ([false; 2], [false; 2]);
     }
 }
+
+/// Each area can lose its summary once.
+const MOST_REFREEZES: u32 = MAX_REFREEZES + AREAS.len() as u32;
 
 struct Pool(Vec<Command>);
 
@@ -191,7 +195,7 @@ impl Pool {
         let versions = [None, Some(1), Some(2)];
         for cycle in 1..=2 {
             pool.push(Command::Close(Close { cycle }, 0));
-            for refreezes in 0..=MAX_REFREEZES + 1 {
+            for refreezes in 0..=MOST_REFREEZES + 1 {
                 for (a, b) in versions.iter().flat_map(|&a| versions.map(|b| (a, b))) {
                     let name = format!("{cycle} {a:?} {b:?}");
                     pool.push(publish(&name, cycle, refreezes, [("a", a), ("b", b)]));
@@ -249,7 +253,7 @@ impl Model for Pool {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("the promises hold", |_, it| it.1.broken.is_none()),
-            Property::<Self>::always("refreezes end", |_, it| it.1.refreezes <= MAX_REFREEZES),
+            Property::<Self>::always("refreezes end", |_, it| it.1.refreezes <= MOST_REFREEZES),
             Property::<Self>::always("5: what is owed is listed", |_, State(ledger, witness)| {
                 ledger.view("b").unwrap().owed.contains(&1) == witness.owed
             }),

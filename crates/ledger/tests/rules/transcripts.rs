@@ -35,6 +35,7 @@ transcripts! {
     shared_dates,
     late_writes_and_twins,
     refreezing,
+    withdrawal_after_orders,
     administration,
     late_orders,
     narrowed_limits,

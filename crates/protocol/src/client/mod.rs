@@ -7,6 +7,7 @@ mod history;
 mod inputs;
 mod lists;
 mod members;
+mod orders;
 mod reads;
 mod renewal;
 mod retry;
@@ -132,7 +133,8 @@ impl Client {
 
     /// Makes any call, without recording it: `client.call(ledger::Skip { .. })`.
     pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply, Error> {
-        let answer = self.replicas.call(C::METHOD, call.encode(), self.limit);
+        let request = self.with_seen(C::METHOD, call.encode()).await?;
+        let answer = self.replicas.call(C::METHOD, request, self.limit);
         C::Reply::decode(answer.await.reply?)
     }
 

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use jiff::Timestamp;
 use ledger::{
-    AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Metering, NoteInputs, Report,
-    Rule, SetAlarms, Stamp, Start, Verification, Withdraw,
+    AddReadings, AreaView, Claim, Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, MeterReading,
+    Metering, NoteInputs, Report, Rule, SetAlarms, Stamp, Start, Verification, Withdraw,
 };
 use serde_json::json;
 use summary::{Digest, ScheduleId};
@@ -210,6 +210,16 @@ impl Session {
             .call(With(declare, (true, Some(metering))))
             .await
             .map(drop)
+    }
+
+    /// Sends readings for the accounts alone. It overtakes a declaration that is under way.
+    pub async fn add_readings(&self, readings: Vec<MeterReading>) -> Result<(), Error> {
+        let add = AddReadings {
+            area: self.area.clone(),
+            stamp: Some(self.stamp()),
+            readings,
+        };
+        self.client.call(add).await.map(drop)
     }
 
     /// Makes the summary stale. `uncertified` says that no new one is coming for the present input.

@@ -13,7 +13,7 @@ fn roles(method: Method) -> &'static [Role] {
     match method {
         Ping | ListRevocations => &Role::ALL,
         Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | NoteInputs
-        | Report => &[Area],
+        | AddReadings | Report => &[Area],
         Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
         Publish => &[Scheduler],
@@ -79,7 +79,7 @@ impl Visit<'_> {
         }
     }
 
-    fn check_enrolled(self, ledger: &Ledger) -> Result<(), Error> {
+    pub fn check_enrolled(self, ledger: &Ledger) -> Result<(), Error> {
         let identity = &self.caller.identity;
         let enrolled = match identity.role {
             Role::Area => (ledger.enrolment(&identity.name)).is_some_and(|(_, it)| it.may_call()),

@@ -20,6 +20,12 @@ type Only<'a> = Option<&'a [String]>;
 
 impl Visit<'_> {
     pub async fn list_cycles(self, call: ListCycles) -> Result<Cycles, Error> {
+        let mut cycles = self.find_cycles(call).await?;
+        self.withhold_from_cycles(&mut cycles.items);
+        Ok(cycles)
+    }
+
+    async fn find_cycles(self, call: ListCycles) -> Result<Cycles, Error> {
         self.check_in().await?;
         let Some(wanted) = call.schedule_id else {
             let page = self.page(Shelf::Ended, None, call.span, |record| match record {
@@ -97,7 +103,9 @@ impl Visit<'_> {
             }
             _ => None,
         });
-        page.await.map(|(items, more)| Events { items, more })
+        let (mut items, more) = page.await?;
+        self.withhold_from_events(&mut items);
+        Ok(Events { items, more })
     }
 
     /// Leaves out the later cycles, whose numbers are all too high for [`Span::before`]. Numbers rise

@@ -3,6 +3,7 @@
 
 mod access;
 mod claims;
+mod discretion;
 mod inputs;
 mod limits;
 mod lists;
@@ -118,6 +119,7 @@ impl<'a> Visit<'a> {
             Method::Claim => run(body, move |call| self.claim(call)),
             Method::Heartbeat => run(body, move |call| self.heartbeat(call)),
             Method::Declare => run(body, move |call| self.declare(call)),
+            Method::AddReadings => run(body, move |call| self.add_readings(call)),
             Method::Withdraw => run(body, move |call| self.withdraw(call)),
             Method::Submit => run(body, move |call| self.submit(call)),
             Method::Switch => run(body, move |call| self.switch(call)),

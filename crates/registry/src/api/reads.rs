@@ -82,6 +82,7 @@ impl Visit<'_> {
             // An area would wait for such a schedule, and verify no new one meanwhile.
             let is_near = |&cycle: &u64| cycle >= ledger.horizon().extent.due;
             (view.owed).retain(|it| is_near(it) || self.replica.keeper.are_stores_well());
+            self.withhold_from_cycles(&mut view.last_ended);
             Ok(view)
         })
     }
@@ -98,7 +99,9 @@ impl Visit<'_> {
             let lists_all = !call.changed_only || ledger.revision() < call.after;
             let is_news = |area: &str| lists_all || ledger.area_revision(area) > call.after;
             let overview = ledger.overview(|area| is_news(area) && self.may_read(ledger, area));
-            overview.ok_or_else(not_begun)
+            let mut overview = overview.ok_or_else(not_begun)?;
+            self.withhold_from_cycles(&mut overview.last_ended);
+            Ok(overview)
         })
     }
 

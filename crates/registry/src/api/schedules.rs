@@ -8,7 +8,7 @@ use planted::Bug;
 use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
 };
-use protocol::{Error, Role, Span};
+use protocol::{Error, Span};
 use summary::{Digest, Schedule};
 
 use super::Visit;
@@ -110,14 +110,10 @@ impl Visit<'_> {
     pub async fn read_schedule(self, call: ReadSchedule) -> Result<Encoded, Error> {
         self.check_in().await?;
         let published = self.published(call.cycle).await?;
-        // The generators' outputs and the grid's prices are the transmission operator's own.
-        let private = match self.caller.identity.role {
-            Role::Scheduler => None,
-            _ => Some(self.schedule(call.cycle).await?).filter(|it| it.has_grid()),
-        };
-        let payload = match private {
-            Some(schedule) => schedule.withholding_grid().encode().into(),
-            None => self.replica.payload(published.payload).await?,
+        // The generators' outputs, and the grid's prices and weak points, are the transmission operator's own.
+        let payload = match self.reads_all() {
+            true => self.replica.payload(published.payload).await?,
+            false => (self.schedule(call.cycle).await?.for_parties().encode()).into(),
         };
         Ok(Encoded {
             schedule_id: published.id,

@@ -22,18 +22,22 @@ impl Visit<'_> {
             return Err(Error::invalid("a statement must end after it begins"));
         }
         let Identity { role, name } = &self.caller.identity;
-        let bounds = self.read(|ledger| {
-            // An operator may ask after an area that it once ran.
-            if let Some(area) = call.area.as_ref().filter(|_| *role != Role::Operator) {
-                self.check_reads(ledger, area)?;
+        self.replica.catch_up().await?;
+        self.check_certificate()?;
+        let bounds = self.replica.peek(|ledger| {
+            // An operator may ask after an area that it once ran, even if it now runs none.
+            if *role != Role::Operator {
+                self.check_enrolled(ledger)?;
+                (call.area.iter()).try_for_each(|area| self.check_reads(ledger, area))?;
             }
+            let owner = ledger.enrolment(name).map(|it| it.0.to_owned());
             let unbegun = || Error::NotFound("the exchange has not begun".into());
             let present = ledger.cycle().map(|it| (it.number, it.start));
             let present = present.ok_or_else(unbegun)?;
             let first = ledger.accounts_since().unwrap_or(present);
-            Ok((first, present, ledger.area_ids().count()))
+            Ok::<_, Error>((first, present, ledger.area_ids().count(), owner))
         });
-        let (first, present, areas) = bounds.await?;
+        let (first, present, areas, owner) = bounds?;
         let [since, end] = [call.since, call.until].map(|time| {
             let span = present.1.duration_since(time.clamp(first.1, present.1));
             present.1 - PERIOD * (span.as_secs() / PERIOD.as_secs()) as i32
@@ -42,7 +46,8 @@ impl Visit<'_> {
         let until = since + PERIOD * periods as i32;
         let is_shown = |it: &Booking| {
             let may_read = match role {
-                Role::Area => it.area == *name,
+                // Its key is its present operator's, who may not see what a seller was paid.
+                Role::Area => it.area == *name && owner.as_ref() == Some(&it.operator),
                 Role::Operator => it.operator == *name,
                 _ => self.reads_all(),
             };
@@ -103,6 +108,7 @@ impl Visit<'_> {
         }
         for shelf in [Shelf::Metered, Shelf::Reports] {
             let found = self.list(shelf, None, span, |record| match record {
+                Record::MeteredV6(it) => areas.contains(&it.area).then_some(record),
                 Record::Metered(it) => areas.contains(&it.area).then_some(record),
                 Record::Report(it) => areas.contains(&it.area).then_some(record),
                 _ => None,

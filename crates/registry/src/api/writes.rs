@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::{
-    Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Metering, Refusal, Reply, Report, Rule,
-    SetAlarms, Start, Submit, Switch, Terms, Verification, Version, Withdraw,
+    AddReadings, Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Metering, Refusal, Reply,
+    Report, Rule, SetAlarms, Start, Submit, Switch, Terms, Verification, Version, Withdraw,
 };
 use protocol::calls::{Done, ListReports, Upload, With};
 use protocol::{Error, Role, Span, patch};
@@ -56,7 +56,13 @@ impl Visit<'_> {
         With(order, seen): With<C, Option<u64>>,
         command: fn(C, u64) -> Command,
     ) -> Result<Done, Error> {
-        let ordered = self.propose_as_of(seen, Ledger::revision, |seen| command(order, seen));
+        // Only the sender can know: the call itself may have been held up for any time.
+        let unplaced = || {
+            Error::invalid(
+                "an order needs `seen`: the overview's revision, read before the first attempt",
+            )
+        };
+        let ordered = self.propose(command(order, seen.ok_or_else(unplaced)?), None);
         ordered.await.map(|_| Done {})
     }
 
@@ -99,6 +105,11 @@ impl Visit<'_> {
         self.check_is(&declare.stamp.area)?;
         let command = Command::Declare(declare, whole, metering.unwrap_or_default());
         self.propose(command, None).await.map(|_| Done {})
+    }
+
+    pub async fn add_readings(self, add: AddReadings) -> Result<Done, Error> {
+        self.check_is(&add.area)?;
+        self.commit(add, Command::AddReadings).await
     }
 
     pub async fn withdraw(self, withdraw: Withdraw) -> Result<Done, Error> {

@@ -143,7 +143,7 @@ impl Machine {
                 }
                 for record in records {
                     if let Record::Event(event) = &record {
-                        changed.add(event);
+                        changed.add(event, &state.ledger);
                     }
                     for page in state.archive.push(record, self.page_bytes)? {
                         self.store.keep_page(page);

@@ -41,10 +41,16 @@ impl Changes {
         Self([(None, true)].into())
     }
 
-    pub fn add(&mut self, event: &Event) {
+    pub fn add(&mut self, event: &Event, ledger: &Ledger) {
         use EventKind::*;
         let is_echo = matches!(event.kind, Declared | Withdrew | Submitted | Reported);
         *self.0.entry(event.area.clone()).or_default() |= !is_echo;
+        // A neighbour's fallback may have moved with it, which has no event of its own.
+        for other in event.area.iter().flat_map(|it| ledger.neighbours(it)) {
+            if ledger.area_revision(other) >= event.revision {
+                self.0.insert(Some(other.into()), true);
+            }
+        }
     }
 }
 

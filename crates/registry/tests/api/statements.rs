@@ -20,14 +20,15 @@ async fn an_operator_gets_the_same_lines_for_the_time_that_it_ran_an_area() {
     let (own, session) = exchange.ready("b").await;
     let id = close_and_publish(&scheduler, 1).await.id();
     (session.report(1, id, 1, found(Verdict::Passed)).await).unwrap();
-    let sale = Enrol {
-        area: "b".into(),
+    let sale = |area: &str| Enrol {
+        area: area.into(),
         operator: "south".into(),
         terms: Terms::default(),
         fallback: Fallback::default(),
     };
-    admin.call(sale).await.unwrap();
+    admin.call(sale("b")).await.unwrap();
     close_and_publish(&scheduler, 2).await;
+    admin.call(sale("a")).await.unwrap();
 
     let all = read(&admin, [0, 99], None).await.unwrap().lines;
     let passed = (Course::Passed, Some([1.0, 1.0]), Some([7.0, 3.0]));
@@ -39,7 +40,7 @@ async fn an_operator_gets_the_same_lines_for_the_time_that_it_ran_an_area() {
     for (identity, places) in [
         ("operator:north", &[0, 1, 3][..]),
         ("operator:south", &[2, 4, 5]),
-        ("area:b", &[1, 4]),
+        ("area:b", &[4]),
         ("viewer:v", &[0, 1, 2, 3, 4, 5]),
     ] {
         let lines = read(&exchange.client(identity), [0, 99], None)

@@ -1,0 +1,12 @@
+# skip-has-no-limit
+
+State: fixed. Rank 2.
+
+- **Found by:** a model tester, on `7cef2689`.
+- **How it showed:** A mistyped `--advance` opened a cycle thousands of years ahead, and the area crashed at each start.
+- **Cause:** Only the date's range was checked.
+- **Fix:** A skip must end within 24 hours of the clock or the cycle's start, or within ten years in a trial. The refusal names the next
+  start.
+- **Cost:** Log version 7.
+- **Test:** `a_skip_may_not_end_far_ahead_of_the_clock` in `crates/ledger/tests/rules/accounts.rs`. That was written after the fix, and not
+  seen to fail. The tester's script fails on `7cef2689`, and holds now.
