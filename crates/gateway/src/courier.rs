@@ -215,6 +215,7 @@ impl Courier {
         Switchgear {
             gateway: self.gateway.clone(),
             points: self.of_lot(Lot::Switchgear).map(reading).collect(),
+            stores: Vec::from_iter(self.of_lot(Lot::Charges).map(|it| it.1.point.name.clone())),
         }
     }
 

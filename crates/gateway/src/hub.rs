@@ -1,6 +1,6 @@
 //! All that the gateway knows. It does no I/O and reads no clock.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use crate::copies::{Copies, LEASE};
 use crate::courier::{Courier, Parcel};
 use crate::gauge::{Gauge, Rules};
 use crate::image::Image;
-use crate::points::Points;
+use crate::points::{Order, Output, Points, Signal};
 use crate::view::View;
 use crate::wire::asdu::Object;
 
@@ -41,6 +41,8 @@ pub struct Area {
     picture: Option<Arc<Picture>>,
     periods: [PeriodKey; 2],
     pub complaint: Option<String>,
+    /// The devices whose outputs have a row in the points file, unless no such row is used.
+    commanded: Option<HashSet<String>>,
 }
 
 pub struct Hub {
@@ -64,6 +66,16 @@ impl Shared {
 impl Area {
     pub fn is_online(&self) -> bool {
         self.picture.is_some()
+    }
+
+    /// Names a device that the other outputs count on, and that no master can be told of.
+    fn lacks_point(&self, picture: &Picture) -> Option<String> {
+        let commanded = self.commanded.as_ref()?;
+        let mut devices = picture.periods.iter().flat_map(|it| &it.devices);
+        let id = devices.find(|it| !commanded.contains(*it))?;
+        Some(format!(
+            "device {id:?} has outputs and no point: run --draft, and restart the gateway"
+        ))
     }
 
     /// The next delivery, and the copy that gets it.
@@ -91,6 +103,16 @@ impl Hub {
         for point in points.used() {
             by_area.entry(&point.area).or_default().push(point);
         }
+        let mut commanded = HashMap::<_, (bool, HashSet<_>)>::new();
+        for point in &points.all {
+            if let Signal::Out(Output::Order { order, .. }) = point.signal
+                && matches!(order, Order::Device { .. })
+            {
+                let (is_used, devices) = commanded.entry(&point.area).or_default();
+                *is_used |= point.is_used;
+                devices.insert(point.name.clone());
+            }
+        }
         let (mut areas, mut inputs, mut numbered) = (Vec::new(), HashMap::new(), Vec::new());
         for (number, (id, points)) in by_area.into_iter().enumerate() {
             let own = points.iter().filter(|it| it.signal.is_input());
@@ -108,6 +130,7 @@ impl Hub {
                 picture: None,
                 periods: [None; 2],
                 complaint: None,
+                commanded: commanded.remove(id).filter(|it| it.0).map(|it| it.1),
             });
             numbered.extend(points.into_iter().map(|it| (number, it)));
         }
@@ -139,7 +162,8 @@ impl Hub {
         let area = &mut self.areas[number];
         let (sight, time) = (area.copies.active(now), area.copies.time(now));
         let picture = sight.map(|it| it.picture.clone());
-        let complaint = area.courier.complaint(time);
+        let lack = picture.as_ref().and_then(|it| area.lacks_point(it));
+        let (lacks_point, complaint) = (lack.is_some(), area.courier.complaint(time));
         if area.courier.is_misinformed(time) {
             area.misinformed_until = now + RECHECK;
         }
@@ -148,7 +172,9 @@ impl Hub {
             time,
             has_bad_input: complaint.is_some(),
             is_misinformed: now < area.misinformed_until,
+            lacks_point,
         };
+        let complaint = lack.or(complaint);
         let incarnation = view.picture.and_then(|it| it.incarnation);
         let key = |next| {
             view.period(next)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use jiff::Timestamp;
 use tokio::sync::Notify;
 
-use crate::points::{Output, Point, Signal};
+use crate::points::{Order, Output, Point, Signal};
 use crate::view::{Orders, View};
 
 pub struct Slot {
@@ -89,8 +89,10 @@ impl Image {
         }
     }
 
-    /// All orders of a period that `is_new` are sent, so each has a time tag from its own period.
+    /// All orders of a period that `is_new` are sent, so each has a time tag from its own period. Its cycle
+    /// follows any change, since a master may act on nothing else.
     pub fn show_orders(&mut self, area: usize, view: &View, is_new: [bool; 2]) {
+        let mut has_changed = is_new;
         let periods = [false, true].map(|next| view.period(next).map(Orders::of));
         for place in self.places((true, area)) {
             let Slot { point, output, .. } = &self.slots[place];
@@ -98,15 +100,18 @@ impl Image {
                 let period = periods[usize::from(next)].as_ref();
                 let value = period.and_then(|it| it.value(order, &point.name));
                 let value = value.map(|it| on_wire(it, point));
-                self.set(place, value, view.time, is_new[usize::from(next)]);
+                let next = usize::from(next);
+                let is_due = is_new[next] || order == Order::Cycle && has_changed[next];
+                has_changed[next] |= self.set(place, value, view.time, is_due);
             }
         }
     }
 
-    fn set(&mut self, place: usize, value: Option<f32>, time: Timestamp, is_new: bool) {
+    /// Returns whether it is sent.
+    fn set(&mut self, place: usize, value: Option<f32>, time: Timestamp, is_new: bool) -> bool {
         let slot = &mut self.slots[place];
         if slot.is_valid.then_some(slot.value) == value && !(is_new && slot.is_valid) {
-            return;
+            return false;
         }
         slot.value = value.unwrap_or(slot.value);
         (slot.is_valid, slot.changed_at) = (value.is_some(), time);
@@ -114,6 +119,18 @@ impl Image {
             master.owed.insert(place);
             master.bell.notify_one();
         }
+        true
+    }
+
+    /// Whether it is a cycle whose orders this master has yet to be sent.
+    pub fn is_early(&self, master: u64, place: usize) -> bool {
+        let slot = &self.slots[place];
+        let is_owed = |it: &Master| {
+            let orders = self.places(slot.group()).start..place;
+            it.owed.range(orders).next().is_some()
+        };
+        matches!(slot.output, Output::Order { order, .. } if order == Order::Cycle)
+            && self.masters.get(&master).is_some_and(is_owed)
     }
 
     /// A new master is owed everything, since nothing says what it missed while it was away.

@@ -163,6 +163,11 @@ impl Outstation {
             new.done = Some(0);
             return Some(new.command.mirrored(cause::CONFIRMATION));
         }
+        if let Some(Answer::Read(place, _)) = self.answers.front()
+            && image.is_early(self.number, *place)
+        {
+            return None;
+        }
         match self.answers.pop_front() {
             Some(Answer::Fixed(answer)) => Some(answer),
             Some(Answer::Read(place, originator)) => {
@@ -183,10 +188,13 @@ impl Outstation {
             header.originator,
             self.zone_of_answers.as_ref(),
         );
-        let left = image.stations[&header.station][*done..].iter();
-        *done += left.take_while(|it| report.add(&image.slots[**it])).count();
+        let places = &image.stations[&header.station];
+        let add =
+            |it: &&usize| !image.is_early(self.number, **it) && report.add(&image.slots[**it]);
+        *done += places[*done..].iter().take_while(add).count();
+        let is_whole = *done == places.len();
         report.message.or_else(|| {
-            let ended = self.interrogations.pop_front()?;
+            let ended = self.interrogations.pop_front_if(|_| is_whole)?;
             Some(ended.command.mirrored(cause::TERMINATION))
         })
     }

@@ -3,14 +3,17 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::hub::Shared;
 use crate::wire::Application;
-use crate::wire::asdu::{Asdu, Header, WHOLE_STATION, cause, kind};
+use crate::wire::asdu::{Asdu, Header, WHOLE_STATION, cause, kind, quality};
 
 /// It asks one station at a time, to spare the source's queue, and moves on from one that is silent this long.
 const SILENCE: Duration = Duration::from_secs(2);
+
+/// A server that has given no good value in this many whole rounds is left for the next.
+const BARREN_ROUNDS: u32 = 2;
 
 pub struct Poller<'a> {
     hub: &'a Shared,
@@ -20,6 +23,10 @@ pub struct Poller<'a> {
     waiting: VecDeque<u16>,
     /// The station that is answering, and until when it is waited for.
     asked: Option<(u16, Instant)>,
+    /// How many rounds have begun since the last good value.
+    rounds: u32,
+    /// Whether its source has another address.
+    pub has_spare: bool,
 }
 
 impl<'a> Poller<'a> {
@@ -31,6 +38,8 @@ impl<'a> Poller<'a> {
             next_round: now,
             waiting: VecDeque::new(),
             asked: None,
+            rounds: 0,
+            has_spare: false,
         }
     }
 
@@ -63,6 +72,9 @@ impl Application for Poller<'_> {
             let is_scan = is_asked || matches!(cause, cause::CYCLIC | cause::BACKGROUND);
             let mut hub = self.hub.lock();
             for object in message.objects()? {
+                if object.quality & (quality::INVALID | quality::NOT_TOPICAL) == 0 {
+                    self.rounds = 0;
+                }
                 must_ask |= hub.take(station, object, is_scan, now);
             }
         }
@@ -75,6 +87,7 @@ impl Application for Poller<'_> {
     fn give(&mut self, now: Instant) -> Option<Asdu> {
         if now >= self.next_round {
             self.next_round = now + self.every;
+            self.rounds = self.rounds.saturating_add(1);
             self.stations.iter().for_each(|it| self.ask(*it));
         }
         self.asked.take_if(|it| now >= it.1);
@@ -87,6 +100,14 @@ impl Application for Poller<'_> {
             station,
         };
         Some(Asdu::command(header, &[WHOLE_STATION]))
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(
+            !self.has_spare || self.rounds <= BARREN_ROUNDS,
+            "it gives no good value"
+        );
+        Ok(())
     }
 
     fn due(&self) -> Option<Instant> {

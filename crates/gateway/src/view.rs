@@ -20,6 +20,8 @@ pub struct View<'a> {
     pub has_bad_input: bool,
     /// Whether its outputs may be for a network that has since been switched.
     pub is_misinformed: bool,
+    /// Whether they count on a device that has no point.
+    pub lacks_point: bool,
 }
 
 impl<'a> View<'a> {
@@ -28,7 +30,7 @@ impl<'a> View<'a> {
         let time = self.time + PERIOD * i32::from(next);
         let mut periods = self
             .picture
-            .filter(|_| !self.is_misinformed)?
+            .filter(|_| !self.is_misinformed && !self.lacks_point)?
             .periods
             .iter();
         periods.find(|it| match it.is_trial {
@@ -41,8 +43,8 @@ impl<'a> View<'a> {
         Some(match flag {
             Flag::Online => self.picture.is_some(),
             Flag::BadInput => self.has_bad_input,
-            Flag::Alarm => self.picture?.has_alarm || self.is_misinformed,
-            Flag::Trouble => self.picture?.has_trouble,
+            Flag::Alarm => self.picture?.has_alarm || self.is_misinformed || self.lacks_point,
+            Flag::Trouble => self.picture?.has_trouble || self.lacks_point,
             Flag::UnsafeBand => self.picture?.has_unsafe_band,
             Flag::Certified => self.picture?.has_summary,
         })

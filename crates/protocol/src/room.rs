@@ -21,6 +21,7 @@ struct Seats<Party> {
     ticks: u64,
     /// Each party's seats, by when they were taken.
     parties: BTreeMap<Party, BTreeMap<u64, Seat>>,
+    spares_busy: bool,
 }
 
 struct Seat {
@@ -45,11 +46,21 @@ impl<Party: Ord + Clone> Room<Party> {
         Self::new((files / parts).clamp(1, most) as usize)
     }
 
+    /// Any party's idle connection goes before a busy one. It suits a port where strangers can't get busy.
+    pub fn sparing_busy(self) -> Self {
+        lock(&self.seats).spares_busy = true;
+        self
+    }
+
     fn new(places: usize) -> Self {
-        let (ticks, parties) = Default::default();
+        let (ticks, parties, spares_busy) = Default::default();
         Self {
             vacancies: Arc::new(Semaphore::new(places)),
-            seats: Arc::new(Mutex::new(Seats { ticks, parties })),
+            seats: Arc::new(Mutex::new(Seats {
+                ticks,
+                parties,
+                spares_busy,
+            })),
         }
     }
 
@@ -103,7 +114,10 @@ fn network(address: IpAddr) -> IpAddr {
 
 impl<Party> Seats<Party> {
     fn evict(&mut self) -> Option<()> {
-        let largest = self.parties.values_mut().max_by_key(|seats| seats.len())?;
+        let largest = self.parties.values_mut().max_by_key(|seats| {
+            let goes_first = self.spares_busy && seats.values().any(|it| !it.is_busy);
+            (goes_first, seats.len())
+        })?;
         let (&number, _) = (largest.iter()).min_by_key(|(_, seat)| (seat.is_busy, seat.used))?;
         largest.remove(&number)?.eviction.notify_one();
         Some(())
@@ -118,7 +132,7 @@ impl<Party: Ord> Place<Party> {
 
     /// A busy connection is the last of its party to go.
     pub fn set_busy(&self, is_busy: bool) {
-        let Seats { ticks, parties } = &mut *lock(&self.seats);
+        let Seats { ticks, parties, .. } = &mut *lock(&self.seats);
         *ticks += 1;
         if let Some(seat) = (parties.get_mut(&self.party)).and_then(|it| it.get_mut(&self.number)) {
             (seat.is_busy, seat.used) = (is_busy, *ticks);

@@ -9,8 +9,8 @@ use grid::{Kind, Reference};
 use super::{COLUMNS, Input, Names, Order, Output, Point, Points, SIGNALS, Signal};
 use crate::wire::asdu::{EVERY_STATION, MOST_ADDRESS};
 
-/// Where a station's inputs start, so that an address shows its direction.
-const FIRST_INPUT: u32 = 1_000_001;
+/// Where a station's made-up inputs are. One beside a source's real address would read another live point.
+const INPUTS: std::ops::Range<u32> = 1_000_001..1_100_000;
 
 /// Points that are drafted only on request, since they are many and few control rooms have them all.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,7 +82,7 @@ fn give_addresses(points: &mut [Point]) -> Result<()> {
         let is_input = point.signal.is_input();
         (stations.entry((point.area.clone(), is_input))).or_insert(point.station);
         last_station = last_station.max(point.station);
-        if point.address > 0 {
+        if point.address > 0 && (!is_input || INPUTS.contains(&point.address)) {
             let highest = highest.entry((point.station, is_input)).or_default();
             *highest = point.address.max(*highest);
         }
@@ -101,7 +101,7 @@ fn give_addresses(points: &mut [Point]) -> Result<()> {
             })?;
             stations.insert((point.area.clone(), is_input), point.station);
         }
-        let before_first = if is_input { FIRST_INPUT - 1 } else { 0 };
+        let before_first = if is_input { INPUTS.start - 1 } else { 0 };
         let highest = (highest.entry((point.station, is_input))).or_insert(before_first);
         *highest += 1;
         point.address = *highest;

@@ -49,7 +49,7 @@ fn a_draft_keeps_what_people_wrote_and_fills_in_what_they_left() {
     let (new, _) = draft(Some(&old), &[("a".into(), Names::default())].into(), &[]).unwrap();
     let new = String::from_utf8(new).unwrap();
     let start = "Note,Area,Signal,Name,Station,Address,Scale,Used\n\"kW, T1\",a,meter_p,,7,500,0.001,1\n\
-        ,a,life,,9,40,1,0\n,a,breaker,12,7,501,-1,1\n,a,online,,9,41,1,1\n";
+        ,a,life,,9,40,1,0\n,a,breaker,12,7,1000001,-1,1\n,a,online,,9,41,1,1\n";
     assert!(new.starts_with(start), "{new}");
     assert_eq!(new.matches(",life,").count(), 1);
 }

@@ -27,7 +27,7 @@ pub async fn serve(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
 ) -> Infallible {
-    let room = Room::with_share(FILE_SHARE, MOST_CONNECTIONS);
+    let room = Room::with_share(FILE_SHARE, MOST_CONNECTIONS).sparing_busy();
     loop {
         let (socket, place) = room.accept(&listener).await;
         let Ok(peer) = socket.peer_addr() else {
@@ -85,6 +85,10 @@ async fn admit(
 struct OnceStarted<F>(Option<Outstation>, F);
 
 impl<F: Fn(Instant) -> Outstation> Application for OnceStarted<F> {
+    fn start(&mut self) {
+        self.0 = None;
+    }
+
     fn take(&mut self, message: Asdu, now: Instant) -> Result<()> {
         self.0.get_or_insert_with(|| self.1(now)).take(message, now)
     }

@@ -38,6 +38,7 @@ pub async fn poll(
                 *failure = Failure::default();
                 let now = Instant::now();
                 let mut poller = Poller::new(&hub, &stations, every, now);
+                poller.has_spare = source.addresses.len() > 1;
                 let link = Link::new(Side::Controlling, config.link, now);
                 converse(stream, link, &mut poller, &Notify::new()).await
             };

@@ -154,3 +154,27 @@ fn commands_get_the_standard_answers() {
     let ended = all.iter().filter(|it| it.header.cause == 10);
     assert!(ended.map(|it| it.header.station).eq([1, 2]));
 }
+
+#[test]
+fn a_cycle_follows_replaced_outputs_even_if_it_is_asked_for() {
+    for command in ["6601 0500 0100 030000", "6401 0600 0100 000000 14"] {
+        let rig = Rig::new();
+        let mut picture = rig.picture(1, 0..1);
+        rig.see(0, Some(picture.clone()), Duration::ZERO);
+        let mut master = rig.master();
+        drain(&mut master, rig.now);
+        picture.periods[0].outputs.fill([7.0; 2]);
+        rig.see(0, Some(picture), Duration::ZERO);
+        (master.take(Asdu::parse(&bytes(command)).unwrap(), rig.now)).unwrap();
+        let sent = drain(&mut master, rig.now);
+        let has_cycle = |it: &Asdu| it.objects().unwrap().iter().any(|it| it.address == 3);
+        let first = sent.iter().position(has_cycle).unwrap();
+        let changes = sent[..=first].iter().filter(|it| it.header.cause == 3);
+        let outputs = changes.flat_map(|it| it.objects().unwrap());
+        assert_eq!(
+            outputs.filter(|it| it.address >= 100).count(),
+            DEVICES as usize
+        );
+        assert_eq!(sent.iter().filter(|it| has_cycle(it)).count(), 2);
+    }
+}

@@ -27,6 +27,12 @@ pub trait Application {
     fn take(&mut self, message: Asdu, now: Instant) -> Result<()>;
     /// The next message, which is sent at once.
     fn give(&mut self, now: Instant) -> Option<Asdu>;
+    /// The peer has sent STARTDT, after none or after a STOPDT.
+    fn start(&mut self) {}
+    /// An error ends the connection.
+    fn check(&self) -> Result<()> {
+        Ok(())
+    }
     /// When it will have one, if only time passes.
     fn due(&self) -> Option<Instant> {
         None
@@ -150,6 +156,9 @@ impl Link {
             ([TEST_ACT, 0, 0, 0], _) => self.signal(TEST_CON),
             ([TEST_CON, 0, 0, 0], _) => self.tested_at = None,
             ([START_ACT, 0, 0, 0], Side::Controlled) => {
+                if self.transfer != Transfer::Started {
+                    application.start();
+                }
                 self.transfer = Transfer::Started;
                 self.signal(START_CON);
             }
@@ -185,6 +194,7 @@ impl Link {
     ) -> Result<(Vec<Vec<u8>>, Instant)> {
         let is_overdue = self.answer_due().is_some_and(|it| now >= it);
         ensure!(!is_overdue, "it didn't answer within t1");
+        application.check()?;
         while self.has_room()
             && let Some(message) = application.give(now)
         {

@@ -12,7 +12,12 @@ pub struct Tag(pub [u8; 7]);
 
 impl Tag {
     pub fn new(time: Timestamp, zone: &TimeZone) -> Self {
-        let is_summer = zone.to_offset_info(time).dst().is_dst();
+        // Irish law makes winter the exception, so the zone's own flag says only that there are seasons.
+        let own = zone.to_offset_info(time);
+        let is_summer = match zone.following(time).next() {
+            Some(next) if next.dst() != own.dst() => own.offset() > next.offset(),
+            _ => own.dst().is_dst(),
+        };
         let time = zone.to_datetime(time);
         let [low, high] = (time.second() as u16 * 1000 + time.millisecond() as u16).to_le_bytes();
         Self([

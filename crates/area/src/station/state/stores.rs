@@ -102,7 +102,9 @@ impl State {
         for (store, row) in inputs.charges.rows() {
             let id = &store.id;
             let reading = match (row.filter(|_| is_fresh), gauges) {
-                (None, _) => Err(format!("{CHARGE} has no recent reading for it")),
+                (None, gauges) => (gauges.filter(|_| is_fresh && self.has_charge_point(id)))
+                    .and_then(|it| it.newest(id))
+                    .ok_or_else(|| format!("{CHARGE} has no recent reading for it")),
                 (Some(Ok(row)), Some(gauges)) => gauges.judge(id, *row),
                 // A day is verified again until the next has begun, so a reading may be from its second period.
                 (Some(Ok(row)), None) if row.0 > start + PERIOD * 2 => Err(in_future(row.0)),

@@ -32,6 +32,8 @@ pub struct Switchyard {
     outcome: Outcome,
     /// By gateway: when it last spoke, and the points that it believed.
     heard: BTreeMap<String, (Duration, BTreeSet<PointId>)>,
+    /// By gateway, the stores whose charge it reads.
+    stores: BTreeMap<String, BTreeSet<String>>,
     /// How many entries the record had once it had the last move.
     noted: u64,
 }
@@ -61,6 +63,15 @@ impl State {
         let believed = told.points.iter().filter(|it| it.is_believed);
         let believed = believed.map(|it| it.id.clone()).collect();
         (self.switchyard.heard).insert(told.gateway.clone(), (self.now.steady, believed));
+        let stores = BTreeSet::from_iter(told.stores.iter().cloned());
+        let known = self
+            .switchyard
+            .stores
+            .entry(told.gateway.clone())
+            .or_default();
+        if std::mem::replace(known, stores) != *known {
+            self.change();
+        }
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
         points.disown(told, |it| self.switchyard.heard.contains_key(it));
@@ -167,6 +178,11 @@ impl State {
 
     pub(super) fn points_in_force(&self) -> PointStates {
         self.switchyard.outcome.in_force.clone()
+    }
+
+    /// A `charge.csv` that leaves such a store out says nothing of it.
+    pub(super) fn has_charge_point(&self, store: &str) -> bool {
+        self.switchyard.stores.values().any(|it| it.contains(store))
     }
 
     pub(super) fn is_vouched_for(&self, id: &PointId) -> bool {

@@ -45,7 +45,11 @@ impl Rig {
 
     fn tell(&self, gateway: &str, points: &[PointReading]) {
         let (gateway, points) = (gateway.into(), points.to_vec());
-        let told = Switchgear { gateway, points };
+        let told = Switchgear {
+            gateway,
+            points,
+            stores: Vec::new(),
+        };
         self.station.post.send(Event::Points(told.into()));
         self.guard();
     }
@@ -154,7 +158,7 @@ fn a_point_whose_branch_has_moved_leaves_no_day_until_it_is_renamed() {
     rig.tell_one(PointKind::Breaker, "2", false);
     assert!(rig.status().refused["points"].contains("points file"));
     rig.tell_one(PointKind::Breaker, "bus:2-3", false);
-    assert_eq!(rig.switched_off().0, [1]);
+    assert_eq!(rig.switched_off().0, [2]);
 }
 
 #[test]
@@ -163,6 +167,7 @@ fn a_move_that_cannot_be_saved_leaves_no_day_and_is_not_acknowledged() {
     let points = vec![rig.point(PointKind::Breaker, "bus:2-3", 1, false)];
     let told = Arc::new(Switchgear {
         gateway: "g".into(),
+        stores: Vec::new(),
         points,
     });
     let receipt = || rig.station.step(|it| it.receipt(&told));
