@@ -7,7 +7,7 @@
 | The registry can't check a proof, a reading or a result | A proof is about the area's network, which must not leave the area. A reading comes from a meter that only the area sees. Whatever message an honest area could send, a dishonest one can too. So the registry bounds the harm by the enrolment, and each summary commits to its inputs and proof for a later audit |
 | Half of the disks lost together | A write is acknowledged once a majority has it. With five replicas, those three disks may be its only copies. Waiting for all five would stop the exchange when one is down |
 | `force-join` and `restore` can lose writes | They are for when the disks that hold those writes are gone or silent. Nothing that answers can tell a silent disk with later writes from one without |
-| A starting replica may wait though a majority runs | It can't tell whether its own disk was rolled back. Two starters of five, beside two that run, may be the two who have forgotten a write whose third copy is on the silent one |
+| A starting replica may wait though a majority runs | After a reboot [it can't tell](machine-memory.md) whether its own disk was rolled back. Two starters of five, beside two that run, may be the two who have forgotten a write whose third copy is on the silent one |
 | A fallback may not be holdable | It is the exchange at the last reading. If the load then rises past what the devices can make up, no dispatch holds it, and the scheduler has no certified set to choose another from. The area reports `failed`, and writes its safest outputs |
 | Input can change after the gate | Any schedule is fixed at some moment. Freezing again without end would let one restless area keep all from a schedule. The area's own verification, and its guard on the outputs, cover the rest |
 | A result can be `unverifiable` | An area that was away has no input from the time of that schedule. `passed` or `failed` would be a guess |

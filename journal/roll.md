@@ -17,13 +17,26 @@ Only the chosen design was built. The others' figures are counts for 3,800 areas
 | Every replica tells every other whom it hears | 1,900 small calls, 20 between replicas | A new leader could still not trust what it had missed as a follower |
 | **Heartbeats, which the leader collects** | 1,900 small calls, 4 between replicas, no entry | Chosen. An idle area's polls already ping at least once a second |
 
-The leader's clock runs only in rounds that a majority answered, counts 2 s at most for each, and starts at its election. Restarts, pauses and partitions of the replicas then need no
-case of their own. The price is that elections less than a minute apart would hide a dead area.
+The leader's clock runs only in rounds that a majority answered, and counts 2 s at most for each. Restarts, pauses and partitions of the replicas then need no
+case of their own.
 
 Silence covers a summary, as a hold does, and doesn't withdraw it. So a fleet that was cut off comes back with no storm of summaries, and a client needs no new behaviour.
 
 **A wrong guess.** Any replica that thought it led could take the notes. In the simulation, a leader that could send but not receive took every heartbeat for 14 s, and its successor handed
 all four areas to their second copies. A replica now gives its notes only to its own leader.
+
+## Across elections
+
+The count used to start at each vote, which we took to be rare. But every start of any replica changes the vote, so one full disk stopped every takeover.
+
+| option | why not, or why |
+| --- | --- |
+| Only keep it while the same process leads | A rolling restart changes the leader too |
+| Log "unheard for 15 s" | A new command, and writes just when a fleet is cut off |
+| **Keep it, and send it with each collection** | Chosen. It is empty for a healthy fleet |
+
+A count can be stale, so it lasts 30 s, and a new leader always listens for 8 s itself before a finding or a takeover. So does one that learns that another has taken notes meanwhile.
+Leaders that change faster than that, or a restart of all, still delay a finding.
 
 ## Which copy
 

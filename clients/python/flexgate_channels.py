@@ -1,4 +1,4 @@
-"""Connections to the replicas, which keep away from revoked certificates.
+"""Connections to the replicas, which keep away from revoked certificates and from other clusters.
 
 `grpcio` doesn't show a client its server's certificate. But a replica's certificate also has a name
 made from its serial number. So a plain TLS handshake finds the number, and gRPC then requires that
@@ -9,6 +9,7 @@ import contextlib
 import socket
 import ssl
 import time
+from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
 
@@ -24,6 +25,53 @@ ASK_EVERY_S = 30.0
 ASK_PATIENCE_S = 3.0
 # A certificate is issued this long after its "not before" date.
 BACKDATED = timedelta(days=1)
+
+
+class Expectation(grpc.UnaryUnaryClientInterceptor):  # type: ignore[misc]  # grpcio has no types.
+    """Names its cluster in each call, and the latest members that it has seen.
+
+    A rehearsal, or a replica that was rolled back to former members, then turns the call away.
+    """
+
+    def __init__(self) -> None:
+        self._cluster, self._is_pinned = "", False
+        self._members = 0, 0
+
+    def learn(self, answers: list[calls.Health], asked: int) -> None:
+        """Takes the cluster of most of those `asked`, for good. In doubt, the earliest era's."""
+        serving = [it for it in answers if it.serving and (it.era or it.members_since)]
+        serving.sort(key=lambda it: (it.era, it.members_since))
+        clusters = [it.cluster for it in serving]
+        if clusters and not self._is_pinned:
+            most = [it for it in clusters if 2 * clusters.count(it) > asked]
+            self._is_pinned = any(most)
+            if self._cluster != (most or clusters)[0]:
+                self._cluster, self._members = (most or clusters)[0], (0, 0)
+        if own := [it for it in serving if it.cluster == self._cluster]:
+            least = own[0].era, own[0].members_since
+            self._members = least if least[0] != self._members[0] else max(least, self._members)
+
+    def intercept_unary_unary(
+        self,
+        continuation: Callable[..., grpc.Future],
+        client_call_details: grpc.ClientCallDetails,
+        request: object,
+    ) -> grpc.Future:
+        era, since = self._members
+        metadata = [("flexgate-cluster", self._cluster), ("flexgate-members", f"{era}.{since}")]
+        metadata[:0] = client_call_details.metadata or ()
+        answer = continuation(client_call_details._replace(metadata=metadata), request)
+        if client_call_details.method.endswith(("/Ping", "/Heartbeat")):
+            answer.add_done_callback(self._note_members)
+        return answer
+
+    def _note_members(self, answer: grpc.Future) -> None:
+        """Members can change sooner than all replicas are asked again."""
+        if answer.code() == grpc.StatusCode.OK:
+            reply = answer.result()
+            health = calls.Health.FromString(reply) if isinstance(reply, bytes) else reply
+            if isinstance(health, calls.Health) and health.era == self._members[0]:
+                self._members = max(self._members, (health.era, health.members_since))
 
 
 class Channels:
@@ -42,6 +90,7 @@ class Channels:
             raise ValueError(f"{authority} is not the certificate of a flexgate authority")
         self._authority_key = key
         self._addresses = addresses
+        self._expectation = Expectation()
         self._open: dict[str, tuple[x509.Certificate, grpc.Channel]] = {}
         self._notices: dict[str, x509.CertificateRevocationList] = {}
         self._asked_at = -float("inf")
@@ -57,7 +106,7 @@ class Channels:
         shown, channel = self._open[address]
         if any(revokes(notice, shown) for notice in self._notices.values()):
             raise ConnectionRefusedError(f"the certificate at {address} is revoked")
-        return channel
+        return grpc.intercept_channel(channel, self._expectation)
 
     def drop(self, address: str) -> None:
         """Call after a failure, since the replica may come back with a new certificate."""
@@ -85,11 +134,15 @@ class Channels:
         with contextlib.ExitStack() as stack:
             channels = [stack.enter_context(self._dial(at, SERVER_NAME)) for at in self._addresses]
             method = "/flexgate.v1.Registry/ListRevocations"
+            healths = []
             for answer in [it.unary_unary(method).future(b"", ASK_PATIENCE_S) for it in channels]:
                 if answer.exception() is None:
-                    for notice in calls.Revocations.FromString(answer.result()).notices:
+                    revocations = calls.Revocations.FromString(answer.result())
+                    healths.append(revocations.health)
+                    for notice in revocations.notices:
                         if (signed := self._signed(notice)) is not None:
                             self._notices[notice] = signed
+        self._expectation.learn(healths, len(self._addresses))
         self._asked_at = time.monotonic()
 
     def revoked_by(self, notice: str) -> list[int]:

@@ -26,7 +26,7 @@ pub use client::{Client, Connection, History, Session, Survey};
 pub use error::Error;
 pub use grpc::{Grpc, Resolver, Trunk, pair, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};
-pub use membership::Membership;
+pub use membership::{Expected, Membership};
 pub use revoked::Revoked;
 pub use room::Room;
 pub use transport::{Admission, Flow, Handler, Transport};

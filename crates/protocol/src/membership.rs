@@ -1,8 +1,57 @@
-//! Orders the sets of members that a cluster has had.
+//! Which cluster a call is meant for, and the order of the sets of members that a cluster has had.
 
 use serde::{Deserialize, Serialize};
 
-use crate::Health;
+use crate::{Error, Health};
+
+const OTHER_CLUSTER: &str = "the client is of another cluster";
+
+/// What a client asks of the replica that it calls.
+#[derive(Clone, Debug, Default)]
+pub struct Expected {
+    /// As [`Health::cluster`] has it. Any will do if this is empty.
+    pub cluster: String,
+    pub members: Membership,
+}
+
+impl Expected {
+    /// The request metadata that carries the cluster.
+    pub(crate) const HEADER: &str = "flexgate-cluster";
+
+    /// A replica that has entered no cluster has nothing to mislead a client with.
+    pub fn check_cluster(&self, own: Option<impl ToString>) -> Result<(), Error> {
+        let theirs = &self.cluster;
+        match own.map(|it| it.to_string()) {
+            Some(own) if !theirs.is_empty() && own != *theirs => Err(Error::Unavailable(format!(
+                "{OTHER_CLUSTER} ({theirs}) than this replica ({own})"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// A replica that hasn't caught up may only have yet to apply its own log.
+    pub fn check_members(
+        &self,
+        own: Membership,
+        has_caught_up: impl FnOnce() -> bool,
+    ) -> Result<(), Error> {
+        let seen = self.members;
+        if own >= seen {
+            return Ok(());
+        }
+        Err(Error::Unavailable(match has_caught_up() {
+            true => format!(
+                "the client has seen later members ({seen}) than this replica has ({own}), \
+                 so the replica is behind, or is of a former cluster"
+            ),
+            false => "this replica has no leader, or has yet to catch up with one".into(),
+        }))
+    }
+
+    pub(crate) fn is_other_cluster(error: &Error) -> bool {
+        matches!(error, Error::Unavailable(text) if text.contains(OTHER_CLUSTER))
+    }
+}
 
 /// A client sends the latest that it has seen, and a replica with an earlier one turns it away.
 /// Replicas that were all rolled back can't tell that by themselves.
@@ -35,5 +84,18 @@ impl Membership {
 impl std::fmt::Display for Membership {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "{}.{}", self.era, self.since)
+    }
+}
+
+#[test]
+fn only_a_replica_that_has_caught_up_is_said_to_be_of_a_former_cluster() {
+    let expected = Expected {
+        members: Membership { era: 7, since: 0 },
+        ..Expected::default()
+    };
+    for has_caught_up in [false, true] {
+        let refusal = expected.check_members(Membership::default(), || has_caught_up);
+        let text = refusal.unwrap_err().to_string();
+        assert_eq!(text.contains("later members"), has_caught_up, "{text}");
     }
 }

@@ -79,6 +79,11 @@ impl Revoked {
         (state.suspected, state.is_settled) = (List::default(), true);
     }
 
+    /// Whether the replica has caught up since it started.
+    pub fn is_settled(&self) -> bool {
+        self.read().is_settled
+    }
+
     pub fn notices(&self) -> Vec<String> {
         let known = &self.read().known;
         let orders = known.identities.values().flatten();

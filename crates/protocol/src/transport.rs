@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use jiff::Timestamp;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Caller, Error, Membership};
+use crate::{Caller, Error, Expected};
 
 /// Makes one attempt at a call. It may hang; dropping the future abandons the attempt.
 pub trait Transport: Send + Sync + 'static {
@@ -65,9 +65,9 @@ pub trait Handler: Send + Sync + 'static {
         false
     }
 
-    /// A caller that has seen a later one is turned away.
-    fn membership(&self) -> Option<Membership> {
-        None
+    /// Turns away a caller that means another cluster, or has seen later members.
+    fn check(&self, _expected: &Expected) -> Result<(), Error> {
+        Ok(())
     }
 
     /// Decides on a call before its body is read.

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::WallClock;
 use crate::consensus::{Image, Node, addresses_of, position_of};
 use crate::landmark::Landmark;
+use crate::memory::MachineMemory;
 use crate::peers::{Peers, call};
 use crate::rule::{Answer, Card, Census, ClusterId, ReplicaId, Unsure, Verdict};
 
@@ -30,6 +31,7 @@ pub struct Belonging {
     pub peers: Arc<Peers>,
     pub landmark: Arc<Landmark>,
     pub clock: Arc<WallClock>,
+    pub memory: Arc<MachineMemory>,
     pub disk: Arc<dyn Disk>,
 }
 
@@ -58,12 +60,14 @@ impl Belonging {
         let (running, mark) = (self.node.has_joined(), self.landmark.mark());
         let time = u64::try_from((self.clock)().as_second()).unwrap_or(0);
         let entered = self.peers.cluster().unwrap_or_default();
+        let starts = self.memory.starts(&self.peers.life());
         move |image| {
             let addresses = image.membership().map(addresses_of).unwrap_or_default();
             let answer = Answer {
                 cluster: entered,
                 running,
                 may_forget: false,
+                starts,
                 ballot: image.ballot,
                 last: image.last(),
                 is_of_earlier_release: image.old_version.is_some_and(|it| it < 5),
@@ -126,7 +130,7 @@ impl Belonging {
                 Ok(Verdict::GiveWay(successor)) => self.give_way(successor).await?,
                 Err(unsure) => {
                     // It joins no such cluster, but answers it, since that may be waiting to start.
-                    if let Unsure::Unlisted(holder) = unsure
+                    if let Unsure::Unlisted(holder) | Unsure::Foreign(holder) = unsure
                         && let Some(cluster) = census.cluster_of(holder)
                     {
                         self.peers.enter(cluster, census.best_of(cluster)).await;

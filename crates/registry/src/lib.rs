@@ -19,6 +19,7 @@ mod horizon;
 mod landmark;
 mod leader;
 mod membership;
+mod memory;
 mod payloads;
 mod peers;
 mod recent;

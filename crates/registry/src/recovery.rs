@@ -109,6 +109,8 @@ impl Recovery {
 
     /// This replica's answer to one that is starting.
     pub async fn answer(&self) -> io::Result<Holdings> {
+        let life = self.peers.life();
+        (self.belonging.memory).update(|it| it.starts.note_answer(&life))?;
         let may_forget = !self.peers.has_saved_boots().await;
         Ok(Holdings {
             answer: Answer {
@@ -249,7 +251,9 @@ impl Recovery {
                 let (source, index) = (choice.source, choice.last.index);
                 tracing::info!(source, index, %cluster, "recovered");
                 self.peers.set_era(image.ballot.era(), false);
-                return self.log.adopt(Image { cluster, ..image }).await;
+                self.log.adopt(Image { cluster, ..image }).await?;
+                let life = self.peers.life();
+                return (self.belonging.memory).update(|it| it.starts.settle(&life, round));
             }
             drop(turn);
             if Instant::now() >= next_report {

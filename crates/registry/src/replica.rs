@@ -24,6 +24,7 @@ use crate::horizon::Keeper;
 use crate::landmark::Landmark;
 use crate::leader::Leader;
 use crate::membership::Members;
+use crate::memory::MachineMemory;
 use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
 use crate::peers::{Former, Lanes, Peers};
 use crate::recovery::Recovery;
@@ -48,6 +49,8 @@ pub struct Surroundings {
     pub disk: Arc<dyn Disk>,
     /// The folder of its key, which may outlive the state folder.
     pub keys: Arc<dyn Disk>,
+    /// A folder that outlasts the process, but not a reboot, and is on no disk.
+    pub memory: Option<Arc<dyn Disk>>,
     pub lanes: Lanes,
     pub clock: WallClock,
     /// The replica keeps this up to date, for the lanes to consult.
@@ -101,7 +104,8 @@ impl Replica {
             ..
         } = world;
         let clock = Arc::new(Clock::new(world.clock));
-        let log = LogStore::open(id, disk.clone(), tuning.log_room_bytes);
+        let memory = Arc::new(MachineMemory::new(world.memory));
+        let log = LogStore::open(id, disk.clone(), memory.clone(), tuning.log_room_bytes);
         let mut writers = Workers::default();
         let store = Store::open(disk.clone(), clock.own.clone(), &tuning, &mut writers);
         let mut former = Former::new(disk.clone(), world.keys.clone());
@@ -109,6 +113,7 @@ impl Replica {
         let landmark = async { Ok(Landmark::read(&world.keys).await) };
         let ((log, log_writer), store, life, landmark) =
             futures::try_join!(log, store, life, landmark)?;
+        memory.resume(log.reach(), &life)?;
         let peers = Arc::new(Peers::new(life, former, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let own = peers.clone();
@@ -147,6 +152,7 @@ impl Replica {
             peers: peers.clone(),
             landmark: landmark.clone(),
             clock: clock.own.clone(),
+            memory,
             disk,
         };
         let recovery = Arc::new(Recovery::new(

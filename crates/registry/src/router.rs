@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use jiff::Timestamp;
-use protocol::{Admission, Caller, Error, Handler, Membership, Role};
+use protocol::{Admission, Caller, Error, Expected, Handler, Role};
 
 use crate::Replica;
 use crate::belonging::Introduce;
@@ -35,9 +35,15 @@ impl<Clients: Handler> Handler for Front<Clients> {
         self.replica.revoked.contains(caller)
     }
 
-    /// One that is still starting has better reasons to give, and must take an override.
-    fn membership(&self) -> Option<Membership> {
-        (self.replica.has_joined()).then(|| self.replica.vitals.membership())
+    fn check(&self, expected: &Expected) -> Result<(), Error> {
+        let own = &self.replica;
+        expected.check_cluster(own.peers.cluster())?;
+        // One that is still starting has better reasons to give, and must take an override.
+        if !own.has_joined() {
+            return Ok(());
+        }
+        let has_caught_up = || own.revoked.is_settled() && own.node.is_serving();
+        expected.check_members(own.vitals.membership(), has_caught_up)
     }
 
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {

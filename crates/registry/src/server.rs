@@ -63,11 +63,17 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         config.state.display()
     );
     let listener = listen(&config).with_context(|| format!("can't listen on {}", config.listen))?;
+    let memory = crate::memory::folder_for(&config.state).inspect_err(|error| {
+        tracing::warn!(
+            "it can't use /dev/shm, so its next start will wait as after a reboot: {error:#}"
+        );
+    });
     let (replica, running) = Replica::open(Surroundings {
         id: config.id,
         addresses,
         disk,
         keys: Arc::new(RealDisk::open(&config.identity.0)?),
+        memory: memory.ok(),
         lanes,
         clock: Box::new(protocol::clock::now),
         revoked,

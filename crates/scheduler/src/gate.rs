@@ -126,6 +126,13 @@ impl Gate {
         // How far to skip depends on when the registry hears of it, so each try works that out anew.
         while self.client.overview().await?.cycle.number == cycle.number {
             let skip = clock.skip(cycle, self.time.now().await, cause.clone());
+            // No order opens an earlier cycle again.
+            if skip.advance > 1 && self.time.has_leapt() {
+                let text = "the replicas' clocks have leapt ahead: it waits to see if that lasts";
+                self.alarms.fail(PUBLISHING, text.into());
+                tokio::time::sleep(SKIP_PATIENCE).await;
+                continue;
+            }
             match self.client.giving_up_after(SKIP_PATIENCE).call(skip).await {
                 Ok(_) => _ = self.metrics.skipped.inc(),
                 Err(error) if error.rule() == Some(Rule::Cycle) || error.is_transient() => {}

@@ -15,6 +15,9 @@ use tokio::time::{Instant, sleep};
 const LONGEST_NAP: Duration = Duration::from_millis(250);
 /// A smaller lag than this is only the time that answers take.
 const SLIGHT_LAG: SignedDuration = SignedDuration::from_secs(1);
+/// A leap ahead is doubted for this part of its length, since that is what believing it can cost,
+/// and at most for so long.
+const DOUBT: (u32, Duration) = (100, Duration::from_mins(15));
 
 #[derive(Clone, Default)]
 pub struct Time(watch::Sender<Option<Reading>>);
@@ -30,6 +33,8 @@ struct Reading {
     past_lag: (SignedDuration, Instant),
     /// Nothing has been stamped with more than a slight lag since then.
     lagged_until: Option<Instant>,
+    /// The last reading before a leap ahead that is still in doubt, and when that came.
+    before_leap: Option<(Timestamp, Instant)>,
 }
 
 impl Reading {
@@ -88,7 +93,14 @@ impl Time {
             true => Some(Instant::now()),
             false => last.and_then(|it| it.lagged_until),
         };
+        let before = last.map(|it| it.before_leap.unwrap_or((it.now(), Instant::now())));
+        let before_leap = before.filter(|&(time, at)| {
+            let leap = Duration::try_from(agreed.duration_since(time)).unwrap_or_default();
+            let leap = leap.saturating_sub(at.elapsed());
+            leap > PERIOD.unsigned_abs() && at.elapsed() < (leap / DOUBT.0).min(DOUBT.1)
+        });
         self.0.send_replace(Some(Reading {
+            before_leap,
             agreed,
             at: Instant::now(),
             lag,
@@ -101,6 +113,11 @@ impl Time {
     /// How far ahead the leader's time may be.
     pub async fn lead(&self) -> SignedDuration {
         self.reading().await.lead
+    }
+
+    /// Whether the clocks have just leapt ahead by more than a period, and may yet come back.
+    pub fn has_leapt(&self) -> bool {
+        self.0.borrow().is_some_and(|it| it.before_leap.is_some())
     }
 
     pub fn is_known(&self) -> bool {
@@ -200,6 +217,23 @@ mod tests {
             assert_eq!(agreed(&time, clocks).await, 10, "{clocks:?}");
         }
         assert_eq!(agreed(&time, &[12, 12]).await, 12);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leap_ahead_is_doubted_until_it_is_undone_or_has_lasted() {
+        let time = Time::default();
+        for (hour, minutes_later, has_leapt) in [
+            (10, 0, false),
+            (34, 0, true),
+            (10, 0, false),
+            (34, 0, true),
+            (34, 10, true),
+            (34, 5, false),
+        ] {
+            sleep(Duration::from_mins(minutes_later)).await;
+            agreed(&time, &[hour; 3]).await;
+            assert_eq!(time.has_leapt(), has_leapt, "{hour} {minutes_later}");
+        }
     }
 
     /// The true hour is 10. The same clocks could as well be a right one and a fast one.

@@ -57,6 +57,8 @@ pub(crate) struct Machine {
     backup: SimulatedDisk,
     /// A disk for its key alone, which no fault touches. Otherwise the key shares the state's fate.
     keys: Option<Arc<SimulatedDisk>>,
+    /// It outlasts a process, but no power cut.
+    memory: Arc<SimulatedDisk>,
     skew: Arc<Mutex<SignedDuration>>,
     pub running: Option<Running>,
     /// Whether its disk has been made to fail, so that its process may stop by itself.
@@ -81,6 +83,7 @@ impl Machine {
             disk: Arc::new(SimulatedDisk::new(random.random())),
             backup: SimulatedDisk::new(random.random()),
             keys: None,
+            memory: SimulatedDisk::new(0).into(),
             skew: Arc::default(),
             running: None,
             doomed: false,
@@ -247,6 +250,9 @@ impl World {
             Loss::Rollback => machine.backup.after_power_cut().into(),
             Loss::Wipe => SimulatedDisk::new(seed).into(),
         };
+        if !matches!(loss, Loss::Process) {
+            machine.memory = SimulatedDisk::new(0).into();
+        }
         if matches!(loss, Loss::Rollback | Loss::Wipe) {
             (machine.harmed_at, machine.forgets_a_boot) = (Some(now), true);
         }
@@ -278,9 +284,11 @@ impl World {
         machine.keys.as_ref().unwrap_or(&machine.disk)
     }
 
-    /// Stops a machine, and gives it a copy of a disk from elsewhere.
+    /// Stops a machine's process, and gives it a copy of a disk from elsewhere.
     pub fn swap_disk(&mut self, name: &str, disk: &SimulatedDisk) {
+        let memory = self.machine(name).memory.clone();
         self.kill(name, Loss::Wipe);
+        self.machine(name).memory = memory;
         self.machine(name).disk = disk.after_power_cut().into();
     }
 
@@ -568,6 +576,7 @@ impl World {
             addresses: self.machines[name].listed.clone(),
             disk: disk.clone(),
             keys: keys.as_ref().unwrap_or(disk).clone(),
+            memory: Some(self.machines[name].memory.clone()),
             lanes: Lanes {
                 control: socket.clone(),
                 bulk: socket.clone(),

@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 PEM = serialization.Encoding.PEM
+RENEWAL = x509.ObjectIdentifier("2.25.6129483170592837461")
 
 
 def rotate(x, who, identity, *life):
@@ -40,7 +41,7 @@ def sign(keys, role, out):
         .serial_number(0x1234)
         .not_valid_before(now - timedelta(days=1))
         .not_valid_after(now + timedelta(hours=1))
-        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH]), False)
+        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, RENEWAL]), False)
         .sign(own, hashes.SHA256() if isinstance(own, ec.EllipticCurvePrivateKey) else None)
     )
     secret = key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())

@@ -181,6 +181,7 @@ impl Rig {
     async fn start_replica(&self) {
         let (line, lag) = (self.line("replica:1", watch::Sender::default()), LAG.get());
         let opened = Replica::open(Surroundings {
+            memory: None,
             id: 1,
             addresses: [(1, ADDRESS.into())].into(),
             disk: Arc::new(SimulatedDisk::new(1)),

@@ -1,10 +1,10 @@
 //! What a client knows of a cluster's members, and how it reaches each. There is no I/O here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Health, Membership};
+use crate::{Expected, Health, Membership};
 
 /// A cluster has a new era only when it is restored or overridden.
 const ERAS_KEPT: usize = 16;
@@ -22,18 +22,49 @@ pub struct Roster {
     pub seen: Membership,
     /// For each era, the latest members seen in it.
     reached: BTreeMap<u64, u64>,
+    /// The only cluster that it calls, or empty.
+    #[serde(default)]
+    cluster: String,
+    /// Whether enough replicas have said that `cluster` is the one. Until then each enquiry chooses anew.
+    #[serde(default)]
+    is_pinned: bool,
+    /// Its members were learnt under another config file, which may have meant another cluster.
+    #[serde(default)]
+    is_inherited: bool,
+    #[serde(default)]
+    routes: BTreeMap<u64, Route>,
 }
+
+/// The ways to one member.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Route {
+    /// Where it last answered.
+    heard_at: Option<String>,
+    /// The cluster's addresses for it, while it answered at a configured one. If that is not among
+    /// them, it is a gateway to them.
+    known_as: BTreeSet<String>,
+    /// Where else it may be, while it is silent.
+    leads: BTreeSet<String>,
+}
+
+/// An address, and what the replica there said.
+type Answer = (String, Health);
 
 impl Roster {
     /// Carries on from the saved roster that shares an address with the config file. Any other is
     /// of another cluster that the same key is used with, such as a rehearsal.
+    ///
+    /// A config file with other addresses may mean another cluster, so that is then found anew.
     pub fn resume(configured: &[String], saved: Vec<Self>) -> Self {
         let mut fresh = Self {
             configured: configured.iter().map(|it| (it.clone(), None)).collect(),
             members: configured.to_vec(),
             ..Self::default()
         };
-        let Some(saved) = saved.into_iter().find(|it| it.is_same_cluster(&fresh)) else {
+        if let Some(same) = saved.iter().find(|it| it.has_config_of(&fresh)) {
+            return same.clone();
+        }
+        let Some(saved) = saved.into_iter().find(|it| it.shares_an_address(&fresh)) else {
             return fresh;
         };
         for (address, id) in &mut fresh.configured {
@@ -41,11 +72,31 @@ impl Roster {
         }
         Self {
             configured: fresh.configured,
+            cluster: String::new(),
+            is_pinned: false,
+            is_inherited: true,
             ..saved
         }
     }
 
-    pub fn is_same_cluster(&self, other: &Self) -> bool {
+    /// Whether the other need no longer be saved.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let is_apart = other.is_pinned && other.cluster != self.cluster;
+        self.has_config_of(other) || (self.shares_an_address(other) && !is_apart)
+    }
+
+    pub fn expected(&self) -> Expected {
+        Expected {
+            cluster: self.cluster.clone(),
+            members: self.seen,
+        }
+    }
+
+    fn has_config_of(&self, other: &Self) -> bool {
+        self.configured.keys().eq(other.configured.keys())
+    }
+
+    fn shares_an_address(&self, other: &Self) -> bool {
         self.configured.keys().any(|it| other.is_configured(it))
     }
 
@@ -58,25 +109,72 @@ impl Roster {
         addresses.filter(|it| self.is_configured(it)).count() > self.configured.len() / 2
     }
 
-    /// The config file's stay, since a restore can bring former members back.
+    /// Whether these are enough to go on with, while other replicas have yet to answer.
+    pub fn are_enough(&self, answers: &[Answer]) -> bool {
+        self.of_most(answers).is_some()
+    }
+
+    /// An answer from the cluster that is at most of the config file's addresses.
+    fn of_most<'a>(&self, answers: &'a [Answer]) -> Option<&'a Answer> {
+        answers.iter().find(|(_, one)| {
+            let fellows = answers.iter().filter(|it| it.1.cluster == one.cluster);
+            self.is_majority(fellows.map(|it| &it.0))
+        })
+    }
+
+    /// Those to ask who the members are. The config file's stay, since a restore can bring former
+    /// members back.
     pub fn addresses(&self) -> Vec<String> {
-        let learnt = self.members.iter().filter(|it| !self.is_configured(it));
+        let leads = self.routes.values().flat_map(|it| &it.leads);
+        let learnt = BTreeSet::from_iter(self.members.iter().chain(leads));
+        let learnt = learnt.into_iter().filter(|it| !self.is_configured(it));
         self.configured.keys().chain(learnt).cloned().collect()
+    }
+
+    /// Starts afresh if another cluster serves in place of most members, and none of its own is left.
+    /// That is a cluster that was formed again. Every address must have had its time to answer.
+    pub fn forget_if_replaced(&mut self, answers: &[Answer]) {
+        let others = answers
+            .iter()
+            .filter(|it| it.1.serving && !it.1.cluster.is_empty());
+        if self.is_pinned
+            && answers.iter().all(|it| it.1.cluster != self.cluster)
+            && self.are_most_members(others.map(|it| &it.0))
+        {
+            let configured = Vec::from_iter(self.configured.keys().cloned());
+            *self = Self::resume(&configured, Vec::new());
+        }
     }
 
     /// Takes in what the replicas at these addresses said when all were asked.
     ///
     /// A member that any of them names is added, but `seen` rises only to what all have reached.
     /// So one false answer can neither hide the true members, nor have them refused.
-    pub fn learn(&mut self, answers: &[(String, Health)]) {
-        for (address, health) in answers {
+    pub fn learn(&mut self, answers: &[Answer]) {
+        if !self.is_pinned {
+            self.choose_cluster(answers);
+        }
+        let is_own = |it: &&Answer| {
+            it.1.cluster == self.cluster || it.1.cluster.is_empty() || self.cluster.is_empty()
+        };
+        let (own, foreign): (Vec<_>, Vec<_>) = answers.iter().partition(is_own);
+        let holders = own.iter().map(|(at, it)| (at, Some(it.id)));
+        for (address, holder) in holders.chain(foreign.iter().map(|it| (&it.0, None))) {
             if let Some(id) = self.configured.get_mut(address) {
-                *id = Some(health.id);
+                *id = holder;
             }
         }
-        let believed = answers.iter().filter(|(at, it)| self.believes(at, it));
+        let believed = own.iter().filter(|(at, it)| self.believes(at, it));
         let believed: Vec<&Health> = believed.map(|it| &it.1).collect();
         let Some(least) = believed.iter().map(|it| Membership::of(it)).min() else {
+            // Former members may have shown an earlier era as they started, which lowered `seen`.
+            for &(_, Health { era, .. }) in own.into_iter().filter(|it| it.1.serving) {
+                let reached = self
+                    .reached
+                    .get(&era)
+                    .map(|&since| Membership { era, since });
+                self.seen = self.seen.max(reached.unwrap_or_default());
+            }
             return;
         };
         self.seen = least;
@@ -84,15 +182,63 @@ impl Roster {
         if self.reached.len() > ERAS_KEPT {
             self.reached.pop_first();
         }
+        let mut named = BTreeMap::<_, Vec<_>>::new();
         let of_that_era = believed.iter().filter(|it| it.era == least.era);
-        let named = of_that_era.flat_map(|it| it.members.iter().take(MOST_MEMBERS));
-        let addresses = named.map(|member| {
-            let own = self.configured.iter().find(|it| *it.1 == Some(member.id));
-            own.map_or(&member.address, |it| it.0).clone()
-        });
-        self.members = addresses.collect();
-        self.members.sort();
-        self.members.dedup();
+        for member in of_that_era.flat_map(|it| it.members.iter().take(MOST_MEMBERS)) {
+            named.entry(member.id).or_default().push(&member.address);
+        }
+        self.routes.retain(|id, _| named.contains_key(id));
+        let addresses = named.iter().map(|(&id, at)| self.route(id, at, &own));
+        self.members = Vec::from_iter(BTreeSet::from_iter(addresses));
+    }
+
+    /// In doubt it takes the one of the earliest era, since a rehearsal has a later one than the live cluster.
+    fn choose_cluster(&mut self, answers: &[Answer]) {
+        let believed = || answers.iter().filter(|(at, it)| self.believes(at, it));
+        let addresses_of = |cluster| {
+            let fellows = believed().filter(move |it| &it.1.cluster == cluster);
+            fellows.map(|it| &it.0)
+        };
+        let by_config = believed().find(|it| self.is_majority(addresses_of(&it.1.cluster)));
+        let earliest = believed().min_by_key(|it| Membership::of(&it.1));
+        // Those may be waiting for this client's override.
+        let starting = (self.of_most(answers)).filter(|it| !it.1.cluster.is_empty());
+        let Some((_, Health { cluster, .. })) = by_config.or(starting).or(earliest) else {
+            return;
+        };
+        // Most of the config file's replicas may have been replaced.
+        let by_members = believed().all(|it| it.1.cluster == *cluster)
+            && addresses_of(cluster).any(|it| !self.is_configured(it))
+            && (!self.is_inherited || addresses_of(cluster).any(|it| self.is_configured(it)))
+            && self.are_most_members(addresses_of(cluster));
+        self.is_pinned = !cluster.is_empty() && (by_config.is_some() || by_members);
+        self.cluster = cluster.clone();
+    }
+
+    fn are_most_members<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> bool {
+        addresses.filter(|it| self.members.contains(it)).count() > self.members.len() / 2
+    }
+
+    /// The one address at which to call a member, which the cluster has `named` some for.
+    fn route(&mut self, id: u64, named: &[&String], answers: &[&Answer]) -> String {
+        let route = self.routes.entry(id).or_default();
+        let is_own = |at: &String| self.configured.get(at) == Some(&Some(id));
+        let heard = answers.iter().filter(|it| it.1.id == id).map(|it| &it.0);
+        let heard = (heard.filter(|it| is_own(it) || named.contains(it)))
+            .max_by_key(|it| (is_own(it), *it == named[0]));
+        let own = self.configured.keys().find(|it| is_own(it));
+        route.leads = named.iter().map(|&it| it.clone()).collect();
+        if let Some(address) = heard {
+            route.heard_at = Some(address.clone());
+            let names = std::mem::take(&mut route.leads);
+            if is_own(address) && route.known_as.len() < MOST_MEMBERS {
+                route.known_as.extend(names);
+            }
+        } else if own.is_some_and(|it| !route.known_as.contains(it)) {
+            route.leads.retain(|it| !route.known_as.contains(it));
+        }
+        let last = (route.heard_at.as_ref()).filter(|it| is_own(it) || named.contains(it));
+        last.or(own).unwrap_or(named[0]).clone()
     }
 
     /// Only the config file can lead to an earlier era. A rehearsal of a restore has a later one,
@@ -100,7 +246,9 @@ impl Roster {
     fn believes(&self, address: &str, health: &Health) -> bool {
         let theirs = Membership::of(health);
         let is_former = (self.reached.get(&theirs.era)).is_some_and(|&it| theirs.since < it);
-        health.serving && !is_former && (theirs >= self.seen || self.is_configured(address))
+        // A replica that has just started has applied nothing yet.
+        let may_go_back = self.is_configured(address) && theirs != Membership::default();
+        health.serving && !is_former && (theirs >= self.seen || may_go_back)
     }
 }
 
@@ -160,6 +308,84 @@ mod tests {
         let restored = [says("r1", (3, 3), &[1, 2, 3])];
         assert_eq!(learn(&mut roster, &restored), (3, 3));
         assert_eq!(roster.members, addresses("r1 r2 r3"));
+    }
+
+    fn of(cluster: &str, era: u64, at: &str, members: &[u64]) -> Vec<Answer> {
+        let answer = |at| {
+            let (at, health) = says(at, (era, 9), members);
+            let cluster = cluster.into();
+            (at, Health { cluster, ..health })
+        };
+        at.split(' ').map(answer).collect()
+    }
+
+    fn hear_all(roster: &mut Roster, answers: &[Answer]) -> String {
+        roster.forget_if_replaced(answers);
+        roster.learn(answers);
+        roster.expected().cluster
+    }
+
+    #[test]
+    fn a_rehearsal_at_every_configured_address_takes_no_client() {
+        let mut roster = roster("r1 r2 r3");
+        hear_all(&mut roster, &of("live", 1, "r2 r3", &[4, 5, 6]));
+        let mut roster = Roster::resume(&addresses("r1 r2 r3"), vec![roster]);
+        let rehearsal = of("rehearsal", 5, "r1 r2 r3", &[1, 2, 3]);
+        assert_eq!(hear_all(&mut roster, &rehearsal), "live");
+        assert_eq!(
+            (roster.seen.era, &roster.members),
+            (1, &addresses("r4 r5 r6"))
+        );
+
+        let mut meant = Roster::resume(&addresses("r1 r2"), vec![roster.clone()]);
+        hear_all(&mut meant, &of("live", 1, "r4 r5", &[4, 5, 6]));
+        assert_eq!(hear_all(&mut meant, &rehearsal), "rehearsal");
+        assert!(!meant.replaces(&roster));
+    }
+
+    #[test]
+    fn a_cluster_is_kept_only_once_most_have_named_it_and_until_it_is_formed_again() {
+        let mut roster = roster("r1 r2 r9");
+        for _ in 0..2 {
+            assert_eq!(hear_all(&mut roster, &of("test", 1, "r9", &[9])), "test");
+        }
+        assert_eq!(
+            hear_all(&mut roster, &of("live", 2, "r1 r2", &[1, 2, 3])),
+            "live"
+        );
+        assert_eq!(hear_all(&mut roster, &of("test", 1, "r9", &[9])), "live");
+        let new = of("new", 3, "r1 r2", &[1, 2, 3]);
+        let both = [new.clone(), of("live", 2, "r3", &[1, 2, 3])].concat();
+        assert_eq!(hear_all(&mut roster, &both), "live");
+        assert_eq!(hear_all(&mut roster, &new), "new");
+    }
+
+    #[test]
+    fn a_member_that_moves_under_its_number_is_followed_but_no_gateway_is_bypassed() {
+        for way in ["r", "gate"] {
+            let all = format!("{way}1 {way}2 {way}3");
+            let (mut roster, mut answers) = (roster(&all), of("live", 1, &all, &[1, 2, 3]));
+            roster.learn(&answers);
+            answers.pop();
+            roster.learn(&answers);
+            assert_eq!(roster.addresses(), addresses(&all));
+            let address = "new3".into();
+            answers[0].1.members.push(Member { id: 3, address });
+            roster.learn(&answers);
+            assert_eq!(roster.addresses(), addresses(&format!("{all} new3")));
+            answers.extend(of("live", 1, "new3", &[1, 2, 3]));
+            roster.learn(&answers);
+            assert!(roster.members.contains(&"new3".into()) && roster.members.len() == 3);
+        }
+    }
+
+    #[test]
+    fn former_members_that_have_just_started_make_no_client_forget_later_ones() {
+        let mut roster = roster("r1 r2 r3");
+        learn(&mut roster, &[says("r1", (7, 9), &[1, 4, 5])]);
+        assert_eq!(learn(&mut roster, &[says("r1", (0, 0), &[1])]), (7, 9));
+        learn(&mut roster, &[says("r1", (6, 3), &[1])]);
+        assert_eq!(learn(&mut roster, &[says("r1", (7, 3), &[1])]), (7, 9));
     }
 
     #[test]

@@ -4,25 +4,31 @@
 //! before its first call, and then all of them again and again. It believes only what the authority
 //! has signed. It then believes those that it trusts on who the members are.
 
+use std::future::ready;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, timeout};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::renewal::renew_if_due;
 use super::roster::Roster;
 use super::{Connection, SILENCE};
 use crate::calls::{Call, Heartbeat, ListRevocations, Message, Ping, Revocations};
 use crate::memo::Memo;
-use crate::{Caller, Credentials, Error, Flow, Grpc, Health, Membership, Revoked, Transport, pki};
+use crate::{
+    Caller, Credentials, Error, Expected, Flow, Grpc, Health, Membership, Revoked, Transport, pki,
+};
 
 /// A client that can reach only one replica must still be able to use it.
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(25);
+/// The least time between enquiries that another cluster's answers set off.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// After an idle spell this long, a call waits for the answers, as the first does.
 const STALE_AFTER: Duration = Duration::from_secs(50);
 
@@ -103,20 +109,42 @@ impl Vetted {
         }
     }
 
+    /// The other cluster may have taken the place of its own.
+    fn ask_if_turned_away(&self, error: &Error) {
+        if Expected::is_other_cluster(error)
+            && let Some((at, _)) = &mut *self.asked.lock().expect("no holder panics")
+            && at.elapsed() >= ASK_AGAIN
+        {
+            *at = Instant::now();
+            drop(self.enquire());
+        }
+    }
+
     fn enquire(&self) -> Enquiry {
         let own = self.enquirer.clone();
-        let addresses = own.roster().addresses().into_iter();
-        let contacts = Vec::from_iter(addresses.map(|address| {
-            let contact = tokio::spawn(timeout(ASK_EVERY, own.clone().contact(address)));
-            contact.map(|it| it.ok()?.ok()?.ok()).boxed().shared()
-        }));
-        let majority = own.clone().until_majority(contacts.clone());
-        let enquiry = timeout(MAJORITY_PATIENCE, majority).map(drop);
-        let enquiry = enquiry.boxed().shared();
-        tokio::spawn(enquiry.clone().then(async move |()| {
-            tokio::join!(own.clone().ask_for_members(contacts), own.renew());
-        }));
-        enquiry
+        let addresses = own.roster().addresses();
+        let contacts = Vec::from_iter(addresses.iter().map(|it| own.begin_contact(it)));
+        let (concluded, conclusion) = oneshot::channel::<()>();
+        tokio::spawn(async move {
+            let until = Instant::now() + MAJORITY_PATIENCE;
+            _ = timeout_at(until, own.clone().until_majority(contacts.clone())).await;
+            let asking = contacts.into_iter().map(|it| own.health_of(it));
+            let (mut pending, mut answers) = (FuturesUnordered::from_iter(asking), Vec::new());
+            // A short command may not outlast the rest.
+            while !own.roster().are_enough(&answers)
+                && let Ok(Some(answer)) = timeout_at(until, pending.next()).await
+            {
+                answers.extend(answer);
+            }
+            own.conclude(|roster| roster.learn(&answers));
+            drop(concluded);
+            let hear_the_rest = async {
+                answers.extend(pending.filter_map(ready).collect::<Vec<_>>().await);
+                own.follow_up(&addresses, answers).await;
+            };
+            tokio::join!(hear_the_rest, own.renew());
+        });
+        conclusion.map(drop).boxed().shared()
     }
 }
 
@@ -129,8 +157,9 @@ impl Transport for Vetted {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
             self.ask_if_due().await;
-            let (grpc, seen) = (&self.enquirer.grpc, self.enquirer.roster().seen);
-            let (reply, _) = (grpc.call_having_seen(seen, address, method, request)).await?;
+            let (grpc, seen) = (&self.enquirer.grpc, self.enquirer.roster().expected());
+            let reply = grpc.call_having_seen(seen, address, method, request).await;
+            let (reply, _) = reply.inspect_err(|error| self.ask_if_turned_away(error))?;
             if matches!(method, Ping::METHOD | Heartbeat::METHOD) {
                 self.ask_if_changed(&Health::decode(reply.clone())?);
             }
@@ -145,7 +174,7 @@ impl Transport for Vetted {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
-            let seen = self.enquirer.roster().seen;
+            let seen = self.enquirer.roster().expected();
             let call = self.apart.call_having_seen(seen, address, method, request);
             Ok(call.await?.0)
         })
@@ -165,8 +194,13 @@ impl Enquirer {
         self.roster.lock().expect("no holder panics")
     }
 
+    fn begin_contact(self: &Arc<Self>, address: &str) -> Contacting {
+        let contact = tokio::spawn(timeout(ASK_EVERY, self.clone().contact(address.into())));
+        contact.map(|it| it.ok()?.ok()?.ok()).boxed().shared()
+    }
+
     async fn contact(self: Arc<Self>, address: String) -> Result<Arc<Contact>, Error> {
-        let (seen, request) = (Membership::default(), ListRevocations {}.encode());
+        let (seen, request) = (Expected::default(), ListRevocations {}.encode());
         let call = (self.grpc).call_having_seen(seen, &address, ListRevocations::METHOD, request);
         let (reply, holder) = call.await?;
         let Revocations { notices, health } = Revocations::decode(reply)?;
@@ -191,23 +225,22 @@ impl Enquirer {
         }
     }
 
-    /// Concludes from a majority's answers too, since a short command may not outlast the rest.
-    async fn ask_for_members(self: Arc<Self>, contacts: Vec<Contacting>) {
-        let ask = |contact| self.health_of(contact);
-        let mut pending = FuturesUnordered::from_iter(contacts.into_iter().map(ask));
-        let (mut answers, mut had_majority) = (Vec::new(), false);
-        while let Some(answer) = pending.next().await {
-            answers.extend(answer);
-            let has_majority = self.roster().is_majority(answers.iter().map(|it| &it.0));
-            if pending.is_empty() || has_majority && !had_majority {
-                self.conclude(&answers);
-            }
-            had_majority = has_majority;
-        }
+    /// Concludes from all of the `answers`, and then asks at any new addresses that they name.
+    async fn follow_up(self: &Arc<Self>, asked: &[String], mut answers: Vec<(String, Health)>) {
+        self.conclude(|roster| roster.learn(&answers));
+        let mut new = self.roster().addresses();
+        new.retain(|it| !asked.contains(it));
+        let asking = new.iter().map(|it| self.health_of(self.begin_contact(it)));
+        answers.extend(join_all(asking).await.into_iter().flatten());
+        self.conclude(|roster| {
+            roster.forget_if_replaced(&answers);
+            roster.learn(&answers);
+        });
     }
 
     async fn renew(&self) {
-        let Roster { seen, members, .. } = self.roster().clone();
+        let roster = self.roster().clone();
+        let (seen, members) = (roster.expected(), roster.members);
         let renewal = renew_if_due(self.credentials.clone(), &self.grpc, seen, members);
         if let Err(error) = renewal.await {
             let cause = format!("{error:#}");
@@ -232,10 +265,10 @@ impl Enquirer {
         Some((contact.address.clone(), health))
     }
 
-    fn conclude(self: &Arc<Self>, answers: &[(String, Health)]) {
+    fn conclude(self: &Arc<Self>, change: impl FnOnce(&mut Roster)) {
         let mut roster = self.roster();
         let before = roster.clone();
-        roster.learn(answers);
+        change(&mut roster);
         if *roster != before {
             let own = self.clone();
             tokio::task::spawn_blocking(move || own.memo.update(|saved| own.replace_in(saved)));
@@ -244,7 +277,7 @@ impl Enquirer {
 
     fn replace_in(&self, saved: &mut Vec<Roster>) {
         let roster = self.roster().clone();
-        saved.retain(|it| !it.is_same_cluster(&roster));
+        saved.retain(|it| !roster.replaces(it));
         saved.push(roster);
     }
 }

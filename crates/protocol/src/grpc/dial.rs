@@ -21,7 +21,7 @@ use super::names::{Names, Resolver};
 use super::socket::{Gauge, Socket, prepare};
 use super::tls::{Reloading, holder};
 use crate::pki::SERVER_NAME;
-use crate::{Caller, Credentials, Error, Flow, Membership, Revoked, Transport};
+use crate::{Caller, Credentials, Error, Expected, Flow, Revoked, Transport};
 
 /// A handshake that a cut swallowed never finishes, and one on a busy machine is merely slow. So
 /// another starts at this interval, and the earlier ones carry on.
@@ -43,7 +43,7 @@ pub trait Carrier: Clone + Send + Sync + 'static {
 
     fn call(
         self,
-        seen: Membership,
+        seen: Expected,
         method: &'static str,
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, Error>> + Send;
@@ -110,11 +110,11 @@ impl<C: Carrier> Dialler<C> {
         Ok(Caller::clone(&line.map_err(Error::Unavailable)?.holder))
     }
 
-    /// One attempt, which a replica turns away if it has earlier members than `seen`. It also
+    /// One attempt, which a replica turns away unless it is as the client has `seen`. It also
     /// says who answered.
     pub(crate) async fn call_having_seen(
         &self,
-        seen: Membership,
+        seen: Expected,
         address: &str,
         method: &'static str,
         request: Bytes,
@@ -178,7 +178,7 @@ impl<C: Carrier> Transport for Dialler<C> {
         method: &'static str,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
-        let call = self.call_having_seen(Membership::default(), address, method, request);
+        let call = self.call_having_seen(Expected::default(), address, method, request);
         call.map_ok(|it| it.0).boxed()
     }
 

@@ -16,7 +16,7 @@ use super::socket::Gauge;
 use super::status::from_status;
 use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW};
 use crate::calls::MAX_MESSAGE_BYTES;
-use crate::{Error, Flow, Membership};
+use crate::{Error, Expected, Flow, Membership};
 
 #[derive(Clone)]
 pub struct Http2 {
@@ -54,7 +54,7 @@ impl Carrier for Http2 {
 
     async fn call(
         mut self,
-        seen: Membership,
+        seen: Expected,
         method: &'static str,
         request: Bytes,
     ) -> Result<Bytes, Error> {
@@ -63,8 +63,16 @@ impl Carrier for Http2 {
         let origin = Uri::from_static("https://registry.flexgate");
         let path = PathAndQuery::from_static(method);
         let mut request = tonic::Request::new(request);
-        if seen != Membership::default() {
-            let seen = seen.to_string().parse().expect("digits and a dot");
+        if let Some(cluster) = seen
+            .cluster
+            .parse()
+            .ok()
+            .filter(|_| !seen.cluster.is_empty())
+        {
+            request.metadata_mut().insert(Expected::HEADER, cluster);
+        }
+        if seen.members != Membership::default() {
+            let seen = seen.members.to_string().parse().expect("digits and a dot");
             request.metadata_mut().insert(Membership::HEADER, seen);
         }
         let reply = tonic::client::Grpc::with_origin(service, origin)

@@ -30,7 +30,7 @@ use super::tls::{Reloading, holder};
 use super::trunk::{Frames, answer_calls};
 use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, admit};
 use crate::room::{Place, Room};
-use crate::{Caller, Credentials, Error, Handler, Identity, Membership, Role};
+use crate::{Caller, Credentials, Error, Expected, Handler, Identity, Membership, Role};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Frees the connections of callers that vanished. A client's enquiries come sooner, and spare the ping.
@@ -197,20 +197,14 @@ async fn talk(
     Ok(())
 }
 
-fn check_membership(handler: &dyn Handler, headers: &http::HeaderMap) -> Result<(), Error> {
-    let Some(seen) = headers.get(Membership::HEADER) else {
-        return Ok(());
-    };
+fn expected_by(headers: &http::HeaderMap) -> Result<Expected, Error> {
+    let text = |name| Some(String::from_utf8_lossy(headers.get(name)?.as_bytes()));
     let malformed = || Error::invalid(format!("`{}` is not ERA.SINCE", Membership::HEADER));
-    let seen = seen.to_str().ok().and_then(Membership::parse);
-    let seen = seen.ok_or_else(malformed)?;
-    match handler.membership() {
-        Some(own) if own < seen => Err(Error::Unavailable(format!(
-            "the client has seen later members ({seen}) than this replica has ({own}), \
-             so the replica is behind, or is of a former cluster"
-        ))),
-        _ => Ok(()),
-    }
+    let members = text(Membership::HEADER).map(|it| Membership::parse(&it).ok_or_else(malformed));
+    Ok(Expected {
+        cluster: text(Expected::HEADER).unwrap_or_default().into(),
+        members: members.transpose()?.unwrap_or_default(),
+    })
 }
 
 async fn answer(
@@ -227,7 +221,7 @@ async fn answer(
         sleep(TURN_AWAY_AFTER).await;
     }
     let admission = admission?;
-    check_membership(handler, request.headers())?;
+    handler.check(&expected_by(request.headers())?)?;
     let turn = OptionFuture::from(admission.turn).await.flatten();
     let arrived = Notify::new();
     let pass_turn_on = async {

@@ -9,6 +9,7 @@ mod listen;
 mod names;
 pub mod pair;
 mod quota;
+mod renewed;
 mod socket;
 mod status;
 mod tls;

@@ -18,7 +18,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::version::TLS13;
 use rustls::{
@@ -31,10 +30,11 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::renewed::CallerVerifier;
 use super::tls::{Keys, Reloading, provider};
 use crate::{Caller, Credentials, Error, Transport};
 
-const PROTOCOL: &[u8] = b"flexgate-pair-2";
+const PROTOCOL: &[u8] = b"flexgate-pair-3";
 /// Begins an address that is the path of a socket.
 pub const LOCAL: &str = "unix:";
 const PIECE_BYTES: usize = 64 << 10;
@@ -265,7 +265,7 @@ async fn greet(mut stream: Stream, own: Digest, theirs: Digest) -> Result<Stream
 fn settings(keys: Keys) -> Result<Settings> {
     let (roots, chain, key) = (keys.roots.clone(), keys.chain.clone(), keys.key.clone_key());
     let secret = Digest::of(keys.first()?.key.secret_der());
-    let usual = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
+    let usual = Arc::new(CallerVerifier::new(roots)?);
     let same = Arc::new(Same(Caller::from_certificate(&chain[0])?, usual));
     let mut client = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?

@@ -9,11 +9,11 @@ use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
 use super::dates::PeerVerifier;
+use super::renewed::CallerVerifier;
 use crate::{Caller, Credentials, Role, pki};
 
 /// Builds the settings `T` again whenever the identity's file has changed.
@@ -130,10 +130,9 @@ impl Keys {
     }
 
     pub fn server(self, protocols: &[&[u8]]) -> Result<ServerConfig> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots, provider());
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(Arc::new(CallerVerifier::new(self.roots)?))
             .with_single_cert(self.chain, self.key)?;
         config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
         Ok(config)

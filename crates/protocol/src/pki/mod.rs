@@ -23,7 +23,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
 use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
 
-pub use renewal::{Renewal, Successor, renew};
+pub(crate) use renewal::PURPOSE_DER;
+pub use renewal::{Renewal, Successor, can_asker_verify, renew};
 pub use revocation::read_notice;
 
 use crate::{Caller, Credentials, Identity, Role};
@@ -176,6 +177,8 @@ pub fn request(credentials: &Credentials, identity: &Identity) -> Result<String>
 fn request_for(identity: &Identity, key: &KeyPair) -> Result<String> {
     let mut params = subject(identity, DEFAULT_LIFE)?;
     params.serial_number = None;
+    // It sets the request apart from one of 0.4.0.
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
     Ok(params.serialize_request(key)?.pem()?)
 }
 

@@ -3,18 +3,19 @@
 //! The authority lets each replica's key sign renewals, by a second certificate. A renewal keeps the
 //! serial number and date of issue of the authority's own, so whatever revokes that revokes it too.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData,
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
 };
 use serde::Serialize;
 use summary::Digest;
-use x509_parser::prelude::X509Certificate;
+use x509_parser::prelude::{FromDer, X509Certificate};
 use x509_parser::x509::X509Name;
 
 use super::{
@@ -25,6 +26,14 @@ use crate::{Caller, Credentials, Identity, Role};
 
 /// The attribute `dnQualifier`. It holds the serial number, issue and end of the authority's certificate.
 const ORIGIN: [u64; 4] = [2, 5, 4, 46];
+
+/// The only purpose of a replica's second certificate, and the same in DER. A program that doesn't
+/// know the limits of a renewal therefore takes none.
+const PURPOSE: [u64; 3] = [2, 25, 6_129_483_170_592_837_461];
+pub(crate) const PURPOSE_DER: &[u8] = &[105, 213, 136, 147, 142, 253, 255, 175, 158, 85];
+
+/// More than a renewal writes.
+const ROOM_BYTES: usize = 16 << 10;
 
 /// What a renewed certificate says beyond its [`Caller`].
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -61,7 +70,7 @@ impl Caller {
     /// Whether someone should be told that it will end.
     pub fn is_ending(&self, now: Timestamp) -> bool {
         const NOTICE: Duration = Duration::from_hours(30 * 24);
-        let is_overdue = self.renewal.is_none() || self.left_at(now) < self.life() / 4;
+        let is_overdue = !self.is_renewable() || self.left_at(now) < self.life() / 4;
         is_overdue && self.left_at(now) < NOTICE
     }
 
@@ -103,7 +112,7 @@ fn naming_origin(holder: &Caller, until: Timestamp) -> Result<CertificateParams>
     (params.distinguished_name).push(DnType::CustomDnType(ORIGIN.into()), origin);
     params.not_before = system_time(holder.issued - BACKDATED)?.into();
     params.not_after = system_time(until)?.into();
-    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::Other(PURPOSE.into())];
     Ok(params)
 }
 
@@ -162,11 +171,23 @@ pub fn renew(
         "this replica can renew only until {own_end}"
     );
     let issuer = Issuer::from_ca_cert_pem(&renewer, own_key)?;
-    let signed = naming_origin(caller, until)?.signed_by(&key, &issuer)?;
+    let mut params = naming_origin(caller, until)?;
+    (params.extended_key_usages).push(ExtendedKeyUsagePurpose::ClientAuth);
+    let signed = params.signed_by(&key, &issuer)?;
     Ok((
         signed.pem() + &renewer,
         Caller::from_certificate(signed.der())?,
     ))
+}
+
+/// Whether the program that made a request can verify the answer, as an area's other copy must.
+/// 0.4.0 takes only a signer that it certified itself.
+pub fn can_asker_verify(request: &str, answer: &str) -> Result<bool> {
+    let asked = CertificateSigningRequestParams::from_pem(request)?.params;
+    let signer = decode(blocks(answer).last().context("it has no signer")?)?;
+    let (_, signer) = X509Certificate::from_der(&signer)?;
+    let is_old_signer = (signer.extended_key_usage()?).is_some_and(|it| it.value.client_auth);
+    Ok(is_old_signer || !asked.extended_key_usages.is_empty())
 }
 
 /// A new key. It is written only with its certificate, so a crash leaves the old pair.
@@ -181,6 +202,10 @@ impl Successor {
     pub fn new(credentials: &Credentials) -> Result<Self> {
         // Or each try would add a renewal to the log.
         tempfile::tempfile_in(&credentials.0)
+            .and_then(|mut file| {
+                file.write_all(&[1; ROOM_BYTES])
+                    .and_then(|()| file.sync_all())
+            })
             .with_context(|| format!("can't write in {}", credentials.0.display()))?;
         let (replaces, key) = (credentials.holder()?, new_key()?);
         Ok(Self {

@@ -20,7 +20,8 @@ use tokio::time::Instant;
 
 use super::image::{Change, FORMAT};
 use super::{Entry, Image, LogId, Snapshot, Types, Vote, addresses_of, ballot_of};
-use crate::rule::{Ballot, Position, ReplicaId};
+use crate::memory::MachineMemory;
+use crate::rule::{Ballot, Position, Reach, ReplicaId};
 
 /// The log's file, within a replica's state folder.
 pub const LOG_FILE: &str = "raft.log";
@@ -33,8 +34,8 @@ const APPEND_BYTES: usize = 256 << 10;
 const ELECTION: Duration = Duration::from_millis(300);
 const ELECTION_SYNCS: u32 = 3;
 
-/// A change to the file, and whom to tell once it is durable.
-type Write = (Change, Box<dyn FnOnce() + Send>);
+/// A change to the file, how far the log then reaches, and whom to tell once it is durable.
+type Write = (Change, Reach, Box<dyn FnOnce() + Send>);
 
 #[derive(Clone)]
 pub struct LogStore {
@@ -106,6 +107,7 @@ impl LogStore {
     pub async fn open(
         me: ReplicaId,
         disk: Arc<dyn Disk>,
+        machine: Arc<MachineMemory>,
         room: usize,
     ) -> io::Result<(Self, impl Future<Output = io::Error>)> {
         let image = offload(&disk, Image::load).await?;
@@ -116,7 +118,7 @@ impl LogStore {
             memory: Arc::new(Mutex::new(Memory::new(image))),
             writes,
         };
-        Ok((store, write_batches(disk, room, queue)))
+        Ok((store, write_batches(disk, machine, room, queue)))
     }
 
     pub fn image(&self) -> Image {
@@ -138,6 +140,10 @@ impl LogStore {
 
     pub fn last(&self) -> Option<Position> {
         self.memory().image.last()
+    }
+
+    pub fn reach(&self) -> Reach {
+        self.look(reach_of)
     }
 
     pub fn last_index(&self) -> Option<u64> {
@@ -215,7 +221,12 @@ impl LogStore {
         durable: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
         let mut memory = self.memory();
-        let write = (edit(&mut memory), Box::new(durable) as _);
+        let change = edit(&mut memory);
+        let reach = match &change {
+            Change::Image(image) => reach_of(image),
+            _ => reach_of(&memory.image),
+        };
+        let write = (change, reach, Box::new(durable) as _);
         self.writes.send(write).map_err(|_| stopped())
     }
 
@@ -226,6 +237,14 @@ impl LogStore {
     }
 }
 
+fn reach_of(image: &Image) -> Reach {
+    Reach {
+        cluster: image.cluster,
+        ballot: image.ballot,
+        last: image.last(),
+    }
+}
+
 fn stopped() -> io::Error {
     io::Error::other("the log can no longer be written")
 }
@@ -233,13 +252,14 @@ fn stopped() -> io::Error {
 /// Writes all that has queued up during the last sync with one more sync.
 async fn write_batches(
     disk: Arc<dyn Disk>,
+    machine: Arc<MachineMemory>,
     room: usize,
     mut queue: mpsc::UnboundedReceiver<Write>,
 ) -> io::Error {
     let mut file: Option<Log> = None;
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
-        let (changes, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let (changes, mut reaches, waiting): (Vec<_>, Vec<_>, Vec<_>) = batch.drain(..).collect();
         let written = offload(&disk, move |disk| {
             let is_image = |change: &Change| matches!(change, Change::Image(_));
             if let Some(image) = changes.iter().rposition(is_image) {
@@ -252,6 +272,9 @@ async fn write_batches(
         match written.await {
             Ok(written) => file = Some(written),
             Err(error) => return error,
+        }
+        if let Err(error) = machine.update(|note| note.reach = reaches.pop()) {
+            return error;
         }
         waiting.into_iter().for_each(|durable| durable());
     }

@@ -197,6 +197,10 @@ impl Peers {
         self.known().life.boots().fingerprint()
     }
 
+    pub fn life(&self) -> Life {
+        self.known().life.clone()
+    }
+
     pub fn own_boot(&self) -> Boot {
         self.known().life.own()
     }

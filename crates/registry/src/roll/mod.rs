@@ -1,8 +1,10 @@
 //! Finds out which areas are still there.
 //!
 //! Each replica notes the areas that call it. The leader collects those notes every second, and logs
-//! only what has changed, so a healthy fleet costs no writes.
+//! only what has changed, so a healthy fleet costs no writes. It tells them who is unheard in
+//! return, so that the next leader can go on from there.
 
+mod notes;
 mod register;
 
 use std::collections::BTreeMap;
@@ -18,25 +20,28 @@ use tokio::time::{Instant, sleep};
 use crate::consensus::{Node, Raft};
 use crate::peers::{Peers, call};
 use crate::rule::{ReplicaId, is_majority};
-use register::Register;
+use notes::{Notebook, Notes};
+use register::{Register, Silences};
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A round that takes longer was held up, perhaps with the whole machine, so no more of it counts.
 const LONGEST_ROUND: Duration = Duration::from_secs(2);
+
+/// A longer time between rounds is a break, as from a pause or a cut.
+const BREAK: Duration = Duration::from_secs(5);
 
 /// By area, the highest incarnation that sent a heartbeat, if any did.
 type Heard = BTreeMap<String, Option<u64>>;
 
 /// Takes a replica's notes for this leader.
 #[derive(Serialize, Deserialize)]
-pub struct Collect(pub ReplicaId);
-call!(Collect -> Option<Heard>, Control, 2);
+pub struct Collect(ReplicaId, Silences);
+call!(Collect -> Option<Notes>, Control, 2);
 
 pub struct Roll {
     node: Arc<Node>,
     peers: Arc<Peers>,
-    heard: Mutex<Heard>,
-    /// Empty unless this replica leads.
+    notebook: Mutex<Notebook>,
     register: Mutex<Register>,
 }
 
@@ -45,25 +50,26 @@ impl Roll {
         Self {
             node,
             peers,
-            heard: Mutex::default(),
+            notebook: Mutex::new(Notebook::new()),
             register: Mutex::default(),
         }
     }
 
     pub fn hear(&self, area: &str, incarnation: Option<u64>) {
-        let mut heard = lock(&self.heard);
-        match heard.get_mut(area) {
-            Some(highest) => *highest = incarnation.max(*highest),
-            None => _ = heard.insert(area.into(), incarnation),
-        }
+        lock(&self.notebook).hear(area, incarnation);
     }
 
     /// `None` for any but its own leader. One that doesn't know that it has been replaced would
     /// otherwise keep every note from its successor.
-    pub fn take_notes(&self, Collect(asker): Collect) -> Option<Heard> {
+    pub fn take_notes(&self, Collect(asker, silences): Collect) -> Option<Notes> {
         let metrics = self.node.raft().ok()?.server_metrics();
-        let is_leader = metrics.borrow_watched().current_leader == Some(asker);
-        is_leader.then(|| std::mem::take(&mut *lock(&self.heard)))
+        if metrics.borrow_watched().current_leader != Some(asker) {
+            return None;
+        }
+        if asker != self.node.id {
+            *lock(&self.register) = Register::following(silences);
+        }
+        lock(&self.notebook).hand_to(asker)
     }
 
     /// Notes that a second copy waits, and says whether the one before it has gone unheard.
@@ -73,18 +79,13 @@ impl Roll {
 
     /// Listens, while this replica leads, until the ledger is wrong about some areas.
     pub async fn next_findings(&self, raft: &Raft) -> Vec<Attendance> {
-        let lead = || {
-            let metrics = raft.server_metrics().borrow_watched().clone();
-            (metrics.current_leader == Some(self.node.id)).then_some(metrics.vote)
-        };
+        let leads = || raft.server_metrics().borrow_watched().current_leader == Some(self.node.id);
         loop {
-            let (began, led) = (Instant::now(), lead());
-            let listened = async { led.is_some() && self.collect().await };
+            let began = Instant::now();
+            let listened = async { leads() && self.collect().await };
             let (listened, ()) = tokio::join!(listened, sleep(ROUND));
-            let mut register = lock(&self.register);
-            if led.is_none() || led != lead() {
-                *register = Register::default();
-            } else if listened && self.node.is_in_touch() {
+            if listened && leads() && self.node.is_in_touch() {
+                let mut register = lock(&self.register);
                 let ledger = &self.node.machine.applied().state.ledger;
                 let found = register.advance(began.elapsed().min(LONGEST_ROUND), ledger);
                 if !found.is_empty() {
@@ -99,13 +100,14 @@ impl Roll {
         let Ok(membership) = self.node.membership() else {
             return false;
         };
+        let silences = lock(&self.register).silences();
         let ask = async |id| {
-            let collect = Collect(self.node.id);
-            let heard = match id == self.node.id {
+            let collect = Collect(self.node.id, silences.clone());
+            let notes = match id == self.node.id {
                 true => self.take_notes(collect)?,
                 false => self.peers.call(id, collect).await.ok()??,
             };
-            lock(&self.register).hear(heard);
+            lock(&self.register).hear(notes);
             Some(id)
         };
         let members = Vec::from_iter(membership.nodes().map(|(&id, _)| id));

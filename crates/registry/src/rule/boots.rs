@@ -55,6 +55,11 @@ impl Boots {
         (self.all.range(bound(0, 0)..=bound(u64::MAX, u128::MAX))).copied()
     }
 
+    /// The start that holds each number.
+    pub fn holders(&self) -> impl Iterator<Item = Boot> {
+        self.all.iter().copied().filter(|&it| self.is_latest(it))
+    }
+
     /// Whether this is the start that holds its number.
     pub fn is_latest(&self, boot: Boot) -> bool {
         self.of(boot.replica).next_back() == Some(boot)

@@ -54,6 +54,10 @@ pub enum Unsure {
     )]
     Unlisted(ReplicaId),
     #[error(
+        "replica {0} is not of the cluster that this one last served, which may be running still: list that cluster's present members in `replicas`, or delete `landmark` in the identity folder if it was a test cluster"
+    )]
+    Foreign(ReplicaId),
+    #[error(
         "replicas {0} and {1} hold the histories of two clusters: empty the state folder of any that is from a test cluster"
     )]
     TwoClusters(ReplicaId, ReplicaId),
@@ -149,11 +153,14 @@ impl Census {
         };
         let mut claims = Vec::from_iter(all.clone());
         claims.retain(|(_, id)| !all.values().any(|other| lags(id, other)));
-        let is_meant = |&&claim: &&_| self.is_pinned(claim) || self.is_listed(claim);
+        let is_meant = |&&claim: &&_| {
+            self.is_pinned(claim) || (self.is_listed(claim) && !self.may_be_of_another(claim))
+        };
         let meant = Vec::from_iter(claims.iter().filter(is_meant));
         match (&meant[..], &claims[..]) {
             ([only], _) => Ok(only.0),
             (_, [only]) if forced => Ok(only.0),
+            (_, [only]) if self.is_listed(*only) => Err(Unsure::Foreign(only.1)),
             (_, [only]) => Err(Unsure::Unlisted(only.1)),
             (_, [one, other, ..]) => Err(Unsure::TwoClusters(one.1, other.1)),
             _ if self.cards.values().any(|it| it.cluster.is_some()) => Err(Unsure::Unclaimed),
@@ -168,6 +175,17 @@ impl Census {
         let mut fellows = own.landmark_members.intersection(&theirs.members);
         !own.has_landmark_of_another(cluster)
             && fellows.any(|&id| self.cluster_of(id) == Some(cluster))
+    }
+
+    /// Whether its landmark is of another cluster, which could run without the members of that one.
+    fn may_be_of_another(&self, (cluster, holder): (ClusterId, ReplicaId)) -> bool {
+        let (own, theirs) = (&self.own().answer, &self.cards[&holder]);
+        let is_elsewhere = |id| !theirs.answer.members.contains(&id);
+        // No one has to add it to a restored cluster, or form that with it.
+        theirs.was_restored
+            && theirs.answer.has_voter(self.me)
+            && own.has_landmark_of_another(cluster)
+            && is_majority(std::slice::from_ref(&own.landmark_members), is_elsewhere)
     }
 
     /// Whether its config means that cluster: it lists the founders, or some of the members and too few

@@ -267,3 +267,15 @@ fn an_empty_replica_turns_to_no_sleeper_when_the_best_log_takes_its_name() {
         assert!(matches!(unsure, Err(Unsure::TwoClusters(..))));
     }
 }
+
+#[test]
+fn an_empty_replica_joins_no_rehearsal_on_the_machines_that_its_cluster_has_left() {
+    let own = wiped(&minted(served(LIVE, &[3, 4, 5], true)));
+    let rehearsal = Card {
+        was_restored: true,
+        ..minted(served(LATER, &[1, 2, 3], true))
+    };
+    let census = census(&own, &[1, 2], &[(&[1, 2], &rehearsal)]);
+    assert_eq!(census.verdict(false), Err(Unsure::Foreign(2)));
+    assert_eq!(census.verdict(true), enters(&rehearsal));
+}

@@ -9,7 +9,8 @@
 //!    deal with each other only while they know the same [`Boots`], and a ballot is good only under
 //!    the set with which it was first sent ([`Campaign`]).
 //! 2. **A starting replica asks around first** ([`Round`]). It takes the best log and the highest
-//!    ballot from a running majority, or else from all the others.
+//!    ballot from a running majority, or else from all the others. One whose machine's memory shows
+//!    that it lost nothing counts as running ([`Starts`]).
 //! 3. **One process counts for each number** ([`Life`]). One that has asked around, and then hears of
 //!    another start under its own number, stops.
 //!
@@ -28,6 +29,7 @@ mod doubt;
 mod identity;
 #[cfg(test)]
 mod members_model;
+mod memory;
 #[cfg(test)]
 mod model;
 #[cfg(test)]
@@ -40,6 +42,7 @@ use serde::{Deserialize, Serialize};
 pub use boots::{Boot, Boots, Fingerprint, Life};
 pub use census::{Card, Census, Unsure, Verdict};
 pub use identity::{ClusterId, Name};
+pub use memory::{Reach, Starts};
 
 /// A replica's number, from 1.
 pub type ReplicaId = u64;
@@ -122,6 +125,7 @@ pub struct Answer {
     pub running: bool,
     /// Whether it has yet to save the boots under which it answers.
     pub may_forget: bool,
+    pub starts: Starts,
     pub ballot: Ballot,
     /// `None` for an empty log.
     pub last: Option<Position>,
@@ -253,10 +257,9 @@ impl Round {
         let is_new = self.says(self.me, |it| it.last.is_none() || it.is_restored);
         let vouches = |id| !(is_new && self.says(id, |it| it.may_forget));
         let running = |id| {
-            self.answers
-                .get(&id)
-                .filter(|_| vouches(id))
-                .map(|it| it.running)
+            self.answers.get(&id).filter(|_| vouches(id)).map(|it| {
+                it.running || (self.is_intact(id, it) && it.era() == Some(choice.ballot.era()))
+            })
         };
         // Any other may be a copy. To ask no more than a write does lets a stuck minority stop no start.
         let will_be_recalled = is_majority(voters, |id| self.says(id, |it| !it.may_forget));

@@ -10,7 +10,9 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::{Answer, Ballot, Campaign, Fingerprint, Life, Position, ReplicaId, Round, is_majority};
+use super::{
+    Answer, Ballot, Campaign, Fingerprint, Life, Position, ReplicaId, Round, Starts, is_majority,
+};
 
 const SAFE: &str = "no committed entry is lost";
 const USEFUL: &str = "an entry commits after a recovery";
@@ -46,6 +48,8 @@ struct Cluster {
     stuck: &'static [ReplicaId],
     /// Whether a start recalls the others' boots though there is no twin, as it really does.
     always_recalls: bool,
+    /// Whether a start that keeps its disk keeps its machine's memory too.
+    keeps_memory: bool,
 }
 
 /// The ballot and boot under which each entry was written. An empty log is a wiped disk.
@@ -55,6 +59,7 @@ type Log = Vec<(Ballot, u128)>;
 struct Node {
     boot: u128,
     life: Life,
+    starts: Starts,
     campaign: Campaign,
     ballot: Ballot,
     log: Log,
@@ -148,6 +153,7 @@ impl Cluster {
     fn answer(&self, node: &Node) -> Answer {
         Answer {
             running: node.is_running(),
+            starts: node.starts.told_in(&node.life),
             ballot: node.ballot,
             last: position(&node.log),
             voters: self.voters(),
@@ -214,8 +220,9 @@ impl Cluster {
             _ => Life::begin(number, boot, if wiped { &[] } else { &former }),
         };
         if wiped {
-            (node.ballot, node.log) = Default::default();
+            (node.ballot, node.log, node.starts) = Default::default();
         }
+        node.starts.resume(&node.life);
         self.start_round(id, node);
         let lost = state.nodes.iter().filter(|node| node.log.is_empty());
         (2 * (lost.count() as u64) < self.replicas).then_some(())
@@ -266,6 +273,10 @@ impl Cluster {
                 _ => {}
             }
         }
+        if self.keeps_memory && matches!(state.node(first).role, Role::Starting(_)) {
+            let node = state.node(second);
+            node.starts.note_answer(&node.life);
+        }
         let mut answer = self.answer(state.node(second));
         answer.running |= self.flaw == Flaw::StartingReplicasVouch;
         answer.may_forget = self.stuck.contains(&second);
@@ -296,6 +307,9 @@ impl Cluster {
                 (node.log, node.role) = (source.log, Role::Follower);
                 node.ballot = choice.ballot.max(source.ballot);
                 node.life.is_settled = true;
+                if self.keeps_memory {
+                    node.starts.settle(&node.life, &round);
+                }
             }
             Role::Candidate(votes) => {
                 carried(votes).then_some(())?;
@@ -372,7 +386,15 @@ impl Model for Cluster {
             (1..=self.replicas).for_each(|other| _ = life.learn(founder(other).boots()));
             life.is_settled = true;
             let is_twin = id > self.replicas;
+            let mut starts = Starts::default();
+            if self.keeps_memory && !is_twin {
+                starts.settle(
+                    &life,
+                    &Round::new(id, Fingerprint::default(), Answer::default()),
+                );
+            }
             Node {
+                starts,
                 boot: 1,
                 life,
                 campaign: Campaign::default(),
@@ -464,6 +486,7 @@ fn cluster(
         twin_starts_empty: false,
         stuck: &[],
         always_recalls: false,
+        keeps_memory: false,
     }
 }
 
@@ -566,4 +589,33 @@ fn each_part_of_the_rule_is_needed() {
             .loses_data()
         );
     }
+}
+
+fn remembering(restarts: &'static [ReplicaId]) -> Cluster {
+    Cluster {
+        keeps_memory: true,
+        always_recalls: true,
+        twin_starts_empty: true,
+        ..cluster(3, &[1], restarts)
+    }
+}
+
+#[test]
+fn machines_that_remember_lose_nothing_when_the_leader_restarts() {
+    assert!(!remembering(&[1]).loses_data());
+}
+
+#[test]
+fn machines_that_remember_lose_nothing_when_two_restart() {
+    assert!(!remembering(&[1, 2]).loses_data());
+}
+
+#[test]
+fn machines_that_remember_lose_nothing_when_a_twin_starts() {
+    assert!(!remembering(&[4]).loses_data());
+}
+
+#[test]
+fn machines_that_remember_lose_nothing_when_a_replaced_one_returns() {
+    assert!(!remembering(&[4, 3]).loses_data());
 }

@@ -51,6 +51,7 @@ impl Exchange {
             addresses: [(1, address.clone())].into(),
             disk: Arc::new(SimulatedDisk::new(1)),
             keys: Arc::new(SimulatedDisk::new(2)),
+            memory: None,
             lanes: Lanes {
                 control: lane.clone(),
                 bulk: lane.clone(),

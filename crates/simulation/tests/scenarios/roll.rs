@@ -156,3 +156,56 @@ fn a_restart_is_at_once_and_a_second_copy_waits_for_a_death() {
     copy.abort();
     assert_clean(world);
 }
+
+#[test]
+fn a_rolling_restart_hides_no_dead_area() {
+    let mut world = world(78, 3);
+    world.run_for(3 * SECOND);
+    world.kill("a4", Loss::Process);
+    for replica in &REPLICAS[..3] {
+        world.run_for(25 * SECOND);
+        restart(&mut world, &[replica], Loss::Unsynced);
+    }
+    world.run_for(15 * SECOND);
+    assert_eq!(status(&mut world, "a4").basis.reason(), Some(Silent));
+}
+
+#[test]
+fn a_follower_that_keeps_starting_stops_no_takeover() {
+    let mut world = world(79, 3);
+    let _copy = second_copy(&mut world, "a4");
+    world.run_for(3 * SECOND);
+    world.kill("a4", Loss::Process);
+    for _ in 0..4 {
+        let leader = world.leader().unwrap();
+        let follower = REPLICAS.into_iter().find(|&it| it != leader).unwrap();
+        restart(&mut world, &[follower], Loss::Unsynced);
+        world.run_for(4 * SECOND);
+    }
+    assert_eq!(status(&mut world, "a4").incarnation, 2);
+}
+
+#[test]
+fn a_returning_replica_revives_no_dead_area() {
+    for (seed, replica) in (80..86).zip(REPLICAS[..3].iter().cycle()) {
+        let mut world = world(seed, 3);
+        world.run_for(3 * SECOND);
+        let (client, address) = (world.client(Role::Area, "a4"), replica.to_string());
+        let beat = protocol::calls::Heartbeat {
+            area: "a4".into(),
+            incarnation: 1,
+        };
+        let beat = world.call(LONG, async move { client.call_at(&address, beat).await });
+        beat.unwrap().unwrap();
+        world.set_cut(replica, true);
+        world.kill("a4", Loss::Process);
+        world.run_for(75 * SECOND);
+        world.set_cut(replica, false);
+        world.run_for(15 * SECOND);
+        assert_eq!(
+            status(&mut world, "a4").basis.reason(),
+            Some(Silent),
+            "{seed}"
+        );
+    }
+}

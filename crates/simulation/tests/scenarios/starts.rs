@@ -65,3 +65,27 @@ fn a_leader_yields_to_a_higher_ballot_in_its_own_name() {
     assert!(any_writes(&mut world, &REPLICAS[..3], LONG));
     assert_clean(world);
 }
+
+#[test]
+fn beside_a_dead_replica_a_restart_serves_only_if_its_machine_remembers_its_log() {
+    for (seed, serves) in [(300, true), (301, true), (302, false), (303, false)] {
+        let mut world = world(seed, 3);
+        world.kill(REPLICAS[2], Loss::Unsynced);
+        world.run_for(LONG);
+        let (before, admin) = (world.disk(REPLICAS[0]).after_power_cut(), world.admin());
+        let closed = world.call(LONG, async move {
+            admin.close(admin.overview().await?.cycle.number).await
+        });
+        closed.unwrap().unwrap();
+        world.kill(REPLICAS[0], Loss::Process);
+        match seed {
+            300 => {}
+            301 => restart(&mut world, &[REPLICAS[1]], Loss::Process),
+            302 => world.kill(REPLICAS[0], Loss::Unsynced),
+            _ => world.swap_disk(REPLICAS[0], &before),
+        }
+        world.start(REPLICAS[0]);
+        world.run_for(LONG);
+        assert_eq!(world.health(REPLICAS[0]).unwrap().serving, serves, "{seed}");
+    }
+}

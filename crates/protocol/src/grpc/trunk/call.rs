@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::{Frame, Head, Kind, QUEUE, write_frames};
 use crate::calls::Message;
 use crate::grpc::dial::{Carrier, Stream};
-use crate::{Error, Membership};
+use crate::{Error, Expected};
 
 /// A pulse is sent this often while a call waits in silence. It also shows TCP that an earlier
 /// packet is missing, which it would otherwise take 200 ms or more to send again.
@@ -68,7 +68,7 @@ impl Carrier for Frames {
         self.calls.state().waiting.is_none()
     }
 
-    async fn call(self, _: Membership, method: &'static str, body: Bytes) -> Result<Bytes, Error> {
+    async fn call(self, _: Expected, method: &'static str, body: Bytes) -> Result<Bytes, Error> {
         let unsent = || Error::Unavailable("the connection has ended".into());
         let (call, reply) = self.calls.begin().ok_or_else(unsent)?;
         let _waiting = Waiting(&self, call);
