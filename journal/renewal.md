@@ -23,13 +23,28 @@ A renewal keeps the serial number and date of issue of the authority's certifica
 The ledger used to forget a revocation once its certificate had ended, so the registry now gives each no end.
 
 A thief with a replica's key can sign anything, with any date. So a renewal is handed over only once the log has its digest, and the log refuses one from a revoked replica.
-After that revocation, only the recorded ones stand. To require the record always would have been simpler, but then a replica that lags, or a restored one, would refuse honest areas.
+After that revocation, only the recorded ones stand.
 A model reviewer found that a thief could date a certificate ahead, out of reach of any revocation by date, and have that renewed. Replicas now refuse to.
-A restore followed by that replica's revocation still locks out those that it renewed since the backup.
 
 ## What is not renewed
 
 Replicas and administrators. A key that could renew a replica could outlive its own revocation under another name, since clients can't read the log before they trust a replica.
 The authorities that exist also forbid any intermediate, by their path length. rustls takes no limits from a root, so replicas accept a renewed client. OpenSSL does, so the Python client would refuse a renewed replica.
 
-A stolen key that nobody notices used to end within a year, and now renews itself. Each renewal is on the timeline, where a second line of them shows.
+## Lines
+
+At first a record was needed only once its signer was revoked, so that a lagging or restored replica refused no honest area. That let a retired replica's key make any client, and a copied key renew itself for ever.
+
+A replica now catches up before it judges a renewal that it doesn't know, and logs each one's first use. One that a restore lost is taken in again for 30 days, if it is dated before that restore.
+
+| against a copied key | why not, or why |
+| --- | --- |
+| One renewal for each certificate | A lost reply would end the line |
+| A greatest age for a line | It brings back the manual renewals |
+| Two successors for each of an area's certificates | A pair could double at each renewal |
+| **Count the lines that are in use** | Chosen. A line with under a quarter of its life left has lost its holder, and makes room |
+
+## A signer that old programs refuse
+
+0.3.0 takes any certificate from any intermediate. A critical extension or a name constraint would be refused by our own TLS library too.
+It does let a caller name the purpose that a whole chain must have, so signers have only one of our own.

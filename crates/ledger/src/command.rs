@@ -103,6 +103,7 @@ pub enum Command {
     Enrol(Enrol, u64),
     Publish(Publish, Particulars),
     Skip(Skip),
+    Certify(crate::Certify),
 }
 
 /// Opens cycle 1.

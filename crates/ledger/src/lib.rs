@@ -15,6 +15,7 @@ mod frozen;
 mod gate;
 mod horizon;
 mod inputs;
+mod lineage;
 mod old_rules;
 mod orders;
 mod outcome;
@@ -46,6 +47,7 @@ pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES};
 pub use horizon::{Audit, Extent, Horizon, Mark, Move};
 pub use inputs::{Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
+pub use lineage::{Certify, Descendant};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
 pub use published::Published;
@@ -110,6 +112,7 @@ struct SinceV7 {
     meters: accounts::Meters,
     /// How many of the present cycle's refreezes count towards [`MAX_REFREEZES`].
     minor_refreezes: u32,
+    lineages: lineage::Lineages,
 }
 
 impl Ledger {
@@ -150,6 +153,7 @@ impl Ledger {
             Command::SetStanding(change, seen) => self.change_standing(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
             Command::RevokeAll(order) => self.revoke_all(order, step),
+            Command::Certify(certify) => self.certify(certify, step),
             Command::Renew(renewed) => self.renew(renewed, step),
             Command::Note(note) => {
                 step.announce(EventKind::Upkeep, note);

@@ -23,31 +23,37 @@ pub struct Renewed {
     pub signer: String,
 }
 
-impl Ledger {
-    pub fn renewals(&self) -> impl Iterator<Item = Digest> {
-        self.renewals.values().flatten().map(|it| it.0)
-    }
-
-    pub(crate) fn renew(&mut self, renewed: Renewed, step: &mut Step) -> Outcome {
-        self.check_certificate(&renewed.signer)?;
-        let Renewed {
+impl Renewed {
+    pub(crate) fn announce(&self, step: &mut Step) {
+        let Self {
             identity,
             serial,
-            digest,
             expires,
             ..
-        } = renewed;
+        } = self;
         let detail = format!("certificate {serial} of {identity} renewed until {expires}");
-        // The cycle's start must agree too, so one replica's wrong clock forgets nothing.
-        let now = (self.cycle.as_ref().map(|cycle| cycle.start)).min(Some(step.at));
-        let kept = self.renewals.entry(serial).or_default();
-        kept.retain(|it| Some(it.1) >= now);
-        kept.insert(0, (digest, expires));
-        kept.truncate(RENEWALS_KEPT);
         match identity.strip_prefix("area:") {
             Some(area) => step.tell(area, EventKind::Upkeep, detail),
             None => step.announce(EventKind::Upkeep, detail),
         };
+    }
+}
+
+impl Ledger {
+    pub fn renewals(&self) -> impl Iterator<Item = Digest> {
+        let old = self.renewals.values().flatten().map(|it| it.0);
+        old.chain(self.v7.lineages.digests())
+    }
+
+    /// As log version 6 recorded one, with no word of what it replaced.
+    pub(crate) fn renew(&mut self, renewed: Renewed, step: &mut Step) -> Outcome {
+        self.check_certificate(&renewed.signer)?;
+        renewed.announce(step);
+        let now = (self.cycle.as_ref().map(|cycle| cycle.start)).min(Some(step.at));
+        let kept = self.renewals.entry(renewed.serial).or_default();
+        kept.retain(|it| Some(it.1) >= now);
+        kept.insert(0, (renewed.digest, renewed.expires));
+        kept.truncate(RENEWALS_KEPT);
         Ok(Reply::Done)
     }
 }

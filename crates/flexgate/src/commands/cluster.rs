@@ -33,7 +33,7 @@ impl Cluster {
 
     /// Runs `work` with a client.
     pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let client = Client::connect(&self.connection()?)?;
+        let client = Client::for_a_command(&self.connection()?)?;
         let client = client.giving_up_after(Duration::from_secs(self.timeout));
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_all().build()?.block_on(work(client))

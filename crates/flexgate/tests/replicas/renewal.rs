@@ -95,7 +95,7 @@ async fn a_revoked_replicas_renewals_stand_but_not_what_a_thief_signs_with_its_k
     let (held, successor) = (forged.holder().unwrap(), Successor::new(&forged).unwrap());
     let (answer, _) = pki::renew(&stolen, &held, &successor.request, held.expires).unwrap();
     successor.install(&answer).unwrap();
-    assert!(!cluster.is_denied(&forged).await);
+    assert!(cluster.is_denied(&forged).await);
 
     assert_eq!(cluster.revoke(&signer.identity.to_string()), "");
     for _ in 0..2 {

@@ -87,6 +87,15 @@ pub struct Client {
 impl Client {
     /// Reads the credentials. Nothing is dialled until the first call.
     pub fn connect(connection: &Connection) -> anyhow::Result<Self> {
+        Self::open(connection, true)
+    }
+
+    /// The same, but it never renews the certificate, which may be a running process's.
+    pub fn for_a_command(connection: &Connection) -> anyhow::Result<Self> {
+        Self::open(connection, false)
+    }
+
+    fn open(connection: &Connection, renews: bool) -> anyhow::Result<Self> {
         ensure!(!connection.replicas.is_empty(), "`replicas` is empty");
         for address in &connection.replicas {
             let port = address
@@ -97,7 +106,7 @@ impl Client {
                 "the replica address {address:?} is not HOST:PORT"
             );
         }
-        let transport = Arc::new(Vetted::new(connection)?);
+        let transport = Arc::new(Vetted::new(connection, renews)?);
         let name = connection.identity.holder()?.identity.name;
         let history = connection.history.as_ref();
         let history = history

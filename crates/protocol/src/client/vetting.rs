@@ -51,6 +51,7 @@ struct Enquirer {
     revoked: Revoked,
     roster: Mutex<Roster>,
     memo: Memo,
+    renews: bool,
     /// Why a renewal last failed, so that each cause is logged once.
     unrenewed: Mutex<String>,
 }
@@ -65,7 +66,7 @@ struct Contact {
 type Contacting = Shared<BoxFuture<'static, Option<Arc<Contact>>>>;
 
 impl Vetted {
-    pub fn new(connection: &Connection) -> anyhow::Result<Self> {
+    pub fn new(connection: &Connection, renews: bool) -> anyhow::Result<Self> {
         let memo = Memo::new(&connection.identity, "members-1");
         let revoked = Revoked::default();
         let dialler =
@@ -77,6 +78,7 @@ impl Vetted {
             revoked,
             roster: Mutex::new(Roster::resume(&connection.replicas, memo.read())),
             memo,
+            renews,
             unrenewed: Mutex::default(),
         };
         Ok(Self {
@@ -239,6 +241,9 @@ impl Enquirer {
     }
 
     async fn renew(&self) {
+        if !self.renews {
+            return;
+        }
         let roster = self.roster().clone();
         let (seen, members) = (roster.expected(), roster.members);
         let renewal = renew_if_due(self.credentials.clone(), &self.grpc, seen, members);

@@ -94,8 +94,10 @@ impl Handler for Service {
         };
         Box::pin(async move {
             visit.charge(Use::RequestBytes(body.len()));
+            let method = permitted(caller, path)?;
+            visit.note_certificate(method).await?;
             visit.note_call();
-            let reply = visit.route(permitted(caller, path)?, body).await?;
+            let reply = visit.route(method, body).await?;
             visit.charge(Use::ReplyBytes(reply.len()));
             Ok(reply)
         })

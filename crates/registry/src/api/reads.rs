@@ -67,7 +67,7 @@ impl Visit<'_> {
     /// Any caller may have these, since a client needs them before it can trust a replica.
     pub async fn list_revocations(self, _: ListRevocations) -> Result<Revocations, Error> {
         let notices = self.replica.revoked.notices();
-        let health = Some(self.replica.health());
+        let health = Some(self.replica.vitals.health_with_every_address());
         Ok(Revocations { notices, health })
     }
 

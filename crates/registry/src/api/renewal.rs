@@ -1,33 +1,109 @@
-//! Renews a caller's certificate.
+//! Renews a caller's certificate, and keeps the log's record of those in use.
 
-use ledger::{Command, Renewed};
-use protocol::calls::{Certified, Renew};
-use protocol::{Error, pki};
+use jiff::SignedDuration;
+use ledger::{Certify, Command, Descendant, Ledger, Renewed};
+use protocol::calls::{Certified, Method, Renew};
+use protocol::pki::{self, Renewal};
+use protocol::{Caller, Error, Role};
 
 use super::Visit;
+use super::access::allow;
+
+/// A certificate that is dated less far ahead is soon within reach of a revocation by date.
+const EARLY: SignedDuration = SignedDuration::from_secs(10);
 
 impl Visit<'_> {
     /// The certificate is handed over only once the log has it, which puts it before any revocation.
     pub async fn renew(self, Renew { request }: Renew) -> Result<Certified, Error> {
-        self.screen().await?;
+        self.check_in().await?;
         let keys = self.service.keys.clone().ok_or_else(Error::unknown_call)?;
         let unsure = || Error::Unavailable("no other replica confirms this one's clock".into());
         let (now, caller) = (
             self.replica.clock.confirmed().ok_or_else(unsure)?,
             self.caller.clone(),
         );
+        let asked = request.clone();
         let sign = tokio::task::spawn_blocking(move || pki::renew(&keys, &caller, &request, now));
         let signed = sign.await.map_err(Error::invalid)?;
         let (certificates, holder) = signed.map_err(|it| Error::Invalid(format!("{it:#}")))?;
-        let renewal = holder.renewal.expect("a replica signed it");
-        let renewed = Renewed {
-            identity: holder.identity.to_string(),
-            serial: holder.serial,
-            digest: renewal.digest,
-            expires: holder.expires,
-            signer: renewal.signer.certificate(),
-        };
-        self.commit(renewed, Command::Renew).await?;
+        if self.has_standby()
+            && !pki::can_asker_verify(&asked, &certificates).map_err(Error::invalid)?
+        {
+            return Err(Error::invalid(
+                "upgrade both copies of this area first, or a renewal would end their link",
+            ));
+        }
+        let renewal = holder.renewal.as_ref().expect("a replica signed it");
+        let replaces = self.caller.renewal.as_ref().map(|it| it.digest);
+        let renew = Certify::Renew(self.describe(&holder, renewal)?, replaces);
+        self.commit(renew, Command::Certify).await?;
         Ok(Certified { certificates })
+    }
+
+    /// Comes before each call. It costs an entry when a certificate is first used, and then nothing.
+    pub async fn note_certificate(self, method: Method) -> Result<(), Error> {
+        // These must work while there is no leader.
+        if matches!(
+            method,
+            Method::Ping | Method::ListRevocations | Method::Form | Method::ForceJoin
+        ) {
+            return Ok(());
+        }
+        let (caller, replica) = (self.caller, self.replica);
+        if let Some(renewal) = &caller.renewal
+            && !replica.peek(|it| it.is_in_use(&caller.serial, renewal.digest))
+        {
+            Box::pin(self.note_use(renewal)).await?;
+        }
+        if caller.issued.duration_since(replica.clock.agreed()) > EARLY {
+            let (identity, serial) = (caller.identity.to_string(), caller.serial.clone());
+            if !replica.peek(|it| it.early_certificates(&identity).any(|it| *it == serial)) {
+                let note = Certify::NoteEarly { identity, serial };
+                Box::pin(self.commit(note, Command::Certify)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Any replica's key can sign a renewal, so only the log shows that the registry did.
+    async fn note_use(self, renewal: &Renewal) -> Result<(), Error> {
+        self.check_in().await?;
+        let (serial, now) = (&self.caller.serial, self.replica.clock.agreed());
+        if self.replica.peek(|it| it.is_in_use(serial, renewal.digest)) {
+            return Ok(());
+        }
+        let used = self.describe(self.caller, renewal)?;
+        let stands = |ledger: &Ledger| {
+            ledger.has_renewal(serial, renewal.digest)
+                || (now < renewal.signer.expires && ledger.may_have_lost(&used, now))
+        };
+        allow(self.replica.peek(stands), || {
+            format!("this renewal of certificate {serial} is not on record: have a new one signed")
+        })?;
+        self.commit(Certify::Use(used), Command::Certify)
+            .await
+            .map(drop)
+    }
+
+    fn has_standby(self) -> bool {
+        let own = &self.caller.identity;
+        own.role == Role::Area
+            && self
+                .replica
+                .peek(|it| it.view(&own.name).is_some_and(|it| it.status.has_standby))
+    }
+
+    fn describe(self, holder: &Caller, renewal: &Renewal) -> Result<Descendant, Error> {
+        Ok(Descendant {
+            renewed: Renewed {
+                identity: holder.identity.to_string(),
+                serial: holder.serial.clone(),
+                digest: renewal.digest,
+                expires: holder.expires,
+                signer: renewal.signer.certificate(),
+            },
+            life: holder.life().try_into().map_err(Error::invalid)?,
+            era: self.replica.vitals.membership().era,
+        })
     }
 }

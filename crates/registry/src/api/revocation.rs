@@ -1,7 +1,7 @@
 //! An administrator's revocations. One that could match no certificate is refused.
 
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Command, Revoke, RevokeAll};
+use ledger::{Command, Ledger, Revoke, RevokeAll};
 use protocol::calls::Done;
 use protocol::{Error, Identity, read_serial};
 
@@ -28,6 +28,23 @@ impl Visit<'_> {
                 order.issued_before
             )));
         }
-        self.commit(order, Command::RevokeAll).await
+        let early = |it: &Ledger| Vec::from_iter(it.early_certificates(&order.identity).cloned());
+        let mut early = self.read(|ledger| Ok(early(ledger))).await?;
+        // Its own caller's goes last.
+        early.sort_by_key(|it| *it == self.caller.serial);
+        self.commit(order.clone(), Command::RevokeAll).await?;
+        for serial in early
+            .into_iter()
+            .filter(|it| order.keep.as_ref() != Some(it))
+        {
+            let revoke = Revoke {
+                serial,
+                expires: Timestamp::MAX,
+                note: order.note.clone(),
+                notice: None,
+            };
+            self.commit(revoke, Command::Revoke).await?;
+        }
+        Ok(Done {})
     }
 }

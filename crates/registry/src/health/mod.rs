@@ -173,6 +173,19 @@ impl Vitals {
         health
     }
 
+    /// The same, with a member listed again if the config has another address for it. Only the
+    /// configs say where a replica is that has moved under its number.
+    pub fn health_with_every_address(&self) -> Health {
+        let (mut health, listed) = (self.health(), self.peers.listed());
+        let moved = |&Member { id, ref address }: &Member| {
+            let address = listed.get(&id).filter(|it| *it != address)?.clone();
+            Some(Member { id, address })
+        };
+        let moved = Vec::from_iter(health.members.iter().filter_map(moved));
+        health.members.extend(moved);
+        health
+    }
+
     /// Serves `/metrics`, and a `/health` that passes only if the cluster can count on this replica.
     pub async fn serve_metrics(&self, address: SocketAddr) -> anyhow::Result<SocketAddr> {
         let mut registry = Registry::with_prefix("flexgate_registry");

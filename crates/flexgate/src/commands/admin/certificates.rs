@@ -248,7 +248,7 @@ async fn shown_by_replicas(connection: &Connection) -> Result<Vec<Caller>> {
         let (grpc, address) = (&grpc, address.clone());
         tokio::time::timeout(PING_LIMIT, async move { grpc.holder(&address).await })
     };
-    let addresses = protocol::Client::connect(connection)?.addresses();
+    let addresses = protocol::Client::for_a_command(connection)?.addresses();
     let answers = join_all(addresses.iter().map(ask)).await;
     Ok(answers.into_iter().flatten().flatten().collect())
 }
