@@ -252,7 +252,7 @@ impl<R: Reader> Inbox<R> {
         synced.map_err(|error| format!("it is in force, but could not be synced: {error}"))?;
         // It is synced in the folder, so it outlasts a restart even if this fails.
         self.sync().ok();
-        Ok(())
+        (self.reader.save(name)).map_err(|cause| format!("it is in force, but {cause}"))
     }
 
     /// Puts in force, and in the folder, a set that another inbox has judged. A file of the folder's that

@@ -126,6 +126,11 @@ pub trait Reader: Send + Sync + 'static {
 
     /// Is given every snapshot, in order, just before it is published. It must not block.
     fn take(&self, _snapshot: &Arc<Snapshot<Self::Value>>) {}
+
+    /// Returns once whatever the reader keeps of that file is on disk.
+    fn save(&self, _name: &str) -> Result<(), String> {
+        Ok(())
+    }
 }
 
 /// What has come of a file that was sent and accepted. Each text is for its sender.

@@ -3,6 +3,8 @@
 
 mod archiver;
 mod claims;
+mod meter_log;
+mod metering;
 mod publisher;
 mod reporter;
 mod site;
@@ -13,20 +15,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
-use ledger::{AreaView, Fallback, Limits, MeterReading, Metering, Rule};
+use ledger::{AreaView, Rule};
 use protocol::{Client, Error, Session};
 use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
-pub use site::{Files, Input, MeterRows, Pass, Progress, Proof, Rejection, Setting, Site, Study};
+pub use meter_log::{MeterLog, MeterRows, Outlet};
+pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};
 
 /// The pause after a call or a write fails for a reason that time may cure.
 const RETRY: Duration = Duration::from_millis(500);
 const HUNG_AFTER: Duration = Duration::from_secs(30);
-
-/// The last reading that the registry answered, and the limits that the area then had.
-type Declared = (Fallback, Option<Limits>);
 
 struct Agent<'a, S> {
     area: &'a str,
@@ -43,8 +43,8 @@ struct Agent<'a, S> {
     settled: watch::Sender<u64>,
     /// The last cycle whose gate it saw closed and, once that wait is over, any schedule that came.
     awaited: watch::Sender<(u64, Option<Option<Delivery>>)>,
-    /// With the rows that the registry has taken. Locked while it declares another.
-    declared: Mutex<(Option<Declared>, MeterRows)>,
+    /// Locked while it sends any readings.
+    declared: Mutex<Option<metering::Declared>>,
 }
 
 /// Runs an area until it must stop, because it may not call, or a twin has taken over and it is no standby.
@@ -77,9 +77,16 @@ async fn run_session<S: Site>(
     site: &S,
     coarse: bool,
 ) -> Result<(), Error> {
-    let (session, may_have_kept) = claims::claim(area, client, &disk, site).await?;
+    let (session, may_have_kept) = tokio::select! {
+        biased;
+        claimed = claims::claim(area, client, &disk, site) => claimed?,
+        never = metering::send_while_waiting(area, client, site.meter_log()) => match never {},
+    };
     let view = persist(|| client.view(area)).await?;
     site.hear_inputs(&view.inputs);
+    if let Some(log) = site.meter_log() {
+        log.send_again_after(view.status.metered_at);
+    }
     let agent = Agent {
         area,
         client,
@@ -102,6 +109,7 @@ async fn run_session<S: Site>(
         Err(stop) = agent.report_results() => Err(stop),
         Err(stop) = agent.publish_summaries() => Err(stop),
         Err(stop) = agent.declare_fallbacks() => Err(stop),
+        Err(stop) = agent.send_backlog() => Err(stop),
         Err(stop) = agent.pass_on_alarms() => Err(stop),
     }
 }
@@ -141,20 +149,6 @@ impl<S: Site> Agent<'_, S> {
         }
     }
 
-    async fn declare_fallbacks(&self) -> Result<Infallible, Error> {
-        let (mut changes, mut views) = (self.site.changes(), self.views.subscribe());
-        loop {
-            changes.mark_unchanged();
-            let limits = self.view().status.terms.limits;
-            self.declare_newest().await?;
-            tokio::select! {
-                biased;
-                _ = changes.changed() => {}
-                _ = views.wait_for(|view| view.status.terms.limits != limits) => {}
-            }
-        }
-    }
-
     async fn note_inputs(&self) -> Result<Infallible, Error> {
         let mut noted = self.view().inputs;
         loop {
@@ -175,38 +169,6 @@ impl<S: Site> Agent<'_, S> {
             saved = self.site.next_alarms(&saved).await;
             survive(persist(|| self.session.set_alarms(saved.clone())).await)?;
         }
-    }
-
-    /// Returns once the registry has the newest usable meter reading.
-    async fn declare_newest(&self) -> Result<(), Error> {
-        let (declared, sent) = &mut *self.declared.lock().await;
-        let view = self.view();
-        let Some(reading) = self.site.fallback(&Setting::of(&view)).await else {
-            return Ok(());
-        };
-        // New limits may let in a reading that the old ones refused.
-        let newest = Some((reading.clone(), view.status.terms.limits));
-        let history = self.site.meter_history().await;
-        let earlier = history.range(..reading.metered_at);
-        let earlier = earlier.filter(|(at, exchange)| sent.get(at) != Some(exchange));
-        let earlier = Vec::from_iter(earlier.map(|(&at, &exchange)| MeterReading { at, exchange }));
-        // A reading that was refused would be again.
-        if newest == *declared && (earlier.is_empty() || !sent.contains_key(&reading.metered_at)) {
-            return Ok(());
-        }
-        let drift_mva = self.site.drift_mva();
-        let metering = Metering { earlier, drift_mva };
-        let declare = || (self.session).declare_reading(reading.clone(), metering.clone());
-        let outcome = persist(declare).await;
-        *declared = newest;
-        if outcome.is_ok() {
-            *sent = history
-                .range(..=reading.metered_at)
-                .map(|(at, it)| (*at, *it))
-                .collect();
-        }
-        (self.site).fallback_refused(outcome.as_ref().err().map(Error::to_string));
-        survive(outcome).map(drop)
     }
 }
 

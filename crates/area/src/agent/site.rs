@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
@@ -11,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 
+use super::MeterLog;
 use crate::Saved;
-
-pub type MeterRows = BTreeMap<Timestamp, [f64; 2]>;
 
 /// What the registry decides about the network to be studied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -288,9 +286,9 @@ pub trait Site: Send + Sync {
     /// The exchange as last metered, with whichever tie sections it held.
     fn fallback(&self, setting: &Setting) -> impl Future<Output = Option<Fallback>> + Send;
 
-    /// The meter's recent readings.
-    fn meter_history(&self) -> impl Future<Output = Arc<MeterRows>> + Send {
-        async { Arc::default() }
+    /// Every reading, for the accounts.
+    fn meter_log(&self) -> Option<&MeterLog> {
+        None
     }
 
     /// How far its stated forecast errors can now move the exchange, if it knows.

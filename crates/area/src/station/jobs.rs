@@ -36,6 +36,7 @@ impl Station {
             never = self.do_jobs(jobs, client, &ask_time) => never,
             never = self.keep_time(client, &ask_time) => never,
             never = self.keep_confirming(client) => never,
+            never = self.keep_readings_saved() => never,
             never = self.keep_shipping() => never,
             never = self.watch_certificate() => never,
             never = self.write_status() => never,

@@ -1,31 +1,21 @@
-//! Turns the newest meter reading into a fallback, and finds those before it for the accounts.
+//! Turns the newest meter reading into a fallback, and logs every reading for the accounts.
 //!
 //! A reading is declared whole, with each tie section's load beside it. Only the registry knows
 //! every switch, so it alone says which sections the reading holds.
 
 use std::cell::OnceCell;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use grid::{Conditions, Day};
-use jiff::Timestamp;
-use ledger::{Fallback, MAX_READINGS};
+use ledger::Fallback;
 
 use super::Station;
-use super::inputs::{self, Inputs, METER, Reading};
-use super::state::{Event, State};
-use crate::agent::{MeterRows, Setting};
+use super::inputs::{self, Inputs, METER, Reader, Reading, Revision};
+use super::record::CLOCK_ERROR;
+use super::state::{Event, State, TICK};
+use crate::agent::{Setting, Site};
 use crate::turns::Urgency;
-
-/// This file's rows and, as far as there is room, those of the files before it that aren't dated after them.
-pub(super) fn history(before: Option<&Inputs>, rows: &MeterRows) -> MeterRows {
-    let last = rows.keys().next_back().unwrap_or(&Timestamp::MAX);
-    let older = before
-        .into_iter()
-        .flat_map(|it| it.meter_history.range(..last));
-    let older = older.filter(|it| !rows.contains_key(it.0));
-    let kept = older.chain(rows).rev().take(MAX_READINGS);
-    kept.map(|(time, exchange)| (*time, *exchange)).collect()
-}
 
 /// How far the stated errors can move the exchange in the day's first period, losses aside.
 pub(super) fn drift_mva(day: &Day) -> f64 {
@@ -38,13 +28,28 @@ pub(super) fn drift_mva(day: &Day) -> f64 {
             .sum::<f64>()
 }
 
+impl Reader {
+    /// They count even while the other files are bad.
+    pub(super) fn log_readings(&self, revision: &Revision) {
+        let rows = match &revision.value {
+            Ok(inputs) => inputs.meter.clone(),
+            Err(_) => inputs::meter(&revision.files).unwrap_or_default(),
+        };
+        let now = self.horizon.borrow().clock.latest((self.clocks)());
+        self.meter_log.add(rows, now + CLOCK_ERROR);
+    }
+}
+
 impl Station {
-    /// It blocks.
-    pub(super) fn recent_readings(&self) -> Arc<MeterRows> {
-        let revision = self.step(State::revision);
-        match revision.value.as_deref() {
-            Ok(inputs) => inputs.meter_history.clone(),
-            Err(_) => history(None, &inputs::meter(&revision.files).unwrap_or_default()).into(),
+    /// A `PUT` saves its own readings. This is for the files that are dropped in the folder.
+    pub(super) async fn keep_readings_saved(self: &Arc<Self>) -> Infallible {
+        loop {
+            let failure = self.blocking(|it| it.meter_log.save()).await.err();
+            self.fault("readings", failure.clone());
+            match failure {
+                Some(_) => tokio::time::sleep(TICK).await,
+                None => self.meter_log.changed().await,
+            }
         }
     }
 

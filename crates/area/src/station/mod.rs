@@ -43,7 +43,7 @@ use search::Case;
 use solver::Solver;
 use state::{Command, Event, Job, Start, State, Witnessed};
 
-use crate::agent::Setting;
+use crate::agent::{MeterLog, Setting};
 use crate::{Config, Status};
 
 type Clocks = Arc<dyn Fn() -> Now + Send + Sync>;
@@ -161,6 +161,7 @@ pub struct Station {
     solver: Arc<Solver>,
     /// The day that the agent was given last, and when its gate is due.
     studied: watch::Sender<Option<(Case, Option<jiff::Timestamp>)>>,
+    meter_log: Arc<MeterLog>,
     /// The last reading that was declared.
     metered: watch::Sender<Option<ledger::Fallback>>,
 }
@@ -190,7 +191,9 @@ impl Station {
     ) -> (Arc<Self>, Jobs, Arc<F>) {
         let ((sender, events), (jobs, ordered)) = (mpsc::channel(), unbounded_channel());
         let (post, horizon) = (Post(sender, Arc::default()), watch::Sender::new(horizon));
+        let meter_log = Arc::new(MeterLog::open(around.disk.clone()));
         let folder = open(Reader {
+            meter_log: meter_log.clone(),
             area: area.into(),
             ties: config.ties.clone(),
             clocks: around.clocks.clone(),
@@ -242,6 +245,7 @@ impl Station {
             is_stopped: Mutex::default(),
             solver: solver.into(),
             studied: watch::Sender::default(),
+            meter_log,
             metered: watch::Sender::default(),
         };
         (station.into(), Jobs(ordered), folder)

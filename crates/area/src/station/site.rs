@@ -412,8 +412,8 @@ impl Site for Arc<Station> {
             .await
     }
 
-    async fn meter_history(&self) -> Arc<crate::agent::MeterRows> {
-        self.blocking(|station| station.recent_readings()).await
+    fn meter_log(&self) -> Option<&crate::agent::MeterLog> {
+        Some(&self.meter_log)
     }
 
     fn drift_mva(&self) -> Option<f64> {

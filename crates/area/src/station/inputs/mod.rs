@@ -64,8 +64,6 @@ pub struct Inputs {
     pub forecast: Digest,
     pub figures: Figures,
     pub meter: BTreeMap<Timestamp, [f64; 2]>,
-    /// The same, after the rows of the files that it replaced, which the registry may have yet to get.
-    pub meter_history: Arc<BTreeMap<Timestamp, [f64; 2]>>,
     pub charges: Arc<Charges>,
     pub branches: BTreeMap<usize, bool>,
     /// What `switching.csv` calls those.
@@ -111,6 +109,7 @@ pub struct Reader {
     pub(super) clocks: Clocks,
     pub(super) horizon: watch::Receiver<Horizon>,
     pub(super) post: Post,
+    pub(super) meter_log: Arc<crate::agent::MeterLog>,
     /// Of the last new file of each name. One that is refused may be taken after the clock has been set.
     pub(super) sightings: Mutex<BTreeMap<&'static str, Sighting>>,
     /// The settings that were seen last, and the file that they name. Every look at the folder needs it.
@@ -179,7 +178,15 @@ impl inbox::Reader for Reader {
             .map_err(|error| error.to_string())
     }
 
+    fn save(&self, name: &str) -> std::result::Result<(), String> {
+        match name {
+            METER => self.meter_log.save(),
+            _ => Ok(()),
+        }
+    }
+
     fn take(&self, revision: &Revision) {
+        self.log_readings(revision);
         self.post.send(Event::Inputs(revision.clone()));
     }
 }
@@ -263,10 +270,6 @@ impl Reader {
             files: digest,
             network_file: AreaFiles::network_file(&files[AreaFiles::SETTINGS].bytes)?,
             forecast,
-            meter_history: match before {
-                Some(it) if it.meter == meter => it.meter_history.clone(),
-                _ => super::meter::history(before, &meter).into(),
-            },
             meter,
             charges,
             sightings,

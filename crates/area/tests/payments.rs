@@ -1,0 +1,275 @@
+//! A known power curve goes through two copies' meter logs into the ledger. Statements must show its integral.
+
+use std::sync::Arc;
+
+use disk::SimulatedDisk;
+use flexgate_area::agent::{MeterLog, MeterRows, Outlet};
+use jiff::{SignedDuration, Timestamp};
+use ledger::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const START: Timestamp = Timestamp::constant(1_798_761_600, 0);
+
+fn time(seconds: i64) -> Timestamp {
+    START + SignedDuration::from_secs(seconds)
+}
+
+struct Copy {
+    disk: Arc<SimulatedDisk>,
+    log: MeterLog,
+}
+
+impl Copy {
+    fn on(disk: SimulatedDisk) -> Self {
+        let disk = Arc::new(disk);
+        let log = MeterLog::open(disk.clone());
+        Self { disk, log }
+    }
+
+    fn lose_power(&mut self) {
+        *self = Self::on(self.disk.after_power_cut());
+    }
+}
+
+struct World {
+    ledger: Ledger,
+    records: Vec<Record>,
+    copies: [Copy; 2],
+    active: usize,
+    stamp: Stamp,
+    now: i64,
+}
+
+impl World {
+    fn new() -> Self {
+        let area = String::from("a");
+        let mut world = Self {
+            ledger: Ledger::default(),
+            records: Vec::new(),
+            copies: [1, 2].map(|seed| Copy::on(SimulatedDisk::new(seed))),
+            active: 0,
+            stamp: Stamp {
+                area: area.clone(),
+                incarnation: 0,
+                counter: 0,
+            },
+            now: 0,
+        };
+        world.apply(Command::Begin(Begin {
+            start: START,
+            settings: Settings::default(),
+        }));
+        let enrol = Enrol {
+            area,
+            operator: "op".into(),
+            terms: Terms::default(),
+            fallback: Fallback::default(),
+        };
+        world.apply(Command::Enrol(enrol, 0));
+        world.take_over(0);
+        world.deliver(0, &[(0, 0.0)]);
+        world.send(0);
+        world
+    }
+
+    fn apply(&mut self, command: Command) {
+        let entry = Entry::new(time(self.now), command);
+        self.ledger.apply(entry, &mut self.records).unwrap();
+    }
+
+    fn take_over(&mut self, copy: usize) {
+        let (area, previous, token) = ("a".into(), self.stamp.incarnation, 1);
+        self.apply(Command::Start(Start {
+            area,
+            previous,
+            token,
+        }));
+        (self.active, self.stamp.incarnation) = (copy, previous + 1);
+    }
+
+    /// As a `PUT` that gets its 200.
+    fn deliver(&self, copy: usize, rows: &[(i64, f64)]) {
+        let rows = MeterRows::from_iter(rows.iter().map(|&(at, mw)| (time(at), [mw, 0.0])));
+        self.copies[copy].log.add(rows, time(self.now));
+        self.copies[copy].log.save().unwrap();
+    }
+
+    fn send(&mut self, copy: usize) {
+        loop {
+            let view = self.ledger.view("a").unwrap();
+            let outlet = Outlet {
+                start: view.cycle.start,
+                declared: view.status.metered_at,
+                is_active: copy == self.active,
+            };
+            let batch = self.copies[copy].log.next_batch(outlet);
+            let Some((last, earlier)) = batch.split_last() else {
+                return;
+            };
+            self.stamp.counter += 1;
+            let stamp = outlet.is_active.then(|| self.stamp.clone());
+            self.apply(match stamp {
+                Some(stamp) if last.at == time(self.now) => {
+                    let fallback = Fallback {
+                        base: last.exchange,
+                        sections: [].into(),
+                        metered_at: last.at,
+                    };
+                    let metering = Metering {
+                        earlier: earlier.into(),
+                        drift_mva: None,
+                    };
+                    Command::Declare(
+                        Declare {
+                            stamp,
+                            ties_revision: 0,
+                            fallback,
+                        },
+                        true,
+                        metering,
+                    )
+                }
+                stamp => Command::AddReadings(AddReadings {
+                    area: "a".into(),
+                    stamp,
+                    readings: batch.clone(),
+                }),
+            });
+            self.copies[copy].log.sent(&batch, outlet);
+        }
+    }
+
+    fn end_cycles(&mut self, mut advance: impl FnMut() -> u32) {
+        while let Some(open) = self
+            .ledger
+            .cycle()
+            .filter(|it| it.start < time(self.now + 300))
+        {
+            let (cycle, advance, cause) = (open.number, advance(), String::new());
+            self.apply(Command::Close(Close { cycle }, 0));
+            self.apply(Command::Skip(Skip {
+                cycle,
+                advance,
+                cause,
+            }));
+        }
+    }
+
+    /// Retires the area, and checks each period's mean against the rows, which end in the last.
+    fn assert_integral(&mut self, rows: &[(i64, f64)], case: &str) {
+        self.end_cycles(|| 1);
+        let (area, standing, note) = ("a".into(), Standing::Retired, String::new());
+        self.apply(Command::SetStanding(
+            SetStanding {
+                area,
+                standing,
+                note,
+            },
+            u64::MAX,
+        ));
+        self.now += 3600;
+        self.end_cycles(|| 1);
+        let last = rows.last().unwrap();
+        let lines = statement(&self.records, START..time(last.0), |_| true);
+        assert_eq!(lines.len() as i64, (last.0 + 899) / 900);
+        let power = |second| {
+            rows.get(rows.partition_point(|it| it.0 < second))
+                .unwrap_or(last)
+                .1
+        };
+        for (period, line) in (0..).zip(lines) {
+            let integral: f64 = (1..=900).map(|it| power(900 * period + it) / 900.0).sum();
+            let is_right = line
+                .metered
+                .is_some_and(|it| (it[0] - integral).abs() < 1e-6);
+            assert!(
+                is_right,
+                "{case}, period {period}: {:?} is not {integral}",
+                line.metered
+            );
+        }
+    }
+}
+
+/// Copy 0 gets every row in the end, and copy 1 only some. Either may be the active one.
+#[test]
+fn statements_show_the_integral_of_the_accepted_rows() {
+    for seed in 0..200 {
+        let (mut world, mut dice) = (World::new(), ChaCha8Rng::seed_from_u64(seed));
+        let (mut rows, mut held_back, mut is_cut) = (Vec::new(), Vec::new(), [false; 3]);
+        let (longest, corrects) = ([60, 300, 900][seed as usize % 3], seed % 2 == 0);
+        while rows.len() < 120 || world.now % 900 < 60 {
+            world.now += dice.random_range(1..=longest / 10) * 10;
+            let row = (world.now, (world.now as f64 / 500.0).sin());
+            let mut file = vec![row];
+            rows.push(row);
+            match dice.random_range(0..24) {
+                0..=3 => held_back.extend(file.pop()),
+                4 => file.extend(held_back.drain(held_back.len() / 2..)),
+                5 if corrects => {
+                    let index = dice.random_range(0..rows.len());
+                    rows[index].1 += 1.0;
+                    held_back.retain(|it| it.0 != rows[index].0);
+                    file.push(rows[index]);
+                    world.deliver(1, &file);
+                }
+                6 => world.take_over(1 - world.active),
+                fault @ (7 | 8) => world.copies[fault - 7].lose_power(),
+                // The third is the scheduler.
+                fault @ 9..=11 => is_cut[fault - 9] ^= true,
+                _ => {}
+            }
+            (0..dice.random_range(1..=2)).for_each(|copy| world.deliver(copy, &file));
+            (0..2)
+                .filter(|it| !is_cut[*it])
+                .for_each(|copy| world.send(copy));
+            if !is_cut[2] {
+                world.end_cycles(|| dice.random_range(1..=3));
+            }
+        }
+        world.deliver(0, &held_back);
+        if corrects {
+            world.take_over(0);
+        }
+        (0..2).for_each(|copy| world.send(copy));
+        world.assert_integral(&rows, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_feed_that_reaches_one_copy_at_a_time_loses_nothing() {
+    let mut world = World::new();
+    let rows = Vec::from_iter((1..=60).map(|it| (60 * it, it as f64)));
+    for row in &rows {
+        let copy = (row.0 / 240 % 2) as usize;
+        world.now = row.0;
+        world.deliver(copy, &[*row]);
+        world.send(copy);
+    }
+    world.assert_integral(&rows, "in turns");
+}
+
+#[test]
+fn a_long_cut_and_a_restart_lose_nothing() {
+    let mut world = World::new();
+    let rows = Vec::from_iter((1..=9000).map(|it| (10 * it, (it % 7) as f64)));
+    world.now = 90_000;
+    world.deliver(0, &rows);
+    world.copies[0].lose_power();
+    world.send(0);
+    world.assert_integral(&rows, "25 hours");
+}
+
+#[test]
+fn a_reading_from_a_clock_that_jumped_gives_way() {
+    let mut world = World::new();
+    world.end_cycles(|| 1);
+    let rows = [(60, 1.0), (180, 2.0), (900, 3.0), (1800, 4.0)];
+    for row in [rows[0], (1020, 9.0), rows[1], rows[2], rows[3]] {
+        world.now = row.0;
+        world.deliver(0, &[row]);
+        world.send(0);
+    }
+    world.assert_integral(&rows, "a jump");
+}
