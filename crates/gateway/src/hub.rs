@@ -49,6 +49,8 @@ pub struct Hub {
     pub areas: Vec<Area>,
     pub zone: TimeZone,
     pub tags_answers: bool,
+    /// The stations to interrogate, since a new copy may have missed a move and wait for every state.
+    pub wanted: HashSet<u16>,
     image: Image,
     /// Each input's area and gauge, by its station and address.
     inputs: HashMap<(u16, u32), (usize, usize)>,
@@ -138,6 +140,7 @@ impl Hub {
             areas,
             zone: rules.zone,
             tags_answers: config.tag_answers,
+            wanted: HashSet::new(),
             image: Image::new(numbered.into_iter(), time),
             inputs,
         }))))
@@ -192,7 +195,12 @@ impl Hub {
         let id = &area.id;
         match incarnation {
             same if same == area.picture.as_ref().and_then(|it| it.incarnation) => {}
-            Some(incarnation) => tracing::info!(area = id, incarnation, "it is online"),
+            Some(incarnation) => {
+                tracing::info!(area = id, incarnation, "it is online");
+                let points = area.courier.gauges.iter().map(|it| &it.point);
+                let states = points.filter(|it| it.signal.is_state());
+                self.wanted.extend(states.map(|it| it.station));
+            }
             None => tracing::warn!(area = id, "it is offline, so its outputs are invalid"),
         }
         match &complaint {

@@ -15,11 +15,15 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// A server that has given no good value in this many whole rounds is left for the next.
 const BARREN_ROUNDS: u32 = 2;
 
+/// How soon it notices that a station is wanted.
+const LOOK: Duration = Duration::from_millis(500);
+
 pub struct Poller<'a> {
     hub: &'a Shared,
     stations: &'a [u16],
     every: Duration,
     next_round: Instant,
+    next_look: Instant,
     waiting: VecDeque<u16>,
     /// The station that is answering, and until when it is waited for.
     asked: Option<(u16, Instant)>,
@@ -36,6 +40,7 @@ impl<'a> Poller<'a> {
             stations,
             every,
             next_round: now,
+            next_look: now,
             waiting: VecDeque::new(),
             asked: None,
             rounds: 0,
@@ -90,6 +95,9 @@ impl Application for Poller<'_> {
             self.rounds = self.rounds.saturating_add(1);
             self.stations.iter().for_each(|it| self.ask(*it));
         }
+        self.next_look = now + LOOK;
+        let mut hub = self.hub.lock();
+        (self.stations.iter().filter(|it| hub.wanted.remove(it))).for_each(|it| self.ask(*it));
         self.asked.take_if(|it| now >= it.1);
         let station = self.waiting.pop_front_if(|_| self.asked.is_none())?;
         self.asked = Some((station, now + SILENCE));
@@ -111,7 +119,8 @@ impl Application for Poller<'_> {
     }
 
     fn due(&self) -> Option<Instant> {
-        Some(self.asked.map_or(self.next_round, |it| it.1))
+        let due = self.asked.map_or(self.next_round, |it| it.1);
+        Some(due.min(self.next_look))
     }
 }
 

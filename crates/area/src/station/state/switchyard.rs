@@ -36,6 +36,7 @@ pub struct Switchyard {
     stores: BTreeMap<String, BTreeSet<String>>,
     /// How many entries the record had once it had the last move.
     noted: u64,
+    pub witnessed: Option<jiff::Timestamp>,
 }
 
 #[derive(Default, PartialEq)]
@@ -74,6 +75,15 @@ impl State {
         }
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
+        let is_up_to_date = match self.missed_move() {
+            Some(time) => points.are_confirmed(told, time, self.time()),
+            None => !moved.is_empty(),
+        };
+        if is_up_to_date {
+            // It must rise though the clock is set back.
+            let last = points.moved_at.max(self.switchyard.witnessed);
+            points.moved_at = Some(self.time()).max(last.map(|it| it + Duration::from_nanos(1)));
+        }
         points.disown(told, |it| self.switchyard.heard.contains_key(it));
         if let Some(inputs) = self.filed() {
             for (id, point) in &mut points.states {
@@ -130,6 +140,8 @@ impl State {
     /// Follows the points, and the gateways' falling silent.
     pub(super) fn review_points(&mut self, is_tick: bool) {
         let (yard, now) = (&mut self.switchyard, self.now.steady);
+        let witnessed = &mut yard.witnessed;
+        *witnessed = self.record.points.moved_at.max(*witnessed);
         yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
         let before = std::mem::replace(&mut yard.laid, self.record.points.clone());
         let is_due = is_tick && !before.states.is_empty() || !Arc::ptr_eq(&before, &yard.laid);
@@ -149,8 +161,18 @@ impl State {
     }
 
     pub(super) fn check_points(&self) -> Result<(), String> {
+        if let Some(time) = self.missed_move() {
+            return Err(format!(
+                "the other copy saw a point move at {time:.0}, and some point has had no good state since"
+            ));
+        }
         let doubt = self.switchyard.outcome.lost.clone();
         doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
+    }
+
+    /// When the registry says that a point last moved, if the record lacks that.
+    fn missed_move(&self) -> Option<jiff::Timestamp> {
+        (self.switchyard.witnessed).filter(|it| Some(*it) > self.record.points.moved_at)
     }
 
     /// A restart would go back to the network before it.

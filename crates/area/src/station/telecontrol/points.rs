@@ -13,7 +13,7 @@ const MOST_AHEAD: SignedDuration = SignedDuration::from_secs(5);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Points {
     pub states: BTreeMap<PointId, Point>,
-    /// When one last came or moved.
+    /// The last move up to which none was missed.
     pub moved_at: Option<Timestamp>,
 }
 
@@ -58,9 +58,16 @@ impl Points {
                 (point.state, point.bringer) = (state, told.gateway.clone());
             }
         }
-        let times = moved.iter().map(|it| self.states[&it.0].state.confirmed);
-        self.moved_at = self.moved_at.max(times.max());
         moved
+    }
+
+    /// Whether the sources have sent each of a gateway's points since `time`.
+    pub fn are_confirmed(&self, told: &Switchgear, time: Timestamp, now: Timestamp) -> bool {
+        told.points.iter().all(|reading| {
+            let known = self.states.get(&reading.id);
+            known.is_some_and(|it| it.state.confirmed >= time)
+                || reading.is_believed && time > now + MOST_AHEAD
+        })
     }
 
     /// Takes a gateway's name off the points that it no longer has. Of the others that had such a point,
