@@ -23,13 +23,20 @@ def test_a_grid_is_refused_by_name_and_scheduled_once_converted(tmp_path, name, 
         assert done.returncode == status, done.stderr
         return done.stderr
 
-    pypowsybl.network.create_ieee9().save(tmp_path / name, form)
+    source = pypowsybl.network.create_ieee9()
+    # CGMES must state one, and the exporter would make up 100 MVA.
+    source.update_2_windings_transformers(
+        source.get_2_windings_transformers()[[]].assign(rated_s=300.0)
+    )
+    source.save(tmp_path / name, form)
     assert form in run(FLEXGATE, *GENERATE, "--transmission", name, status=1)
 
     convert = [sys.executable, HERE / "to_matpower.py", name, "transmission.m"]
     assert "Fill in" in run(*convert, status=1)
-    assert "needs a number" in run(*convert, status=1)
+    assert "true limit" in run(*convert, status=1)
     costs = tmp_path / "costs.csv"
+    costs.write_text(costs.read_text().replace("-9999,9999", "0,300"))
+    assert "needs a number" in run(*convert, status=1)
     costs.write_text(costs.read_text().replace(",\n", ",30\n"))
     run(*convert)
 

@@ -1,0 +1,57 @@
+"""Fits MATPOWER's capability curve, a box cut by two lines, inside a curve of any shape."""
+
+from collections import defaultdict
+from itertools import combinations
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .case import Range
+from .source import Row, Source
+
+Array = NDArray[np.float64]
+# PowSyBl writes the largest float for no limit.
+LARGEST = 1e6
+
+
+class Curves:
+    def __init__(self, source: Source) -> None:
+        self._points: dict[str, list[list[float]]] = defaultdict(list)
+        for it in source.rows("reactive_capability_curve_points"):
+            self._points[it["id"]].append([it["p"], it["min_q"], it["max_q"]])
+
+    def _corners(self, row: Row, p_range: Range) -> tuple[Array, Array, Array]:
+        """P, and the least and most Q there."""
+        points = sorted(self._points[row["id"]]) or [[0, row["min_q"], row["max_q"]]]
+        p, low, high = np.clip(points, -LARGEST, LARGEST).T
+        least, most = np.clip(p_range, -LARGEST, LARGEST)
+        at = np.unique(np.clip([*p, least, most], least, most))
+        return at, np.interp(at, p, low), np.interp(at, p, high)
+
+    def always(self, row: Row, p_range: Range) -> Range:
+        """The range of Q that it has at every P."""
+        _, low, high = self._corners(row, p_range)
+        return low.max(), high.min()
+
+    def fitted(self, row: Row, p_range: Range) -> tuple[Range, tuple[float, ...]]:
+        """The range of Q, and PC1 to QC2MAX."""
+        p, low, high = self._corners(row, p_range)
+        if not np.ptp(low) and not np.ptp(high):
+            return (low[0], high[0]), (0,) * 6
+        (floor, under), (ceiling, over) = _below(p, -low), _below(p, high)
+        return (-floor, ceiling), (p[0], p[-1], -under[0], over[0], -under[-1], over[-1])
+
+
+def _below(p: Array, q: Array) -> tuple[float, Array]:
+    """The ceiling and the line whose lesser keeps the most area below the curve."""
+    best, most = (q.min(), np.full_like(q, q.min())), q.min() * np.ptp(p)
+    for a, b in combinations(range(len(p)), 2):
+        if slope := (q[b] - q[a]) / (p[b] - p[a]):
+            line = q[a] + slope * (p - p[a])
+            for ceiling in q:
+                at = np.sort([*p, np.clip(p[a] + (ceiling - q[a]) / slope, p[0], p[-1])])
+                kept = np.minimum(np.interp(at, p, line), ceiling)
+                area = float(np.trapezoid(kept, at))
+                if area > most and (kept <= np.interp(at, p, q) + 1e-9).all():
+                    best, most = (ceiling, line), area
+    return best
