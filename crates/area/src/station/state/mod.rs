@@ -234,7 +234,10 @@ impl State {
             Event::Mirrored(entries) => self.mirror(entries),
             Event::Merging => self.dating.is_merging = true,
             Event::Merged(taken) => self.dating.end_merge(taken),
-            Event::Witnessed(witnessed) => self.dating.hear(witnessed),
+            Event::Witnessed(mut witnessed) => {
+                self.switchyard.hear(&mut witnessed);
+                self.dating.hear(witnessed);
+            }
             Event::Proved(proved) => self.note(Entry::Proved(proved)),
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use grid::{Elements, Identity, Reference};
 use inbox::Snapshot;
 
-use super::State;
+use super::{State, Witnessed};
 use crate::station::inputs::{Inputs, OUTAGES, Revision, SWITCHING};
 use crate::station::record::Entry;
 use crate::station::telecontrol::{Point, PointId, PointKind, Points, Receipt, Switchgear};
@@ -36,7 +36,22 @@ pub struct Switchyard {
     stores: BTreeMap<String, BTreeSet<String>>,
     /// How many entries the record had once it had the last move.
     noted: u64,
-    pub witnessed: Option<jiff::Timestamp>,
+    /// The last move that either copy is known to have seen.
+    witnessed: Option<jiff::Timestamp>,
+}
+
+impl Switchyard {
+    /// Takes the points' entry out of what the registry has witnessed.
+    pub fn hear(&mut self, witnessed: &mut Witnessed) {
+        self.witnessed = self.witnessed.max(witnessed.remove(POINTS).map(|it| it.0));
+    }
+
+    /// Adds the points' entry to the files'. Its time alone tells the moves apart.
+    pub fn beside(&self, mut files: Witnessed) -> Witnessed {
+        let entry = |at| (POINTS.to_owned(), (at, summary::Digest::of(&[])));
+        files.extend(self.witnessed.map(entry));
+        files
+    }
 }
 
 #[derive(Default, PartialEq)]
