@@ -17,6 +17,9 @@ The [docs](../README.md) describe the present.
 | | [unmodelled-equipment](unmodelled-equipment.md) | Controllers, saved taps and the default supply |
 | | [element-names](element-names.md) | Knowing an element, and its limits, again in the next file |
 | | [files-written-in-place](files-written-in-place.md) | What to believe of a file that may have been cut short |
+| | [converter](converter.md) | How other programs' grids become a case |
+| | [gateway-points](gateway-points.md) | Points are kept apart from the files |
+| | [meter-readings](meter-readings.md) | Who keeps meter rows, and which mean stands |
 | | [generator](generator.md) | What synthetic areas look like |
 | | [power-flow](power-flow.md) | Which power flow, and its speed |
 | Proofs | [certificate](certificate.md) | How a cell is proved |
@@ -79,6 +82,8 @@ The [docs](../README.md) describe the present.
 | | [elections](elections.md) | Failover |
 | | [client](client.md) | Calls, retries and limits |
 | | [members](members.md) | How clients follow the members |
+| | [client-cluster](client-cluster.md) | Which cluster a client is of |
+| | [machine-memory](machine-memory.md) | A restart beside a dead replica |
 | | [idle-clients](idle-clients.md) | What idle clients cost |
 | | [renewal](renewal.md) | Renewing certificates with the authority's key offline |
 | | [console](console.md) | The console |

@@ -11,16 +11,49 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [clients-drift-into-rehearsal](clients-drift-into-rehearsal.md) | 1 | open |
+| [clock-blip-skips-a-day](clock-blip-skips-a-day.md) | 1 | open |
+| [copied-state-displaces-running-area](copied-state-displaces-running-area.md) | 1 | open |
+| [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | open |
+| [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
+| [half-written-file-believed](half-written-file-believed.md) | 1 | open |
+| [next-switch-erases-last](next-switch-erases-last.md) | 1 | open |
 | [prepared-file-loses-to-standby](prepared-file-loses-to-standby.md) | 1 | open |
+| [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | open |
+| [restart-brings-back-old-row](restart-brings-back-old-row.md) | 1 | open |
+| [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | open |
+| [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | open |
+| [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | open |
+| [same-numbers-outrank-live](same-numbers-outrank-live.md) | 1 | open |
+| [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
+| [standby-forgets-its-readings](standby-forgets-its-readings.md) | 1 | open |
+| [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | open |
+| [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
+| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
+| [enrol-replaces-held-reading](enrol-replaces-held-reading.md) | 2 | open |
+| [fixed-export-refused](fixed-export-refused.md) | 2 | open |
+| [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
+| [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
+| [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | open |
+| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
+| [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | open |
+| [skip-has-no-limit](skip-has-no-limit.md) | 2 | open |
+| [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 2 | open |
+| [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | open |
+| [claim-ignores-answered-heartbeats](claim-ignores-answered-heartbeats.md) | 3 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
+| [far-follower-hastens-takeover](far-follower-hastens-takeover.md) | 3 | open |
 | [handover-waits-for-misdated-gate](handover-waits-for-misdated-gate.md) | 3 | open |
+| [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open, and no fix is possible |
+| [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
+| [seller-denied-its-statement](seller-denied-its-statement.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -28,20 +61,29 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
 | [archive-in-state-is-pruned](archive-in-state-is-pruned.md) | 1 | fixed |
 | [avoidable-overload](avoidable-overload.md) | 1 | fixed |
+| [backfill-skips-edge-periods](backfill-skips-edge-periods.md) | 1 | fixed |
 | [backup-goes-back](backup-goes-back.md) | 1 | fixed |
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
 | [blocked-controller](blocked-controller.md) | 1 | fixed |
 | [capacitor-widens-step](capacitor-widens-step.md) | 1 | fixed |
+| [cgmes-seasonal-ratings-dropped](cgmes-seasonal-ratings-dropped.md) | 1 | fixed |
 | [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
 | [check-passes-changed-limits](check-passes-changed-limits.md) | 1 | fixed |
+| [client-forgets-later-members](client-forgets-later-members.md) | 1 | fixed |
 | [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
 | [clock-blip-drops-running](clock-blip-drops-running.md) | 1 | fixed |
 | [clock-jump-while-cut-off](clock-jump-while-cut-off.md) | 1 | fixed |
 | [clock-set-right-keeps-wrong-booking](clock-set-right-keeps-wrong-booking.md) | 1 | fixed |
 | [clone-shares-incarnation](clone-shares-incarnation.md) | 1 | fixed |
 | [cloned-twin-is-forgotten](cloned-twin-is-forgotten.md) | 1 | fixed |
+| [converted-capability-curve-lost](converted-capability-curve-lost.md) | 1 | fixed |
+| [converted-dc-link-makes-power](converted-dc-link-makes-power.md) | 1 | fixed |
+| [converted-link-follows-load](converted-link-follows-load.md) | 1 | fixed |
+| [converted-rating-too-high](converted-rating-too-high.md) | 1 | fixed |
+| [converted-ratings-cut-to-58-percent](converted-ratings-cut-to-58-percent.md) | 1 | fixed |
+| [counted-names-hide-moved-branch](counted-names-hide-moved-branch.md) | 1 | fixed |
 | [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
 | [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
 | [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
@@ -50,7 +92,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dear-area-spoils-all](dear-area-spoils-all.md) | 1 | fixed |
 | [dear-generator-no-schedule](dear-generator-no-schedule.md) | 1 | fixed |
 | [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
-| [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 1 | fixed |
 | [dispatch-refuses-inside](dispatch-refuses-inside.md) | 1 | fixed |
 | [displaced-copy-trusts-its-account](displaced-copy-trusts-its-account.md) | 1 | fixed |
 | [down-over-gate-drops-running](down-over-gate-drops-running.md) | 1 | fixed |
@@ -67,9 +108,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
-| [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | fixed |
 | [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
 | [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | fixed |
+| [file-erases-last-good-state](file-erases-last-good-state.md) | 1 | fixed |
+| [file-undoes-breaker-point](file-undoes-breaker-point.md) | 1 | fixed |
 | [first-copy-needs-name-server](first-copy-needs-name-server.md) | 1 | fixed |
 | [first-release-holds-plant-below-least](first-release-holds-plant-below-least.md) | 1 | fixed |
 | [first-release-ignores-fixed-solar](first-release-ignores-fixed-solar.md) | 1 | fixed |
@@ -82,14 +124,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
 | [forced-removed-replica-forks](forced-removed-replica-forks.md) | 1 | fixed |
 | [forged-day-proved](forged-day-proved.md) | 1 | fixed |
-| [former-cluster-returns](former-cluster-returns.md) | 1 | fixed for clients that saw the cluster grow |
+| [former-cluster-returns](former-cluster-returns.md) | 1 | fixed |
+| [full-disk-locks-out-successor](full-disk-locks-out-successor.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
+| [gateway-revives-missed-list](gateway-revives-missed-list.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
 | [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed, but for `former-cluster-returns` |
 | [half-changed-members-forget](half-changed-members-forget.md) | 1 | fixed |
+| [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
 | [idle-connections-kill-replicas](idle-connections-kill-replicas.md) | 1 | fixed |
 | [idle-high-side-ignored](idle-high-side-ignored.md) | 1 | fixed |
@@ -100,6 +145,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-row-labels](import-row-labels.md) | 1 | fixed |
 | [import-scale-factor](import-scale-factor.md) | 1 | fixed |
 | [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
+| [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
 | [late-echo-flips-tie](late-echo-flips-tie.md) | 1 | fixed |
 | [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
 | [late-order](late-order.md) | 1 | fixed |
@@ -112,6 +158,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lone-trial-erases-live](lone-trial-erases-live.md) | 1 | fixed |
 | [long-feeder-refused](long-feeder-refused.md) | 1 | fixed |
 | [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
+| [long-outage-drops-paid-readings](long-outage-drops-paid-readings.md) | 1 | fixed |
 | [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
 | [lost-ratings-go-unnoticed](lost-ratings-go-unnoticed.md) | 1 | fixed |
 | [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
@@ -122,13 +169,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
 | [more-sun-fails-schedule](more-sun-fails-schedule.md) | 1 | fixed |
+| [moved-replica-never-learnt](moved-replica-never-learnt.md) | 1 | fixed |
 | [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
 | [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | fixed |
 | [national-grid-no-schedule](national-grid-no-schedule.md) | 1 | fixed |
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
+| [new-network-moves-breaker-point](new-network-moves-breaker-point.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
-| [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [old-dated-delivery-lost-at-takeover](old-dated-delivery-lost-at-takeover.md) | 1 | fixed |
 | [old-disk-overwrites-newer](old-disk-overwrites-newer.md) | 1 | fixed |
 | [old-disk-stays-active](old-disk-stays-active.md) | 1 | fixed |
@@ -140,11 +188,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [one-rehearsal-disk-erases-live](one-rehearsal-disk-erases-live.md) | 1 | fixed |
 | [one-store-overloads-grid](one-store-overloads-grid.md) | 1 | fixed |
 | [one-summary-stops-all](one-summary-stops-all.md) | 1 | fixed |
+| [open-tertiary-drops-transformer](open-tertiary-drops-transformer.md) | 1 | fixed |
+| [operator-reads-grid-figures](operator-reads-grid-figures.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
 | [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
 | [outputs-only-safe-mid-band](outputs-only-safe-mid-band.md) | 1 | fixed |
 | [outputs-overwrite-devices](outputs-overwrite-devices.md) | 1 | fixed |
 | [outputs-rewritten](outputs-rewritten.md) | 1 | fixed |
+| [overdraw-paid-as-delivery](overdraw-paid-as-delivery.md) | 1 | fixed |
 | [override-picks-trial](override-picks-trial.md) | 1 | fixed |
 | [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
@@ -155,9 +206,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
 | [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
+| [raw-admittance-load-turned-round](raw-admittance-load-turned-round.md) | 1 | fixed |
+| [raw-records-dropped](raw-records-dropped.md) | 1 | fixed |
+| [raw-voltage-limits-dropped](raw-voltage-limits-dropped.md) | 1 | fixed |
 | [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
+| [reconversion-moves-areas](reconversion-moves-areas.md) | 1 | fixed |
+| [refused-breaker-still-passes](refused-breaker-still-passes.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
-| [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | fixed |
+| [rehearsal-strands-all-clients](rehearsal-strands-all-clients.md) | 1 | fixed |
 | [reimport-misleads-old-area](reimport-misleads-old-area.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
@@ -165,22 +221,24 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
 | [replica-signs-into-pair](replica-signs-into-pair.md) | 1 | fixed |
-| [restart-brings-back-old-row](restart-brings-back-old-row.md) | 1 | fixed |
 | [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
 | [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
 | [restart-forgets-forecast-before](restart-forgets-forecast-before.md) | 1 | fixed |
 | [restart-forgets-running-change](restart-forgets-running-change.md) | 1 | fixed |
+| [restart-loses-accepted-readings](restart-loses-accepted-readings.md) | 1 | fixed |
+| [restart-loses-reclosing](restart-loses-reclosing.md) | 1 | fixed |
+| [restart-loses-tie-move-back](restart-loses-tie-move-back.md) | 1 | fixed |
 | [restart-moves-right-outputs](restart-moves-right-outputs.md) | 1 | fixed |
 | [restart-passes-on-stale-booking](restart-passes-on-stale-booking.md) | 1 | fixed |
 | [restart-revives-older-charge](restart-revives-older-charge.md) | 1 | fixed |
 | [restart-with-ties-unverifiable](restart-with-ties-unverifiable.md) | 1 | fixed |
+| [restarted-majority-waits](restarted-majority-waits.md) | 1 | fixed |
 | [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
 | [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
 | [restore-undone](restore-undone.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
 | [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
-| [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | fixed |
 | [revoke-padded-serial](revoke-padded-serial.md) | 1 | fixed |
 | [revoke-unretires](revoke-unretires.md) | 1 | fixed |
 | [revoked-area-keeps-outputs](revoked-area-keeps-outputs.md) | 1 | fixed |
@@ -188,7 +246,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rollback-overwrites-backup](rollback-overwrites-backup.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
-| [same-numbers-outrank-live](same-numbers-outrank-live.md) | 1 | fixed |
 | [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
 | [saved-taps](saved-taps.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
@@ -196,27 +253,30 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
 | [short-downtime-overloads-line](short-downtime-overloads-line.md) | 1 | fixed |
 | [shortage-passes-capability-curve](shortage-passes-capability-curve.md) | 1 | fixed |
-| [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | fixed |
 | [slight-overload-unproven](slight-overload-unproven.md) | 1 | fixed |
 | [slow-clock-restart-unbooks](slow-clock-restart-unbooks.md) | 1 | fixed |
 | [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
 | [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |
 | [solar-taken-for-chp](solar-taken-for-chp.md) | 1 | fixed |
+| [sound-replica-called-rolled-back](sound-replica-called-rolled-back.md) | 1 | fixed |
 | [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
+| [standby-gateway-undoes-breaker](standby-gateway-undoes-breaker.md) | 1 | fixed |
 | [standby-has-other-grid](standby-has-other-grid.md) | 1 | fixed |
 | [standby-input-gives-way](standby-input-gives-way.md) | 1 | fixed |
 | [standby-loses-newer-input](standby-loses-newer-input.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
+| [stolen-key-renews-itself](stolen-key-renews-itself.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
 | [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
+| [successor-misses-point](successor-misses-point.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
 | [switch-taken-for-known](switch-taken-for-known.md) | 1 | fixed |
 | [switched-battery-keeps-old-charge](switched-battery-keeps-old-charge.md) | 1 | fixed |
@@ -227,7 +287,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [takeover-overdraws-batteries](takeover-overdraws-batteries.md) | 1 | fixed |
 | [taps-run-out](taps-run-out.md) | 1 | fixed |
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
+| [third-late-change-ignored](third-late-change-ignored.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
+| [tripped-tie-given-to-neighbour](tripped-tie-given-to-neighbour.md) | 1 | fixed |
+| [two-names-close-open-breaker](two-names-close-open-breaker.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [two-stale-copies-forget](two-stale-copies-forget.md) | 1 | fixed |
 | [unkeepable-supply-breaks-grid](unkeepable-supply-breaks-grid.md) | 1 | fixed |
@@ -238,9 +301,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
-| [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 1 | fixed |
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
-| [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed in the upgrade's steps |
 | [void-leader](void-leader.md) | 1 | fixed |
 | [volt-watt](volt-watt.md) | 1 | fixed |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | fixed |
@@ -252,28 +313,34 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
 | [add-tie-counts-twice](add-tie-counts-twice.md) | 2 | fixed |
 | [add-tie-ignores-feeder](add-tie-ignores-feeder.md) | 2 | fixed |
+| [agreeing-gateways-leave-tie-disputed](agreeing-gateways-leave-tie-disputed.md) | 2 | fixed |
 | [alarms-vanish-when-silent](alarms-vanish-when-silent.md) | 2 | fixed |
 | [api-hides-running-period](api-hides-running-period.md) | 2 | fixed |
 | [archive-keeps-damage](archive-keeps-damage.md) | 2 | fixed |
 | [area-runs-through-restore](area-runs-through-restore.md) | 2 | fixed |
 | [areas-share-state](areas-share-state.md) | 2 | fixed |
+| [audit-locks-out-old-area](audit-locks-out-old-area.md) | 2 | fixed |
 | [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
-| [cable-area-lanes-stall](cable-area-lanes-stall.md) | 2 | fixed |
+| [buyer-reads-sellers-payments](buyer-reads-sellers-payments.md) | 2 | fixed |
 | [capacitor-behind-pole-transformer](capacitor-behind-pole-transformer.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
 | [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | fixed |
+| [charge-file-idles-read-battery](charge-file-idles-read-battery.md) | 2 | fixed |
 | [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | fixed |
 | [chp-limit-outside-outer](chp-limit-outside-outer.md) | 2 | fixed |
 | [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
 | [clock-set-right-idles-batteries](clock-set-right-idles-batteries.md) | 2 | fixed |
 | [console-misses-late-opening](console-misses-late-opening.md) | 2 | fixed |
 | [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
+| [converted-dc-line-runs-one-way](converted-dc-line-runs-one-way.md) | 2 | fixed |
+| [correction-accepted-and-dropped](correction-accepted-and-dropped.md) | 2 | fixed |
 | [cost-jumps-with-penalties](cost-jumps-with-penalties.md) | 2 | fixed |
+| [costs-comma-cuts-price](costs-comma-cuts-price.md) | 2 | fixed |
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
@@ -284,13 +351,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dead-bus-area-dispatched](dead-bus-area-dispatched.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
-| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | rarer, and the rest is [a limit](../limits.md) |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
 | [epoch-seconds-taken-for-steps](epoch-seconds-taken-for-steps.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
 | [export-limit-empties-set](export-limit-empties-set.md) | 2 | fixed |
+| [failed-renewals-revoke-good-one](failed-renewals-revoke-good-one.md) | 2 | fixed |
 | [failure-contradicts-grpc-status](failure-contradicts-grpc-status.md) | 2 | fixed |
 | [fallback-address-changes-view](fallback-address-changes-view.md) | 2 | fixed |
 | [fallback-clamped-silently](fallback-clamped-silently.md) | 2 | fixed |
@@ -305,7 +372,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
 | [feasible-day-refused](feasible-day-refused.md) | 2 | fixed |
 | [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | fixed |
-| [fixed-export-refused](fixed-export-refused.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
 | [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
@@ -314,8 +380,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
 | [future-charge-believed](future-charge-believed.md) | 2 | fixed |
 | [future-meter-row-hides-right-ones](future-meter-row-hides-right-ones.md) | 2 | fixed |
+| [future-reading-voids-period](future-reading-voids-period.md) | 2 | fixed |
 | [future-row-believed-in-next-file](future-row-believed-in-next-file.md) | 2 | fixed |
 | [future-row-returns-after-a-gap](future-row-returns-after-a-gap.md) | 2 | fixed |
+| [gateway-readings-weighted-backwards](gateway-readings-weighted-backwards.md) | 2 | fixed |
 | [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
@@ -328,12 +396,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
 | [hunting-taps-leave-band](hunting-taps-leave-band.md) | 2 | fixed |
 | [hurried-schedule-passes-ramps](hurried-schedule-passes-ramps.md) | 2 | fixed |
-| [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | rarer, and the rest is [a limit](../limits.md) |
 | [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
 | [import-cuts-plant](import-cuts-plant.md) | 2 | fixed |
 | [import-ignores-enforced-limits](import-ignores-enforced-limits.md) | 2 | fixed |
 | [import-limit-refused](import-limit-refused.md) | 2 | fixed |
 | [import-outage-keeps-q](import-outage-keeps-q.md) | 2 | fixed |
+| [interrogation-sends-cycle-early](interrogation-sends-cycle-early.md) | 2 | fixed |
 | [issue-replaces-other-identity](issue-replaces-other-identity.md) | 2 | fixed |
 | [jump-books-future-clips](jump-books-future-clips.md) | 2 | fixed |
 | [jump-of-a-week-idles-batteries](jump-of-a-week-idles-batteries.md) | 2 | fixed |
@@ -345,6 +413,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-pass-counts-lost-minutes](late-pass-counts-lost-minutes.md) | 2 | fixed |
 | [late-reading-undoes-fast-meter](late-reading-undoes-fast-meter.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
+| [late-tags-drop-meter-values](late-tags-drop-meter-values.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
 | [listed-regulator-unchecked](listed-regulator-unchecked.md) | 2 | fixed |
 | [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
@@ -359,18 +428,19 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-disk-disables-standby](lost-disk-disables-standby.md) | 2 | fixed |
 | [lost-files-cost-standby-readings](lost-files-cost-standby-readings.md) | 2 | fixed |
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
-| [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
 | [lost-tap-changer-keeps-supply](lost-tap-changer-keeps-supply.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
-| [mending-misses-outputs](mending-misses-outputs.md) | 2 | fixed |
+| [mat-sheds-refused-limits](mat-sheds-refused-limits.md) | 2 | fixed |
+| [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
 | [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
+| [new-device-has-no-point](new-device-has-no-point.md) | 2 | fixed |
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
 | [old-date-hides-cut](old-date-hides-cut.md) | 2 | fixed |
@@ -378,6 +448,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
 | [one-replica-confirms-wrong-clock](one-replica-confirms-wrong-clock.md) | 2 | fixed |
+| [one-spike-jams-gateway-meter](one-spike-jams-gateway-meter.md) | 2 | fixed |
 | [only-voter-closes-no-gate](only-voter-closes-no-gate.md) | 2 | fixed |
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
@@ -385,7 +456,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outer-leaves-out-last-tap](outer-leaves-out-last-tap.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
-| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
@@ -406,16 +476,20 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
 | [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | fixed |
 | [rated-coupler-refused](rated-coupler-refused.md) | 2 | fixed |
+| [raw-emergency-rating-dropped](raw-emergency-rating-dropped.md) | 2 | fixed |
+| [raw-plant-told-to-absorb](raw-plant-told-to-absorb.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
+| [refused-list-freezes-fallback](refused-list-freezes-fallback.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
 | [reimported-plant-meets-old-row](reimported-plant-meets-old-row.md) | 2 | fixed |
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
+| [replay-keeps-older-event](replay-keeps-older-event.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
@@ -423,15 +497,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
+| [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
-| [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
+| [returning-replica-revives-dead-area](returning-replica-revives-dead-area.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
 | [right-clock-keeps-old-correction](right-clock-keeps-old-correction.md) | 2 | fixed |
 | [rigid-line-collapses-period](rigid-line-collapses-period.md) | 2 | fixed |
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
+| [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
@@ -439,6 +515,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
 | [silent-replica-defeats-clock-check](silent-replica-defeats-clock-check.md) | 2 | fixed |
+| [skip-orphans-readings](skip-orphans-readings.md) | 2 | fixed |
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
 | [slow-aim-leaves-other-unguarded](slow-aim-leaves-other-unguarded.md) | 2 | fixed |
@@ -487,10 +564,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
+| [wiped-replica-joins-rehearsal](wiped-replica-joins-rehearsal.md) | 2 | fixed |
 | [absurd-meter-believed](absurd-meter-believed.md) | 3 | fixed |
 | [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
 | [accept-installs-future-certificate](accept-installs-future-certificate.md) | 3 | fixed |
 | [aiming-holds-up-summaries](aiming-holds-up-summaries.md) | 3 | fixed |
+| [alarm-caps-stated-error](alarm-caps-stated-error.md) | 3 | fixed |
+| [alarm-ignores-filled-gap](alarm-ignores-filled-gap.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
@@ -501,6 +581,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
+| [converter-ends-in-traceback](converter-ends-in-traceback.md) | 3 | fixed |
+| [costs-from-spreadsheet-refused](costs-from-spreadsheet-refused.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
 | [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | fixed |
 | [curves-behind-loops-refused](curves-behind-loops-refused.md) | 3 | fixed |
@@ -535,25 +617,26 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
 | [gate-ignores-mended-area](gate-ignores-mended-area.md) | 3 | fixed |
-| [half-written-file-believed](half-written-file-believed.md) | 3 | fixed |
+| [half-cents-round-both-ways](half-cents-round-both-ways.md) | 3 | fixed |
 | [handover-fails-after-move](handover-fails-after-move.md) | 3 | fixed |
 | [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
 | [healthy-schedule-falls-short](healthy-schedule-falls-short.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
 | [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
+| [idle-strangers-evict-master](idle-strangers-evict-master.md) | 3 | fixed |
 | [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
 | [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | fixed |
 | [import-refuses-more-labels](import-refuses-more-labels.md) | 3 | fixed |
 | [import-refuses-wind-series](import-refuses-wind-series.md) | 3 | fixed |
 | [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
 | [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
+| [irish-summer-bit-inverted](irish-summer-bit-inverted.md) | 3 | fixed |
 | [isolated-clock-delays-gate](isolated-clock-delays-gate.md) | 3 | fixed |
 | [jump-withdraws-silently](jump-withdraws-silently.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
-| [last-tap-ends-set](last-tap-ends-set.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
 | [live-restore-overrules-delivery](live-restore-overrules-delivery.md) | 3 | fixed |
@@ -564,7 +647,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lossless-transformer-refused](lossless-transformer-refused.md) | 3 | fixed |
 | [lost-standby-still-counted](lost-standby-still-counted.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
-| [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
@@ -573,10 +655,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [old-summary-newer-forecast-refused](old-summary-newer-forecast-refused.md) | 3 | fixed |
 | [older-forecast-replaces-kept-rows](older-forecast-replaces-kept-rows.md) | 3 | fixed |
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
+| [orders-use-up-refreezes](orders-use-up-refreezes.md) | 3 | fixed |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
 | [override-spent-on-torn-replica](override-spent-on-torn-replica.md) | 3 | fixed |
 | [override-then-rollback-waits](override-then-rollback-waits.md) | 3 | fixed |
+| [passive-source-blocks-failover](passive-source-blocks-failover.md) | 3 | fixed |
 | [past-fallback-draws-todays-summary](past-fallback-draws-todays-summary.md) | 3 | fixed |
 | [play-keeps-last-misfit](play-keeps-last-misfit.md) | 3 | fixed |
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
@@ -595,10 +679,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removed-replica-ousts-by-relay](removed-replica-ousts-by-relay.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
+| [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | fixed |
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
+| [second-startdt-sends-no-image](second-startdt-sends-no-image.md) | 3 | fixed |
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
 | [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
@@ -611,6 +697,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [small-change-withdraws-outputs](small-change-withdraws-outputs.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
+| [statement-ignores-named-zone](statement-ignores-named-zone.md) | 3 | fixed |
+| [steady-value-stops-meter](steady-value-stops-meter.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
@@ -618,6 +706,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
 | [stuck-keys-block-empty-replica](stuck-keys-block-empty-replica.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
+| [successor-waits-for-unchanged-list](successor-waits-for-unchanged-list.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
@@ -630,12 +719,16 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
 | [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
+| [unstarted-area-delays-every-gate](unstarted-area-delays-every-gate.md) | 3 | fixed |
 | [unwritable-landmark-stays-healthy](unwritable-landmark-stays-healthy.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
 | [verifier-refuses-curves](verifier-refuses-curves.md) | 3 | fixed |
 | [verifier-refuses-play](verifier-refuses-play.md) | 3 | fixed |
+| [viewer-fetches-grid-outputs](viewer-fetches-grid-outputs.md) | 3 | fixed |
 | [watch-misses-delay](watch-misses-delay.md) | 3 | fixed |
+| [watch-sleeps-through-new-fallback](watch-sleeps-through-new-fallback.md) | 3 | fixed |
+| [week-gap-loses-its-paid-periods](week-gap-loses-its-paid-periods.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
 | [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |
 | [wiped-while-comparing-clocks](wiped-while-comparing-clocks.md) | 3 | fixed |

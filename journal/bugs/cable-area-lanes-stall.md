@@ -1,6 +1,6 @@
 # cable-area-lanes-stall
 
-State: fixed. Rank 2.
+State: open. Rank 3.
 
 - **Found by:** a model tester, with a generator that it wrote from the manual alone.
 - **How it showed:** Three areas with long cables kept under half of their range in some periods, and less than 0.3.0 did. One left out its own feasible plan for most of the day.
@@ -10,3 +10,4 @@ State: fixed. Rank 2.
 - **Fix:** The tracer sees the guard at the scale of its flows, and tethers move with the region: [cliffs](../cliffs.md). The first area's sets grew by 158%, and the second has its evening period back. The third gained only 2%: its evening sets are still thin, and we don't know how much of that is real.
 - **Cost:** None.
 - **Test:** `taps_that_run_out_before_their_transformer_is_full_stall_no_lane`.
+- **Reopened:** The fix left the case that this account admits. No test shows it yet.

@@ -1,6 +1,6 @@
 # enrol-replaces-held-reading
 
-State: fixed. Rank 2.
+State: open. Rank 2.
 
 - **Found by:** a model tester, on `7cef2689`.
 - **How it showed:** `hold` and then `enrol` replaced a reading of 3.4 MW with the application's older 2 MW.
@@ -10,3 +10,4 @@ State: fixed. Rank 2.
 - **Cost:** Log version 7.
 - **Test:** `the_later_of_a_held_areas_reading_and_its_application_stands` in `crates/ledger/tests/rules/accounts.rs`. That was written
   after the fix, and not seen to fail. The tester's script fails on `7cef2689`, and holds now.
+- **Reopened:** A revoked area's application replaces its later reading. No test shows that case yet.

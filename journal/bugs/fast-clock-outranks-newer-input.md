@@ -1,6 +1,6 @@
 # fast-clock-outranks-newer-input
 
-State: fixed. Rank 1.
+State: open. Rank 1.
 
 - **Found by:** the simulation with two copies, at seeds 10561 and 10620. No release has it.
 - **How it showed:** An outage reached the active copy. After a takeover the area ran on the list from before it, with no alarm.
@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** When the replicas set the time back, the dates that were made before they told it go back too. A date that still lies ahead, of the time and of the registry's, is made afresh from the file's stamp.
 - **Cost:** None. A date stays too late if its process ended before it learnt the time, and the next learns it only after that date has passed.
 - **Test:** `a_clock_that_was_ahead_leaves_no_input_dated_after_its_delivery` in `crates/area/src/station/tests/returns.rs`.
+- **Reopened:** Model testers showed on `7cef2689` that the fix left a case. Its script of this name in `tests/bugs` is an expected failure.

@@ -1,6 +1,6 @@
 # fixed-export-refused
 
-State: fixed. Rank 2.
+State: open. Rank 2.
 
 - **Found by:** a model tester, with its own generator.
 - **How it showed:** Four of 36 areas were refused at noon, though the worst stated errors seemed to take a branch that exports fixed generation to only 94 to 99% of its rating.
@@ -19,3 +19,4 @@ State: fixed. Rank 2.
 - **Cost:** A rating with a shortfall below it is judged twice.
 - **Test:** `fixed_generation_may_export_nearly_all_that_its_cable_carries` and `a_small_branch_leaves_no_room_for_the_losses_beside_it`, in `crates/summariser/tests/summaries/forecast_error.rs`.
   The build before the fix refused both of their areas.
+- **Reopened:** Model testers showed on `7cef2689` that the fix left a case. Its script of this name in `tests/bugs` is an expected failure.

@@ -1,6 +1,6 @@
 # last-tap-ends-set
 
-State: fixed. Rank 3.
+State: open. Rank 3.
 
 - **Found by:** a model reviewer, before any release had it.
 - **How it showed:** An area with a 4 MW load behind a regulator had no summary: "found no dispatch that keeps the range of the taps". In pandapower its voltages were 0.969 to 1.01 pu, within limits of 0.9 and 1.1.
@@ -8,3 +8,4 @@ State: fixed. Rank 3.
 - **Fix:** Where the taps run out whatever the plants do, the day widens that regulator's band, which then holds the last tap's voltage.
 - **Cost:** Such a day has a larger tolerance. Any other set still stops where the taps run out. A day with regulators takes two more power flows a period.
 - **Test:** `taps_that_run_out_whatever_the_devices_do_leave_a_set` in `crates/summariser/tests/summaries/regulators.rs`.
+- **Reopened:** The fix left the case that this account admits. No test shows it yet.

@@ -1,6 +1,6 @@
 # override-turns-empty-replica-away
 
-State: fixed. Rank 2. It was never released.
+State: open. Rank 2.
 
 - **Found by:** a fault tester (a model), who saw that a failing scenario had been deleted and a weaker one added, and ran the first on real processes.
 - **How it showed:** 0.2.0 runs 1, 2 and 3. Replica 1 sleeps while 4 replaces 2. All are upgraded, and 3 has lost its disk. They wait, as in 0.3.0, but `force-join` at 4 ended that in only 1 run of 5. The log said to empty a trial's disk, and named 4 and 1. Emptying 4 would have lost acknowledged writes.
@@ -10,3 +10,4 @@ State: fixed. Rank 2. It was never released.
 - **Rejected:** to overlook the sleeper beside any better log that names it. An empty replica could then enter a test cluster that runs on spares. Also rejected: to start if the configs list just the best log's members. Configs can be rolled out before a replacement that was only rehearsed, and the twin then has the same bytes there too.
 - **Wrong guess:** that the order went to 1, which couldn't follow. Replica 1 is in no cluster of 4's, so it is never sent the order.
 - **Test:** `an_upgrade_outlasts_a_lost_disk_beside_one_that_slept_through_a_replacement` and `a_sleeper_and_a_lost_disk_follow_no_rehearsal_of_a_replacement` in `crates/simulation/tests/scenarios/unnamed.rs`, and `an_empty_replica_turns_to_no_sleeper_when_the_best_log_takes_its_name` in `crates/registry/src/rule/census_tests.rs`.
+- **Reopened:** The fix left the case that this account admits. No test shows it yet.

@@ -1,6 +1,6 @@
 # restored-folder-undoes-delivery
 
-State: fixed. Rank 2.
+State: open. Rank 2.
 
 - **Found by:** a model tester, with random faults, on the fix of [standby-has-other-grid](standby-has-other-grid.md).
 - **How it showed:** An acknowledged outage left force with no alarm, in two ways. A backup of the folder held a list that had been overtaken before the registry had it. Or the folder was emptied and refilled,
@@ -9,3 +9,4 @@ State: fixed. Rank 2.
 - **Fix:** A receipt keeps its folder's last 32 contents. A folder whose needed files have all changed hasn't stayed. A former file that came after the rest of its folder raises an alarm.
 - **Cost:** Old files that are copied in with new dates while the scheduler runs still count, since that is how a file is delivered again.
 - **Test:** The last two in `crates/scheduler/src/deliveries/receipt/tests.rs`, and `a_folder_that_is_refilled_between_two_looks_loses_no_list` in `crates/inbox/tests`.
+- **Reopened:** Model testers showed on `7cef2689` that the fix left a case. Its script of this name in `tests/bugs` is an expected failure.

@@ -1,6 +1,6 @@
 # seller-denied-its-statement
 
-State: fixed. Rank 3.
+State: open. Rank 3.
 
 - **Found by:** a model tester, on `7cef2689`.
 - **How it showed:** An operator that had sold its only area was denied its statement.
@@ -10,3 +10,4 @@ State: fixed. Rank 3.
 - **Cost:** None.
 - **Test:** `an_operator_gets_the_same_lines_for_the_time_that_it_ran_an_area` in `crates/registry/tests/api/statements.rs`. That was
   written after the fix, and not seen to fail. The tester's script fails on `7cef2689`, and holds now.
+- **Reopened:** A seller with no area left can't renew its certificate. No test shows that case yet.

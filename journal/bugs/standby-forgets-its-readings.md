@@ -1,6 +1,6 @@
 # standby-forgets-its-readings
 
-State: fixed. Rank 1.
+State: open. Rank 1.
 
 - **Found by:** a model tester, on `7cef2689`.
 - **How it showed:** Readings that only the standby had got were gone after a handover.
@@ -11,3 +11,4 @@ State: fixed. Rank 1.
   mean of the fuller copy stands.
 - **Test:** `a_feed_that_reaches_one_copy_at_a_time_loses_nothing` in `crates/area/tests/payments.rs`. That was written after the fix, and
   not seen to fail. The tester's script fails on `7cef2689`, and holds now.
+- **Reopened:** Two copies' different parts of one period aren't joined after a cut of over 30 minutes. No test shows that case yet.

@@ -1,6 +1,6 @@
 # successor-misses-point
 
-State: open. Rank 1.
+State: fixed. Rank 1.
 
 - **Found by:** the model that caused it, in `ec6e7c8f`. No release has it.
 - **How it showed:** A standby was down while a breaker opened and its point turned invalid. As the successor, it had valid outputs at 125%.
