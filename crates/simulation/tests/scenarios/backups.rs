@@ -7,7 +7,7 @@ use flexgate_simulation::{Loss, World};
 use jiff::SignedDuration;
 use ledger::{SetStanding, Standing};
 use protocol::Span;
-use protocol::calls::{ForceJoin, ListCycles};
+use protocol::calls::{ForceJoin, ListCycles, With};
 use registry::{
     Holding, INDEX_FOLDER, Image, LOG_FILE, PAYLOAD_FOLDER, Packs, copy_state, restore_state,
 };
@@ -287,9 +287,8 @@ fn backup_of_a_cut_leader(world: &mut World) -> SimulatedDisk {
         world.block_calls(other, &leader);
     }
     let (admin, address) = (world.admin(), leader.clone());
-    let hold = hold("never committed");
+    let hold = With(hold("never committed"), Some(u64::MAX));
     let held = async move { admin.call_at(&address, hold).await };
-    // An order is logged only once the read before it has timed out.
     world.call(Duration::from_millis(400), held);
     let backup = SimulatedDisk::new(0);
     copy_state(world.disk(&leader), &backup).unwrap();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flexgate_simulation::{Loss, World};
 use ledger::{SetStanding, Standing};
+use protocol::calls::With;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
@@ -11,12 +12,14 @@ use tokio::time::timeout;
 
 use crate::{LONG, REPLICAS, assert_clean, serves_within, world};
 
-fn order(note: String) -> SetStanding {
-    SetStanding {
+/// No other order overtakes it, so it needs no read first.
+fn order(note: String) -> With<SetStanding, Option<u64>> {
+    let order = SetStanding {
         area: "a4".into(),
         standing: Standing::Active,
         note,
-    }
+    };
+    With(order, Some(u64::MAX))
 }
 
 /// Whether one attempt at this replica gets a new entry committed.

@@ -109,15 +109,21 @@ fn a_late_copy_of_a_change_of_members_undoes_no_later_one() {
     assert_eq!(world.health(REPLICAS[0]).unwrap().members.len(), 2);
 }
 
-/// They name no state that their sender saw, and wait a second at a follower that can't call its leader.
+/// Both wait a second at a follower that can't call its leader. The close names no state that its sender saw.
 #[test]
 fn held_up_calls_of_an_earlier_client_undo_no_later_order() {
     let mut world = world(0, 3);
     let (leader, others) = roles(&mut world, 3);
-    let order = |standing| SetStanding {
-        area: "a4".into(),
-        standing,
-        note: String::new(),
+    let admin = world.admin();
+    let overview = world.call(LONG, async move { admin.overview().await });
+    let seen = overview.unwrap().unwrap().revision;
+    let order = move |standing| {
+        let order = SetStanding {
+            area: "a4".into(),
+            standing,
+            note: String::new(),
+        };
+        With(order, Some(seen))
     };
     world.deliver_after_cuts();
     world.block_calls(others[0], leader);
