@@ -10,7 +10,8 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Inputs | `import` read a `time` column of `01.06.2027 00:00` as German time outside SimBench, let a column with no offset overrule a zoned index, and took hourly rows under `Time` for quarter-hours | Seen once each |
 | Registry | A leader's memory grew from 33 to 63 MB over cycles 940 to 2,400, and had not levelled off | Seen |
 | Scheduler | `study --save` takes an area's limits from its present enrolment | Reading |
-| Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
+| Drills | `a_slowed_area_saves_nothing_in_time_but_still_reports` failed on a busy machine. A slowed area is never stopped while another of its threads waits for a core | Seen once in nine runs |
+| | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Inputs | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
 | Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning. Archives need that, and nothing shows which release made it | Reading |
 | | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |

@@ -52,6 +52,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [seller-denied-its-statement](seller-denied-its-statement.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
@@ -679,7 +680,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removed-replica-ousts-by-relay](removed-replica-ousts-by-relay.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
-| [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | fixed |
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |

@@ -157,7 +157,18 @@ def test_a_certificates_end_is_foretold(cluster, page):
         expect(page.get_by_text(warning)).to_be_hidden()
 
 
-def test_an_enrolment_without_limits_is_an_alarm(cluster, page):
+@pytest.fixture
+def fresh(flexgate, tmp_path):
+    """An exchange whose area hasn't yet been unheard for a minute."""
+    with Exchange(flexgate, tmp_path, replicas=1) as exchange:
+        exchange.found("2027-06-01T08:00:00Z")
+        exchange.start_console(exchange.registry)
+        yield exchange
+
+
+def test_an_enrolment_without_limits_is_an_alarm(fresh, page):
+    cluster, page = fresh, page.context.browser.new_page()
+    page.goto(cluster.url)
     assert cluster.gauge("areas_in_alarm") == 0
     application = (cluster.top / "a001").read_text().replace("90000", "9")
     (cluster.top / "old").write_text(

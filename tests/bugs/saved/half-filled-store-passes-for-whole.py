@@ -29,7 +29,7 @@ def check():
     set_stores(study, [old, new])
     restart_in_turn(study)
 
-    filled = lambda: sum(it.startswith("whole/") for it in new)
+    filled = lambda: sum(it.startswith("whole/") for it in new.keys())  # noqa: SIM118
     expect("the filling", lambda: filled() >= (moves if CONTROL else moves // 2), 90)
     time.sleep(0.15)
     Folder("other-volume/flexgate")

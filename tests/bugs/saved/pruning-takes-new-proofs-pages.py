@@ -37,7 +37,10 @@ def check():
         exchange.expect("the proof to be archived", proof.exists)
         exchange.stop("area")
 
+    # A running scheduler would doubt the leap for 15 minutes.
+    exchange.stop("scheduler")
     exchange._set_offset(exchange.offset + DAYS_DOWN * 86400)
+    exchange.start("scheduler")
     for file in archive.rglob("*"):
         os.utime(file, (time.time(), file.stat().st_mtime - DAYS_DOWN * 86400))
     exchange.expect("the present cycle", lambda: unix(exchange.cycle().start) > exchange.now())

@@ -38,7 +38,7 @@ def check():
         files.sort(key=lambda it: -it.stat().st_mtime_ns)
         for file in files if CONTROL and kind == "whole" else files[::2]:
             file.unlink()
-    needed = {it for it in first if not it.startswith("whole/")}
+    needed = {it for it in first.keys() if not it.startswith("whole/")}  # noqa: SIM118
     lost = needed - second.keys()
     expect("the damage to be noticed", lambda: any("mended" in it for it in alarms(study)), 40)
     await_calm(study)

@@ -70,7 +70,7 @@ impl Caller {
     /// Whether someone should be told that it will end.
     pub fn is_ending(&self, now: Timestamp) -> bool {
         const NOTICE: Duration = Duration::from_hours(30 * 24);
-        let is_overdue = !self.is_renewable() || self.left_at(now) < self.life() / 4;
+        let is_overdue = self.renewal.is_none() || self.left_at(now) < self.life() / 4;
         is_overdue && self.left_at(now) < NOTICE
     }
 

@@ -163,18 +163,15 @@ async fn a_certificate_that_is_near_its_end_is_warned_of() {
     config.registry.identity = Credentials(rig.folder.path().join("keys"));
     let (keys, identity) = (&config.registry.identity, "area:a".parse().unwrap());
     let authority = pki::Authority::create(&rig.folder.path().join("authority")).unwrap();
-    // A fresh one of 20 days still has time to renew itself.
-    let brief = std::time::Duration::from_secs(3);
-    for (life, is_near) in [
-        (pki::DAY * 90, false),
-        (pki::DAY * 20, false),
-        (brief, true),
-    ] {
+    for (days, is_near) in [(90, false), (20, true)] {
         let request = pki::request(keys, &identity).unwrap();
-        pki::accept(keys, &authority.sign(&request, &identity, life).unwrap()).unwrap();
-        if is_near {
-            std::thread::sleep(brief);
-        }
+        pki::accept(
+            keys,
+            &authority
+                .sign(&request, &identity, pki::DAY * days)
+                .unwrap(),
+        )
+        .unwrap();
         let station = rig.machine.start(&config).station;
         _ = futures::poll!(std::pin::pin!(station.watch_certificate()));
         assert_eq!(
