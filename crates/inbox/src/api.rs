@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::Router;
 use axum::body::Bytes;
@@ -17,12 +17,15 @@ use axum::response::Response;
 use axum::routing::put;
 use disk::{Disk, RealDisk};
 use tokio::net::TcpListener;
+use tokio::sync::oneshot;
 
 use crate::{Effect, Inbox, Reader};
 
 /// The name of the token's file in a role's state folder.
 pub const TOKEN_FILE: &str = "api-token";
 const TOKEN_CHECK: Duration = Duration::from_secs(2);
+/// How long the server gets to see that a connection was closed behind its request.
+const HANGING_UP: Duration = Duration::from_millis(10);
 
 /// Reads the token in `state`. If it is missing or damaged, makes one that only its owner can read.
 pub fn token(state: &Path) -> io::Result<String> {
@@ -100,12 +103,26 @@ async fn deliver<R: Reader>(
     extract::Path(name): extract::Path<String>,
     body: Bytes,
 ) -> (StatusCode, String) {
-    let deliver =
-        move || (inbox.deliver(&name, &body)).map(|()| inbox.reader().confirm(&name, &body));
-    match tokio::task::spawn_blocking(deliver).await {
+    // A sender that gave up may since have sent newer files. The server drops this call once it sees
+    // that, and the file is then not placed.
+    let ((ask, asked), (answer, answered)) = (oneshot::channel(), oneshot::channel());
+    let sent = SystemTime::now();
+    let delivery = tokio::task::spawn_blocking(move || {
+        // Readings and events carry their own times.
+        let is_dated = inbox.reader().absence(&name).is_harmless();
+        let is_awaited = || is_dated || ask.send(()).is_ok() && answered.blocking_recv().is_ok();
+        inbox.deliver_if(&name, &body, sent, is_awaited)?;
+        Ok::<_, String>(inbox.reader().confirm(&name, &body))
+    });
+    if asked.await.is_ok() {
+        tokio::time::sleep(HANGING_UP).await;
+        answer.send(()).ok();
+    }
+    match delivery.await {
         Ok(Ok(Effect::Full)) => (StatusCode::OK, "accepted\n".into()),
         Ok(Ok(Effect::Pending(cause))) => (StatusCode::ACCEPTED, format!("{cause}\n")),
         Ok(Ok(Effect::Replaced(cause))) => (StatusCode::CONFLICT, format!("{cause}\n")),
+        Ok(Ok(Effect::Unsaved(cause))) => (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n")),
         Ok(Err(cause)) => (StatusCode::UNPROCESSABLE_ENTITY, format!("{cause}\n")),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
     }

@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use grid::table::{Cell, Row, Table, Writer};
+use toml::Value;
 
 use crate::{Absence, Reader};
 
@@ -47,12 +48,40 @@ pub fn find(reader: &impl Reader, name: &str, bytes: &[u8], before: &[u8]) -> Op
             return cut(&sign, mended.map(Into::into));
         }
     }
+    if name.ends_with(".toml")
+        && let Some(key) = settings(bytes)
+            .zip(settings(before))
+            .and_then(|(new, old)| lost_key(&new, &old))
+    {
+        return cut(&format!("has lost {}", key.escape_debug()), None);
+    }
     let [bytes, before] = [bytes, before].map(<[u8]>::trim_ascii_end);
     let is_beginning = bytes.len() < before.len() && before.starts_with(bytes);
     match is_beginning && !bytes.is_empty() && !reader.absence(name).is_harmless() {
         true => cut("is only the beginning of the last one", None),
         false => None,
     }
+}
+
+fn settings(bytes: &[u8]) -> Option<Value> {
+    toml::from_str(&String::from_utf8_lossy(bytes)).ok()
+}
+
+/// The first key that only the `old` settings have, in any table. An array may have lost its last tables.
+fn lost_key(new: &Value, old: &Value) -> Option<String> {
+    old.as_table()?
+        .iter()
+        .find_map(|(key, old)| match (new.get(key), old) {
+            (None, _) => Some(key.clone()),
+            (Some(new), Value::Array(tables)) if tables.iter().all(Value::is_table) => tables
+                .iter()
+                .enumerate()
+                .find_map(|(at, old)| match new.get(at) {
+                    Some(new) => lost_key(new, old),
+                    None => Some(format!("one of its {key}")),
+                }),
+            (Some(new), _) => lost_key(new, old),
+        })
 }
 
 /// Whether it stops within a line, though the file `before` it didn't.

@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
-use crate::entry::{Entry, FINISHING, Identity, Version, identity};
-use crate::{Absence, Arrival, File, Files, Reader};
-
-/// After a longer gap between two looks, as in a pause, the folder was not being watched.
-const LONGEST_GAP: Duration = Duration::from_secs(10);
+use crate::arrival::Gap;
+use crate::entry::{Entry, FINISHING, Identity, Likeness, Version, changed, identity};
+use crate::{Absence, Arrival, Arrivals, Content, File, Files, Reader};
 
 /// What a folder says.
 #[derive(Clone, Default, PartialEq)]
@@ -18,6 +16,7 @@ pub struct Found {
     pub files: Files,
     /// Why not, for each of those.
     pub unreadable: BTreeMap<String, String>,
+    pub arrivals: Arrivals,
 }
 
 pub struct Folder {
@@ -25,8 +24,9 @@ pub struct Folder {
     /// When an earlier process last saved the files in force.
     saved_at: Option<SystemTime>,
     identity: Option<Identity>,
-    /// When the last look began, if it could list the folder.
-    looked: Option<SystemTime>,
+    /// When the last look began that could list the folder, and whether that was the last of all.
+    looked: Option<(SystemTime, Instant)>,
+    was_listed: bool,
     replaced_at: Option<Instant>,
     entries: BTreeMap<String, Entry>,
 }
@@ -38,6 +38,7 @@ impl Folder {
             saved_at,
             identity: None,
             looked: None,
+            was_listed: false,
             replaced_at: None,
             entries: BTreeMap::new(),
         }
@@ -48,6 +49,15 @@ impl Folder {
         self.entries.values().any(Entry::is_unsettled)
     }
 
+    pub fn entry(&mut self, name: &str) -> &mut Entry {
+        self.entries.entry(name.into()).or_default()
+    }
+
+    /// Notes what the inbox has itself put in the folder, or removed.
+    pub fn note(&mut self, name: &str, placed: Option<(&File, Likeness)>, arrival: Arrival) {
+        *self.entry(name) = Entry::written(&self.path.join(name), placed, arrival);
+    }
+
     /// Reads what has changed, and whatever could not be read before. A file that has been `sent`
     /// stands in for the folder's.
     pub fn look(
@@ -56,16 +66,20 @@ impl Folder {
         in_force: &Files,
         sent: Option<(&str, &File)>,
     ) -> Found {
-        let (now, listing) = (SystemTime::now(), self.list());
-        let looked = std::mem::replace(&mut self.looked, listing.is_ok().then_some(now));
+        let (now, listing) = ((SystemTime::now(), Instant::now()), self.list());
+        let was_listed = std::mem::replace(&mut self.was_listed, listing.is_ok());
+        let since = self.looked;
+        self.looked = listing.is_ok().then_some(now).or(since);
         let is_first = self.identity.is_none();
         let is_same = (listing.as_ref()).is_ok_and(|it| self.identity.replace(it.0) == Some(it.0));
-        let gap = looked.and_then(|it| now.duration_since(it).ok());
         if !is_same && !is_first {
             self.replaced_at = Some(Instant::now());
         }
         let is_filling = (self.replaced_at).is_some_and(|it| it.elapsed() < FINISHING);
-        let was_watched = is_same && !is_filling && gap.is_some_and(|it| it < LONGEST_GAP);
+        let gap = Gap {
+            since,
+            is_same_folder: is_same && was_listed && !is_filling,
+        };
         let (mut found, mut missing) = (Found::default(), Vec::new());
         let (mut names, needed) = (BTreeSet::new(), self.needed(reader));
         // One file may name another.
@@ -81,19 +95,11 @@ impl Folder {
                 let entry = self.entries.entry(name.clone()).or_default();
                 let listed = listing.as_ref().map_err(String::clone);
                 let (place, before) = ((&*self.path, &*name), in_force.get(&name));
-                let known = entry.taken.as_ref().map(|it| it.file.clone());
-                match listed.and_then(|_| entry.read(reader, place, before, self.saved_at)) {
-                    Ok(Some(version)) => {
-                        if known.as_ref() != Some(&version.file) {
-                            let at = version.changed().max(looked.unwrap_or(version.changed()));
-                            let at = at.min(SystemTime::now());
-                            reader.arrived(&name, &version.file, Arrival { at, was_watched });
-                        }
-                        found.take(name, version, in_force);
-                    }
+                match listed.and_then(|_| entry.read(reader, place, before, self.saved_at, gap)) {
+                    Ok(Some(version)) => found.take(name, version, in_force),
                     Ok(None) => missing.push(name),
                     Err(cause) => {
-                        *entry = Entry::default();
+                        entry.fail(&self.path.join(&name), gap);
                         found.distrust(&name, in_force, cause);
                     }
                 }
@@ -108,7 +114,7 @@ impl Folder {
             let is_whole = is_same
                 && has_stayed
                 && !(missing.iter().filter(is_needed)).any(|name| in_force.contains_key(name));
-            let removals = self.note_removals(&missing);
+            let removals = self.note_removals(&missing, gap);
             for name in &missing {
                 let misnamed = others.iter().find(|it| reader.is_misnamed(name, it));
                 let entry = self.entries.entry(name.clone()).or_default();
@@ -120,6 +126,9 @@ impl Folder {
                             || apart > FINISHING
                     })
                 };
+                (entry.arrival).take_if(|it| {
+                    it.content == Content::Removed && !is_whole && in_force.contains_key(name)
+                });
                 let meant_at = entry.removed_at.filter(is_alone);
                 entry.is_accident |= !is_whole || meant_at.is_none() || misnamed.is_some();
                 let cause = match (reader.absence(name), misnamed, in_force.get(name)) {
@@ -143,6 +152,12 @@ impl Folder {
                 found.distrust(name, in_force, format!("{name}: {cause}"));
             }
         }
+        for name in names {
+            let arrival = self.entries.get(&name).and_then(|it| it.arrival);
+            found
+                .arrivals
+                .insert(name, arrival.unwrap_or(Arrival::MISSING));
+        }
         found
     }
 
@@ -155,12 +170,18 @@ impl Folder {
     }
 
     /// Those that were seen to go, and when.
-    fn note_removals(&mut self, missing: &[String]) -> Vec<(String, Instant)> {
+    fn note_removals(&mut self, missing: &[String], gap: Gap) -> Vec<(String, Instant)> {
         let note = |name: &String| {
             let entry = self.entries.get_mut(name)?;
             if entry.taken.take().is_some() {
                 entry.removed_at = Some(Instant::now());
+                let at = self
+                    .path
+                    .metadata()
+                    .map_or(SystemTime::now(), |it| changed(&it));
+                entry.arrival = Some(gap.arrival(Content::Removed, at, at));
             }
+            entry.arrival.take_if(|it| it.content != Content::Removed);
             Some((name.clone(), entry.removed_at?))
         };
         missing.iter().filter_map(note).collect()

@@ -11,10 +11,10 @@ use tokio::sync::watch;
 
 use crate::bell::Bell;
 use crate::draft::Draft;
-use crate::entry::STANDING;
+use crate::entry::{STANDING, likeness};
 use crate::folder::{Folder, Found};
 use crate::saved::Saved;
-use crate::{Arrival, File, Files, Reader, Snapshot, judge};
+use crate::{Arrival, Content, File, Files, Reader, Snapshot, Way, judge};
 
 /// How often every file is looked at regardless, in case one was written in place or over a network.
 const POLL: Duration = Duration::from_millis(400);
@@ -24,6 +24,9 @@ const STUCK_AFTER: u32 = 25;
 const LOST_AFTER: u32 = 60 * STUCK_AFTER;
 /// Stands for every file, among those that are refused.
 pub const WHOLE_FOLDER: &str = "folder";
+
+/// Is asked of a name, and of the file that the folder has there, if that can be read.
+pub type GivesWay<'a> = dyn Fn(&str, Option<&File>) -> bool + 'a;
 
 pub struct Inbox<R: Reader> {
     path: PathBuf,
@@ -79,11 +82,7 @@ impl<R: Reader> Inbox<R> {
                 .inspect_err(|cause| tracing::warn!(cause, "the saved inputs no longer fit")),
             None => Err(format!("{} has not been read", folder.display())),
         };
-        let first = Arc::new(Snapshot {
-            files: files.unwrap_or_default(),
-            value: value.map(Arc::new),
-            refused: Default::default(),
-        });
+        let first = Arc::new(Snapshot::of(files.unwrap_or_default(), value.map(Arc::new)));
         reader.take(&first);
         let (save_soon, calls) = mpsc::sync_channel(1);
         let inbox = Self {
@@ -143,6 +142,7 @@ impl<R: Reader> Inbox<R> {
                         files: snapshot.files.clone(),
                         value: snapshot.value.clone(),
                         refused,
+                        arrivals: snapshot.arrivals.clone(),
                     });
                     inbox.reader.take(snapshot);
                 });
@@ -202,6 +202,17 @@ impl<R: Reader> Inbox<R> {
     /// Returns once a file is valid, in the folder and in force. After an error nothing has
     /// changed, unless it says so. It blocks.
     pub fn deliver(&self, name: &str, bytes: &[u8]) -> Result<(), String> {
+        self.deliver_if(name, bytes, SystemTime::now(), || true)
+    }
+
+    /// The same for one that was `sent` then, provided that its sender still waits once it has been judged.
+    pub(crate) fn deliver_if(
+        &self,
+        name: &str,
+        bytes: &[u8],
+        sent: SystemTime,
+        is_awaited: impl FnOnce() -> bool,
+    ) -> Result<(), String> {
         if let Some(cause) = self.snapshot().refused.get(WHOLE_FOLDER) {
             return Err(cause.clone());
         }
@@ -219,32 +230,30 @@ impl<R: Reader> Inbox<R> {
             return Err(format!("the inputs are {}", names.join(", ")));
         }
         let file = File::new(bytes.into(), SystemTime::now());
-        let sent = Arrival {
-            at: file.delivered,
-            was_watched: true,
+        let arrival = Arrival {
+            between: Some([sent.min(file.delivered), file.delivered]),
+            ..Arrival::at(Content::of(bytes), Way::Watched, file.delivered)
         };
-        self.reader.arrived(name, &file, sent);
         // It may name other files than the one that it replaces does.
         let in_force = old.in_force().map(|it| it.0.clone()).unwrap_or_default();
         let mut found = scanned.0.look(&self.reader, &in_force, Some((name, &file)));
+        found.arrivals.insert(name.into(), arrival);
+        self.reader.arrived(&found.arrivals);
         let mut new = judge::accept(&self.reader, &found, |it| it == name, &old);
         new.value.clone()?;
         if let Some(cause) = new.refused.get(name) {
             return Err(cause.clone());
         }
-        let written = draft.and_then(|it| it.place(name));
-        written.map_err(|error| format!("it could not be saved: {error}"))?;
-        // The next scan must find the very file that was judged, with the time that it has on disk.
-        let written = scanned
-            .0
-            .look(&self.reader, &in_force, None)
-            .files
-            .remove(name);
-        if let Some(written) = written.filter(|it| it.bytes == file.bytes) {
-            self.reader.arrived(name, &written, sent);
-            found.files.insert(name.into(), written.clone());
-            new.files.insert(name.into(), written);
+        if !is_awaited() {
+            return Err("its sender has hung up".into());
         }
+        let placed = draft.and_then(|it| it.dated(file.delivered)?.place(name));
+        let placed = placed.map_err(|error| format!("it could not be saved: {error}"))?;
+        scanned.0.note(name, Some((&file, placed)), arrival);
+        found
+            .arrivals
+            .extend(scanned.0.entry(name).arrival.map(|it| (name.into(), it)));
+        new.arrivals = found.arrivals.clone();
         scanned.1 = Some(found);
         self.publish(new);
         drop((scanned, delivering));
@@ -255,39 +264,67 @@ impl<R: Reader> Inbox<R> {
         (self.reader.save(name)).map_err(|cause| format!("it is in force, but {cause}"))
     }
 
-    /// Puts in force, and in the folder, a set that another inbox has judged. A file of the folder's that
-    /// `stays` is then judged as a delivery after it. It blocks.
-    pub fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {
+    /// Puts in force, and in the folder, a set that another inbox has judged. It replaces only what the
+    /// reader has been given, and then `gives_way`. The rest is judged as if it came afterwards. It blocks.
+    pub fn impose(&self, files: &Files, gives_way: &GivesWay) -> Result<(), String> {
         let (_delivering, mut scanned) = (lock(&self.delivering), lock(&self.scanned));
-        let (old, mut files) = (self.snapshot(), files.clone());
-        let value = judge::parse(&self.reader, &files, old.in_force())?;
-        let own = scanned.0.look(&self.reader, &Files::new(), None).files;
-        for name in self.reader.names(&files) {
-            let (own, new) = (own.get(&name), files.get(&name));
-            if own == new || own.is_some_and(|it| stays(&name, it)) {
-                continue;
-            }
-            let write = |it: &File| {
-                Draft::write(&self.path, &it.bytes)?
-                    .dated(it.delivered)?
-                    .place(&name)
-            };
-            let written = new.map_or_else(|| std::fs::remove_file(self.path.join(&name)), write);
-            written.map_err(|error| format!("{name} could not be saved: {error}"))?;
-        }
-        // A file system may round a date, and the file must not then be judged as a new one.
-        for (name, found) in scanned.0.look(&self.reader, &files, None).files {
-            if let Some(file) = files.get_mut(&name).filter(|it| it.bytes == found.bytes) {
-                file.delivered = found.delivered;
-            }
-        }
-        self.publish(Snapshot {
-            files,
-            value: Ok(value.into()),
-            refused: Default::default(),
-        });
-        scanned.1 = None;
         self.take_in(&mut scanned);
+        let (old, mut files) = (self.snapshot(), files.clone());
+        let mut replaced = self.reader.names(&files);
+        replaced.retain(|name| {
+            let entry = scanned.0.entry(name);
+            let own = entry.taken.as_ref().map(|it| &it.file);
+            let is_replaced = !entry.is_unsettled() && gives_way(name, own);
+            // A removal that stands must not be judged again.
+            if !is_replaced && entry.likeness.is_none() && !old.files.contains_key(name) {
+                files.remove(name);
+            }
+            is_replaced
+        });
+        let value = judge::parse(&self.reader, &files, old.in_force())?;
+        for name in &replaced {
+            let is_refused = old.refused.contains_key(name);
+            (self.replace(&mut scanned.0, name, files.get(name), is_refused))
+                .map_err(|error| format!("{name} could not be saved: {error}"))?;
+        }
+        scanned.1 = None;
+        self.take_in_after(&mut scanned, &Snapshot::of(files, Ok(value.into())));
+        Ok(())
+    }
+
+    /// Replaces what the last look found, unless another file has come since.
+    fn replace(
+        &self,
+        folder: &mut Folder,
+        name: &str,
+        new: Option<&File>,
+        is_refused: bool,
+    ) -> std::io::Result<()> {
+        let entry = folder.entry(name);
+        let own = entry.taken.as_ref().map(|it| &it.file);
+        if own == new && !is_refused {
+            return Ok(());
+        }
+        // New settings may name a network that was not being watched.
+        let is_watched = self.snapshot().arrivals.contains_key(name);
+        let seen = if is_watched {
+            entry.likeness
+        } else {
+            likeness(&self.path.join(name))
+        };
+        let arrival = |content| Arrival::at(content, Way::Imposed, SystemTime::now());
+        if let Some(file) = new {
+            let draft = Draft::write(&self.path, &file.bytes)?.dated(file.delivered)?;
+            if let Some(placed) = draft.place_over(name, seen)? {
+                folder.note(
+                    name,
+                    Some((file, placed)),
+                    arrival(Content::of(&file.bytes)),
+                );
+            }
+        } else if Draft::take_out(&self.path, name, seen)? {
+            folder.note(name, None, arrival(Content::Removed));
+        }
         Ok(())
     }
 
@@ -326,8 +363,16 @@ impl<R: Reader> Inbox<R> {
         });
     }
 
-    fn take_in(&self, (folder, judged): &mut (Folder, Option<Found>)) {
-        let (old, none) = (self.snapshot(), Files::new());
+    fn take_in(&self, scanned: &mut (Folder, Option<Found>)) {
+        self.take_in_after(scanned, &self.snapshot());
+    }
+
+    fn take_in_after(
+        &self,
+        (folder, judged): &mut (Folder, Option<Found>),
+        old: &Snapshot<R::Value>,
+    ) {
+        let none = Files::new();
         let in_force = old.in_force().map_or(&none, |(files, _)| files);
         let found = folder.look(&self.reader, in_force, None);
         let is_in_doubt = self.is_in_doubt.swap(false, SeqCst) && old.has_refusal();
@@ -335,7 +380,8 @@ impl<R: Reader> Inbox<R> {
         {
             let before = judged.take().unwrap_or_default().files;
             let is_fresh = |name: &str| before.get(name) != found.files.get(name);
-            let new = judge::accept(&self.reader, &found, is_fresh, &old);
+            self.reader.arrived(&found.arrivals);
+            let new = judge::accept(&self.reader, &found, is_fresh, old);
             for (name, cause) in &new.refused {
                 if is_fresh(name) || old.refused.get(name) != Some(cause) {
                     tracing::warn!(file = name, cause, "an input was refused");

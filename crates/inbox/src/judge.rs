@@ -48,6 +48,7 @@ pub fn accept<R: Reader>(
         files: found.files.clone(),
         value: Err(cause),
         refused: found.unreadable.clone(),
+        arrivals: found.arrivals.clone(),
     };
     if let Some((_, cause)) = found.unreadable.iter().find(|(name, _)| !can_wait(name)) {
         return invalid(cause.clone());
@@ -82,6 +83,7 @@ pub fn accept<R: Reader>(
                     files,
                     value: Ok(value),
                     refused: refusals.chain(found.unreadable.clone()).collect(),
+                    arrivals: found.arrivals.clone(),
                 };
             }
         }

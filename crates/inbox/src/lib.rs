@@ -5,6 +5,7 @@
 //! doesn't change it.
 
 pub mod api;
+mod arrival;
 mod bell;
 mod cut;
 mod draft;
@@ -12,34 +13,30 @@ mod entry;
 mod folder;
 mod inbox;
 mod judge;
+mod order;
 mod saved;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+pub use arrival::{Arrival, Arrivals, Content, Way};
 pub use entry::FINISHING;
 pub use folder::is_alike;
-pub use inbox::{Inbox, WHOLE_FOLDER};
+pub use inbox::{GivesWay, Inbox, WHOLE_FOLDER};
+pub use order::{Delivery, Order};
 pub use saved::has_saved;
 
 #[derive(Clone, Debug)]
 pub struct File {
     pub bytes: Arc<[u8]>,
-    /// When it was last modified, but no later than when it arrived.
+    /// What its age counts from: when it was seen to come, or else when it was last modified.
     pub delivered: SystemTime,
-    /// When it was put in the folder, which no sender can set. It doesn't tell two files apart.
-    pub placed: SystemTime,
 }
 
 impl File {
-    /// One that wasn't found in a folder.
     pub fn new(bytes: Arc<[u8]>, delivered: SystemTime) -> Self {
-        Self {
-            bytes,
-            delivered,
-            placed: delivered,
-        }
+        Self { bytes, delivered }
     }
 }
 
@@ -111,8 +108,8 @@ pub trait Reader: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Is told when a file came, before it is judged.
-    fn arrived(&self, _name: &str, _file: &File, _arrival: Arrival) {}
+    /// Is told how the folder's files came, before they are judged.
+    fn arrived(&self, _arrivals: &Arrivals) {}
 
     /// What a new file would replace, if that may have come by another way than this inbox.
     fn replaced(&self, _name: &str) -> Option<Arc<[u8]>> {
@@ -141,15 +138,8 @@ pub enum Effect {
     Pending(&'static str),
     /// Another took its place first.
     Replaced(&'static str),
-}
-
-/// How a file came into the folder.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrival {
-    /// Whatever date its sender gave it.
-    pub at: SystemTime,
-    /// It was sent, or this process saw the folder without it a moment before.
-    pub was_watched: bool,
+    /// It is in force, but a restart might lose it.
+    Unsaved(String),
 }
 
 /// What would be in force after `old` if a folder held these files. It needs no disk or thread.
@@ -160,7 +150,7 @@ pub fn accept<R: Reader>(
 ) -> Snapshot<R::Value> {
     let found = folder::Found {
         files: files.clone(),
-        unreadable: BTreeMap::new(),
+        ..Default::default()
     };
     judge::accept(reader, &found, |name| !old.refused.contains_key(name), old)
 }
@@ -174,9 +164,21 @@ pub struct Snapshot<T> {
     pub value: Result<Arc<T>, String>,
     /// Each file whose state in the folder is not in force, with the cause.
     pub refused: BTreeMap<String, String>,
+    /// How each came to that state, or to the one that is in force.
+    pub arrivals: Arrivals,
 }
 
 impl<T> Snapshot<T> {
+    /// One that no folder has led to.
+    pub fn of(files: Files, value: Result<Arc<T>, String>) -> Self {
+        Self {
+            files,
+            value,
+            refused: BTreeMap::new(),
+            arrivals: Arrivals::new(),
+        }
+    }
+
     fn has_refusal(&self) -> bool {
         self.value.is_err() || !self.refused.is_empty()
     }

@@ -4,6 +4,7 @@
 //! carries out its commands.
 
 mod clock;
+mod confirm;
 mod exit;
 mod inputs;
 mod jobs;
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use disk::{Disk, RealDisk};
 use grid::Day;
-use inbox::{File, Files, Inbox};
+use inbox::{Files, GivesWay, Inbox};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{Notify, watch};
 
@@ -86,7 +87,7 @@ pub trait Folder: Send + Sync + 'static {
     /// Returns once a restart can bring back no older files than those in force.
     fn save(&self);
     /// As [`Inbox::impose`].
-    fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String>;
+    fn impose(&self, files: &Files, gives_way: &GivesWay) -> Result<(), String>;
 
     /// As [`Inbox::can_read`].
     fn can_read(&self, name: &str) -> bool;
@@ -110,8 +111,8 @@ impl Folder for Inbox<Reader> {
         self.sync().ok();
     }
 
-    fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {
-        Inbox::impose(self, files, stays)
+    fn impose(&self, files: &Files, gives_way: &GivesWay) -> Result<(), String> {
+        Inbox::impose(self, files, gives_way)
     }
 }
 

@@ -205,16 +205,15 @@ impl Site for Arc<Station> {
     }
 
     fn hear_inputs(&self, noted: &[u8]) {
-        let witnessed = postcard::from_bytes(noted).unwrap_or_default();
-        self.post.send(Event::Witnessed(witnessed));
+        self.post.send(Event::Witnessed(Witnessed::decode(noted)));
     }
 
     async fn next_inputs(&self, noted: &[u8]) -> Vec<u8> {
-        let noted: Witnessed = postcard::from_bytes(noted).unwrap_or_default();
+        let noted = Witnessed::decode(noted);
         let mut own = self.to_witness.subscribe();
         let news = own.wait_for(|it| it.iter().any(|it| *it != noted)).await;
         let news = news.expect("the station holds the sender").clone();
-        postcard::to_stdvec(&news.unwrap_or_default()).expect("it is plain data")
+        news.unwrap_or_default().encode()
     }
 
     async fn given_way(&self) {

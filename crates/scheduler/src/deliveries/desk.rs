@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use inbox::{Absence, Arrival, Effect, File, Files, Reader, Snapshot};
+use inbox::{Absence, Arrival, Arrivals, Content, Effect, File, Files, Reader, Snapshot};
 use jiff::Timestamp;
 use ledger::InputFile;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ use crate::time::Time;
 
 /// How long a sender waits to hear that the registry has its file.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(5);
+/// A clock that is further than this from the replicas' may have been set while the scheduler was down.
+const CLOCK_ERROR: Duration = Duration::from_secs(2);
 
 /// What outlasts a restart, by name.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -53,8 +55,7 @@ pub struct State {
     /// The last good ones in the folder. `None` before the first look at it.
     files: Option<Files>,
     has_opened: bool,
-    /// For the newest file of each name: its sender's date, and how it came.
-    arrivals: BTreeMap<String, (SystemTime, Arrival)>,
+    arrivals: Arrivals,
     pub receipts: Receipts,
     pub shared: Arc<Shared>,
     pub reader: InputReader,
@@ -64,11 +65,7 @@ pub struct State {
 
 impl Desk {
     pub fn new(receipts: Receipts, time: Time) -> Self {
-        let set = Snapshot {
-            files: Files::new(),
-            value: Err("the registry has no inputs yet".into()),
-            refused: BTreeMap::new(),
-        };
+        let set = Snapshot::of(Files::new(), Err("the registry has no inputs yet".into()));
         let version = ledger::Inputs::default();
         let state = State {
             files: None,
@@ -96,6 +93,14 @@ impl Desk {
         Now(agreed, SystemTime::now())
     }
 
+    fn is_clock_right(&self) -> bool {
+        self.now()
+            .0
+            .duration_since(protocol::clock::now())
+            .unsigned_abs()
+            < CLOCK_ERROR
+    }
+
     pub fn learn(&self, shared: Arc<Shared>) {
         let (mut state, at) = (self.state(), SystemTime::now());
         let seen = &mut state.receipts.seen;
@@ -111,9 +116,10 @@ impl Desk {
     /// Dates every receipt, and notes those that the registry has.
     pub fn settle(&self) {
         let (state, now) = (&mut *self.state(), self.now());
-        let before = state.receipts.clone();
+        let (before, is_clock_right) = (state.receipts.clone(), self.is_clock_right());
         Receipt::doubt_copies(&mut state.receipts.own, &state.shared.version);
         for (name, receipt) in &mut state.receipts.own {
+            receipt.doubt_time(is_clock_right, now);
             receipt.fix_date(now);
             receipt.settle(name, &state.shared.version, now);
         }
@@ -161,22 +167,15 @@ impl State {
     }
 
     fn note(&mut self, files: &Files, now: Now) {
-        let arrival = |name: &String, file: &File| match self.arrivals.get(name) {
-            Some(&(date, arrival)) if date == file.delivered => arrival,
-            _ => Arrival {
-                at: file.delivered,
-                was_watched: false,
-            },
-        };
-        let since = files
-            .iter()
-            .map(|(name, file)| arrival(name, file).at)
-            .min();
+        let arrival = |name: &String| *self.arrivals.get(name).unwrap_or(&Arrival::MISSING);
+        let since = files.keys().map(|name| arrival(name).placed).min();
         let since = std::mem::take(&mut self.receipts.is_new)
             .then_some(since)
             .flatten();
         let (receipts, known) = (&mut self.receipts.own, &self.shared.version);
-        let dates = self.arrivals.iter().map(|(name, it)| (name, it.0));
+        let dates = (self.arrivals.iter())
+            .filter(|it| matches!(it.1.content, Content::File(_)))
+            .map(|(name, it)| (name, it.stamp));
         let copied_at = match self.files {
             None => Receipt::copies(receipts, files, dates.collect()),
             Some(_) => Vec::new(),
@@ -184,14 +183,29 @@ impl State {
         let before = self.files.replace(files.clone()).unwrap_or_default();
         for (name, file) in files.iter().filter(|it| before.get(it.0) != Some(it.1)) {
             let (last, seen) = (receipts.get(name), self.receipts.seen.get(name).copied());
-            let receipt = Receipt::of_file(file, arrival(name, file), last, seen, since);
+            let mut arrival = arrival(name);
+            // The saved one stands in for a file that is refused or missing.
+            let digest = Digest::of(&file.bytes);
+            if arrival.content != Content::File(digest) && before.is_empty() {
+                if last.is_some_and(|it| it.digest == Some(digest)) {
+                    continue;
+                }
+                arrival = Arrival::at(Content::File(digest), inbox::Way::Found, file.delivered);
+            }
+            let receipt = Receipt::of_file(file, arrival, last, seen, since);
             receipts.insert(name.clone(), receipt);
         }
         Receipt::doubt(receipts, &copied_at);
         let is_gone =
             |name: &String, it: &mut Receipt| it.digest.is_some() && !files.contains_key(name);
         for (name, last) in Vec::from_iter(receipts.extract_if(.., is_gone)) {
-            let removal = last.of_removal(&name, before.contains_key(&name), known, now);
+            let removal = last.of_removal(
+                &name,
+                arrival(&name),
+                self.receipts.seen.get(&name).copied(),
+                known,
+                now,
+            );
             receipts.extend(removal.map(|it| (name, it)));
         }
     }
@@ -244,8 +258,8 @@ impl Reader for Desk {
         set.refused.remove(name).map_or(Ok(()), Err)
     }
 
-    fn arrived(&self, name: &str, file: &File, arrival: Arrival) {
-        (self.state().arrivals).insert(name.into(), (file.delivered, arrival));
+    fn arrived(&self, arrivals: &Arrivals) {
+        self.state().arrivals = arrivals.clone();
     }
 
     fn replaced(&self, name: &str) -> Option<Arc<[u8]>> {
@@ -269,11 +283,10 @@ impl Reader for Desk {
         if std::mem::replace(&mut state.has_opened, true) && snapshot.value.is_ok() {
             state.note(&snapshot.files, now);
             if self.time.is_known() {
-                state
-                    .receipts
-                    .own
-                    .values_mut()
-                    .for_each(|it| it.fix_date(now));
+                for receipt in state.receipts.own.values_mut() {
+                    receipt.doubt_time(self.is_clock_right(), now);
+                    receipt.fix_date(now);
+                }
             }
             self.changed.send_replace(());
         }

@@ -30,7 +30,7 @@ use crate::inputs::{CASE, InputReader, LISTS};
 use crate::time::Time;
 use desk::Receipts;
 pub use desk::{Desk, Shared, undated};
-use receipt::Precedence;
+use receipt::{Precedence, Receipt};
 
 const RECEIPTS: &str = "receipts";
 const FORMAT: Format = Format {
@@ -43,6 +43,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(5);
 const START_PATIENCE: Duration = Duration::from_secs(5);
 /// How long files wait for the replicas' time, before this machine's dates them.
 const TIME_PATIENCE: Duration = Duration::from_secs(1);
+/// How many of a file's last changes are searched for a delivery of this folder's.
+const MOST_LOOKED_BACK: usize = 64;
 const CHECK_RECEIPTS_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Deliveries {
@@ -179,6 +181,7 @@ impl Deliveries {
             if !std::mem::replace(&mut *has_waited, true) {
                 _ = timeout(TIME_PATIENCE, self.time.now()).await;
             }
+            self.find_replaced(&shared.version).await?;
             self.desk().settle();
             let changes = self.due().await?;
             if changes.is_empty() {
@@ -194,6 +197,31 @@ impl Deliveries {
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    /// The registry may have had a file of this folder's, and now have one with an earlier date. Only its
+    /// history tells a restore from a sender whose clock is slow.
+    async fn find_replaced(&self, version: &ledger::Inputs) -> anyhow::Result<()> {
+        let (state, now) = (self.desk().state().clone(), self.desk().now());
+        for (name, receipt) in Vec::from_iter(state.having(Precedence::Due, now)) {
+            let mut file = version.files.get(name).cloned();
+            file.take_if(|it| !receipt.was_saved() || it.digest == receipt.digest);
+            for _ in 0..MOST_LOOKED_BACK {
+                let Some(later) = file.filter(|it| it.version > 1) else {
+                    break;
+                };
+                file = (self.client.inputs_at(later.version - 1).await?)
+                    .files
+                    .remove(name);
+                if file.iter().any(|it| receipt.is_in(it)) {
+                    let mut state = self.desk().state();
+                    let own = state.receipts.own.get_mut(name).filter(|it| *it == receipt);
+                    own.into_iter().for_each(Receipt::note_replaced);
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn due(&self) -> anyhow::Result<BTreeMap<String, FileChange>> {
@@ -266,12 +294,7 @@ impl Deliveries {
                 true => known.set.value.clone(),
                 false => Inputs::parse(&files, known.set.in_force()).map(Arc::new),
             };
-            let refused = BTreeMap::new();
-            let set = Snapshot {
-                files,
-                value,
-                refused,
-            };
+            let set = Snapshot::of(files, value);
             Shared { version, set }.into()
         };
         Ok(spawn_blocking(read).await?)

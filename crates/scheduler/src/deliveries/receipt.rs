@@ -1,15 +1,14 @@
 //! Whether what this folder holds is newer than what the registry does.
 //!
-//! For each file the last delivery wins, by when it reached its scheduler. A delivery is dated after
-//! all that its scheduler knew of, so the clock only orders those that were made out of touch.
-//! An old file that is put back is not a delivery, though it looks like one. Where the two can't be
-//! told apart, the registry's stays in force, with an alarm.
+//! For each file the last delivery wins, by [`Delivery::order`]. An old file that is put back is not a
+//! delivery, though it looks like one. Where the two can't be told apart, or the order isn't known, the
+//! registry's stays in force, with an alarm.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use inbox::{Arrival, File, Files};
+use inbox::{Arrival, Delivery, File, Files, Order, Way};
 use jiff::{SignedDuration, Timestamp};
 use ledger::Inputs as Version;
 use serde::{Deserialize, Serialize};
@@ -20,6 +19,8 @@ const MOMENT: SignedDuration = SignedDuration::from_micros(1);
 const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
 /// Files that were found with dates this close came in one copy.
 const TOGETHER: Duration = Duration::from_secs(10);
+/// A removal that is known to within this time was seen as it happened.
+const PROMPT: Duration = Duration::from_secs(1);
 const EARLIER_KEPT: usize = 32;
 
 /// What last happened to one name in this folder.
@@ -53,6 +54,10 @@ enum Origin {
     Saved,
     /// It was found in a folder that may have been copied with new dates, so its own says nothing.
     Copied,
+    /// Nothing says when it came, only that it had by its date.
+    Untimed,
+    /// The registry has had it, and then another with an earlier date.
+    Replaced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,30 +92,31 @@ impl Receipt {
     /// For a file that follows the `last`. A new state gives the time `since` which its folder has had files.
     pub fn of_file(
         file: &File,
-        Arrival { at, was_watched }: Arrival,
+        arrival: Arrival,
         last: Option<&Self>,
         seen: Option<Sighting>,
         since: Option<SystemTime>,
     ) -> Self {
         let digest = Some(Digest::of(&file.bytes));
+        let was_watched = arrival.way == Way::Watched;
+        let at = arrival.between.map_or(arrival.placed, |it| it[0]);
         let same = last.filter(|it| it.digest == digest);
         // A copy of a delivery that the registry has yet to take is still that delivery.
-        let is_no_news = |it: &&Self| {
-            it.modified == file.delivered || !was_watched && it.origin != Origin::Saved
-        };
+        let is_no_news =
+            |it: &&Self| it.modified == arrival.stamp || !was_watched && !it.was_saved();
         if let Some(same) = same.filter(is_no_news) {
             return same.clone();
         }
         let seen = seen.filter(|it| it.at <= at);
         let gap = last
             .filter(|_| !was_watched)
-            .map(|it| it.came_at..file.delivered.min(at));
+            .map(|it| it.came_at..arrival.stamp.min(at));
         let unseen = gap
             .into_iter()
             .chain(last.into_iter().flat_map(|it| it.unseen.clone()));
         Self {
             digest,
-            modified: file.delivered,
+            modified: arrival.stamp,
             came_at: at,
             origin: match (was_watched, since) {
                 (true, _) => Origin::Watched,
@@ -128,12 +134,21 @@ impl Receipt {
     pub fn of_removal(
         &self,
         name: &str,
-        was_watched: bool,
+        arrival: Arrival,
+        seen: Option<Sighting>,
         known: &Version,
         now: Now,
     ) -> Option<Self> {
+        let [from, until] = arrival.between.unwrap_or([now.1; 2]);
+        let was_seen = arrival.between.is_some();
+        let (origin, came_at) = match until < from + PROMPT {
+            true => (Origin::Watched, from),
+            false => (Origin::Untimed, until),
+        };
+        // What came to the registry since has no say in whether the file counted when it went.
+        let knew = seen.filter(|it| it.at <= from);
         let origin = match self.precedence(name, known, now) {
-            Precedence::InForce | Precedence::Due if was_watched => Origin::Watched,
+            Precedence::InForce | Precedence::Due if was_seen => origin,
             Precedence::Doubtful => return None,
             Precedence::Superseded if matches!(self.origin, Origin::Inherited { .. }) => {
                 return None;
@@ -142,12 +157,12 @@ impl Receipt {
         };
         Some(Self {
             digest: None,
-            modified: now.1,
-            came_at: now.1,
+            modified: came_at,
+            came_at,
             origin,
             earlier: self.contents(),
             unseen: self.unseen.clone(),
-            after: known.files.get(name).map(|it| it.dated).max(self.dated),
+            after: knew.map(|it| it.dated).max(self.dated),
             dated: None,
         })
     }
@@ -157,8 +172,26 @@ impl Receipt {
         contents.take(EARLIER_KEPT).copied().collect()
     }
 
+    /// A wrong date must not pass to every later delivery.
+    fn sure_after(&self, now: Now) -> Option<Timestamp> {
+        self.after.filter(|it| it.duration_since(now.0) < FAR_AHEAD)
+    }
+
+    /// For one that was found while this machine's clock was wrong, or has a date that is yet to come.
+    pub fn doubt_time(&mut self, is_clock_right: bool, now: Now) {
+        if self.origin == Origin::Found
+            && self.digest.is_some()
+            && self.dated.is_none()
+            && (!is_clock_right || self.came_at > now.1)
+        {
+            (self.origin, self.dated) = (Origin::Untimed, Some(self.date(now).max(now.0)));
+        }
+    }
+
     pub fn date(&self, now: Now) -> Timestamp {
-        let least = self.after.map_or(Timestamp::MIN, |it| it + MOMENT);
+        let least = self
+            .sure_after(now)
+            .map_or(Timestamp::MIN, |it| it + MOMENT);
         self.dated.unwrap_or(now.convert(self.came_at).max(least))
     }
 
@@ -198,12 +231,12 @@ impl Receipt {
         if !folder.iter().any(is_kept) {
             return dates.into_values().collect();
         }
-        let redated = files.iter().filter(|(name, file)| {
-            folder.get(*name).is_some_and(|it| {
-                it.modified != file.delivered && it.digest == Some(Digest::of(&file.bytes))
+        let redated = dates.into_iter().filter(|(name, date)| {
+            (folder.get(*name).zip(files.get(*name))).is_some_and(|(it, file)| {
+                it.modified != *date && it.digest == Some(Digest::of(&file.bytes))
             })
         });
-        redated.map(|it| it.1.delivered).collect()
+        redated.map(|it| it.1).collect()
     }
 
     pub fn doubt(folder: &mut BTreeMap<String, Self>, copied_at: &[SystemTime]) {
@@ -220,7 +253,16 @@ impl Receipt {
     }
 
     pub fn was_saved(&self) -> bool {
-        self.origin == Origin::Saved
+        matches!(self.origin, Origin::Saved | Origin::Replaced)
+    }
+
+    /// Whether an earlier version of the registry's had this very delivery.
+    pub fn is_in(&self, file: &ledger::InputFile) -> bool {
+        file.digest == self.digest && Some(file.dated) >= self.dated
+    }
+
+    pub fn note_replaced(&mut self) {
+        self.origin = Origin::Replaced;
     }
 
     /// Whether it is a delivery on its way to the registry, which `next` couldn't undo once it is there.
@@ -241,7 +283,8 @@ impl Receipt {
             return self.digest.map_or(InForce, |_| Due);
         };
         let dated = self.date(now);
-        let predates = |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0);
+        let predates =
+            |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0).min(dated);
         let is_older = predates(self.modified);
         if saved.digest == self.digest {
             // To deliver it again is to overrule what another scheduler may have been given since.
@@ -249,23 +292,35 @@ impl Receipt {
             let is_news = dated > saved.dated && is_delivery;
             return if is_news { Due } else { InForce };
         }
-        if dated <= saved.dated {
-            let is_sure = self.origin == Saved || saved.dated.duration_since(now.0) < FAR_AHEAD;
-            return if is_sure { Superseded } else { Doubtful };
-        }
-        let is_former = self.digest.is_none()
+        let is_former = self.digest.is_none() && self.origin != Untimed
             || self.is_former(name, version)
             || self.unseen.iter().any(|it| it.contains(&self.modified));
-        match self.origin {
-            Watched if is_former && is_older => Doubtful,
-            Copied => Doubtful,
-            Found if is_former || is_older => Doubtful,
+        let may_be_old = match self.origin {
+            Replaced => return Superseded,
+            Saved => false,
+            Watched => is_former && is_older,
+            Copied => true,
+            Found | Untimed => is_former || is_older,
             // It came by itself, so it may be a delivery whose receipt was lost.
-            Inherited { since } if is_former && !is_older && predates(since) => Doubtful,
-            Inherited { .. } if is_former || is_older => Superseded,
+            Inherited { since } if is_former && !is_older && predates(since) => true,
+            Inherited { .. } if is_former || is_older => return Superseded,
             // The whole folder was copied from somewhere, so its dates say nothing.
-            Inherited { since } if !predates(since) => Doubtful,
-            _ => Due,
+            Inherited { since } => !predates(since),
+        };
+        let mut own = Delivery::at(self.digest, dated);
+        let mut theirs = Delivery::at(saved.digest, saved.dated);
+        theirs.has_come_by(now.0 + FAR_AHEAD);
+        if may_be_old || self.origin == Untimed {
+            own.from = Timestamp::MIN;
+        }
+        let knew = self.after == Some(saved.dated) || self.sure_after(now) > Some(saved.dated);
+        if knew && !may_be_old {
+            own.follow(&theirs);
+        }
+        match own.order(&theirs) {
+            Order::Later => Due,
+            Order::Conflict if self.origin != Saved && dated != saved.dated => Doubtful,
+            _ => Superseded,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use area::Config;
 use area::station::{Folder, Now, Reader, Remote, Revision, Station, Surroundings};
 use disk::Disk;
-use inbox::{File, Files, Reader as _, Snapshot};
+use inbox::{Arrival, Content, File, Files, GivesWay, Reader as _, Snapshot, Way};
 use jiff::{SignedDuration, Timestamp};
 use protocol::{Caller, Client, Error, Identity, Role};
 
@@ -39,25 +39,46 @@ pub struct Machine {
 struct Inbox {
     host: Host,
     reader: Reader,
-    revision: Mutex<Revision>,
+    /// With what the folder then held.
+    revision: Mutex<(Revision, Files)>,
 }
 
 impl Inbox {
-    fn accept(&self, files: &Files) {
-        let mut revision = self.revision.lock().expect("a simulated task panicked");
-        let new = inbox::accept(&self.reader, files, &revision);
-        if (&new.files, &new.refused) != (&revision.files, &revision.refused) {
+    fn last(&self) -> MutexGuard<'_, (Revision, Files)> {
+        self.revision.lock().expect("a simulated task panicked")
+    }
+
+    /// Judges the folder after the set in force, or after an `imposed` one. Its changes came that `way`.
+    fn accept(&self, way: Way, imposed: Option<Revision>) {
+        let files = self.host.machine().folder.clone();
+        let ((revision, before), time) = (&mut *self.last(), self.host.now().files);
+        let mut new = inbox::accept(&self.reader, &files, imposed.as_ref().unwrap_or(revision));
+        for name in self.reader.names(&files) {
+            let arrival = match (files.get(&name), revision.arrivals.get(&name)) {
+                (file, Some(known)) if file == before.get(&name) => *known,
+                (None, None) => Arrival::MISSING,
+                (None, Some(_)) => Arrival::at(Content::Removed, way, time),
+                (Some(file), _) => Arrival {
+                    between: (way != Way::Found).then_some([time; 2]),
+                    ..Arrival::at(Content::of(&file.bytes), way, file.delivered)
+                },
+            };
+            new.arrivals.insert(name, arrival);
+        }
+        *before = files;
+        if (&new.files, &new.refused, &new.arrivals)
+            != (&revision.files, &revision.refused, &revision.arrivals)
+        {
             *revision = new.into();
             self.host.machine().saved = revision.files.clone();
-            self.reader.take(&revision);
+            self.reader.take(revision);
         }
     }
 }
 
 impl Folder for Inbox {
     fn take_in(self: Arc<Self>) {
-        let files = self.host.machine().folder.clone();
-        self.accept(&files);
+        self.accept(Way::Watched, None);
     }
 
     fn reconsider(self: Arc<Self>) {
@@ -71,20 +92,20 @@ impl Folder for Inbox {
         self.host.machine().folder.contains_key(name)
     }
 
-    fn impose(&self, files: &Files, stays: &dyn Fn(&str, &File) -> bool) -> Result<(), String> {
-        let mut revision = self.revision.lock().expect("a simulated task panicked");
-        *revision = Arc::new(Snapshot {
-            files: files.clone(),
-            value: Ok(self.reader.parse(files, revision.in_force())?.into()),
-            refused: Default::default(),
-        });
-        self.host.machine().saved = files.clone();
-        self.reader.take(&revision);
-        drop(revision);
-        let (mut folder, own) = (files.clone(), self.host.machine().folder.clone());
-        folder.extend(own.into_iter().filter(|(name, file)| stays(name, file)));
-        self.accept(&folder);
+    fn impose(&self, files: &Files, gives_way: &GivesWay) -> Result<(), String> {
+        let (revision, mut folder) = self.last().clone();
+        let value = self.reader.parse(files, revision.in_force())?;
+        for name in self.reader.names(files) {
+            if gives_way(&name, folder.get(&name)) {
+                folder.remove(&name);
+                folder.extend(files.get(&name).map(|it| (name, it.clone())));
+            }
+        }
         self.host.machine().folder = folder;
+        self.accept(
+            Way::Imposed,
+            Some(Snapshot::of(files.clone(), Ok(value.into())).into()),
+        );
         Ok(())
     }
 }
@@ -197,19 +218,16 @@ impl Host {
     }
 
     fn open(&self, reader: Reader) -> Arc<Inbox> {
-        let unread = Snapshot {
-            files: Files::new(),
-            value: Err("it has not been read".into()),
-            refused: Default::default(),
-        };
+        let unread = Snapshot::of(Files::new(), Err("it has not been read".into()));
+        let saved = self.machine().saved.clone();
+        let saved = Arc::new(inbox::accept(&reader, &saved, &unread));
+        reader.take(&saved);
         let inbox = Arc::new(Inbox {
             host: self.clone(),
             reader,
-            revision: Mutex::new(unread.into()),
+            revision: Mutex::new((saved, Files::new())),
         });
-        let saved = self.machine().saved.clone();
-        inbox.accept(&saved);
-        inbox.clone().take_in();
+        inbox.accept(Way::Found, None);
         inbox
     }
 }

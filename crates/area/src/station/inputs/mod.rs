@@ -185,6 +185,10 @@ impl inbox::Reader for Reader {
         }
     }
 
+    fn confirm(&self, name: &str, _: &[u8]) -> inbox::Effect {
+        self.post.confirm(name)
+    }
+
     fn take(&self, revision: &Revision) {
         self.log_readings(revision);
         self.post.send(Event::Inputs(revision.clone()));

@@ -63,9 +63,9 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             theirs.is_candidate,
             "the standby doesn't reach the registry"
         );
-        if let Some(cause) = ours
-            .lag
-            .or(theirs.trouble.filter(|_| ours.trouble.is_none()))
+        if let Some(cause) = ours.lag.or(theirs
+            .trouble
+            .filter(|_| ours.trouble.is_none() || theirs.is_stopped && !ours.is_stopped))
         {
             bail!("the standby is not ready: {cause}");
         }

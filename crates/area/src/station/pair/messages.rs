@@ -13,6 +13,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 use crate::station::record::Entry;
+use crate::station::state::Deliveries;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -67,6 +68,8 @@ pub struct CopyStatus {
     /// The last full summary, if it has all that a successor needs of that.
     pub proved: Option<Digest>,
     pub trouble: Option<String>,
+    /// Whether it has refused or missed a file that there can be no outputs without.
+    pub is_stopped: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,21 +80,23 @@ pub struct Update {
     pub is_whole: bool,
     pub entries: Vec<Entry>,
     /// Every file in force, if any has changed.
-    pub files: Option<BTreeMap<String, Option<Delivery>>>,
-    /// When each of those last changed, and each list was removed, by the standby's time.
-    pub dates: BTreeMap<String, Timestamp>,
+    pub files: Option<BTreeMap<String, Option<Shipped>>>,
+    /// How each of those came, and each list was removed.
+    pub deliveries: Deliveries,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Receipt {
     /// Whether the standby reaches the registry.
     pub is_in_touch: bool,
-    /// A network, forecast or list that it has otherwise than the sender.
+    /// A network, forecast, list or switch that it has otherwise than the sender.
     pub other_file: Option<String>,
+    /// The id and the digest of each of those deliveries that it has in force.
+    pub held: BTreeMap<String, (u64, Option<Digest>)>,
 }
 
 /// When a file came, by the standby's clock, and its bytes unless they are the same as before.
-pub type Delivery = (SystemTime, Option<ByteBuf>);
+pub type Shipped = (SystemTime, Option<ByteBuf>);
 
 /// Files that are offered together.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

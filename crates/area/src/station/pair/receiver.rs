@@ -8,13 +8,14 @@ use bytes::Bytes;
 use inbox::{File, Files};
 use serde::Serialize;
 
-use super::messages::{CopyStatus, Delivery, Receipt, Request, Role, Update};
+use super::messages::{CopyStatus, Receipt, Request, Role, Shipped, Update};
 use super::sender::ALARM_AFTER;
 use super::{Pair, RECENT};
+use crate::station::inputs::{AGEING, CHARGE, TIE_SWITCHES};
 use crate::station::record::Entry;
-use crate::station::state::{Event, is_witnessed};
+use crate::station::state::{Event, State, is_witnessed};
 use crate::station::{Station, lock};
-use crate::status::STANDBY;
+use crate::status::{FALLBACK, STANDBY};
 
 /// An update is under way for about this long.
 const MOMENT: Duration = Duration::from_millis(500);
@@ -71,12 +72,7 @@ impl Station {
                 pair.was_given_way.notify_one();
             })),
             Request::Update(update) => {
-                let is_in_touch = pair.has_answer_within(ALARM_AFTER);
-                let taken = self.blocking(move |it| it.take_update(&pair, update)).await;
-                encode(taken.map(|other_file| Receipt {
-                    is_in_touch,
-                    other_file,
-                }))
+                encode(self.blocking(move |it| it.take_update(&pair, update)).await)
             }
             Request::Offer(lot, items) => encode(
                 self.blocking(move |it| it.take_offer(&pair, lot, items))
@@ -114,6 +110,10 @@ impl Station {
             saved_in: status.saved.as_ref().map(|it| it.cycle),
             proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),
             trouble: status.trouble(),
+            is_stopped: status
+                .refused
+                .keys()
+                .any(|it| !AGEING.contains(&&**it) && it != FALLBACK),
         }
     }
 
@@ -125,8 +125,8 @@ impl Station {
         self.warn(STANDBY, (!is_recent || !self.has_inputs()).then(text));
     }
 
-    /// The inputs go first, since a record may refer to them. Gives [`Receipt::other_file`]. It blocks.
-    fn take_update(&self, pair: &Pair, update: Update) -> Result<Option<String>> {
+    /// The inputs go first, since a record may refer to them. It blocks.
+    fn take_update(&self, pair: &Pair, update: Update) -> Result<Receipt> {
         let (mut mirror, (incarnation, count)) = (lock(&pair.mirror), update.number);
         let behind = pair.check_waiting()?;
         ensure!(incarnation >= behind, "incarnation {behind} has taken over");
@@ -137,36 +137,47 @@ impl Station {
         ensure!(is_next, "it has missed an update");
         ensure!(self.step(|it| it.is_waiting()), "it is about to take over");
         if let Some(described) = update.files {
-            let file = |(name, delivery): (String, Option<Delivery>)| {
+            let file = |(name, delivery): (String, Option<Shipped>)| {
                 let known = mirror.files.get(&name);
                 let (delivered, bytes) = delivery.or(known.map(|it| (it.delivered, None)))?;
                 let bytes = bytes
                     .map(|it| it.into_vec().into())
                     .or(known.map(|it| it.bytes.clone()))?;
-                let placed = self.now().files;
-                Some((
-                    name,
-                    File {
-                        bytes,
-                        delivered,
-                        placed,
-                    },
-                ))
+                Some((name, File::new(bytes, delivered)))
             };
             let files: Option<Files> = described.into_iter().map(file).collect();
             let files = files.context("it has missed a file")?;
-            self.merge(&mirror.files, files.clone(), update.dates)?;
+            // What has come here so far knew nothing of these.
+            self.folder.clone().take_in();
+            self.post.send(Event::Shipped(update.deliveries));
+            self.merge(&mirror.files, &files)?;
             mirror.files = files;
+        } else if self.step(State::is_behind_shipment) {
+            self.merge(&mirror.files, &mirror.files)?;
         }
         let afresh = update.is_whole.then_some(Entry::Afresh).into_iter();
         self.post
             .send(Event::Mirrored(afresh.chain(update.entries).collect()));
         (mirror.number, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
-        let own = self.step(|it| it.revision());
+        let (own, deliveries, has_switches) =
+            self.step(|it| (it.revision(), it.deliveries(), it.has_own_switches()));
         self.check_updates(pair);
-        let mut differences = mirror.differences(&own.files);
-        Ok(differences
-            .find(|it| is_witnessed(it) && !mirror.files.is_empty())
-            .map(Into::into))
+        let differences = Vec::from_iter(mirror.differences(&own.files));
+        if !differences
+            .iter()
+            .any(|it| is_witnessed(it) || *it == CHARGE)
+        {
+            self.post.send(Event::CaughtUp(own.clone()));
+        }
+        let other_file =
+            (differences.into_iter()).find(|it| is_witnessed(it) && !mirror.files.is_empty());
+        let held = deliveries.into_iter().filter(|it| is_witnessed(&it.0));
+        Ok(Receipt {
+            is_in_touch: pair.has_answer_within(ALARM_AFTER),
+            other_file: other_file
+                .or(has_switches.then_some(TIE_SWITCHES))
+                .map(Into::into),
+            held: held.map(|(name, it)| (name, (it.id, it.digest))).collect(),
+        })
     }
 }

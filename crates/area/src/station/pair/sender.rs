@@ -15,7 +15,7 @@ use super::Pair;
 use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
 use crate::station::inputs::AGEING;
 use crate::station::record::Entry;
-use crate::station::state::{State, TICK};
+use crate::station::state::{Event, State, TICK};
 use crate::station::{Revision, Station, lock};
 use crate::status::STANDBY;
 
@@ -148,17 +148,13 @@ impl Station {
     ) -> Result<Revision> {
         let is_whole = before.is_none();
         // Either clock may have jumped since the last file. The answer's delay can only make one seem older.
-        let (mut revision, mut clock, mut dates) =
+        let (mut revision, mut clock, mut deliveries) =
             (self.revision.borrow().clone(), None, BTreeMap::new());
         if !before.iter().any(|it| Arc::ptr_eq(it, &revision)) {
             // Only then has it dated every file that it vouches for.
             self.until(State::has_dated_as_active).await;
             let other = pair.other.ask().await?;
-            let shift = (other.time).duration_since(self.horizon.borrow().clock.time(self.now()));
-            let marks;
-            (revision, marks) = self.ask(|it| (it.revision(), it.marks())).await;
-            let marks = marks.into_iter().flatten();
-            dates.extend(marks.filter_map(|(name, it)| Some((name, it.at? + shift))));
+            (revision, deliveries) = self.ask(|it| (it.revision(), it.deliveries())).await;
             clock = Some(other.clock);
         }
         let (mut entries, mut refusals) = Default::default();
@@ -169,6 +165,7 @@ impl Station {
             false
         });
         let mut entries = entries.context("it has fallen far behind")?;
+        entries.retain(|it| !it.is_local());
         if clock.is_some() || entries.iter().any(|it| matches!(it, Entry::Refusals(_))) {
             for (name, cause) in &revision.refused {
                 if !AGEING.contains(&&**name)
@@ -199,10 +196,11 @@ impl Station {
             is_whole,
             entries,
             files,
-            dates,
+            deliveries,
         };
         let receipt: Receipt = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
+        self.post.send(Event::Received(receipt.held));
         let mut ahead = lock(&pair.ahead);
         let since = ahead.take().map_or_else(Instant::now, |it| it.0);
         *ahead = receipt.other_file.map(|it| (since, it));

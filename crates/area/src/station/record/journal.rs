@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, Record, earlier};
 use crate::archive::PAGES;
+use crate::station::state::is_witnessed;
 
 const FILE: &str = "journal";
 /// Its name once it could not be kept up. A rename needs no room.
@@ -110,17 +111,12 @@ impl Journal {
         entries: Vec<Entry>,
         record: &Record,
     ) -> io::Result<()> {
-        // To lose a heartbeat only makes the next start's gap longer. Files can be dated again, and a summary
-        // made again.
-        let is_heartbeat = entries.iter().all(|it| {
-            matches!(
-                it,
-                Entry::Until(_)
-                    | Entry::Active(_)
-                    | Entry::Heard(_)
-                    | Entry::Marks(_)
-                    | Entry::Proved(_)
-            )
+        // To lose a heartbeat only makes the next start's gap longer. A summary can be made again, and
+        // readings carry their own times.
+        let is_heartbeat = entries.iter().all(|it| match it {
+            Entry::Until(_) | Entry::Active(_) | Entry::Heard(_) | Entry::Proved(_) => true,
+            Entry::Delivered(name, _) => !is_witnessed(name),
+            _ => false,
         });
         if let Some((mut log, first)) = self.log.take()
             && log.length() < 2 * first + GROWTH_BYTES

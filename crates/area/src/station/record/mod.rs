@@ -4,6 +4,7 @@
 //! names a path, and only [`Entry::Heard`] uses the machine's own clocks, so that may be another machine.
 
 mod account;
+mod deliveries;
 mod earlier;
 pub mod gain;
 mod gauges;
@@ -15,7 +16,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 pub use account::{Account, Unseen};
+pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy};
 use gain::Gains;
 pub use gauges::{CLOCK_ERROR, Gauges};
 pub use journal::Journal;
@@ -40,19 +41,6 @@ pub type Pins = BTreeMap<(String, String), grid::Identity>;
 
 /// By file: why an earlier active copy refused it, and the digest of the one that stood.
 pub type Refusals = BTreeMap<String, (String, Option<Digest>)>;
-
-/// The last change of one input.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Mark {
-    /// Its digest and its stamp, unless it was removed.
-    pub file: Option<(Digest, SystemTime)>,
-    /// By the registry's clock. `None` is older than any other.
-    pub at: Option<Timestamp>,
-    /// When it happened here, by the clock that stamps files.
-    pub placed: Option<SystemTime>,
-}
-
-pub type Marks = BTreeMap<String, Mark>;
 
 /// A full summary, and what it was proved for.
 #[derive(Serialize, Deserialize)]
@@ -97,8 +85,11 @@ pub struct Record {
     /// Whether another machine may run as the writer, or have run since: the record was copied or shipped
     /// here, or this copy has had to wait. It stays so until the registry makes this copy active.
     pub is_foreign: bool,
-    /// Of this machine's own inputs. Only one of two copies keeps these, or `proved`.
-    pub marks: Marks,
+    /// To this machine.
+    pub deliveries: Arc<Log>,
+    /// The switches that it was given while it waited, and that the registry has yet to hear of.
+    pub own_switches: Vec<Switch>,
+    /// Only one of two copies keeps it.
     pub proved: Option<Arc<Proved>>,
 }
 
@@ -132,13 +123,28 @@ pub enum Entry {
     Active(Timestamp),
     Heard(Option<Arc<(Setting, Clock)>>),
     Refusals(Refusals),
-    /// Forgets all but the marks. Another copy's record follows.
+    /// Forgets all but its own deliveries. Another copy's record follows.
     Afresh,
     Foreign(bool),
-    Marks(Marks),
+    /// Only 0.4.0 wrote these.
+    Marks(BTreeMap<String, deliveries::Mark>),
     Proved(Arc<Proved>),
     Mistimed(Timestamp),
     Points(Arc<Points>),
+    /// `None` for a file that is no longer read.
+    Delivered(String, Option<Arc<Logged>>),
+    OwnSwitches(Vec<Switch>),
+}
+
+impl Entry {
+    /// Whether it is true only of the machine that made it.
+    pub fn is_local(&self) -> bool {
+        use Entry::*;
+        matches!(
+            self,
+            Heard(_) | Foreign(_) | Marks(_) | Delivered(..) | OwnSwitches(_)
+        )
+    }
 }
 
 impl Default for Record {
@@ -160,7 +166,8 @@ impl Default for Record {
             refusals: Refusals::new(),
             heard: None,
             is_foreign: false,
-            marks: Marks::new(),
+            deliveries: Arc::default(),
+            own_switches: Vec::new(),
             proved: None,
         }
     }
@@ -197,10 +204,20 @@ impl Record {
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
             Entry::Afresh => {
-                self.marks = std::mem::take(self).marks;
+                let old = std::mem::take(self);
+                (self.deliveries, self.own_switches) = (old.deliveries, old.own_switches);
                 self.is_foreign = true;
             }
-            Entry::Marks(marks) => self.marks = marks,
+            Entry::Marks(marks) => {
+                self.deliveries =
+                    Log::from_iter(marks.into_iter().map(|it| (it.0, it.1.into()))).into();
+            }
+            Entry::Delivered(name, logged) => {
+                let log = Arc::make_mut(&mut self.deliveries);
+                log.remove(&name);
+                log.extend(logged.map(|it| (name, Arc::unwrap_or_clone(it))));
+            }
+            Entry::OwnSwitches(switches) => self.own_switches = switches,
             Entry::Proved(proved) => self.proved = Some(proved),
             Entry::Foreign(is_foreign) => {
                 self.is_foreign = is_foreign;
@@ -229,8 +246,10 @@ impl Record {
             Entry::Gauges(self.gauges.clone()),
             Entry::Refusals(self.refusals.clone()),
             Entry::Heard(self.heard.clone()),
-            Entry::Marks(self.marks.clone()),
+            Entry::OwnSwitches(self.own_switches.clone()),
         ];
+        let logged = self.deliveries.iter();
+        entries.extend(logged.map(|it| Entry::Delivered(it.0.clone(), Some(it.1.clone().into()))));
         entries.extend(self.proved.clone().map(Entry::Proved));
         entries.extend(self.orders.iter().cloned().map(Entry::Orders));
         let told = self.told.iter();

@@ -98,6 +98,11 @@ impl Recall {
         figures.chain([Entry::Sheets(self.sheets.clone())])
     }
 
+    /// The digest of the last forecast that it was given.
+    pub fn forecast(&self) -> Option<Digest> {
+        self.sheets.last().map(|it| it.forecast)
+    }
+
     /// Whether the forecast in force is taken to be for the figures in force.
     pub fn is_for(&self, inputs: &Inputs) -> bool {
         self.sheets

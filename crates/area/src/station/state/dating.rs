@@ -1,263 +1,367 @@
-//! Which of two copies has the newer input, and whether this one has missed any.
-//!
-//! Each copy dates the last change of each file, a removal too, once and in the registry's time. The active
-//! one has the registry witness those dates. So a copy knows that it is behind, whatever its disk says and
-//! though the other is dead.
+//! Keeps the log of deliveries, and holds it against the other copy's and the registry's.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::SystemTime;
 
-use inbox::{Absence, FINISHING, File, Files};
+use inbox::{Absence, Arrival, Arrivals, Content, Delivery, Files, Order, Way};
 use jiff::{SignedDuration, Timestamp};
 use summary::Digest;
 
-use super::State;
-use crate::station::clock::TOLERANCE;
+use super::{State, Witnessed, is_witnessed};
+use crate::station::clock::{Answers, Bounds, Now};
 use crate::station::inputs::{FORECAST, Inputs, absence};
-use crate::station::record::{Entry, Mark, Marks, Recall, Record};
+use crate::station::record::{Circumstances, Entry, Log, Logged, Recall, Record, is_part_of_copy};
 
-/// How much later a change is at least than the one that it replaces, whatever the clocks have done.
-const INSTANT: Duration = Duration::from_micros(1);
 const MISSED: &str = "the other copy has had a newer one: start that copy, or deliver it again";
+const CONFLICT: &str =
+    "the other copy has had another, and either may be the newer: deliver the right one again";
 
-/// By file: when it last changed, and its [`tag`].
-pub type Witnessed = BTreeMap<String, (Timestamp, Digest)>;
+/// By file.
+pub type Deliveries = BTreeMap<String, Delivery>;
 
+#[derive(Default)]
 pub struct Dating {
-    marks: Marks,
-    /// The files that those are of, which saves hashing them again.
-    marked: Files,
-    /// Each that was dated before the replicas had told the time, with the date that it had until then.
-    guessed: BTreeMap<String, Option<Timestamp>>,
+    log: Log,
+    /// What this process has logged so far, and the files that were then in force.
+    arrivals: Arrivals,
+    files: Files,
+    /// The registry's time, once most replicas have agreed on it.
+    bounds: Option<Bounds>,
+    /// By id, each that has yet to be dated by such a time.
+    undated: BTreeMap<u64, Span>,
+    /// What the active copy has in force.
+    shipped: Deliveries,
+    /// Whether the last process ran the area on this record, and this one hasn't had to wait.
+    has_ruled: bool,
     pub witnessed: Witnessed,
-    /// Each file that is older than the one that the registry has witnessed, with what to say of it.
+    /// Each file that may be older than the one that the registry has witnessed, with what to say of it.
     pub missed: BTreeMap<String, String>,
-    /// Until the first files are dated: when this process began, and whether on its own journal.
-    start: Option<(SystemTime, bool)>,
-    /// While a shipment is put in force, files come and go that nobody has delivered.
-    pub is_merging: bool,
     pub is_due: bool,
 }
 
+/// When a delivery was sent, if that is known, and when it had come, by the boot clock.
+type Span = (Option<SignedDuration>, SignedDuration);
+
 impl Dating {
-    pub fn new(record: &Record, is_behind: bool, began: SystemTime) -> Self {
+    pub fn new(record: &Record, is_behind: bool) -> Self {
         Self {
-            marks: record.marks.clone(),
-            marked: Files::new(),
-            guessed: BTreeMap::new(),
-            witnessed: Witnessed::new(),
-            missed: BTreeMap::new(),
-            start: Some((began, !is_behind && record.writer > 0)),
-            is_merging: false,
+            log: Log::clone(&record.deliveries),
+            has_ruled: !is_behind && !record.is_foreign && record.writer > 0,
             is_due: true,
+            ..Self::default()
         }
     }
 
     /// Whether a file has changed since a copy refused one in place of that which `stood`.
     pub fn outdates(&self, name: &str, stood: Option<Digest>) -> bool {
-        let is_other = |mark: &Mark| mark.file.map(|it| it.0) != stood;
-        self.missed.contains_key(name) || self.marks.get(name).is_some_and(is_other)
+        let is_other = |it: &Logged| it.in_force.digest != stood;
+        self.missed.contains_key(name) || self.log.get(name).is_some_and(is_other)
     }
 
-    /// The replicas have told the time, and moved it by `shift`. A date that is too late would outrank newer files.
-    pub fn take_time(&mut self, shift: SignedDuration) {
-        let is_set_back = shift < -TOLERANCE;
-        for (name, before) in std::mem::take(&mut self.guessed) {
-            if let Some(mark) = self.marks.get_mut(&name).filter(|_| is_set_back) {
-                mark.at = mark
-                    .at
-                    .map(|it| it + shift)
-                    .max(before.map(|it| it + INSTANT));
-            }
-        }
-        self.is_due |= is_set_back;
-    }
-
-    /// Views may come out of order.
-    pub fn hear(&mut self, witnessed: Witnessed) {
-        for (name, change) in witnessed {
-            if self.witnessed.get(&name).is_none_or(|it| it.0 <= change.0) {
-                self.witnessed.insert(name, change);
-            }
-        }
+    pub fn take_time(&mut self, answers: &Answers, now: Now) {
+        self.bounds = answers.bounds(now).or(self.bounds);
         self.is_due = true;
     }
 
-    /// A file that was shipped with no date gets none here, or it would pass for a new delivery.
-    pub fn end_merge(&mut self, taken: Vec<(Option<File>, String, Option<Timestamp>)>) {
-        for (file, name, at) in taken {
-            let mark = self.marks.entry(name.clone()).or_default();
-            // Each shipment dates the same change a little differently.
-            if file.as_ref() != self.marked.get(&name) || mark.at < at.map(|it| it - FINISHING) {
-                mark.file = file.map(|it| (Digest::of(&it.bytes), it.delivered));
-                (mark.at, mark.placed) = (at, None);
-                self.marked.remove(&name);
+    pub fn hear(&mut self, witnessed: Witnessed) {
+        self.witnessed.hear(witnessed);
+        self.is_due = true;
+    }
+
+    pub fn stand_by(&mut self) {
+        self.has_ruled = false;
+    }
+
+    /// The active copy has these in force, and its files are about to follow.
+    pub fn take_shipment(&mut self, mut shipped: Deliveries, now: Now) {
+        for (name, theirs) in &mut shipped {
+            (self.bounds.iter()).for_each(|it| theirs.has_come_by(it.latest(now)));
+            let own = self.log.entry(name.clone()).or_default();
+            for own in [&mut own.last, &mut own.in_force] {
+                if own.digest == theirs.digest {
+                    own.join(theirs);
+                }
             }
         }
-        (self.is_merging, self.is_due) = (false, true);
+        (self.shipped, self.is_due) = (shipped, true);
+    }
+
+    /// The standby has these in force.
+    pub fn take_receipt(&mut self, held: BTreeMap<String, (u64, Option<Digest>)>) {
+        for (name, own) in &mut self.log {
+            let twin = held.get(name).filter(|it| it.1 == own.in_force.digest);
+            own.twin = twin.map(|it| it.0);
+        }
+    }
+
+    fn in_force(&self, name: &str) -> Delivery {
+        let logged = self.log.get(name).map(|it| it.in_force.clone());
+        logged.unwrap_or_default()
+    }
+
+    /// Gives each delivery its span in the registry's time.
+    fn date(&mut self, now: Now) {
+        let all = self
+            .log
+            .values()
+            .flat_map(|it| [it.last.id, it.in_force.id]);
+        let all = BTreeSet::from_iter(all);
+        self.undated.retain(|id, _| all.contains(id));
+        let Some(bounds) = self.bounds else { return };
+        for logged in self.log.values_mut() {
+            // Nothing timed it. The file system's word can show that it is old, if this clock is right.
+            let placed = now.on_boot_clock(logged.arrival.placed);
+            let is_credible = bounds.bear_out(now) && logged.arrival.placed <= now.files;
+            let found =
+                (logged.last.until == Timestamp::MAX && is_credible).then_some(logged.last.id);
+            for it in [&mut logged.last, &mut logged.in_force] {
+                let span = self.undated.get(&it.id).copied();
+                if let Some((from, until)) =
+                    span.or((found == Some(it.id)).then_some((None, placed)))
+                {
+                    it.from = from.map_or(it.from, |from| bounds.at(from, now)[0]);
+                    it.until = bounds.at(until, now)[1].max(it.from);
+                }
+                if it.until == Timestamp::MAX {
+                    it.until = bounds.at(now.on_boot_clock(now.files), now)[1];
+                }
+                it.has_come_by(bounds.latest(now));
+            }
+        }
+        if bounds.still_hold(now) {
+            self.undated.clear();
+        }
     }
 }
 
-/// Readings carry their own times, and the registry has the switches of ties.
-pub fn is_witnessed(name: &str) -> bool {
-    matches!(absence(name), Absence::Meaningful | Absence::Mistaken)
-}
-
-/// It is salted with the network, since the registry could guess a short list from its plain digest.
-fn tag(inputs: &Inputs, marks: &Marks, name: &str) -> Digest {
-    let digests = [&*inputs.network_file, name].map(|it| Some(marks.get(it)?.file?.0));
-    Digest::of(&postcard::to_stdvec(&(name, digests)).expect("it is plain data"))
-}
-
 impl State {
-    /// `None` until it has dated its files.
-    pub fn marks(&self) -> Option<Marks> {
-        let mut marks = self.dating.marks.clone();
-        for (name, mark) in &mut marks {
-            mark.at.take_if(|_| self.dating.missed.contains_key(name));
-        }
-        self.dating.start.is_none().then_some(marks)
+    /// What is in force here.
+    pub fn deliveries(&self) -> Deliveries {
+        let log = self.dating.log.iter();
+        (log.map(|(name, it)| (name.clone(), it.in_force.clone()))).collect()
     }
 
     pub fn has_dated_as_active(&self) -> bool {
         self.role.is_confirmed && !self.dating.is_due
     }
 
+    /// Whether the other copy is known to have a newer file. In a conflict it is no better off.
     pub fn has_missed_input(&self) -> bool {
-        !self.dating.missed.is_empty()
+        self.dating.missed.values().any(|it| it.ends_with(MISSED))
+    }
+
+    /// Whether what this folder has under a name gives way to what the active copy has shipped.
+    pub fn yields_to_shipment(&self, name: &str) -> bool {
+        let (own, none) = (&self.dating, Delivery::default());
+        let shipped = own.shipped.get(name).unwrap_or(&none);
+        let Some(Logged { last, arrival, .. }) = own.log.get(name) else {
+            return true;
+        };
+        match last.order(shipped) {
+            Order::Earlier => true,
+            Order::Same => last.id == shipped.id || arrival.content == Content::Missing,
+            Order::Later => false,
+            // Its rows have their own times, by which it is judged again.
+            Order::Conflict => !is_witnessed(name) && arrival.way != Way::Watched,
+        }
+    }
+
+    /// A shipment can't replace a file that is being written, or that comes just then.
+    pub fn is_behind_shipment(&self) -> bool {
+        self.dating.shipped.iter().any(|(name, shipped)| {
+            (self.dating.log.get(name)).is_some_and(|it| it.last.order(shipped) == Order::Earlier)
+        })
+    }
+
+    /// Whether the registry has witnessed a forecast that this copy has never had.
+    pub(super) fn has_missed_forecast(&self) -> bool {
+        let (Ok(inputs), own) = (&self.revision.value, self.dating.in_force(FORECAST)) else {
+            return false;
+        };
+        let network = self.dating.in_force(&inputs.network_file);
+        let seen = self.dating.witnessed.of(FORECAST, &own, &network);
+        let mut all = seen
+            .iter()
+            .flat_map(|it| it.digest.iter().chain(&it.former));
+        all.any(|it| own.digest != Some(*it) && !own.has_had(Some(*it)))
+    }
+
+    /// Logs whatever the revision is the first to show. One copy alone does too, since it may get another.
+    pub(super) fn log_deliveries(&mut self) {
+        let (revision, is_paired) = (self.revision.clone(), self.role.is_paired);
+        let names = revision.arrivals.keys();
+        let names = Vec::from_iter(names.filter(|it| is_paired || is_witnessed(it)));
+        let is_copy = |name: &&String| is_part_of_copy(&self.dating.log, &revision.arrivals, name);
+        for (name, is_copy) in names.iter().zip(Vec::from_iter(names.iter().map(is_copy))) {
+            let arrival = revision.arrivals[*name];
+            let before = self.dating.arrivals.insert((*name).clone(), arrival);
+            if before != Some(arrival) {
+                self.log_arrival(name, arrival, is_copy, before.is_none());
+            }
+            if revision.value.is_ok() {
+                self.log_in_force(name);
+            }
+        }
+        if revision.value.is_ok() && !names.is_empty() {
+            self.dating.files = revision.files.clone();
+            (self.dating.log).retain(|it, _| {
+                names.contains(&it) || is_witnessed(it) && revision.files.contains_key(it)
+            });
+            (self.dating.arrivals).retain(|it, _| names.contains(&it));
+        }
+        self.dating.is_due = true;
+    }
+
+    fn log_arrival(&mut self, name: &str, arrival: Arrival, is_copy: bool, is_first: bool) {
+        let (now, own) = (self.now, &mut self.dating);
+        let logged = own.log.entry(name.into()).or_default();
+        let is_gone = matches!(arrival.content, Content::Removed | Content::Missing);
+        if arrival.way == Way::Imposed {
+            logged.last = own.shipped.get(name).cloned().unwrap_or_default();
+        } else if is_gone && absence(name) == Absence::Usual {
+            // The area itself took it away, which outdates no other.
+            logged.last.digest = None;
+        } else if is_gone && is_first && logged.arrival.content == Content::Removed {
+            return;
+        } else if is_gone
+            && (arrival.content, absence(name)) != (Content::Removed, Absence::Meaningful)
+        {
+            // It was lost, which says nothing of the other copy's.
+            let stands = self.revision.files.contains_key(name) || logged.in_force.digest.is_none();
+            logged.last = Some(logged.in_force.clone())
+                .filter(|_| stands)
+                .unwrap_or_default();
+            return logged.arrival = Arrival::MISSING;
+        } else if logged.is_news(&arrival, is_copy) {
+            let unique = (
+                name,
+                arrival,
+                logged.last.id,
+                now.steady,
+                &self.config.standby.as_ref().map(|it| &it.peer),
+            );
+            let unique = Digest::of(&postcard::to_stdvec(&unique).unwrap_or_default());
+            let rules = self.role.is_confirmed || own.has_ruled;
+            let known = Circumstances {
+                id: u64::from_le_bytes(*unique.0.first_chunk().expect("it is longer")),
+                rules,
+                date: self.horizon.clock.date(arrival.stamp.min(now.files), now),
+                is_copy,
+            };
+            let may_be_late = logged.note(arrival, known);
+            if let Some([from, until]) = arrival.between {
+                let sent: SystemTime = if may_be_late {
+                    arrival.stamp.min(from)
+                } else {
+                    from
+                };
+                let sent = logged
+                    .last
+                    .copied
+                    .is_none()
+                    .then(|| now.on_boot_clock(sent));
+                own.undated
+                    .insert(logged.last.id, (sent, now.on_boot_clock(until)));
+            }
+            // It answers the call for another delivery.
+            if rules && arrival.way == Way::Watched && own.missed.contains_key(name) {
+                let seen = own.witnessed.of(name, &logged.last, &Delivery::default());
+                seen.iter().for_each(|it| logged.last.follow(it));
+            }
+        }
+        logged.arrival = arrival;
+    }
+
+    fn log_in_force(&mut self, name: &str) {
+        let (own, file) = (&mut self.dating, self.revision.files.get(name));
+        let logged = own.log.entry(name.into()).or_default();
+        let digest = match file {
+            Some(_) if own.files.get(name) == file => logged.in_force.digest,
+            _ => file.map(|it| Digest::of(&it.bytes)),
+        };
+        let known = [
+            Some(&logged.last),
+            Some(&logged.in_force),
+            own.shipped.get(name),
+        ];
+        let same = known.into_iter().flatten().find(|it| it.digest == digest);
+        logged.in_force = match same {
+            Some(same) => same.clone(),
+            None if digest.is_none() => Delivery::default(),
+            // A list that may have been cut short is in force with the rows that it lost.
+            None => Delivery {
+                digest,
+                ..logged.last.clone()
+            },
+        };
     }
 
     pub(super) fn date_inputs(&mut self) {
-        let (own, clock) = (&self.dating, self.horizon.clock);
-        if !(self.role.is_paired && own.is_due && !own.is_merging && clock.is_set()) {
-            return;
-        }
-        self.dating.is_due = false;
-        self.redate_future();
-        let before = (!clock.is_told()).then(|| self.dating.marks.clone());
-        self.mark_changes();
-        if let Some(before) = before {
-            for (name, mark) in &self.dating.marks {
-                let at = before.get(name).and_then(|it| it.at);
-                if at != mark.at {
-                    self.dating.guessed.entry(name.clone()).or_insert(at);
+        if self.dating.is_due && self.horizon.clock.is_set() {
+            self.dating.is_due = false;
+            self.dating.date(self.now);
+            if let (Ok(inputs), true) = (self.revision.value.clone(), self.role.is_paired) {
+                self.find_missed(&inputs);
+                // The next forecast may have dropped rows that the missed one changed.
+                if self.dating.missed.contains_key(FORECAST) && !self.is_waiting() {
+                    self.note(Recall::forget(Some(&inputs)));
+                }
+                if self.role.is_confirmed && self.dating.missed.is_empty() {
+                    self.vouch(&inputs);
                 }
             }
         }
-        if let Ok(inputs) = self.revision.value.clone() {
-            self.find_missed(&inputs);
-            // The next forecast may have dropped rows that the missed one changed.
-            if self.dating.missed.contains_key(FORECAST) && !self.is_waiting() {
-                self.note(Recall::forget(Some(&inputs)));
-            }
-            if self.role.is_confirmed && self.dating.missed.is_empty() {
-                self.vouch(&inputs);
-            }
+        let (log, saved) = (&self.dating.log, &self.record.deliveries);
+        let names = BTreeSet::from_iter(log.keys().chain(saved.keys()));
+        let changed = names
+            .into_iter()
+            .filter(|it| log.get(*it) != saved.get(*it));
+        let entry =
+            |name: &String| Entry::Delivered(name.clone(), log.get(name).cloned().map(Arc::new));
+        for entry in Vec::from_iter(changed.map(entry)) {
+            self.note(entry);
         }
-        if self.dating.marks != self.record.marks {
-            self.note(Entry::Marks(self.dating.marks.clone()));
-        }
-    }
-
-    /// An earlier process, or the other copy, may have gone by a clock that was ahead.
-    fn redate_future(&mut self) {
-        let (time, own) = (self.time(), &mut self.dating);
-        for (name, mark) in &mut own.marks {
-            let latest = own.witnessed.get(name).map_or(time, |it| time.max(it.0));
-            if mark.at > Some(latest + TOLERANCE) {
-                let stamped = mark.file.map(|it| self.horizon.clock.date(it.1, self.now));
-                mark.at = stamped.or(Some(time - FINISHING));
-            }
-        }
-    }
-
-    fn mark_changes(&mut self) {
-        let (time, clock, now) = (self.time(), self.horizon.clock, self.now);
-        let (own, files) = (&mut self.dating, &self.revision.files);
-        let (start, before) = (own.start.take(), std::mem::take(&mut own.marks));
-        // Files may be dated by their copying, unless one shows that they have kept their dates.
-        let has_kept_date = |(name, file): (&String, &File)| {
-            (before.get(name).and_then(|it| it.file)).is_some_and(|it| it.1 == file.delivered)
-        };
-        let copied = start.filter(|it| !it.1 && !files.iter().any(has_kept_date));
-        for (name, file) in files {
-            let (old, stamp) = (
-                before.get(name).copied().unwrap_or_default(),
-                file.delivered,
-            );
-            let digest = match (own.marked.get(name), old.file) {
-                (Some(same), Some((digest, _))) if same == file => digest,
-                _ => Digest::of(&file.bytes),
-            };
-            let date = |it| Some(clock.date(it, now));
-            let missed = (own.witnessed.get(name)).filter(|_| own.missed.contains_key(name));
-            let replaced = old.at.max(missed.map(|it| it.0));
-            let later = |it| date(it).max(replaced.map(|it| it + INSTANT));
-            let is_other = old.file.is_none_or(|it| it.0 != digest);
-            let is_early = Some(stamp) < old.placed;
-            let at = match old.file {
-                Some(same) if same == (digest, stamp) => old.at,
-                _ if copied.is_some_and(|it| stamp < it.0) => old.at.filter(|_| !is_other),
-                // The folder has gone back.
-                Some((_, last)) if start.is_some() && (stamp < last || is_early) => date(stamp),
-                // It came after the last change, so its stamp is that of its making.
-                _ if start.is_none() && is_other && (is_early || date(stamp) < replaced) => {
-                    // A link or a folder that is swapped in leaves its files untouched.
-                    let was_moved = Some(file.placed) >= old.placed;
-                    later(if was_moved { file.placed } else { now.files })
-                }
-                _ => later(stamp),
-            };
-            let placed = old.placed.filter(|_| old.file == Some((digest, stamp)));
-            let (file, placed) = (Some((digest, stamp)), placed.or(Some(file.placed)));
-            own.marks.insert(name.clone(), Mark { file, at, placed });
-        }
-        for (name, old) in before.into_iter().filter(|it| !files.contains_key(&it.0)) {
-            let at = match absence(&name) {
-                _ if old.file.is_none() => old.at,
-                // The area itself took it away, which outdates no other.
-                Absence::Usual => old.at,
-                Absence::Meaningful if start.is_none() => {
-                    Some(time - FINISHING).max(old.at.map(|it| it + INSTANT))
-                }
-                // It was lost, which says nothing of the other copy's.
-                _ => continue,
-            };
-            let (file, placed) = (None, old.file.map(|_| now.files).or(old.placed));
-            own.marks.insert(name, Mark { file, at, placed });
-        }
-        own.marked = files.clone();
     }
 
     fn find_missed(&mut self, inputs: &Inputs) {
         let (own, mut missed) = (&mut self.dating, BTreeMap::new());
-        for (name, &(at, witnessed)) in &own.witnessed {
-            if tag(inputs, &own.marks, name) == witnessed {
-                let mark = own.marks.entry(name.clone()).or_default();
-                mark.at = mark.at.max(Some(at));
-            } else if inputs.reads(name) && own.marks.get(name).and_then(|it| it.at) < Some(at) {
-                missed.insert(name.clone(), format!("{name}: {MISSED}"));
-            }
+        let network = own.in_force(&inputs.network_file);
+        for (name, logged) in own.log.iter_mut().filter(|it| inputs.reads(it.0)) {
+            let Some(mut seen) = own.witnessed.of(name, &logged.in_force, &network) else {
+                continue;
+            };
+            (own.bounds.iter()).for_each(|it| seen.has_come_by(it.latest(self.now)));
+            seen.former.clear();
+            let cause = match logged.in_force.order(&seen) {
+                Order::Earlier => MISSED,
+                Order::Conflict => CONFLICT,
+                Order::Later => continue,
+                Order::Same => {
+                    if logged.last == logged.in_force {
+                        logged.last.join(&seen);
+                    }
+                    logged.in_force.join(&seen);
+                    continue;
+                }
+            };
+            missed.insert(name.clone(), format!("{name}: {cause}"));
         }
         if std::mem::replace(&mut own.missed, missed) != own.missed {
             self.change();
         }
     }
 
-    /// The active copy's files are now the newest that anyone knows of.
+    /// The active copy's files are now the newest that anyone knows of, however they came.
     fn vouch(&mut self, inputs: &Inputs) {
         let (time, own) = (self.time(), &mut self.dating);
-        own.witnessed.retain(|name, _| inputs.reads(name));
-        for (name, mark) in own.marks.clone() {
-            let stamped = mark.file.map(|it| self.horizon.clock.date(it.1, self.now));
-            let mut at = mark.at.or(stamped).unwrap_or(time);
-            let (tag, last) = (tag(inputs, &own.marks, &name), own.witnessed.get(&name));
-            if is_witnessed(&name) && last.is_none_or(|it| it.1 != tag) {
-                at = last.map_or(at, |it| at.max(it.0 + INSTANT));
-                own.witnessed.insert(name.clone(), (at, tag));
+        let network = own.in_force(&inputs.network_file);
+        own.witnessed.retain(|name| inputs.reads(name));
+        for (name, logged) in own.log.iter_mut().filter(|it| inputs.reads(it.0)) {
+            (logged.last.copied, logged.in_force.copied) = (None, None);
+            if is_witnessed(name) && logged.in_force != Delivery::default() {
+                own.witnessed.vouch(name, &logged.in_force, &network, time);
             }
-            let at = Some(at);
-            own.marks.insert(name, Mark { at, ..mark });
         }
     }
 }

@@ -1,11 +1,13 @@
 //! What goes into the state machine, and what comes out.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use jiff::Timestamp;
+use summary::Digest;
 
-use super::{Report, Witnessed};
+use super::{Deliveries, Report, Witnessed};
 use crate::Alarm;
 use crate::agent::Setting;
 use crate::station::clock::Answers;
@@ -19,6 +21,8 @@ use crate::turns::Urgency;
 pub enum Event {
     /// Every revision comes, however briefly it was in force.
     Inputs(Revision),
+    /// Its sender waits to hear that the journal has all that came of it, or why not.
+    Sent(mpsc::Sender<Result<(), String>>),
     /// The agent is at work on this cycle. The state may lack the proof of the last summary that it saved.
     Heard {
         setting: Box<Setting>,
@@ -30,10 +34,12 @@ pub enum Event {
     StandBy(String),
     /// That copy has made these entries.
     Mirrored(Vec<Entry>),
-    /// Its files are about to be put in force.
-    Merging,
-    /// These have been, or have been removed, each with its name and date.
-    Merged(Vec<(Option<inbox::File>, String, Option<Timestamp>)>),
+    /// It has these in force, and its files are about to follow.
+    Shipped(Deliveries),
+    /// Its record is for the files that this copy had then.
+    CaughtUp(Revision),
+    /// The id and the digest of each that the standby has in force.
+    Received(BTreeMap<String, (u64, Option<Digest>)>),
     /// What the registry knows of the inputs.
     Witnessed(Witnessed),
     Proved(Arc<Proved>),

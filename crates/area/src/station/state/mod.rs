@@ -4,6 +4,7 @@
 //! An event only changes what is known. The same few stages then bring everything else up to date, so
 //! no outcome depends on which event came.
 
+mod backlog;
 mod booking;
 mod course;
 mod dating;
@@ -20,19 +21,21 @@ mod switches;
 mod switchyard;
 mod tie_points;
 mod time;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use grid::PERIOD;
 use jiff::Timestamp;
 
 pub use course::PATIENCE;
-pub use dating::{Witnessed, is_witnessed};
+pub use dating::Deliveries;
 pub use messages::{Command, Event, Job};
 pub use report::Report;
+pub use witness::{Witnessed, is_witnessed};
 
 use super::clock::Now;
 use super::inputs::{AGEING, FORECAST, Horizon, Revision};
@@ -75,6 +78,7 @@ pub struct State {
 
     revision: Revision,
     dating: dating::Dating,
+    backlog: backlog::Backlog,
     /// When the devices' figures last changed.
     restated_at: Duration,
     are_fresh: [bool; 3],
@@ -109,6 +113,8 @@ struct Saving {
     /// How many will be, once the save that is under way has ended.
     under_way: Option<u64>,
     failure: Option<String>,
+    /// Each sender that waits, and for how many.
+    senders: Vec<(u64, mpsc::Sender<Result<(), String>>)>,
 }
 
 impl State {
@@ -127,7 +133,8 @@ impl State {
             announced: 0,
             next_tick: now.steady,
             revision: start.revisions.first().expect("an inbox has one").clone(),
-            dating: dating::Dating::new(&start.record, start.is_behind, now.files),
+            dating: dating::Dating::new(&start.record, start.is_behind),
+            backlog: backlog::Backlog::default(),
             restated_at: now.steady,
             are_fresh: [true; 3],
             horizon: Horizon::default(),
@@ -146,13 +153,16 @@ impl State {
             report: Report::default(),
             record: start.record,
         };
-        let edited = state.edited_ties();
+        let (edited, forecast) = (state.edited_ties(), state.record.recall.forecast());
         for revision in start.revisions {
             // Such a tie is meant for the folder's network, and not for the one that was saved.
             state.unpin(&edited);
             state.take_inputs(revision, true);
         }
-        if start.is_behind {
+        // Others may have come and gone unseen, and changed a row that this one has dropped.
+        let inputs = state.revision.value.as_ref().ok();
+        let has_new_forecast = forecast.zip(inputs).is_some_and(|it| it.0 != it.1.forecast);
+        if start.is_behind || has_new_forecast {
             state.forget_rows();
         }
         state
@@ -227,17 +237,23 @@ impl State {
                 lacks_proof,
             } => self.hear(*setting, lacks_proof),
             Event::Opened(setting) if self.horizon.cycle.is_none() || self.is_waiting() => {
-                self.horizon.note(&setting)
+                self.horizon.note(&setting);
+                self.drop_reported_switches(&setting);
             }
             Event::Opened(_) => {}
             Event::StandBy(cause) => self.stand_by(cause),
             Event::Mirrored(entries) => self.mirror(entries),
-            Event::Merging => self.dating.is_merging = true,
-            Event::Merged(taken) => self.dating.end_merge(taken),
-            Event::Witnessed(mut witnessed) => {
-                self.switchyard.hear(&mut witnessed);
-                self.dating.hear(witnessed);
+            Event::Shipped(shipped) => self.dating.take_shipment(shipped, self.now),
+            Event::CaughtUp(revision) if Arc::ptr_eq(&revision, &self.revision) => {
+                self.clear_backlog()
             }
+            Event::CaughtUp(_) => {}
+            Event::Received(held) => self.dating.take_receipt(held),
+            Event::Sent(sender) => {
+                self.date_inputs();
+                self.saving.senders.push((self.saving.noted, sender));
+            }
+            Event::Witnessed(witnessed) => self.dating.hear(witnessed),
             Event::Proved(proved) => self.note(Entry::Proved(proved)),
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
@@ -264,14 +280,25 @@ impl State {
     fn take_inputs(&mut self, revision: Revision, is_at_start: bool) {
         let revision = self.lay_points(revision);
         let before = std::mem::replace(&mut self.revision, revision);
-        self.dating.is_due = true;
-        if self.is_mirror() {
-            return;
+        self.log_deliveries();
+        let inputs = self.revision.value.clone();
+        if self.role.is_paired && !self.role.is_confirmed {
+            inputs.iter().for_each(|it| self.keep_switches(it, &before));
+            self.add_to_backlog(&before);
         }
-        let before = Some(before).filter(|_| !is_at_start);
-        self.review_refusals(before.as_ref());
+        if !self.is_mirror() {
+            let before = Some(&before).filter(|_| !is_at_start);
+            self.review_refusals(before);
+            self.act_on_inputs(before);
+            inputs.iter().for_each(|it| self.take_switches(it));
+        }
+    }
+
+    /// A start, or a takeover, has none `before`.
+    fn act_on_inputs(&mut self, before: Option<&Revision>) {
         if let Ok(inputs) = self.revision.value.clone() {
-            let before = before.as_ref().and_then(|it| it.value.as_deref().ok());
+            let is_at_start = before.is_none();
+            let before = before.and_then(|it| it.value.as_deref().ok());
             if before.is_none_or(|it| it.figures.digest != inputs.figures.digest) {
                 self.restated_at = self.now.steady;
             }
@@ -282,7 +309,6 @@ impl State {
                 self.take_charges(&inputs, is_at_start);
             }
             self.check_pins(&inputs);
-            self.take_switches(&inputs);
         }
         self.change();
     }
@@ -295,9 +321,14 @@ impl State {
         self.take_setting(setting);
         let is_first = !std::mem::replace(&mut self.role.is_confirmed, true);
         self.dating.is_due |= is_first;
-        if is_first && !self.was_mirrored_lately() && is_live && lacks_proof {
-            self.forget_rows();
-            self.change();
+        if is_first {
+            self.clear_backlog();
+            self.queue_own_switches();
+            let was_mirrored = take(&mut self.role.was_mirrored);
+            if is_live && (lacks_proof && !was_mirrored || self.has_missed_forecast()) {
+                self.forget_rows();
+                self.change();
+            }
         }
         if self.record.writer != incarnation {
             // Releases before 0.3.0 noted no writer.
@@ -383,6 +414,11 @@ impl State {
     /// Nothing waits for it, so a slow disk holds up no withdrawal.
     fn save(&mut self, is_tick: bool) {
         let saving = &mut self.saving;
+        saving.senders.retain(|(noted, sender)| {
+            let outcome = (*noted <= saving.saved).then_some(Ok(()));
+            let outcome = outcome.or(saving.failure.clone().map(Err));
+            outcome.map(|it| sender.send(it)).is_none()
+        });
         if saving.saved < saving.noted
             && saving.under_way.is_none()
             && (is_tick || saving.failure.is_none())

@@ -141,7 +141,7 @@ impl State {
             refused,
             // An area that has lost its pair would leave the registry's dates untrue.
             to_witness: self.role.is_confirmed.then(|| match self.role.is_paired {
-                true => self.switchyard.beside(self.dating.witnessed.clone()),
+                true => self.dating.witnessed.clone(),
                 false => Witnessed::new(),
             }),
             fault: failure.map(|it| format!("the outputs or the state can't be written: {it}")),

@@ -3,19 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use inbox::{Absence, Content};
 use jiff::Timestamp;
 use summary::Digest;
 
 use super::{State, booking, stores};
 use crate::agent::Setting;
 use crate::station::clock::TOLERANCE;
-use crate::station::inputs::Revision;
+use crate::station::inputs::{Revision, absence};
 use crate::station::record::{Entry, Orders, Record};
 
 /// How long a start waits for the registry, before it goes by what its record has heard.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
-/// A record that was shipped this lately has missed no forecast but the one that this copy has.
-const LATELY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Role {
@@ -23,8 +22,8 @@ pub struct Role {
     pub is_paired: bool,
     /// Why another copy of the area is active.
     pub standby: Option<String>,
-    /// When that one last shipped its record, unless this one has since run the area.
-    mirrored_at: Option<Duration>,
+    /// Whether that one has shipped its record, unless this one has since run the area.
+    pub was_mirrored: bool,
     /// Whether the registry has made this copy the active one.
     pub is_confirmed: bool,
     /// When to stop waiting for that.
@@ -50,20 +49,18 @@ impl State {
     /// Whether it can't do its work, for a cause that the other machine need not share.
     pub fn is_unfit(&self) -> bool {
         let mut failures = self.desk.failures.iter().chain([&self.saving.failure]);
-        let is_lost = |name| self.revision.refused.contains_key(name);
+        let is_lost = |name: &String| {
+            let content = self.revision.arrivals.get(name).map(|it| it.content);
+            absence(name) == Absence::Mistaken && !matches!(content, Some(Content::File(_)))
+        };
         failures.any(Option::is_some)
             || self.has_missed_input()
-            || is_lost(grid::AreaFiles::SETTINGS)
-            || is_lost(inbox::WHOLE_FOLDER)
+            || self.revision.refused.keys().any(is_lost)
     }
 
     /// Whether only the active copy changes the record.
     pub(super) fn is_mirror(&self) -> bool {
-        self.is_waiting() && self.role.mirrored_at.is_some()
-    }
-
-    pub(super) fn was_mirrored_lately(&mut self) -> bool {
-        (self.role.mirrored_at.take()).is_some_and(|it| self.now.steady < it + LATELY)
+        self.is_waiting() && self.role.was_mirrored
     }
 
     pub fn record(&self) -> Record {
@@ -72,10 +69,8 @@ impl State {
 
     pub(super) fn mirror(&mut self, entries: Vec<Entry>) {
         if self.is_waiting() {
-            self.role.mirrored_at = Some(self.now.steady);
-            let shared = entries
-                .into_iter()
-                .filter(|it| !matches!(it, Entry::Heard(_) | Entry::Foreign(_) | Entry::Marks(_)));
+            self.role.was_mirrored = true;
+            let shared = entries.into_iter().filter(|it| !it.is_local());
             shared.for_each(|it| self.note(it));
         }
     }
@@ -85,6 +80,7 @@ impl State {
             (self.role.is_confirmed, self.role.resume_at) = (false, None);
             (self.heard, self.failed) = (None, None);
             self.unused.clear();
+            self.dating.stand_by();
             self.steering.let_go(self.now.steady);
             self.note(Entry::Foreign(true));
             self.change();
@@ -98,7 +94,9 @@ impl State {
         self.steering.resume(&self.record, now);
         self.booking = booking::Booking::new(now, false, false);
         self.readings = stores::Readings::of(&self.record);
+        self.queue_own_switches();
         self.switching.resume(&self.record);
+        self.replay_backlog();
         self.take_inputs(self.revision.clone(), true);
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use grid::{Elements, Identity, Reference};
 use inbox::Snapshot;
 
-use super::{State, Witnessed};
+use super::State;
 use crate::station::inputs::{Inputs, OUTAGES, Revision, SWITCHING};
 use crate::station::record::Entry;
 use crate::station::telecontrol::{Point, PointId, PointKind, Points, Receipt, Switchgear};
@@ -36,22 +36,6 @@ pub struct Switchyard {
     stores: BTreeMap<String, BTreeSet<String>>,
     /// How many entries the record had once it had the last move.
     noted: u64,
-    /// The last move that either copy is known to have seen.
-    witnessed: Option<jiff::Timestamp>,
-}
-
-impl Switchyard {
-    /// Takes the points' entry out of what the registry has witnessed.
-    pub fn hear(&mut self, witnessed: &mut Witnessed) {
-        self.witnessed = self.witnessed.max(witnessed.remove(POINTS).map(|it| it.0));
-    }
-
-    /// Adds the points' entry to the files'. Its time alone tells the moves apart.
-    pub fn beside(&self, mut files: Witnessed) -> Witnessed {
-        let entry = |at| (POINTS.to_owned(), (at, summary::Digest::of(&[])));
-        files.extend(self.witnessed.map(entry));
-        files
-    }
 }
 
 #[derive(Default, PartialEq)]
@@ -96,7 +80,7 @@ impl State {
         };
         if is_up_to_date {
             // It must rise though the clock is set back.
-            let last = points.moved_at.max(self.switchyard.witnessed);
+            let last = points.moved_at.max(self.dating.witnessed.points);
             points.moved_at = Some(self.time()).max(last.map(|it| it + Duration::from_nanos(1)));
         }
         points.disown(told, |it| self.switchyard.heard.contains_key(it));
@@ -155,7 +139,7 @@ impl State {
     /// Follows the points, and the gateways' falling silent.
     pub(super) fn review_points(&mut self, is_tick: bool) {
         let (yard, now) = (&mut self.switchyard, self.now.steady);
-        let witnessed = &mut yard.witnessed;
+        let witnessed = &mut self.dating.witnessed.points;
         *witnessed = self.record.points.moved_at.max(*witnessed);
         yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
         let before = std::mem::replace(&mut yard.laid, self.record.points.clone());
@@ -187,7 +171,7 @@ impl State {
 
     /// When the registry says that a point last moved, if the record lacks that.
     fn missed_move(&self) -> Option<jiff::Timestamp> {
-        (self.switchyard.witnessed).filter(|it| Some(*it) > self.record.points.moved_at)
+        (self.dating.witnessed.points).filter(|it| Some(*it) > self.record.points.moved_at)
     }
 
     /// A restart would go back to the network before it.

@@ -74,7 +74,7 @@ impl State {
             return;
         };
         self.timing.pause = None;
-        self.dating.take_time(shift);
+        self.dating.take_time(answers, self.now);
         let dated = self.timing.dated_since.take();
         if was_set && shift.abs() > WRONG && self.is_booking() {
             // To set the time back moves every booking against the readings that follow.

@@ -64,11 +64,12 @@ impl std::ops::Deref for Rig {
 impl Rig {
     /// The replicas tell the true time.
     pub fn compare_clocks(&self) {
-        let time = lock(&self.machine.time).0;
+        let (asked, error) = (self.station.now(), lock(&self.machine.time).1);
+        let time = asked.wall - error;
         self.station.post.send(Event::Time(clock::Answers {
             times: vec![time],
             replicas: 1,
-            ..clock::Answers::of_nobody(self.station.now())
+            ..clock::Answers::of_nobody(asked)
         }));
         self.station.step(|_| ());
     }

@@ -18,8 +18,11 @@ impl Copies {
         let wire = Wire::from(&mut active, DELAY);
         standby.machine.other = active.machine.other.clone();
         // Inputs are dated by the clocks, which must then keep up with the one that stamps files.
+        let since = std::time::Instant::now();
+        let time = Timestamp::now();
         for rig in [&mut active, &mut standby] {
-            rig.machine.runs_since = Some(std::time::Instant::now());
+            lock(&rig.machine.time).0 = time;
+            rig.machine.runs_since = Some(since);
         }
         active.restart();
         active.station.take_over(1, 0).await;
@@ -84,6 +87,7 @@ async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
     let copies = Copies::new(Rig::with_readings(), standby).await;
     // Files are stamped by a coarser clock.
     std::thread::sleep(Duration::from_millis(20));
+    copies.active.put("outages.csv", "id");
     let newer = METER.replace("-1.5", "-1.4");
     copies.standby.put("meter.csv", &newer);
     copies
@@ -280,7 +284,7 @@ async fn a_restored_list_undoes_no_delivery_that_was_prepared_before_it() {
     copies.active.inbox.scan();
     copies.ship_until(|_| true).await;
     assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
-    let date = |rig: &Rig| rig.station.step(|it| it.marks()).unwrap()["outages.csv"].at;
+    let date = |rig: &Rig| rig.station.step(|it| it.deliveries())["outages.csv"].from;
     let delivered = date(&copies.standby);
     move_in(&copies.standby, "id", made);
     copies.restart_standby();
@@ -340,10 +344,10 @@ async fn two_copies_that_have_both_missed_an_input_go_on_knowing_it() {
     let copies = Copies::new(Rig::with_readings(), Rig::with_readings()).await;
     let both = [&copies.standby, &copies.active];
     for (rig, outages) in both.into_iter().zip(["id", "id\n"]) {
+        std::thread::sleep(DELAY);
         rig.put("outages.csv", outages);
         rig.guard();
     }
-    // The rigs' clocks differ by the time that each took to start.
     let newer = (
         jiff::Timestamp::now() + Duration::from_mins(1),
         Digest::of(b"another"),

@@ -162,7 +162,7 @@ async fn a_clock_that_was_ahead_leaves_no_input_dated_after_its_delivery() {
             plant
                 .rig
                 .station
-                .step(|it| it.marks().unwrap()["outages.csv"].at.unwrap())
+                .step(|it| it.deliveries()["outages.csv"].until)
         };
         assert!(date(&plant) > delivered + 60 * SECOND);
         if restarts {

@@ -22,6 +22,18 @@ fn digest(content: u32) -> Option<Digest> {
     Some(Digest::of(&content.to_le_bytes()))
 }
 
+fn arrival(file: &File, at: SystemTime, was_watched: bool) -> Arrival {
+    let way = if was_watched {
+        Way::Watched
+    } else {
+        Way::Found
+    };
+    Arrival {
+        stamp: file.delivered,
+        ..Arrival::at(inbox::Content::of(&file.bytes), way, at)
+    }
+}
+
 impl Scheduler {
     fn now(&self, second: u64) -> Now {
         let own = UNIX_EPOCH + Duration::from_secs(second + self.ahead_s);
@@ -31,7 +43,7 @@ impl Scheduler {
     fn get(&mut self, (content, made): (u32, u64), second: u64, was_watched: bool, is_new: bool) {
         let (bytes, delivered) = (content.to_le_bytes().into(), self.now(made).1);
         let (file, at) = (File::new(bytes, delivered), self.now(second).1);
-        let (arrival, last) = (Arrival { at, was_watched }, self.receipt.as_ref());
+        let (arrival, last) = (arrival(&file, at, was_watched), self.receipt.as_ref());
         self.receipt = Some(Receipt::of_file(
             &file,
             arrival,
@@ -189,7 +201,8 @@ fn a_return_to_a_former_file_whose_receipt_is_lost_raises_an_alarm() {
     }
     let (bytes, at) = (1_u32.to_le_bytes().into(), scheduler.now(3).1);
     let (delivered, was_watched, since) = (at, false, Some(scheduler.now(0).1));
-    let (file, arrival) = (File::new(bytes, delivered), Arrival { at, was_watched });
+    let file = File::new(bytes, delivered);
+    let arrival = arrival(&file, at, was_watched);
     scheduler.receipt = Some(Receipt::of_file(&file, arrival, None, None, since));
     assert_eq!(scheduler.sync(&mut registry, 4), Some(Precedence::Doubtful));
 }

@@ -1,0 +1,135 @@
+//! The log of deliveries: the last of each file that reached this machine, and the one that is in force.
+//!
+//! Each is logged once, when the inbox first sees it, whether or not it is then refused.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use inbox::{Absence, Arrival, Arrivals, Content, Delivery, Way};
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+use crate::station::inputs::absence;
+
+/// Files that were put in the folder within this time of each other may have come in one copy.
+const TOGETHER: Duration = Duration::from_secs(10);
+
+pub type Log = BTreeMap<String, Logged>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Logged {
+    /// How the `last` came.
+    pub arrival: Arrival,
+    pub last: Delivery,
+    pub in_force: Delivery,
+    /// The other copy's own delivery of the bytes that are in force.
+    pub twin: Option<u64>,
+}
+
+impl Default for Logged {
+    fn default() -> Self {
+        Self {
+            arrival: Arrival::MISSING,
+            last: Delivery::default(),
+            in_force: Delivery::default(),
+            twin: None,
+        }
+    }
+}
+
+/// What else is known of an arrival.
+pub struct Circumstances {
+    pub id: u64,
+    /// Whether this copy runs the area, or did when it stopped. It then obeys any file, as one alone does.
+    pub rules: bool,
+    /// The date that it bears, by the registry's time.
+    pub date: Timestamp,
+    /// As [`is_part_of_copy`].
+    pub is_copy: bool,
+}
+
+/// Whether a file that was found came together with all that the folder can't do without.
+pub fn is_part_of_copy(log: &Log, arrivals: &Arrivals, name: &str) -> bool {
+    let own = arrivals[name];
+    let needed = (arrivals.iter()).filter(|it| it.0 != name && absence(it.0) == Absence::Mistaken);
+    let has_stayed = |(name, it): (&String, &Arrival)| {
+        (log.get(name)).is_some_and(|logged| logged.arrival.placed == it.placed)
+    };
+    let is_near = |it: SystemTime| it < own.placed + TOGETHER && own.placed < it + TOGETHER;
+    own.way == Way::Found
+        && !needed.clone().any(has_stayed)
+        && needed.clone().any(|it| is_near(it.1.placed))
+}
+
+impl Logged {
+    /// A start finds every file anew. One whose bytes are the same keeps its place in the order, unless it
+    /// has come again by itself.
+    pub fn is_news(&self, arrival: &Arrival, is_copy: bool) -> bool {
+        let is_same = arrival.content == self.arrival.content;
+        !(is_same && arrival.way == Way::Found && (is_copy || arrival.stamp == self.arrival.stamp))
+    }
+
+    /// Logs a delivery, which has yet to be dated. Returns whether it may have been sent as early as its stamp says.
+    pub fn note(&mut self, arrival: Arrival, known: Circumstances) -> bool {
+        let mut new = Delivery {
+            id: known.id,
+            digest: match arrival.content {
+                Content::File(digest) => Some(digest),
+                Content::Unreadable => Some(Digest::of(&known.id.to_le_bytes())),
+                Content::Removed | Content::Missing => None,
+            },
+            until: Timestamp::MAX,
+            ..Delivery::default()
+        };
+        new.recall(&self.in_force);
+        new.recall(&self.last);
+        let (is_found, is_first) = (arrival.way == Way::Found, self.last == Delivery::default());
+        let is_former = self.last.has_had(new.digest) || self.in_force.has_had(new.digest);
+        // A file that was prepared beforehand looks like a sender's late retry, or one that was put back.
+        let is_early = arrival.stamp < self.arrival.placed;
+        let is_prepared = is_early && known.rules && !is_former;
+        let is_put_back = known.is_copy && (is_first || is_former || is_early)
+            || is_found && is_former && is_early && !known.rules;
+        if is_put_back {
+            new.copied = Some(known.date);
+        } else if !is_early || is_prepared || known.rules && !is_found {
+            new.knew.extend(self.twin.filter(|_| is_found));
+            new.follow(&self.in_force);
+            new.follow(&self.last);
+            if is_found && self.last.from > Timestamp::MIN {
+                new.from = self.last.from + SignedDuration::from_nanos(1);
+            }
+        }
+        (self.arrival, self.last) = (arrival, new);
+        !is_prepared
+    }
+}
+
+/// What 0.4.0 kept of the last change of one input.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its digest and its stamp, unless it was removed.
+    file: Option<(Digest, SystemTime)>,
+    /// By the registry's clock. `None` is older than any other.
+    at: Option<Timestamp>,
+    placed: Option<SystemTime>,
+}
+
+impl From<Mark> for Logged {
+    fn from(Mark { file, at, placed }: Mark) -> Self {
+        let last = Delivery::at(file.map(|it| it.0), at.unwrap_or(Timestamp::MIN));
+        let stamp = file.map_or(SystemTime::UNIX_EPOCH, |it| it.1);
+        Self {
+            arrival: Arrival {
+                content: file.map_or(Content::Removed, |it| Content::File(it.0)),
+                stamp,
+                placed: placed.unwrap_or(stamp),
+                ..Arrival::MISSING
+            },
+            in_force: last.clone(),
+            last,
+            twin: None,
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What a standby has been given that the active copy's record may lack.
+//!
+//! A forecast's dropped rows, a reading, a pin and a switch all outlast their file. So a successor goes
+//! through those deliveries in order, as if it had been the only copy.
+
+use super::State;
+use crate::agent::Setting;
+use crate::station::inputs::{
+    CHARGE, Inputs, METER, Revision, SAVED_SWITCHES, Switch, TIE_SWITCHES,
+};
+use crate::station::record::Entry;
+
+const MOST_REVISIONS: usize = 64;
+const MOST_SWITCHES: usize = 256;
+
+#[derive(Default)]
+pub struct Backlog {
+    revisions: Vec<Revision>,
+    /// Whether a forecast may have had to be left out.
+    has_gap: bool,
+}
+
+fn are_alike(one: &Revision, other: &Revision, but: &[&str]) -> bool {
+    let mut names = one.files.keys().chain(other.files.keys());
+    names.all(|name| {
+        let [one, other] = [one, other].map(|it| it.files.get(name));
+        but.contains(&&**name) || one == other
+    })
+}
+
+impl State {
+    pub(super) fn add_to_backlog(&mut self, before: &Revision) {
+        if are_alike(
+            before,
+            &self.revision,
+            &[METER, TIE_SWITCHES, SAVED_SWITCHES],
+        ) {
+            return;
+        }
+        let Backlog { revisions, has_gap } = &mut self.backlog;
+        revisions.push(self.revision.clone());
+        if revisions.len() > MOST_REVISIONS {
+            let is_reading = |it: &[Revision]| are_alike(&it[0], &it[1], &[METER, CHARGE]);
+            let spare = revisions.windows(2).position(is_reading);
+            *has_gap |= spare.is_none();
+            revisions.remove(spare.unwrap_or(0));
+        }
+    }
+
+    /// The active copy has shipped its record, and has every file that this one has.
+    pub(super) fn clear_backlog(&mut self) {
+        self.backlog = Backlog::default();
+    }
+
+    pub(super) fn replay_backlog(&mut self) {
+        let (backlog, newest) = (std::mem::take(&mut self.backlog), self.revision.clone());
+        if backlog.has_gap {
+            self.forget_rows();
+        }
+        for revision in backlog.revisions {
+            self.revision = revision;
+            self.act_on_inputs(None);
+        }
+        self.revision = newest;
+    }
+
+    /// A waiting copy keeps its own switches until the registry has them.
+    pub(super) fn keep_switches(&mut self, inputs: &Inputs, before: &Revision) {
+        let mut kept = self.record.own_switches.clone();
+        let is_known = |it: &Switch| {
+            self.record.own_switches.contains(it)
+                || before
+                    .value
+                    .iter()
+                    .any(|before| before.switches.contains(it))
+        };
+        let arrival = self.revision.arrivals.get(TIE_SWITCHES);
+        if arrival.is_some_and(|it| it.way != inbox::Way::Imposed) {
+            kept.extend(inputs.switches.iter().filter(|it| !is_known(it)).cloned());
+        }
+        kept.drain(..kept.len().saturating_sub(MOST_SWITCHES));
+        self.set_own_switches(kept);
+    }
+
+    pub(super) fn drop_reported_switches(&mut self, setting: &Setting) {
+        let (Ok(inputs), mut kept) = (&self.revision.value, self.record.own_switches.clone())
+        else {
+            return;
+        };
+        kept.retain(|switch| {
+            (setting.ties.get(&switch.tie)).is_some_and(|it| {
+                !it.has_report(&inputs.area.settings.id, &switch.feeder, Some(switch.at))
+            })
+        });
+        self.set_own_switches(kept);
+    }
+
+    /// They join the queue of the record that it takes over.
+    pub(super) fn queue_own_switches(&mut self) {
+        let (mut queue, own) = (self.record.switches.clone(), &self.record.own_switches);
+        queue.extend((own.iter().filter(|it| !self.record.switches.contains(it))).cloned());
+        if queue != self.record.switches {
+            self.note(Entry::Switches(queue));
+        }
+        self.set_own_switches(Vec::new());
+    }
+
+    pub fn has_own_switches(&self) -> bool {
+        !self.record.own_switches.is_empty()
+    }
+
+    fn set_own_switches(&mut self, kept: Vec<Switch>) {
+        if kept != self.record.own_switches {
+            self.note(Entry::OwnSwitches(kept));
+        }
+    }
+}
