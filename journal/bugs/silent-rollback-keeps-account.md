@@ -1,11 +1,15 @@
 # silent-rollback-keeps-account
 
-State: open. Rank 1.
+State: fixed. Rank 1.
 
-- **Found by:** a model developer, as what the fix of `snapshot-keeps-old-account` left.
-- **How it showed:** An area's outputs change, and then `state` and the outputs go back to a snapshot from before. It counts the snapshot's outputs as having stood throughout, and may pass on charge that it lacks.
-- **Cause:** Its disk is then just that of an area that was killed at the snapshot, whose outputs would have stood.
-- **Fix:** It no longer tries to tell the two apart. Time since the journal's last heartbeat widens each store's interval at full power ([the station](../station.md)). The earlier fix looked for signs in the registry, and missed changes made while the area was cut off.
-- **Cost:** Plain downtime widens the interval too, until the next reading. A snapshot that brings back the running process's memory as well looks like a pause, and is still believed.
-- **Test:** `a_rollback_that_nothing_shows_leaves_the_truth_within_bounds_at_every_later_start` in `crates/area/src/station/tests/unknown.rs`, and the simulation's plant.
-- **Reopened:** Model testers showed on `7cef2689` that the fix left a case. Its script of this name in `tests/bugs` is an expected failure.
+- **Found by:** a model tester, on `7cef2689`.
+- **How it showed:** A machine was put back to a snapshot with its memory, and passed a schedule on 0.130 MWh that was gone.
+- **Cause:** A leap ahead of the time added no gap unless outputs had changed since.
+- **Fix:** Time that the boot clock has missed, past 10 s, is a gap from when the replicas last bore the time out. A process that was held
+  up asks them at once, as does one whose clock is set. One that sees neither asks within a minute, and until then it can't know.
+- **Cost:** A paused virtual machine looks the same, so its stores offer less until they are read.
+- **Test:** `time_that_the_machine_has_missed_is_a_gap` in `crates/area/src/station/tests/accounts.rs` failed without the fix.
+- **Earlier:** A model developer found the same for a snapshot of the disk alone, as what the fix of `snapshot-keeps-old-account` left. That
+  had looked for signs in the registry. Since then, time after the journal's last heartbeat widens each store's interval at full power
+  ([the station](../station.md)), after plain downtime too. Its test is
+  `a_rollback_that_nothing_shows_leaves_the_truth_within_bounds_at_every_later_start` in `crates/area/src/station/tests/unknown.rs`.

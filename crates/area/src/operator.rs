@@ -10,13 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use protocol::Credentials;
 use protocol::pair::{LOCAL, Listener};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::time::sleep;
 
-use crate::Standby;
+use crate::{Config, Standby};
 
 pub const CONFIG: &str = "config.toml";
 /// Beside its config: where an area gets the connections that come to the machine's one port.
@@ -30,7 +31,19 @@ impl Standby {
     }
 }
 
-/// The folders in `folder` that have a config, in order.
+/// Whether it has the identity of an area whose own folder stands beside it, as a backup has.
+fn is_spare(folder: &Path, name: &str) -> bool {
+    let id = || {
+        let own = folder.join(name);
+        let config: Config =
+            toml::from_str(&std::fs::read_to_string(own.join(CONFIG)).ok()?).ok()?;
+        let holder = Credentials(own.join(config.registry.identity.0)).holder();
+        Some(holder.ok()?.identity.name)
+    };
+    id().is_some_and(|id| id != name && folder.join(id).join(CONFIG).is_file())
+}
+
+/// The folders in `folder` that have a config, in order, but for spare copies.
 pub fn areas_in(folder: &Path) -> Result<Vec<String>> {
     let entries = folder
         .read_dir()
@@ -39,7 +52,7 @@ pub fn areas_in(folder: &Path) -> Result<Vec<String>> {
         .flatten()
         .filter(|it| it.path().join(CONFIG).is_file());
     let mut names = Vec::from_iter(areas.filter_map(|it| it.file_name().into_string().ok()));
-    names.retain(|it| !it.starts_with('.'));
+    names.retain(|it| !it.starts_with('.') && !is_spare(folder, it));
     ensure!(
         !names.is_empty(),
         "no folder in {} has a {CONFIG}",
@@ -124,4 +137,18 @@ async fn run_one(mut command: Command, area: &str, log_json: bool) -> io::Result
         io::stderr().write_all(line.as_bytes()).ok();
     }
     child.wait().await
+}
+
+#[test]
+fn a_spare_copy_beside_an_areas_own_folder_is_not_run() {
+    let top = tempfile::tempdir().unwrap();
+    let authority = protocol::pki::Authority::create(&top.path().join("ca")).unwrap();
+    for (name, id) in [("a", "area:a"), ("a.old", "area:a"), ("north", "area:b")] {
+        let (own, id) = (top.path().join(name), id.parse().unwrap());
+        authority.issue(&id, &own.join("identity")).unwrap();
+        let config = "folder = 'input'\nstate = 'state'
+            [registry]\nreplicas = ['localhost:7400']\nidentity = 'identity'";
+        std::fs::write(own.join(CONFIG), config).unwrap();
+    }
+    assert_eq!(areas_in(top.path()).unwrap(), ["a", "north"]);
 }

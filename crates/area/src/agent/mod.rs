@@ -137,6 +137,7 @@ impl<S: Site> Agent<'_, S> {
                 let cause = "another process has started for this area";
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
+            self.site.note_view(&Setting::of(&seen));
             self.site.note_twin(seen.status.has_standby);
             self.session.note_rival(seen.status.has_standby);
             let view = persist(|| self.client.watch(self.area, seen.revision)).await?;

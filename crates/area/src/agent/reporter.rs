@@ -18,6 +18,9 @@ use super::{Agent, Pass, RETRY, Rejection, Setting, Site, persist, survive};
 /// How long a result waits for the ties to stand still.
 const SWITCHING: Duration = Duration::from_secs(5);
 
+/// How long a start waits for an earlier schedule whose result it owes.
+const OLD_SCHEDULE: Duration = Duration::from_secs(5);
+
 const PASSED: Verification = Verification {
     verdict: Verdict::Passed,
     detail: String::new(),
@@ -54,12 +57,12 @@ impl<S: Site> Agent<'_, S> {
                 outcome
             } else if let Some(&cycle) = owed {
                 // An old schedule may be in a store that is down, and must not hold up a new one.
-                let delivery = tokio::select! {
+                let report = async { self.report_expired(&self.receive(cycle).await?).await };
+                tokio::select! {
                     biased;
-                    delivery = self.receive(cycle) => delivery,
+                    done = report => done.map(|_| Some(cycle)),
                     _ = views.wait_for(|it| it.cycle.number != view.cycle.number) => continue,
-                };
-                async { self.report_expired(delivery?).await.map(|()| Some(cycle)) }.await
+                }
             } else {
                 views.changed().await.ok();
                 continue;
@@ -126,19 +129,30 @@ impl<S: Site> Agent<'_, S> {
         let passed = stands == Verdict::Passed;
         // A live period runs by the clock, however many gates have closed since its own.
         let expired = !setting.is_live && self.view().cycle.number > cycle + 1;
+        if stands == Verdict::Failed && !expired {
+            self.site.make_do(&setting, delivery).await;
+            return Ok(Some(cycle));
+        }
         let pass = outcome.map_or_else(|_| Pass::Earlier(delivery.into()), Pass::Checked);
         let pass = (passed && !expired).then_some(pass);
         self.site.follow(cycle, &setting, pass).await;
         Ok(Some(cycle))
     }
 
-    /// A gate closes ahead of its period, so passes from before `cycle` may still be in force. A start
+    /// A gate closes ahead of its period, so schedules from before `cycle` may still be in force. A start
     /// with no record of them takes them from the registry.
     async fn resume_earlier(&self, cycle: u64, setting: &Setting) -> Result<(), Error> {
-        let (mut passes, mut next) = (Vec::new(), setting.start);
+        let (mut earlier, mut next) = (Vec::new(), setting.start);
         for cycle in (1..cycle).rev() {
             if !self.site.lacks_orders(setting, next - PERIOD).await {
                 break;
+            }
+            if self.view().owed.contains(&cycle) {
+                // The last process may have saved a result that it never sent.
+                let report = async { self.report_expired(&self.receive(cycle).await?).await };
+                if let Ok(reported) = timeout(OLD_SCHEDULE, report).await {
+                    survive(reported)?;
+                }
             }
             let span = Span {
                 first_cycle: cycle,
@@ -147,14 +161,13 @@ impl<S: Site> Agent<'_, S> {
             };
             let reports = persist(|| self.client.reports(Some(self.area), span)).await?;
             next -= PERIOD;
-            if reports
-                .iter()
-                .any(|it| it.verification.verdict == Verdict::Passed)
-            {
-                passes.push(persist(|| self.client.receive(self.area, cycle)).await?);
+            let verdict = reports.first().map(|it| it.verification.verdict);
+            if let Some(verdict @ (Verdict::Passed | Verdict::Failed)) = verdict {
+                let delivery = persist(|| self.client.receive(self.area, cycle)).await?;
+                earlier.push((verdict, delivery));
             }
         }
-        for delivery in passes.into_iter().rev() {
+        for (verdict, delivery) in earlier.into_iter().rev() {
             let (cycle, start) = (delivery.header.cycle, delivery.header.start);
             if !self.site.lacks_orders(setting, start).await {
                 continue;
@@ -163,8 +176,12 @@ impl<S: Site> Agent<'_, S> {
                 start,
                 ..setting.clone()
             };
-            let pass = Pass::Earlier(delivery.into());
-            self.site.follow(cycle, &setting, Some(pass)).await;
+            if verdict == Verdict::Passed {
+                let pass = Pass::Earlier(delivery.into());
+                self.site.follow(cycle, &setting, Some(pass)).await;
+            } else {
+                self.site.make_do(&setting, delivery).await;
+            }
         }
         Ok(())
     }
@@ -184,12 +201,10 @@ impl<S: Site> Agent<'_, S> {
         self.site.verify(setting, delivery, private).await
     }
 
-    async fn report_expired(&self, delivery: Delivery) -> Result<(), Error> {
+    async fn report_expired(&self, delivery: &Delivery) -> Result<Verdict, Error> {
         let expired = Rejection::unverifiable("the schedule expired before the area received it");
         let ties = self.view().ties_revision;
-        self.report(&delivery, ties, expired.verification)
-            .await
-            .map(drop)
+        self.report(delivery, ties, expired.verification).await
     }
 
     /// Asks for each schedule when its gate closes, so that it comes with the news of it.

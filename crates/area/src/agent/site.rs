@@ -47,6 +47,13 @@ impl Setting {
         start.duration_since(time).abs() < LIVE_WITHIN
     }
 
+    pub(crate) fn take_newer_ties(&mut self, other: &Self) {
+        if other.ties_revision > self.ties_revision {
+            (self.ties_revision, self.ties) = (other.ties_revision, other.ties.clone());
+            (self.feeders, self.dispute) = (other.feeders.clone(), other.dispute.clone());
+        }
+    }
+
     /// For the present cycle.
     pub fn of(view: &AreaView) -> Self {
         let ties = view.ties.iter();
@@ -197,6 +204,9 @@ pub trait Site: Send + Sync {
         std::future::pending()
     }
 
+    /// Each view as it comes. Calls that are under way may still name an older one.
+    fn note_view(&self, _setting: &Setting) {}
+
     /// Whether the registry has a second copy waiting.
     fn note_twin(&self, _is_waiting: bool) {}
 
@@ -237,6 +247,12 @@ pub trait Site: Send + Sync {
         setting: &Setting,
         pass: Option<Pass<Self::Checked>>,
     ) -> impl Future<Output = ()> + Send;
+
+    /// As [`Site::follow`] with no pass, for a schedule that has failed. It gives outputs only where the
+    /// plans would break a limit.
+    fn make_do(&self, setting: &Setting, failed: Delivery) -> impl Future<Output = ()> + Send {
+        self.follow(failed.header.cycle, setting, None)
+    }
 
     /// Whether it keeps the proof of each summary that a schedule named.
     fn has_archive(&self) -> bool {

@@ -285,6 +285,7 @@ impl Station {
                         .unwritten
                         .map(|(cycle, start)| Output::hold(cycle, start));
                     replace_other(&self.instructed, hold.map(|it| it.empty_json()));
+                    (self.running_changed).send_if_modified(|()| report.fault.is_some());
                     replace_other(&self.to_witness, report.to_witness.clone());
                     self.status.send_modify(|status| report.enter(status));
                 }
@@ -320,6 +321,9 @@ impl Station {
 
     /// `running.csv`, if there is one.
     pub(crate) async fn running(self: &Arc<Self>) -> Option<String> {
+        if self.ask(State::has_lost_running).await {
+            return None;
+        }
         self.blocking(|station| outputs::read_running(&station.outputs))
             .await
     }

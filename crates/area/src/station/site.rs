@@ -88,6 +88,31 @@ impl Station {
         }
     }
 
+    async fn carry_out(self: &Arc<Self>, decided: Checked) {
+        let Orders { start, is_live, .. } = decided.0;
+        // Outputs that nobody needs yet, and the readings that answer them, must not slow other areas' results.
+        let time = self.horizon.borrow().clock.time(self.now());
+        let turn = match decided.1.is_some() && (!is_live || time + NOTICE < start) {
+            true => timeout(
+                GIVING_WAY,
+                self.blocking(|it| it.await_turn(Urgency::Errand)),
+            )
+            .await
+            .ok(),
+            false => None,
+        };
+        self.post.send(Event::Decided(decided.into()));
+        // The next cycle's stores start from there.
+        self.until(State::has_carried_out).await;
+        drop(turn);
+        self.blocking(|station| {
+            station.folder.clone().reconsider();
+            // The next cycle's work must not slow the others' verification.
+            station.await_turn(Urgency::Errand);
+        })
+        .await;
+    }
+
     /// The input to certify from. It blocks.
     pub(super) fn study(&self, setting: &Setting) -> Input<Case> {
         let like = self.studied.borrow().clone().map(|it| it.0);
@@ -125,6 +150,14 @@ impl Station {
         }
     }
 
+    /// A file dropped a moment ago is part of the input as it is now. So is one that was refused only
+    /// since the open cycle was not yet known. It blocks.
+    fn take_in(&self) {
+        self.step(|_| ());
+        self.folder.clone().take_in();
+        self.folder.clone().reconsider();
+    }
+
     /// It blocks.
     fn check(
         &self,
@@ -151,8 +184,7 @@ impl Station {
         );
         orders.schedule.as_mut().expect("it was delivered").evidence = evidence;
 
-        // A file dropped a moment ago is part of the input as it is now.
-        self.folder.clone().take_in();
+        self.take_in();
         let like = self.studied.borrow().clone().map(|it| it.0);
         let rest = self.step(|state| {
             let case = state.case_to_follow(setting, like.as_ref());
@@ -221,6 +253,10 @@ impl Site for Arc<Station> {
             Some(pair) => pair.was_given_way.notified().await,
             None => std::future::pending().await,
         }
+    }
+
+    fn note_view(&self, setting: &Setting) {
+        self.post.send(Event::Viewed(self.own(setting).into()));
     }
 
     fn note_twin(&self, is_waiting: bool) {
@@ -306,8 +342,7 @@ impl Site for Arc<Station> {
     ) -> Result<Checked, Rejection> {
         let (setting, delivery) = (self.turn_to(setting).await, delivery.clone());
         if setting.is_live {
-            self.blocking(|station| station.folder.clone().take_in())
-                .await;
+            self.blocking(Station::take_in).await;
             let (start, basis) = (setting.start, self.ask(State::basis).await);
             _ = timeout(
                 CATCHING_UP,
@@ -338,27 +373,13 @@ impl Site for Arc<Station> {
             ),
             None => (Orders::hold(cycle, start, is_live), None),
         };
-        // Outputs that nobody needs yet, and the readings that answer them, must not slow other areas' results.
-        let time = self.horizon.borrow().clock.time(self.now());
-        let turn = match decided.1.is_some() && (!is_live || time + NOTICE < start) {
-            true => timeout(
-                GIVING_WAY,
-                self.blocking(|it| it.await_turn(Urgency::Errand)),
-            )
-            .await
-            .ok(),
-            false => None,
-        };
-        self.post.send(Event::Decided(decided.into()));
-        // The next cycle's stores start from there.
-        self.until(State::has_carried_out).await;
-        drop(turn);
-        self.blocking(|station| {
-            station.folder.clone().reconsider();
-            // The next cycle's work must not slow the others' verification.
-            station.await_turn(Urgency::Errand);
-        })
-        .await;
+        self.carry_out(decided).await;
+    }
+
+    async fn make_do(&self, setting: &Setting, failed: Delivery) {
+        let is_live = self.turn_to(setting).await.is_live;
+        let orders = Orders::of(failed, ByteBuf::new(), Duty::Watch, is_live);
+        self.carry_out((orders, None)).await;
     }
 
     fn has_archive(&self) -> bool {

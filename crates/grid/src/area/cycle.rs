@@ -36,6 +36,13 @@ impl Area {
                 (device.q_max, device.stops) = (device.q_min, false);
             }
         }
+        for &(place, own) in &wiring.stores {
+            let Device { id, kind, .. } = &self.devices[own];
+            if *kind == Kind::Battery && conditions.stores.get(id) == Some(&Conditions::UNKNOWN) {
+                let idle = &mut devices[place];
+                (idle.p_min, idle.p_max, idle.power.re) = (0.0, 0.0, 0.0);
+            }
+        }
         let base = wiring.network.base_mva;
         let store = |&(place, own): &(usize, usize)| {
             let device = &self.devices[own];
@@ -46,8 +53,8 @@ impl Area {
                 _ => device.energy_min,
             };
             let energy = (state / base).clamp(emptiest / base, device.energy_max / base);
-            let (energy, limits) = match (device.kind, *state) {
-                (Kind::Charger, Conditions::UNKNOWN) => (0.0, EnergyLimits::default()),
+            let (energy, limits) = match *state {
+                Conditions::UNKNOWN => (0.0, EnergyLimits::default()),
                 _ => {
                     let spread = conditions.spreads.get(&device.id).unwrap_or(&[0.0; 2]);
                     let limits = self.energy_limits(device, energy, base);

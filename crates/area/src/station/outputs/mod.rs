@@ -75,15 +75,16 @@ impl Output {
         }
     }
 
-    /// Outputs are per unit. The `idle` devices are not in the day, and are told to give nothing.
+    /// Outputs are per unit. The `idle` devices that are not in the day are told to give nothing.
     pub fn giving(
         cycle: u64,
         (day, idle): (&Day, &[String]),
         first: &First,
         later: Vec<Vec<Complex>>,
     ) -> Self {
-        let ids = day.devices.iter().map(|device| &device.id).chain(idle);
-        let devices: Vec<_> = ids.cloned().collect();
+        let ids = day.devices.iter().map(|device| &device.id);
+        let left_out = idle.iter().filter(|id| ids.clone().all(|it| it != *id));
+        let devices: Vec<_> = ids.clone().chain(left_out).cloned().collect();
         let in_mva = |mut row: Vec<Complex>| {
             row.iter_mut().for_each(|it| *it *= day.network.base_mva);
             row.resize(devices.len(), Complex::ZERO);

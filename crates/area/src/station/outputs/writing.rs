@@ -29,6 +29,8 @@ pub struct Written {
     pub now: Option<Result<(), String>>,
     pub day: Option<Result<(), String>>,
     pub writer: Option<Result<(), String>>,
+    /// Whether `running.csv` and `now.csv` could be neither replaced nor removed.
+    pub are_stuck: [bool; 2],
 }
 
 impl Writing {
@@ -64,7 +66,11 @@ impl Writing {
         let writer = writer.map(|it| write_writer(folder, it.0));
         let [running, now, day, writer] =
             [running, now, day, writer].map(|it| Some(it?.map_err(|it| it.to_string())));
+        let is_stuck = |(part, name): (&_, _)| {
+            matches!(part, &Some(Err(_))) && folder.join(name).try_exists().unwrap_or(true)
+        };
         Written {
+            are_stuck: [(&running, RUNNING), (&now, NOW)].map(is_stuck),
             running,
             now,
             day,

@@ -142,6 +142,25 @@ impl Account {
         booked + unread.copied().unwrap_or_default()
     }
 
+    /// How much of [`Self::gain`] a battery that was read at `mwh` had no room for, or lacked if negative.
+    /// The last outputs of the period at `start` are left out, since they may yet be replaced.
+    pub fn spilled(
+        &self,
+        battery: &Device,
+        (read_at, mwh): (Timestamp, f64),
+        start: Timestamp,
+    ) -> f64 {
+        let (least, most) = (battery.energy_min.min(0.0), battery.energy_max);
+        let (mut held, mut spilled) = (mwh, 0.0);
+        for (span, gains) in self.stretches().filter(|it| it.0.end < start + PERIOD) {
+            let share = passed(&span, span.end) - passed(&span, read_at);
+            let wanted = held + gains.get(&battery.id).map_or(0.0, |it| it.mwh * share);
+            held = wanted.min(most.max(held)).max(least.min(held));
+            spilled += wanted - held;
+        }
+        spilled
+    }
+
     /// How much less and how much more than [`Self::gain`] the gaps may have brought.
     pub fn doubt(&self, store: &Device, read_at: Option<Timestamp>, start: Timestamp) -> [f64; 2] {
         let recent = self.unseen(store, read_at.unwrap_or(Timestamp::MIN)..start + PERIOD);

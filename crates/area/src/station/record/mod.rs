@@ -36,6 +36,9 @@ use super::outputs::Told;
 use super::telecontrol::Points;
 use crate::agent::Setting;
 
+/// By tie: its revision, and when the area first heard of that.
+pub type News = BTreeMap<String, (u64, Timestamp)>;
+
 /// By who refers to a branch, and how: the element that it has always meant.
 pub type Pins = BTreeMap<(String, String), grid::Identity>;
 
@@ -75,6 +78,7 @@ pub struct Record {
     pub recall: Recall,
     /// Those that the registry has yet to take, in order.
     pub switches: Vec<Switch>,
+    pub news: News,
     pub pins: Pins,
     pub points: Arc<Points>,
     /// A cycle's start, and how many bytes of its quota are used.
@@ -134,6 +138,7 @@ pub enum Entry {
     /// `None` for a file that is no longer read.
     Delivered(String, Option<Arc<Logged>>),
     OwnSwitches(Vec<Switch>),
+    News(News),
 }
 
 impl Entry {
@@ -160,6 +165,7 @@ impl Default for Record {
             gauges: Arc::default(),
             recall: Recall::default(),
             switches: Vec::new(),
+            news: News::new(),
             pins: Pins::new(),
             points: Arc::default(),
             quota: Default::default(),
@@ -198,6 +204,7 @@ impl Record {
             Entry::Figures(figures) => self.recall.add_figures(figures),
             Entry::Sheets(sheets) => self.recall.set_sheets(sheets),
             Entry::Switches(switches) => self.switches = switches,
+            Entry::News(news) => self.news = news,
             Entry::Pins(pins) => self.pins = pins,
             Entry::Points(points) => self.points = points,
             Entry::Quota(start, used) => self.quota = (start, used),
@@ -238,6 +245,7 @@ impl Record {
         let mut entries = vec![
             Entry::Foreign(self.is_foreign),
             Entry::Writer(self.writer),
+            Entry::News(self.news.clone()),
             Entry::Pins(self.pins.clone()),
             Entry::Points(self.points.clone()),
             Entry::Switches(self.switches.clone()),

@@ -1,7 +1,8 @@
 //! Keeps the rows that a forecast drops as it rolls on, since their periods may not have ended.
 //!
 //! A column has no unit of its own, so rows are kept with the figures that they scaled. A period whose
-//! row has been dropped thus keeps its megawatts, however the devices are restated.
+//! row has been dropped thus keeps its megawatts, however the devices are restated. The next forecast
+//! tells a real change from that: its columns don't make up for it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,9 @@ use crate::station::inputs::{FORECAST, Inputs};
 
 /// The periods that are kept before a cycle's first, and from it on.
 const KEPT: [i32; 2] = [12, 24];
+
+/// A column that makes up for this share of a device's change may have been restated with it.
+const MADE_UP: f64 = 0.25;
 
 pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 /// The columns that scale a device, by [`Forecast::key`], and its plan's P and Q and its range of P.
@@ -34,6 +38,30 @@ pub struct Sheet {
 }
 
 impl Sheet {
+    /// The logarithm of how much a column has grown in a `newer` sheet, if the rows that both have show it.
+    fn growth(&self, name: &str, newer: &Self) -> Option<f64> {
+        let from = self.rows.as_ref()?.0.max(newer.rows.as_ref()?.0);
+        let times = (0..KEPT[0] + KEPT[1]).map(|row| from + PERIOD * row);
+        let pairs = times.map_while(|it| self.value(name, it).zip(newer.value(name, it)));
+        let sums = pairs.fold((0.0, 0.0), |sum, it| {
+            (sum.0 + it.0.abs(), sum.1 + it.1.abs())
+        });
+        Some(f64::ln(sums.1 / sums.0)).filter(|it| !it.is_nan())
+    }
+
+    /// Whether a `newer` sheet shows that a device has really changed, and was not only restated.
+    fn has_changed(&self, old: &Scaled, new: &Scaled, newer: &Self) -> bool {
+        let columns = new.0.iter().flatten();
+        let growths = Vec::from_iter(columns.filter_map(|it| self.growth(it, newer)));
+        let mut changes = old.1.iter().zip(&new.1).filter(|it| it.0 != it.1);
+        old.0 == new.0
+            && !growths.is_empty()
+            && changes.all(|(old, new)| {
+                let undoing = (old / new).abs().ln();
+                growths.iter().all(|it| it / undoing < MADE_UP)
+            })
+    }
+
     pub fn value(&self, name: &str, time: Timestamp) -> Option<f64> {
         let (start, columns) = self.rows.as_ref().filter(|it| it.0 <= time)?;
         let row = time.duration_since(*start).div_duration_f64(PERIOD) as usize;
@@ -58,8 +86,16 @@ pub struct Figures {
 
 impl Figures {
     pub fn of(devices: &[Device]) -> Self {
-        let all = BTreeMap::from_iter(devices.iter().filter_map(|it| Some((&it.id, scaled(it)?))));
-        let encoded = postcard::to_stdvec(&all).expect("it is plain data");
+        let own = |it: &Device| Some((it.id.clone(), scaled(it)?));
+        Self::encode(&devices.iter().filter_map(own).collect())
+    }
+
+    fn decode(&self) -> Option<BTreeMap<String, Scaled>> {
+        postcard::from_bytes(&self.encoded).ok()
+    }
+
+    fn encode(all: &BTreeMap<String, Scaled>) -> Self {
+        let encoded = postcard::to_stdvec(all).expect("it is plain data");
         Self {
             digest: Digest::of(&encoded),
             encoded: Arc::new(encoded.into()),
@@ -129,12 +165,21 @@ impl Recall {
         let until = from + PERIOD * (KEPT[0] + KEPT[1]);
         let rows = forecast.excerpt(from..until.max(forecast.start + PERIOD));
         let same = sheets.pop_if(|it| it.forecast == inputs.forecast);
-        sheets.push(Arc::new(Sheet {
+        let is_new_forecast = same.is_none();
+        let newest = Arc::new(Sheet {
             forecast: inputs.forecast,
             figures: (same.as_ref().filter(|_| !have_stood))
                 .map_or(figures.digest, |it| it.figures),
             rows: rows.filter(|_| same.is_none_or(|it| it.rows.is_some())),
-        }));
+        });
+        let mut known = BTreeMap::from([(figures.digest, figures.clone())]);
+        for sheet in sheets.iter_mut().filter(|_| is_new_forecast) {
+            if let Some(own) = self.with_real_changes(sheet, &newest, figures) {
+                Arc::make_mut(sheet).figures = own.digest;
+                known.insert(own.digest, own);
+            }
+        }
+        sheets.push(newest);
         // An older one is needed only for rows that every newer one lacks.
         let mut covered = None;
         sheets.reverse();
@@ -146,11 +191,32 @@ impl Recall {
         });
         sheets.reverse();
 
-        let is_new = sheets.iter().any(|it| it.figures == figures.digest)
-            && self.figures.iter().all(|it| it.digest != figures.digest);
-        let figures = is_new.then(|| Entry::Figures(figures.clone()));
+        known.retain(|digest, _| {
+            sheets.iter().any(|it| it.figures == *digest)
+                && self.figures.iter().all(|it| it.digest != *digest)
+        });
         let sheets = (sheets != self.sheets).then_some(Entry::Sheets(sheets));
-        figures.into_iter().chain(sheets).collect()
+        let figures = known.into_values().map(Entry::Figures);
+        figures.chain(sheets).collect()
+    }
+
+    fn figures_of(&self, digest: Digest) -> Option<BTreeMap<String, Scaled>> {
+        self.figures.iter().find(|it| it.digest == digest)?.decode()
+    }
+
+    /// The figures of an older sheet, with each change that the `newest` shows to be real.
+    fn with_real_changes(&self, sheet: &Sheet, newest: &Sheet, now: &Figures) -> Option<Figures> {
+        if sheet.figures == now.digest {
+            return None;
+        }
+        let mut all = self.figures_of(sheet.figures)?;
+        for (id, new) in now.decode()? {
+            let old = all.get_mut(&id).filter(|it| **it != new);
+            if let Some(old) = old.filter(|it| sheet.has_changed(it, &new, newest)) {
+                *old = new;
+            }
+        }
+        Some(Figures::encode(&all))
     }
 
     /// For a state that was put back, whose rows may have changed before they were dropped. Its forecast
@@ -209,8 +275,7 @@ impl Recall {
 
         let digest = rows[0].1.figures;
         if digest != inputs.figures.digest {
-            let old = self.figures.iter().find(|it| it.digest == digest);
-            let old = old.and_then(|it| postcard::from_bytes(&it.encoded).ok());
+            let old = self.figures_of(digest);
             let devices = as_they_were(&area.devices, old.ok_or_else(|| lacking("it"))?, is_wanted);
             let devices = devices.map_err(|id| lacking(&format!("{id:?}")))?;
             if *devices != *area.devices {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
 
-use grid::{Area, Conditions, Day, Kind};
+use grid::{Area, Conditions, Day, Device, Kind};
 use ledger::Terms;
 use summary::Digest;
 
@@ -19,7 +19,7 @@ pub struct Case {
     pub restated: Option<Arc<Area>>,
     pub conditions: Arc<Conditions>,
     pub day: Arc<Day>,
-    /// The batteries that are on, but left out of the day because their charge is unknown.
+    /// The batteries that are on, but give no active power because their charge is unknown.
     pub idle: Vec<String>,
     /// The stores that have a state, but are not in the day.
     pub off: Arc<BTreeSet<String>>,
@@ -28,8 +28,15 @@ pub struct Case {
     terms: Arc<OnceLock<Terms>>,
 }
 
+fn acts_at_rest(battery: &Device) -> bool {
+    battery.rule.is_some()
+        || battery.curve.is_some()
+        || !(battery.q_min..=battery.q_max).contains(&0.0)
+}
+
 impl Case {
-    /// Without the batteries whose charge is `unknown`. It gives `like` again if nothing has changed.
+    /// The batteries whose charge is `unknown` are left out, unless they act on the network even while they
+    /// rest. It gives `like` again if nothing has changed.
     pub fn new(
         revision: &Revision,
         Model { area, restated }: Model,
@@ -41,7 +48,13 @@ impl Case {
             periods: 1,
             ..conditions.clone()
         });
-        conditions.out_of_service.extend(unknown.iter().cloned());
+        for battery in area.devices.iter().filter(|it| unknown.contains(&it.id)) {
+            let id = battery.id.clone();
+            match acts_at_rest(battery) {
+                true => _ = conditions.stores.insert(id, Conditions::UNKNOWN),
+                false => _ = conditions.out_of_service.insert(id),
+            }
+        }
         if let Some(case) = like.filter(|it| it.is_like(revision, &conditions)) {
             return Ok(case.clone());
         }

@@ -183,7 +183,7 @@ impl Search {
             }
         }
         if let Some(restated) = self.rest.restated() {
-            doubt_figures(&mut found, &restated.day(None));
+            self.doubt_figures(&mut found, &day, &restated.day(None));
         }
         let is_partial = !self.is_whole && orders.has_later_periods() && found.failure.is_none();
         Decision {
@@ -284,23 +284,32 @@ impl Search {
             failure,
         }
     }
-}
 
-/// Nothing says whether devices were only restated or have really changed. The outputs are for the former,
-/// and promise nothing unless they keep the limits on the `restated` day too.
-fn doubt_figures(found: &mut Found, restated: &Day) {
-    let Some(first) = &found.first else { return };
-    if found.failure.as_ref().is_some_and(|it| it.period == 0) {
-        return;
-    }
-    match first.breach(restated) {
-        Some(mut failure) => {
-            failure.limit = format!(
-                "{RESTATED}, so it may break {}{SAFEST_STAND}",
-                failure.limit
-            );
-            *found = Found::failed(found.first.take(), Some(failure));
-        }
-        None => found.end_after_first(RESTATED),
+    /// Nothing says whether devices were only restated, as on `day`, or have really changed. The outputs
+    /// are for the former, and promise nothing unless they keep the limits on the `changed` day too.
+    fn doubt_figures(&self, found: &mut Found, day: &Day, changed: &Day) {
+        let has_failed = found.failure.as_ref().is_some_and(|it| it.period == 0);
+        let breach = match &found.first {
+            Some(first) => first.breach(changed),
+            None => breach_on_plan(changed),
+        };
+        let Some(mut breach) = breach else {
+            if found.first.is_some() && !has_failed {
+                found.end_after_first(RESTATED);
+            }
+            return;
+        };
+        let is_safe = |it: &First| it.is_safe(day) && it.is_safe(changed);
+        let for_change = || {
+            let setpoint = &self.orders.schedule.as_ref()?.setpoints[0];
+            let held = First::hold(changed, [setpoint[0], setpoint[1]], None);
+            let held = held.map_or_else(|it| it.safest, Some)?;
+            Some(held.with_plain(changed, false)).filter(is_safe)
+        };
+        let safe = self.standing.clone().filter(is_safe).or_else(for_change);
+        breach.limit = format!("{RESTATED}, so it may break {}", breach.limit);
+        breach.limit.extend(safe.as_ref().map(|_| SAFEST_STAND));
+        let failure = found.failure.take().filter(|_| has_failed);
+        *found = Found::failed(safe.or(found.first.take()), failure.or(Some(breach)));
     }
 }

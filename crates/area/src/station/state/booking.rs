@@ -24,6 +24,7 @@ pub struct Booking {
     are_files_known: bool,
     /// Whether the plant follows these files. With two copies it may not, until they name this incarnation.
     pub is_followed: bool,
+    is_stuck: bool,
     /// When the files were first written.
     first_written: Option<Duration>,
     /// When it learnt that another process may have run the area since, until that gap has been booked.
@@ -38,6 +39,7 @@ impl Booking {
             began: Some(began),
             are_files_known,
             is_followed,
+            is_stuck: false,
             first_written: None,
             took_over: None,
             booked: None,
@@ -50,8 +52,16 @@ impl Booking {
         }
     }
 
-    pub fn note_written(&mut self, at: Duration) {
+    /// An earlier process's file that `is_stuck` may have any rows, so the gap lasts as long as it does.
+    pub fn note_written(&mut self, at: Duration, is_stuck: bool) {
         self.first_written.get_or_insert(at);
+        if std::mem::replace(&mut self.is_stuck, is_stuck) {
+            self.took_over = Some(at);
+        }
+        self.look_again();
+    }
+
+    pub fn look_again(&mut self) {
         self.booked = None;
     }
 }
@@ -70,6 +80,7 @@ impl State {
         if !heard.is_live {
             return self.book_whole_period();
         }
+        self.note_news();
         let first_written = self.booking.first_written.map(|it| self.time_at(it));
         if let Some(began) = self.booking.began.take() {
             self.booking.are_files_known |= self.record.until.is_none();
@@ -174,8 +185,10 @@ impl State {
 
     /// Says that the record has every change so far.
     pub(super) fn heartbeat(&mut self, is_tick: bool) {
-        let is_known =
-            self.booking.are_files_known && !self.desk.is_changing() && self.booking.is_followed;
+        let is_known = self.booking.are_files_known
+            && !self.desk.is_changing()
+            && self.booking.is_followed
+            && !self.booking.is_stuck;
         let is_due = is_tick || !self.saving.waiting.is_empty() && self.saving.under_way.is_none();
         if is_due && is_known && self.is_booking() && self.horizon.clock.is_sure(self.now) {
             let heard = self.heard.clone().map(|it| (it, self.horizon.clock));

@@ -18,7 +18,7 @@ pub const PATIENCE: Duration = Duration::from_millis(2250);
 /// An urgent search for older input holds up a new one only for this long. Two can run at once.
 const HEAD_START: Duration = Duration::from_secs(1);
 
-/// How often a running period that has no outputs is tried again, while a store is in doubt.
+/// How often a running period that has no outputs is tried again, if it has stores.
 const TRY_EVERY: Duration = Duration::from_secs(10);
 
 struct Running {
@@ -187,8 +187,8 @@ impl Course {
     /// Call while its period runs. What a store surely holds may be enough for the time that is now left.
     pub fn try_again(&mut self, now: Duration) {
         let is_bare = |it: &&mut Decision| {
-            let is_in_doubt = it.case.iter().any(|it| !it.conditions.spreads.is_empty());
-            it.first.is_none() && it.shortfall.is_some() && is_in_doubt
+            let has_stores = it.case.iter().any(|it| !it.day.stores.is_empty());
+            it.first.is_none() && it.shortfall.is_some() && has_stores
         };
         let decision = self.decision.as_mut().filter(is_bare);
         self.bare = decision.as_ref().map(|_| self.bare.unwrap_or(now));

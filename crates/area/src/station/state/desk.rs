@@ -8,8 +8,12 @@ use jiff::Timestamp;
 use super::{Job, PATIENCE, State};
 use crate::station::outputs::{DayFiles, Draft, Output, Told, Writing, Written};
 use crate::station::record::Entry;
-use crate::station::record::gain::Gains;
+use crate::station::record::gain::{Gain, Gains};
 use crate::turns::Urgency;
+
+/// A write that takes this long has failed. One that keeps wrong rows in the files has only [`PATIENCE`].
+const HUNG_AFTER: Duration = Duration::from_secs(30);
+const HUNG: &str = "the disk doesn't answer";
 
 /// An output, and whether the day's files have more than its first period.
 type Day = (Arc<Output>, bool);
@@ -21,6 +25,8 @@ struct UnderWay {
     /// As in [`Writing::changes`].
     changes: [bool; 2],
     writer: Option<u64>,
+    /// When it will count as failed. `None` once it does.
+    due: Option<Duration>,
 }
 
 /// `None` is a file that this process has not written, or could not.
@@ -34,6 +40,13 @@ pub struct Desk {
     /// The outputs of the last writing that has ended, whether or not it failed.
     tried: Vec<Arc<Output>>,
     writing: Option<UnderWay>,
+    /// What `running.csv` and `now.csv` may have, though writing them has failed. The API and the gateways
+    /// then give a hold, so the plant may follow either.
+    stuck: [Vec<Arc<Output>>; 2],
+    /// Whether this process has ever replaced or removed each of the two.
+    are_own: [bool; 2],
+    /// The journal's save that is under way, and when it will count as failed.
+    save: Option<(u64, Duration)>,
     /// The whole day that is being drafted and, once it has been, its drafts.
     draft: Option<(Arc<Output>, Option<DayFiles>)>,
     /// Since when the day's files may have been wrong.
@@ -46,6 +59,17 @@ fn is_like(own: &Arc<Output>, other: &Arc<Output>) -> bool {
     Arc::ptr_eq(own, other) || own.starts_like(other)
 }
 
+/// `own`, with a spread that holds `other` too.
+fn either(own: &Gains, other: &Gains) -> Gains {
+    let of_store = |id: &String| {
+        let [own, other] = [own, other].map(|it| it.get(id).copied().unwrap_or_default());
+        let beyond = [own.mwh - other.mwh, other.mwh - own.mwh];
+        let spread = [0, 1].map(|way| own.spread[way].max(beyond[way] + other.spread[way]));
+        (id.clone(), Gain { spread, ..own })
+    };
+    own.keys().chain(other.keys()).map(of_store).collect()
+}
+
 impl Desk {
     /// The outputs that the files have, in order.
     pub fn standing(&self) -> impl Iterator<Item = &Arc<Output>> {
@@ -54,10 +78,61 @@ impl Desk {
 
     /// Those of the outputs that the files have for a period.
     pub fn gains(&self, start: Timestamp) -> Option<Arc<Gains>> {
-        let mut all = self.standing();
-        all.find(|it| it.start == start && !it.outputs.is_empty())?
-            .gains
-            .clone()
+        let of_period = |it: &Arc<Output>| {
+            (it.gains.clone()).filter(|_| it.start == start && !it.outputs.is_empty())
+        };
+        let own = self.standing().find_map(of_period);
+        let stuck = self.stuck.iter().flatten().filter_map(of_period);
+        stuck.fold(own, |own, other| {
+            Some(either(&own.unwrap_or_default(), &other).into())
+        })
+    }
+
+    /// Whether `running.csv` and `now.csv` must change, to have these.
+    fn changes(&self, outputs: &[Arc<Output>]) -> [bool; 2] {
+        let (newest, earlier) = outputs.split_last().expect("there is a decision");
+        let has_running = |own: &Vec<_>| {
+            own.len() == earlier.len() && own.iter().zip(earlier).all(|(a, b)| is_like(a, b))
+        };
+        [
+            !self.running.as_ref().is_some_and(has_running),
+            !self.now.as_ref().is_some_and(|it| is_like(it, newest)),
+        ]
+    }
+
+    /// A disk that hangs never fails a write. Returns whether less is now known of the files.
+    fn watch_writing(&mut self, wanted: &[Arc<Output>], now: Duration) -> bool {
+        let changes = self.changes(wanted);
+        let Some(writing) = &mut self.writing else {
+            return false;
+        };
+        let changes = [0, 1].map(|it| changes[it] || writing.changes[it]);
+        if changes.contains(&true) {
+            writing.due = writing.due.min(Some(now + PATIENCE));
+        }
+        writing.due.take_if(|it| now >= *it);
+        if writing.due.is_some() {
+            return false;
+        }
+        self.failures[0] = Some(HUNG.into());
+        self.tried = wanted.to_vec();
+        let (earlier, newest) = writing.outputs.split_at(writing.outputs.len() - 1);
+        let old = [
+            self.running.take_if(|_| changes[0]),
+            self.now.take_if(|_| changes[1]).map(|it| vec![it]),
+        ];
+        self.day.take_if(|_| changes[1]);
+        let mut is_news = false;
+        for ((stuck, old), new) in self.stuck.iter_mut().zip(old).zip([earlier, newest]) {
+            for output in old.iter().flatten().chain(new) {
+                if !stuck.iter().any(|it| is_like(it, output)) {
+                    stuck.push(output.clone());
+                    is_news = true;
+                }
+            }
+            is_news |= old.is_some();
+        }
+        is_news
     }
 
     pub fn has_tried(&self, output: &Arc<Output>) -> bool {
@@ -67,7 +142,7 @@ impl Desk {
     pub fn is_changing(&self) -> bool {
         self.writing
             .as_ref()
-            .is_some_and(|it| it.changes.contains(&true))
+            .is_some_and(|it| it.due.is_some() && it.changes.contains(&true))
     }
 
     pub fn has_day(&self, output: &Arc<Output>) -> bool {
@@ -86,7 +161,10 @@ impl Desk {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.doubt.map(|it| it + PATIENCE)
+        match &self.writing {
+            Some(writing) => writing.due,
+            None => self.doubt.map(|it| it + PATIENCE),
+        }
     }
 
     pub fn take_drafts(&mut self, drafts: Result<Box<[Draft; 2]>, String>) {
@@ -104,22 +182,42 @@ impl State {
 
     /// After a failure it tries again at each tick, or for other outputs.
     pub(super) fn write(&mut self, is_tick: bool) {
-        let outputs = self
+        let outputs: Option<Vec<_>> = self
             .decisions()
             .map(|it| it.iter().map(|it| it.output.clone()).collect());
-        if let Some(outputs) = outputs.filter(|_| self.desk.writing.is_none()) {
-            self.write_outputs(outputs, is_tick);
+        match outputs {
+            Some(outputs) if self.desk.writing.is_none() => self.write_outputs(outputs, is_tick),
+            Some(outputs) if self.desk.watch_writing(&outputs, self.now.steady) => {
+                self.booking.look_again();
+                self.book(self.now.steady);
+            }
+            _ => {}
         }
+        self.watch_journal();
         if self.is_ready() && !self.desk.is_changing() {
             self.start_searches();
         }
+    }
+
+    fn watch_journal(&mut self) {
+        let (save, now) = (&mut self.desk.save, self.now.steady);
+        save.take_if(|it| Some(it.0) != self.saving.under_way);
+        *save = save.or(self.saving.under_way.map(|it| (it, now + HUNG_AFTER)));
+        if save.is_some_and(|it| now >= it.1) {
+            self.saving.failure = Some(HUNG.into());
+        }
+    }
+
+    /// Whether `running.csv` may be there, with rows that it should not have.
+    pub fn has_lost_running(&self) -> bool {
+        self.desk.running.is_none() && self.desk.failures[0].is_some()
     }
 
     fn write_outputs(&mut self, outputs: Vec<Arc<Output>>, is_tick: bool) {
         let is_live = self.record.orders.last().is_some_and(|it| it.is_live);
         let writer = self.writer();
         let (desk, now) = (&mut self.desk, self.now.steady);
-        let (newest, earlier) = outputs.split_last().expect("there is a decision");
+        let newest = outputs.last().expect("there is a decision");
         let is_news =
             desk.tried.len() != outputs.len() || !outputs.iter().all(|it| desk.has_tried(it));
         let may_try = desk
@@ -129,13 +227,7 @@ impl State {
         if !may_try[0] {
             return;
         }
-        let has_running = |own: &Vec<_>| {
-            own.len() == earlier.len() && own.iter().zip(earlier).all(|(a, b)| is_like(a, b))
-        };
-        let changes = [
-            !desk.running.as_ref().is_some_and(has_running),
-            !desk.now.as_ref().is_some_and(|it| is_like(it, newest)),
-        ];
+        let changes = desk.changes(&outputs);
 
         let drafted = desk.draft.take_if(|it| it.1.is_some());
         let mut day = drafted
@@ -185,6 +277,13 @@ impl State {
                 day: after,
                 writer,
                 changes,
+                due: Some(
+                    now + if changes.contains(&true) {
+                        PATIENCE
+                    } else {
+                        HUNG_AFTER
+                    },
+                ),
             });
             self.order(Job::Write(Writing {
                 outputs,
@@ -204,9 +303,19 @@ impl State {
             day,
             changes,
             writer,
+            due,
         } = desk.writing.take().expect("it was ordered");
         let (newest, earlier) = outputs.split_last().expect("there was a decision");
         let stands = |part: &Option<Result<(), String>>| !matches!(part, Some(Err(_)));
+        let before = [desk.running.take(), desk.now.take().map(|it| vec![it])];
+        let mut is_inherited = false;
+        for (file, before) in before.into_iter().enumerate() {
+            match written.are_stuck[file] {
+                true => desk.stuck[file].extend(before.into_iter().flatten()),
+                false => (desk.stuck[file], desk.are_own[file]) = (Vec::new(), true),
+            }
+            is_inherited |= !desk.are_own[file];
+        }
         desk.running = stands(&written.running).then(|| earlier.to_vec());
         desk.now = stands(&written.now).then(|| newest.clone());
         if written.day.is_some() {
@@ -217,7 +326,8 @@ impl State {
         if written.writer.is_some() {
             desk.named = writer.filter(|_| stands(&written.writer));
         }
-        let is_news = written.running.is_some()
+        let is_news = due.is_none()
+            || written.running.is_some()
             || written.writer.is_some()
             || written.now.is_some()
             || !outputs.iter().all(|it| desk.has_tried(it));
@@ -229,7 +339,7 @@ impl State {
             self.booking.note_named(at);
         }
         if is_news && !self.is_waiting() {
-            self.booking.note_written(at);
+            self.booking.note_written(at, is_inherited);
             self.book(at);
             self.note_rows();
         }

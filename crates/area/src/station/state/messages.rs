@@ -30,6 +30,8 @@ pub enum Event {
     },
     /// This cycle is open, though an earlier one may have yet to be verified, with its own forecast.
     Opened(Box<Setting>),
+    /// The registry's newest word, whatever the agent is at work on.
+    Viewed(Box<Setting>),
     /// Another copy is active, for this cause.
     StandBy(String),
     /// That copy has made these entries.

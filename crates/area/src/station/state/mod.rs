@@ -85,6 +85,7 @@ pub struct State {
     horizon: Horizon,
     /// What the registry said last.
     heard: Option<Setting>,
+    viewed: Option<Setting>,
     role: role::Role,
 
     record: Record,
@@ -139,6 +140,7 @@ impl State {
             are_fresh: [true; 3],
             horizon: Horizon::default(),
             heard: None,
+            viewed: None,
             role: role::Role::new(start.is_paired, !start.is_behind, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
@@ -257,6 +259,7 @@ impl State {
             Event::Proved(proved) => self.note(Entry::Proved(proved)),
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
+            Event::Viewed(setting) => self.take_view(*setting),
             Event::Time(answers) => self.take_time(&answers),
             Event::Failed(checked) => self.failed = Some(*checked),
             Event::Decided(checked) => self.take_orders(*checked),
@@ -349,7 +352,19 @@ impl State {
         }
     }
 
-    fn take_setting(&mut self, setting: Setting) {
+    /// Ties switch and cycles open while the agent is at work on an older view.
+    fn take_view(&mut self, setting: Setting) {
+        self.horizon.note(&setting);
+        let is_older = |it: &Setting| it.ties_revision < setting.ties_revision;
+        let older = self.heard.clone().filter(is_older);
+        self.viewed = Some(setting);
+        older.into_iter().for_each(|it| self.take_setting(it));
+    }
+
+    fn take_setting(&mut self, mut setting: Setting) {
+        self.viewed
+            .iter()
+            .for_each(|it| setting.take_newer_ties(it));
         self.horizon.note(&setting);
         let noticed = &mut self.readings.noticed;
         for (id, tie) in &setting.ties {

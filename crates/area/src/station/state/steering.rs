@@ -14,7 +14,7 @@ use super::{Job, State};
 use crate::Alarm;
 use crate::agent::Setting;
 use crate::station::outputs::{Output, Told};
-use crate::station::record::{Entry, Orders, Record};
+use crate::station::record::{Entry, Orders, Record, period_at};
 use crate::station::search::{Checked, Decision};
 use crate::turns::Urgency;
 
@@ -30,6 +30,8 @@ pub struct Steering {
     courses: Vec<Course>,
     /// How many of them have ended and left the files.
     over: usize,
+    /// For the running period, while it has no orders. It is in no file, and only raises an alarm.
+    unordered: Option<Course>,
     searches: u64,
     /// The periods that had outputs at the start.
     pub found: Vec<Timestamp>,
@@ -57,6 +59,7 @@ impl Steering {
         Self {
             courses: record.orders.iter().map(course).collect(),
             over: 0,
+            unordered: None,
             searches: 0,
             found: told.into_keys().collect(),
             unguarded: withdrawal.filter(|_| record.orders.is_empty()).map(stopgap),
@@ -79,7 +82,7 @@ impl Steering {
         if let Some(last) = take(&mut self.courses).pop() {
             self.unguarded = Some((stopgap(last.orders.cycle, last.orders.start), due));
         }
-        self.over = 0;
+        (self.over, self.unordered) = (0, None);
     }
 
     /// Those that the files have, in order.
@@ -105,6 +108,8 @@ impl Steering {
         if let Some(place) = self.courses.iter().position(|it| it.has_search(search)) {
             let is_newest = place + 1 == self.courses.len();
             self.courses[place].take_answer(search, answer, is_newest);
+        } else if let Some(course) = &mut self.unordered {
+            course.take_answer(search, answer, false);
         }
     }
 }
@@ -116,7 +121,7 @@ impl State {
             .take()
             .filter(|it| it.0.cycle == decided.0.cycle);
         let (orders, offer) = failed
-            .filter(|_| decided.0.schedule.is_none())
+            .filter(|_| !decided.0.has_passed())
             .unwrap_or(decided);
         if let Some(heard) = self.heard.clone() {
             let start = orders.start + PERIOD;
@@ -158,6 +163,13 @@ impl State {
                     course.try_again(now);
                 }
             }
+            self.steering.unordered = self.unordered_period().map(|orders| {
+                let last = self.steering.unordered.take();
+                let mut course = (last.filter(|it| it.orders.start == orders.start))
+                    .unwrap_or_else(|| Course::new(orders.into(), None, None, now));
+                self.review(&mut course, since);
+                course
+            });
         }
         // The files have several periods, so an earlier process's stand until all can be replaced.
         if courses.iter().any(|it| it.is_overdue(now)) {
@@ -175,6 +187,18 @@ impl State {
         }
         courses.iter_mut().for_each(|it| it.cut_stale(now));
         self.steering.courses = courses;
+    }
+
+    /// A hold for the running period, if it has no orders. None is due before the area's first schedule.
+    fn unordered_period(&self) -> Option<Orders> {
+        let heard = self.heard.as_ref().filter(|it| it.is_live)?;
+        let (start, all) = (period_at(self.time(), heard.start), &self.record.orders);
+        let cycle = match (all.iter().rfind(|it| it.start <= start), all.first()) {
+            (Some(last), _) => (last.start < start).then_some(last.cycle + 1)?,
+            (None, Some(next)) => next.cycle.checked_sub(1).filter(|it| *it > 0)?,
+            (None, None) => return None,
+        };
+        Some(Orders::hold(cycle, start, true))
     }
 
     fn review(&self, course: &mut Course, since: Duration) {
@@ -211,11 +235,12 @@ impl State {
     /// one at a time, so that no stream of input can keep an area on these cores from its summary.
     pub(super) fn start_searches(&mut self) {
         let mut courses = take(&mut self.steering.courses);
+        let mut unordered = self.steering.unordered.take();
         let (count, mut is_queued) = (
             courses.len(),
-            courses.iter().any(Course::has_leisurely_search),
+            (courses.iter().chain(&unordered)).any(Course::has_leisurely_search),
         );
-        for (place, course) in courses.iter_mut().enumerate() {
+        for (place, course) in courses.iter_mut().chain(&mut unordered).enumerate() {
             let is_newest = place + 1 == count;
             let Some(case) = course.case.clone().filter(|_| course.is_wanting(is_newest)) else {
                 continue;
@@ -239,7 +264,7 @@ impl State {
                 }
             }
         }
-        self.steering.courses = courses;
+        (self.steering.courses, self.steering.unordered) = (courses, unordered);
     }
 
     /// What the files should have, once that is known for every period.
@@ -280,7 +305,8 @@ impl State {
                 .filter(|alarm| alarm.period == it.orders.start)
                 .cloned()
         };
-        orphaned.chain(courses.iter().filter_map(own)).collect()
+        let all = self.steering.unordered.iter().chain(courses);
+        orphaned.chain(all.filter_map(own)).collect()
     }
 
     /// Whether the near periods before `start` have had their answer to the input of `basis`, and that is

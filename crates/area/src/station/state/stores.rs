@@ -10,6 +10,7 @@ use jiff::Timestamp;
 
 use super::State;
 use crate::agent::Setting;
+use crate::station::clock::TOLERANCE;
 use crate::station::inputs::charge::{Charges, LONGEST_PROJECTION, in_future};
 use crate::station::inputs::{CHARGE, Inputs};
 use crate::station::record::gain::Gain;
@@ -95,7 +96,11 @@ impl State {
         setting: &Setting,
         conditions: &mut Conditions,
     ) -> Amiss<'a> {
-        let (start, is_fresh) = (conditions.start, self.check_age(CHARGE).is_ok());
+        let start = conditions.start;
+        // An old file supports no new promise. One that has been made is kept while its readings last.
+        let is_ordered = (self.record.orders.iter())
+            .any(|it| it.is_live && it.start == start && it.schedule.is_some());
+        let is_fresh = is_ordered || self.check_age(CHARGE).is_ok();
         let gauges = setting.is_live.then_some(&*self.readings.gauges);
         let switched = gauges.map(|_| self.switched(inputs, setting, &conditions.branches));
         let mut amiss = Amiss::default();
@@ -184,6 +189,9 @@ impl State {
             account.doubt(store, read_at, start),
         );
         state = state + Gain { mwh, spread };
+        if let (Some(time), Kind::Battery) = (read_at, store.kind) {
+            state.mwh -= account.spilled(store, (time, mwh), start);
+        }
         let is_anywhere =
             state.mwh - spread[0] < store.energy_min && state.mwh + spread[1] > store.energy_max;
         let cause = if read_at.is_some_and(|it| start.duration_since(it) > LONGEST_PROJECTION) {
@@ -231,6 +239,25 @@ impl State {
         switched
     }
 
+    /// Records when it heard of each tie's revision. An earlier release's record has only the revision.
+    pub(super) fn note_news(&mut self) {
+        let known = self.record.heard.as_ref().map(|it| &it.0.ties);
+        let news = self.readings.noticed.iter().map(|(id, &(revision, at))| {
+            let was_known = || known?.get(id).filter(|it| it.revision == revision);
+            let time = match self.record.news.get(id) {
+                Some(noted) if noted.0 == revision => noted.1.min(self.time()),
+                None if was_known().is_some() => Timestamp::UNIX_EPOCH,
+                _ => self.time_at(at),
+            };
+            (id.clone(), (revision, time))
+        });
+        let news = news.collect();
+        if news != self.record.news {
+            self.note(Entry::News(news));
+            self.change();
+        }
+    }
+
     /// An administrator's order dates only the spell that it begins, and not always that.
     fn last_switch(&self, id: &str, setting: &Setting) -> Option<Timestamp> {
         let tie = setting.ties.get(id)?;
@@ -247,6 +274,9 @@ impl State {
         let dates = dates
             .chain([tie.switched_at])
             .chain(is_undated.then(noticed));
-        dates.max().filter(|it| *it > Timestamp::UNIX_EPOCH)
+        let date = dates.max().filter(|it| *it > Timestamp::UNIX_EPOCH)?;
+        // The last feeder's orders went on until the switch was reported.
+        let heard = self.record.news.get(id).map(|it| it.1);
+        Some(heard.filter(|it| *it > date + TOLERANCE).unwrap_or(date))
     }
 }

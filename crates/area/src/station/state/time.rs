@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 
-use super::{Job, State};
-use crate::station::clock::Answers;
+use super::{Job, State, TICK};
+use crate::station::clock::{Answers, Now};
 use crate::station::inputs::charge::LONGEST_PROJECTION;
 use crate::station::record::Entry;
 
@@ -22,6 +22,10 @@ pub struct Timing {
     pause: Option<Duration>,
     /// When outputs first changed after the time was last borne out.
     pub dated_since: Option<Timestamp>,
+    /// The machine's clocks then, and how far it was behind.
+    borne_out: Option<(Now, SignedDuration)>,
+    /// When it last looked at them.
+    looked: Option<Duration>,
 }
 
 impl Timing {
@@ -51,6 +55,11 @@ impl State {
     }
 
     pub(super) fn watch_clock(&mut self) {
+        // A process that was held up may have been saved with its machine, whose clocks then stood.
+        let looked = self.timing.looked.replace(self.now.steady);
+        if looked.is_some_and(|it| self.now.steady > it + 2 * TICK) {
+            self.order(Job::AskTime);
+        }
         let (clock, now) = (&mut self.horizon.clock, self.now);
         let has_waited = self.timing.pause.is_some_and(|it| now.steady >= it);
         if self.config.trial && !clock.is_sure(now) || has_waited && !clock.is_set() {
@@ -76,6 +85,7 @@ impl State {
         self.timing.pause = None;
         self.dating.take_time(answers, self.now);
         let dated = self.timing.dated_since.take();
+        let missed = self.missed_since(shift);
         if was_set && shift.abs() > WRONG && self.is_booking() {
             // To set the time back moves every booking against the readings that follow.
             let back = shift
@@ -85,6 +95,7 @@ impl State {
                 .map(|it| it.min(it + shift))
                 .into_iter()
                 .chain(back)
+                .chain(missed)
                 .min()
             {
                 self.note(Entry::Mistimed(self.time()));
@@ -92,6 +103,18 @@ impl State {
             }
         }
         self.date_readings();
+    }
+
+    /// From when on the machine may have missed time, if it has. A pause looks just like a return to a
+    /// snapshot, since which the stores may have been told anything.
+    fn missed_since(&mut self, shift: SignedDuration) -> Option<Timestamp> {
+        let (now, correction) = (self.now, self.horizon.clock.correction);
+        let (then, was_behind) = self.timing.borne_out.replace((now, correction))?;
+        let counted = now.steady.saturating_sub(then.steady);
+        // Its own clock may have been put right already. A drill that skips time leaves this one alone.
+        let own = now.files.duration_since(then.files).unwrap_or_default();
+        let own = SignedDuration::try_from(own.saturating_sub(counted)).ok()?;
+        (shift.min(correction - was_behind + own) > WRONG).then(|| self.time() - shift - counted)
     }
 
     pub(super) fn remark_on_clock(&self) -> Option<String> {

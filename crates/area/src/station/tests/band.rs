@@ -103,7 +103,9 @@ async fn a_bus_that_no_one_dispatch_can_hold_gets_outputs_for_each_end_and_an_al
     let alarms = plant.rig.status().alarms();
     assert!(alarms[UNSAFE_BAND].contains("voltage"), "{alarms:?}");
     plant.go_to(1, 0.0);
-    assert_eq!(plant.rig.status().alarms(), BTreeMap::new());
+    // The next period has no schedule, so nothing holds that bus.
+    let alarms = plant.rig.status().alarms();
+    assert!(alarms.len() == 1 && alarms["outputs"].contains("left to its plan"));
 }
 
 #[tokio::test]

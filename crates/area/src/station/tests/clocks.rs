@@ -200,7 +200,8 @@ async fn what_was_confirmed_is_not_doubted_when_the_time_is_corrected_later() {
     *lock(&plant.rig.machine.paused) = drift.unsigned_abs();
     lock(&plant.rig.machine.time).1 = -drift;
     plant.rig.compare_clocks();
-    assert!(plant.study().conditions.spreads.is_empty());
+    let gaps = plant.rig.station.step(|it| it.record().account.gaps);
+    assert_eq!(gaps, Vec::from_iter(Some(plant.now() - drift..plant.now())));
     assert_knows(&plant);
 }
 

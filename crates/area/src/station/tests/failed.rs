@@ -87,6 +87,21 @@ async fn a_failed_period_gets_outputs_for_as_long_as_it_is_unsafe_without_them()
 }
 
 #[tokio::test]
+async fn a_failure_that_an_earlier_process_reported_still_gets_its_safest_outputs() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    set_load(&mut plant, 0, 2.8);
+    let basis = Basis::Fallback(FallbackReason::Missing);
+    let failed = delivery(0, basis, vec![vec![1.5, 0.0]; 4]);
+    let station = &plant.rig.station;
+    plant
+        .rig
+        .drive(station.make_do(&plant.registry, failed))
+        .await;
+    assert_eq!(shortfall(&plant), None);
+    assert!(plant.loading(0, false) < 1.0 && !plant.is_scheduled(0));
+}
+
+#[tokio::test]
 async fn a_period_with_no_schedule_has_an_alarm_while_the_plans_break_a_limit() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     let skipped = plant.rig.station.follow(1, &plant.registry, None);

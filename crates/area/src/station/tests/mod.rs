@@ -1,11 +1,13 @@
 //! A live station on a two-bus feeder, driven as its agent drives it.
 
+mod accounts;
 mod band;
 mod clocks;
 mod coarse;
 mod failed;
 mod following;
 mod in_force;
+mod judged;
 mod live;
 mod machine;
 mod margins;

@@ -5,7 +5,7 @@ use super::plant::{Plant, at};
 use super::*;
 
 impl Plant {
-    fn edit_devices(&self, from: &str, to: &str) {
+    pub fn edit_devices(&self, from: &str, to: &str) {
         let devices = self.rig.read("devices.csv");
         assert!(devices.contains(from));
         self.rig.put("devices.csv", &devices.replace(from, to));
@@ -17,7 +17,7 @@ impl Plant {
     }
 
     /// The inputs reach the disk, and nothing else does.
-    fn kill_and_restart(&mut self) {
+    pub fn kill_and_restart(&mut self) {
         self.rig.inbox.sync().unwrap();
         self.restart();
     }

@@ -1,0 +1,125 @@
+//! Stores are booked from what the plant may really have followed, within their capacity.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::live::{assert_bounds, assert_knows, draining, given};
+use super::plant::{CAPACITY, Plant, at};
+use super::*;
+
+#[tokio::test]
+async fn rows_that_can_be_neither_replaced_nor_removed_stay_booked() {
+    for restarts in [false, true] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 1.0);
+        let folder = plant.rig.station.outputs.clone();
+        let set_mode = |it| fs::set_permissions(&folder, fs::Permissions::from_mode(it)).unwrap();
+        // Modes bind a thread of root's only once it has given up its privileges.
+        let mut rights = rustix::thread::capabilities(None).unwrap();
+        rights.effective = rustix::thread::CapabilitySet::empty();
+        rustix::thread::set_capabilities(None, rights).unwrap();
+        set_mode(0o555);
+        plant.load.insert(0, 2.6);
+        plant.forecast(-1);
+        plant.rig.guard();
+        if restarts {
+            plant.kill_and_restart();
+        }
+        plant.go_to(0, 9.0);
+        assert!(plant.rig.status().fault.is_some() && given(&plant, 0) == 1.0);
+        set_mode(0o755);
+        plant.wait(state::TICK);
+        assert_eq!(plant.rig.status().fault, None);
+        assert_bounds(&plant);
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_hangs_counts_as_failed() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.rig.put("outages.csv", "id\nmisspelt");
+    // It steps, but none of its jobs is done.
+    plant.rig.station.step(|_| ());
+    plant.run_unwatched(plant.now() + PATIENCE);
+    plant.rig.station.step(|_| ());
+    assert!(plant.rig.status().fault.is_some());
+    let served = plant.rig.station.latest().await.unwrap();
+    assert!(served.ends_with("\"outputs\":[]}"), "{served}");
+    plant.go_to(0, 9.0);
+    assert_eq!(plant.rig.status().fault, None);
+    plant.rig.put("outages.csv", "id");
+    assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0));
+    assert_bounds(&plant);
+}
+
+#[tokio::test]
+async fn a_save_of_the_journal_that_hangs_makes_a_copy_unfit() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    for (seconds, is_unfit) in [(1, false), (0, false), (29, false), (1, true)] {
+        plant.run_unwatched(plant.now() + Duration::from_secs(seconds));
+        assert_eq!(plant.rig.station.step(State::is_unfit), is_unfit);
+    }
+    plant.rig.guard();
+    assert_eq!(plant.rig.status().fault, None);
+}
+
+#[tokio::test]
+async fn a_battery_is_booked_no_fuller_than_it_can_be() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.pass_fallback(1.9).await;
+    plant.go_to(0, 1.0);
+    plant.mwh = [CAPACITY; 2];
+    plant.go_to(0, 9.0);
+    plant.read_as_of(at(0, 1.0));
+    plant.rig.guard();
+    plant.pass_fallback(0.0).await;
+    assert_knows(&plant);
+}
+
+#[tokio::test]
+async fn time_that_the_machine_has_missed_is_a_gap() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.rig.compare_clocks();
+    // It is put back to this instant, after a life in which it used more.
+    plant.run_unwatched(at(0, 9.0));
+    plant.mwh[0] -= 0.1;
+    *lock(&plant.rig.machine.paused) = Duration::from_mins(8);
+    plant.set_clock_ahead(-8.0);
+    plant.rig.compare_clocks();
+    plant.rig.guard();
+    assert_bounds(&plant);
+}
+
+#[test]
+fn a_reading_from_before_the_news_of_a_switch_does_not_count() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.add_tie();
+    plant.study();
+    plant.go_to(0, -4.0);
+    plant.read();
+    plant.go_to(0, -2.0);
+    let tie = plant.registry.ties.get_mut("k").unwrap();
+    (tie.switched_at, tie.revision) = (at(0, -5.0), 2);
+    for believed in [None, Some(1.0)] {
+        assert_eq!(plant.believed("b"), believed);
+        plant.wait(Duration::from_secs(20));
+        plant.kill_and_restart();
+        assert_eq!(plant.believed("b"), believed);
+        plant.read();
+    }
+}
+
+#[tokio::test]
+async fn a_passed_period_keeps_its_batteries_when_their_file_ages() {
+    let mut plant = draining([1.0; 2]).await;
+    let mut config = plant.rig.station.config.clone();
+    config.max_age.charge_s = 60;
+    plant.start_with(&config);
+    plant.read();
+    plant.study();
+    plant.rig.guard();
+    plant.go_to(0, 5.0);
+    assert!(plant.rig.study(&plant.registry).study.is_err());
+    assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0));
+}
