@@ -4,7 +4,7 @@ use crate::day::digest_of;
 use crate::{Area, AreaFiles, Conditions, Day, Kind, StoredDay};
 
 /// A stored proof holds only for the day that its files meant when it was made. Evidence 4 to 6 doesn't
-/// hold that day, so each names an edition. Later evidence does, so there will be no further one.
+/// hold that day, so each names an edition. Later evidence does, and an edition only ties it to its files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Edition {
     /// That of evidence 4, which passed over some equipment and limits.
@@ -13,6 +13,8 @@ pub enum Edition {
     Second,
     /// That of evidence 6, which passed over controllers and some saved taps.
     Third,
+    /// That of 0.4.0, which passed over some curves, series and switched shunts.
+    Fourth,
     #[default]
     Current,
 }
@@ -41,12 +43,14 @@ pub(crate) struct Meaning {
     pub controls: bool,
     /// Ratings that only a fuse, a relay, a standard type or an emergency rating gives, and self-discharge.
     pub indirect_limits: bool,
+    /// That no curve, compensation or switched shunt is dropped, and that each counts over its whole range.
+    pub whole_ranges: bool,
 }
 
 impl Edition {
-    fn meaning(self) -> Meaning {
-        let [second, third, now] =
-            [Self::Second, Self::Third, Self::Current].map(|since| self >= since);
+    pub(crate) fn meaning(self) -> Meaning {
+        let [second, third, fourth, now] =
+            [Self::Second, Self::Third, Self::Fourth, Self::Current].map(|since| self >= since);
         Meaning {
             stated_limits: second,
             substations: second,
@@ -55,9 +59,10 @@ impl Edition {
             device_ranges: third,
             rare_branches: third,
             strict_text: third,
-            supply_range: now,
-            controls: now,
-            indirect_limits: now,
+            supply_range: fourth,
+            controls: fourth,
+            indirect_limits: fourth,
+            whole_ranges: now,
         }
     }
 }
@@ -129,21 +134,25 @@ impl AreaFiles {
         if basis == Edition::Current.into() {
             return Ok((proved, Validity::Current));
         }
-        let lapsed = match basis {
-            Basis::Reading(_) => Validity::Outdated,
-            Basis::Day(_) => Validity::Untied,
+        let was_meant = || {
+            self.day_as(Edition::Fourth, conditions)
+                .is_ok_and(|it| it.asks_no_more_than(&then) || prove(&it).is_ok())
+        };
+        let lapsed = || match basis {
+            Basis::Day(_) if !was_meant() => Validity::Untied,
+            _ => Validity::Outdated,
         };
         let Ok(now) = self.day_as(Edition::Current, conditions) else {
-            return Ok((proved, lapsed));
+            return Ok((proved, lapsed()));
         };
         if basis == Edition::First.into() && now.has_firm_power_below_a_least() {
-            return Ok((proved, lapsed));
+            return Ok((proved, lapsed()));
         }
         let Ok(again) = (!now.asks_no_more_than(&then))
             .then(|| prove(&now))
             .transpose()
         else {
-            return Ok((proved, lapsed));
+            return Ok((proved, lapsed()));
         };
         let is_understated = match basis {
             Basis::Reading(Edition::First) => now.has_cautious_limits() || now.has_doubted_plants(),

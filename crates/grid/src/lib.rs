@@ -43,7 +43,7 @@ pub mod testing;
 mod text;
 
 pub use area::{
-    Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Survey,
+    Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Standing, Survey,
 };
 pub use batch::BusLoads;
 pub use circuit::StatedRegulator;
@@ -53,7 +53,7 @@ pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;
 pub use edition::{Basis, Edition, Validity};
-pub use elements::{Bindings, Elements, Identity, Reference};
+pub use elements::{Bindings, Elements, Identity, Reference, Renumbering};
 pub use error::{Error, Problem, Problems, Result, some_of};
 pub use exchange::ExchangeLimits;
 pub use fill::least_fill;
@@ -68,7 +68,7 @@ pub use shared::Shared;
 pub use store::Store;
 pub use stored::{StoredDay, StoredPart};
 pub use switched::Switched;
-pub use text::read_file;
+pub use text::{decode_lossy, read_file};
 
 /// A voltage, current, admittance or power.
 pub type Complex = num_complex::Complex64;

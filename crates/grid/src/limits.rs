@@ -30,6 +30,8 @@ pub const ELIMINATION_WORK: usize = 5_000_000;
 pub const MAGNITUDE: f64 = 1e9;
 /// Wider voltage limits are narrowed to these.
 pub const VOLTAGE: [f64; 2] = [0.5, 1.5];
+/// Converters write 9900 MVA, or 99999 kA, for no rating.
+pub(crate) const PLACEHOLDER_MVA: f64 = 9000.0;
 
 pub(crate) fn exceeded(file: &str, limit: usize, what: &str) -> Error {
     Error::new(file, "", format!("it is past the limit of {limit} {what}"))

@@ -29,7 +29,7 @@ fn check_size(file: &str, size: usize, limit: usize) -> Result<()> {
 }
 
 /// UTF-8, or whatever a byte-order mark says. Other bytes become replacement characters.
-pub(crate) fn decode_lossy<'a>(file: &str, bytes: &'a [u8], limit: usize) -> Result<Cow<'a, str>> {
+pub fn decode_lossy<'a>(file: &str, bytes: &'a [u8], limit: usize) -> Result<Cow<'a, str>> {
     check_size(file, bytes.len(), limit)?;
     Ok(encoding_rs::UTF_8.decode(bytes).0)
 }

@@ -202,6 +202,7 @@ impl Station {
             post: post.clone(),
             sightings: Mutex::default(),
             network_file: Mutex::default(),
+            displaced: Default::default(),
         });
         let outputs = outputs_folder(config);
         let boot = around.other.as_ref().map(|_| around.boot.clone());

@@ -95,6 +95,9 @@ impl Area {
             profiles,
             wiring: wiring.digest,
         };
+        if self.circuit.meaning.whole_ranges {
+            day.check_rising_loads()?;
+        }
         Ok(day.with_last_taps().with_caps())
     }
 

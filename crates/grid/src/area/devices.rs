@@ -71,6 +71,9 @@ pub(super) fn read(
         problems.keep(check_titles(&table, nodes.as_ref()));
         warnings.extend(table.doubtful_titles());
     }
+    if meaning.whole_ranges && check_spelling(&table, meaning).is_ok() {
+        warnings.extend(problems.keep(super::spare::check(&table)).flatten());
+    }
     let has_controls =
         meaning.controls && CONTROL_COLUMNS.iter().any(|it| table.column(it).is_some());
     let mut ids: HashSet<&str> = HashSet::new();
@@ -94,6 +97,9 @@ pub(super) fn read(
             }
             if has_controls {
                 cells.controls(&mut device);
+            }
+            if has_controls && meaning.whole_ranges {
+                cells.check_units(&device);
             }
             devices.push(device);
         }
@@ -333,6 +339,37 @@ impl Cells<'_> {
                 Err(cause) => Err(self.row.bad_cell(law.column(), format!("but {cause}"))),
             };
             self.problems.keep(followed);
+        }
+    }
+
+    /// A curve in other units would never act, or always.
+    fn check_units(&mut self, device: &Device) {
+        let knees = |law| {
+            Vec::from_iter(
+                device
+                    .curve_of(law)
+                    .into_iter()
+                    .flat_map(Curve::knees)
+                    .filter(|it| *it != 0.0),
+            )
+        };
+        let are_all = |law, is_off: &dyn Fn(f64) -> bool| {
+            let knees = knees(law);
+            !knees.is_empty() && knees.into_iter().all(is_off)
+        };
+        // Only a plant has a rating: a load's profile may have any size.
+        let rating = Some(device.power.re).filter(|it| device.kind != Kind::Load && *it > 0.0);
+        if rating.is_some_and(|rating| are_all(Law::QOfP, &|mw| mw >= 10.0_f64.max(5.0 * rating))) {
+            let cause =
+                "whose bends lie far beyond p_mw: its points must be in MW, not in percent or kW";
+            self.problems
+                .add(self.row.bad_cell(Law::QOfP.column(), cause));
+        }
+        for law in [Law::QOfU, Law::POfU] {
+            if are_all(law, &|pu| pu < limits::VOLTAGE[0]) {
+                let cause = "whose bends lie below 0.5 pu: its points must be in pu, not in kV";
+                self.problems.add(self.row.bad_cell(law.column(), cause));
+            }
         }
     }
 

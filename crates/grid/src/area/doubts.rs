@@ -4,12 +4,10 @@ use super::{Area, Conditions, DEVICES, SETTINGS};
 use crate::error::some_of;
 use crate::{Branch, Device, Kind, Problem, Profile, Result, limits};
 
-/// Converters write 9900 MVA, or 99999 kA, for no rating.
-const PLACEHOLDER_MVA: f64 = 9000.0;
-
 /// A reason why a set may be generous. The files leave something open, and are taken at their word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {
+    Misread,
     UnratedBranches,
     UnlimitedBuses,
     DefaultVoltageLimits,
@@ -31,6 +29,10 @@ impl Doubt {
 
     fn words(self) -> (&'static str, &'static str) {
         match self {
+            Self::Misread => (
+                "misread",
+                "the files stay in force as an earlier release read them, but must be mended, since the set may not hold",
+            ),
             Self::UnratedBranches => (
                 "unrated_branches",
                 "unrated branches, which may carry any current",
@@ -97,7 +99,7 @@ impl Area {
         let is_unrated = |it: &Branch| {
             it.limits
                 .iter()
-                .all(|it| it * circuit.base_mva >= PLACEHOLDER_MVA)
+                .all(|it| it * circuit.base_mva >= limits::PLACEHOLDER_MVA)
         };
         let unrated = branches.filter(|(at, it)| {
             is_unrated(it)
@@ -118,7 +120,9 @@ impl Area {
             doubt.of(DEVICES, meant.map(|it| &it.id))
         };
         let file = &circuit.file;
+        let misread = self.misread.as_ref().map(ToString::to_string);
         let doubts = [
+            Doubt::Misread.of(file, misread.iter()),
             Doubt::FixedTaps.of(file, wiring.presumed_taps[0].iter()),
             Doubt::PresumedRegulation.of(file, wiring.presumed_taps[1].iter()),
             Doubt::UnratedBranches.of(file, unrated.map(|it| &it.1.name)),

@@ -1,11 +1,20 @@
 //! An area's branches and devices, as live inputs name them and as its next files must keep them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
-use super::Area;
+use super::{Area, DEVICES};
 use crate::circuit::{Circuit, Link};
-use crate::elements::{BusLimits, Element, Label, lost_limits};
-use crate::{Device, Elements, ExchangeLimits, Reference};
+use crate::elements::{BusLimits, Buses, Element, Label, lost_limits};
+use crate::error::quoted;
+use crate::{Device, Elements, ExchangeLimits, Reference, Renumbering};
+
+/// What an area's live lists name.
+#[derive(Default)]
+pub struct Standing {
+    pub switched: BTreeSet<Reference>,
+    pub outages: BTreeSet<String>,
+}
 
 impl Area {
     /// Their rows are those of [`crate::Conditions::branches`].
@@ -24,60 +33,102 @@ impl Area {
             .get_or_init(|| Elements::new("branch", circuit.links.iter().map(element)))
     }
 
-    /// Refuses unless each id means the device that it meant in the `earlier` files. Those that a
-    /// network file gives, such as `sgen:3` or `gen:2`, are an index or a row, and `import` keeps them.
-    /// Any other is the operator's own name for the device, wherever it stands.
-    pub fn check_devices_kept(
+    /// Refuses unless each reference that stood beside the `earlier` files, and still does, means what it meant
+    /// there: the buses in `devices.csv`, `regulators`, `locked`, and what the live lists name `then` and `now`.
+    pub fn check_references(
         &self,
         earlier: &Self,
-        ids: impl IntoIterator<Item = impl AsRef<str>>,
+        [then, now]: [&Standing; 2],
     ) -> Result<(), String> {
-        let ids = ids.into_iter().filter(|it| is_numbered(it.as_ref()));
-        let references = Vec::from_iter(ids.map(|it| Reference::from(it.as_ref())));
-        if references.is_empty() {
+        if Arc::ptr_eq(&self.circuit, &earlier.circuit) {
             return Ok(());
         }
-        (self.numbered_devices()).check_kept(&earlier.numbered_devices(), &references)
-    }
+        let renumbering = Renumbering::between(&earlier.buses(), &self.buses());
+        let within = |list: &'static str| move |cause| format!("in {list}, {cause}");
 
-    /// Refuses if a device has the bus number that it had in the `earlier` files, though that bus's name has
-    /// gone to another number.
-    pub fn check_buses_kept(&self, earlier: &Self) -> Result<(), String> {
-        let (then, now) = (&earlier.circuit.bus_names, &self.circuit.bus_names);
-        let renamed = now
-            .iter()
-            .filter(|(number, name)| then.get(number) != Some(name));
-        let moved_to = HashMap::<_, _>::from_iter(renamed.map(|(number, name)| (name, number)));
-        let bus = |area: &Self, device: &Device| area.circuit.nodes[device.node].number;
-        let before =
-            HashMap::<_, _>::from_iter(earlier.devices.iter().map(|it| (&it.id, bus(earlier, it))));
-        for device in self.devices.iter() {
-            if let Some(number) = bus(self, device)
-                && before.get(&device.id) == Some(&Some(number))
-                && let Some(name) = then.get(&number).filter(|it| now.get(&number) != Some(it))
-                && let Some(other) = moved_to.get(name)
-            {
-                return Err(format!(
-                    "device {:?} is at bus {number}, which was {name:?}, and that is now bus {other}",
-                    device.id
-                ));
-            }
+        let stood = HashSet::<_>::from_iter(earlier.listed_devices());
+        for (id, bus) in self.listed_devices().filter(|it| stood.contains(it)) {
+            renumbering.check(bus).map_err(|cause| {
+                format!(
+                    "device {} is at {cause}: deliver {DEVICES} with the new numbers",
+                    quoted(id)
+                )
+            })?;
         }
-        Ok(())
-    }
 
-    /// Refuses unless each of `regulators` that the `earlier` files had too means the branch that it meant there.
-    pub fn check_regulators_kept(&self, earlier: &Self) -> Result<(), String> {
-        let had = |branch: &&Reference| {
-            earlier
-                .settings
+        let check_branches = |[then, now]: [&BTreeSet<Reference>; 2]| {
+            let (old, new) = (earlier.branches(), self.branches());
+            then.intersection(now).try_for_each(|reference| {
+                let Ok(meant) = old.row(reference).map(|it| old.identity(it)) else {
+                    return Ok(());
+                };
+                renumbering.check_site(reference, &meant, (new, new.check(reference, &meant)?))
+            })
+        };
+        let regulators = [earlier, self].map(|it| {
+            it.settings
                 .regulators
                 .iter()
-                .any(|it| it.branch == **branch)
-        };
-        let listed = self.settings.regulators.iter().map(|it| &it.branch);
-        self.branches()
-            .check_kept(earlier.branches(), listed.filter(had))
+                .map(|it| it.branch.clone())
+                .collect()
+        });
+        check_branches(regulators.each_ref()).map_err(within("regulators"))?;
+        check_branches([&then.switched, &now.switched]).map_err(within("switching.csv"))?;
+
+        let references =
+            |ids: &BTreeSet<String>| BTreeSet::from_iter(ids.iter().cloned().map(Reference::Name));
+        let locks = [earlier, self].map(|it| references(&it.settings.locked));
+        (self
+            .circuit
+            .lockable
+            .check_set_kept((&earlier.circuit.lockable, &renumbering), locks))
+        .map_err(within("locked"))?;
+
+        // A MATPOWER case's loads are called by their buses.
+        for id in then.outages.intersection(&now.outages) {
+            if let Some(bus) = id.strip_prefix("bus:").and_then(|it| it.parse().ok()) {
+                let moved = |cause| format!("in outages.csv, {id} is the load at {cause}");
+                let is_listed = |it| now.outages.contains(&format!("bus:{it}"));
+                if !renumbering.number(bus).is_some_and(is_listed) {
+                    renumbering.check(bus).map_err(moved)?;
+                }
+            }
+        }
+        let outages = [then, now].map(|it| {
+            references(
+                &it.outages
+                    .iter()
+                    .filter(|it| is_numbered(it))
+                    .cloned()
+                    .collect(),
+            )
+        });
+        if outages[1].is_empty() {
+            return Ok(());
+        }
+        (self
+            .numbered_devices()
+            .check_set_kept((&earlier.numbered_devices(), &renumbering), outages))
+        .map_err(within("outages.csv"))
+    }
+
+    /// The id and the bus of each row of `devices.csv`.
+    fn listed_devices(&self) -> impl Iterator<Item = (&str, u64)> {
+        let listed = self.devices.iter().skip(self.own_devices);
+        listed.filter_map(|it| Some((&*it.id, self.circuit.nodes[it.node].number?)))
+    }
+
+    fn buses(&self) -> Buses {
+        let circuit = &*self.circuit;
+        let buses = circuit.nodes.iter().enumerate().filter_map(|(at, it)| {
+            let figures = vec![
+                it.bus.v_min,
+                it.bus.v_max,
+                f64::from(at == circuit.interface),
+            ];
+            Some((it.number?, circuit.bus_names.get(&it.number?), figures))
+        });
+        Buses::new(buses, self.branches())
     }
 
     /// Those whose id is an index or a row of a network file. Any other id is the operator's own, and can't move.

@@ -67,7 +67,12 @@ impl Area {
             let at = self.branches().row(&stated.branch).map_err(refusal)? - 1;
             let named = |cause| refusal(format!("{}: {cause}", links[at].branch.name));
             if tapped
-                .insert(at, links[at].tapped(Some(stated)).map_err(named)?)
+                .insert(
+                    at,
+                    links[at]
+                        .tapped(Some(stated), self.circuit.meaning)
+                        .map_err(named)?,
+                )
                 .is_some()
             {
                 return Err(named("it is listed twice"));
@@ -76,7 +81,7 @@ impl Area {
         for (at, link) in links.iter().enumerate() {
             if link.is_automatic()
                 && !fixed.contains(&at)
-                && let Ok(own) = link.tapped(None)
+                && let Ok(own) = link.tapped(None, self.circuit.meaning)
             {
                 tapped.entry(at).or_insert(own);
             }

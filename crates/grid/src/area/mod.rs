@@ -7,6 +7,7 @@ mod elements;
 mod interface;
 mod settings;
 mod shares;
+mod spare;
 mod supply;
 mod survey;
 mod wiring;
@@ -21,12 +22,13 @@ use serde::{Deserialize, Serialize};
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::{
-    Device, Error, Forecast, Kind, Meaning, PERIOD_HOURS, Problem, Result, limits, matpower,
-    pandapower, read_file,
+    Device, Edition, Error, Forecast, Kind, Meaning, PERIOD_HOURS, Problem, Result, limits,
+    matpower, pandapower, read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
 pub(crate) use devices::{CONTROL_COLUMNS, RARE_COLUMNS as RARE_DEVICE_COLUMNS, SHARE_COLUMNS};
 pub use doubts::Doubt;
+pub use elements::Standing;
 pub use settings::{ForecastError, Settings};
 use shares::Uses;
 pub use survey::Survey;
@@ -109,6 +111,10 @@ pub struct Area {
     pub forecast: Forecast,
     /// What was accepted, but may not be what the operator meant.
     pub warnings: Vec<Problem>,
+    /// Why its files are refused today, if [`Self::parse_in_force`] has read them as 0.4.0 did.
+    pub misread: Option<Error>,
+    /// How many of the devices are the network file's.
+    own_devices: usize,
     circuit: Arc<Circuit>,
     uses: Arc<Uses>,
     wirings: wiring::Wirings,
@@ -161,6 +167,32 @@ impl Area {
         Self::parse_as(files, Meaning::default())
     }
 
+    /// For files that may have been in force before an upgrade, which must not stop their area. If only
+    /// 0.4.0 gave them a day, they keep that meaning, and [`Self::misread`] says what it passes over.
+    pub fn parse_in_force(files: &AreaFiles) -> Result<Self> {
+        let refusal = |area: &Result<Self>| match area {
+            Ok(it) => it
+                .day(&Conditions::new(
+                    it.forecast.start,
+                    it.forecast.periods.min(limits::PERIODS),
+                ))
+                .err(),
+            Err(error) => Some(error.clone()),
+        };
+        let area = Self::parse(files);
+        let Some(cause) = refusal(&area) else {
+            return area;
+        };
+        let earlier = Self::parse_as(files, Edition::Fourth.meaning());
+        match refusal(&earlier) {
+            Some(_) => area,
+            None => earlier.map(|it| Self {
+                misread: Some(cause),
+                ..it
+            }),
+        }
+    }
+
     pub(crate) fn parse_as(files: &AreaFiles, meaning: Meaning) -> Result<Self> {
         let network_file = settings::network_file(&files.settings)?;
         let mut problems = Problems::default();
@@ -175,6 +207,7 @@ impl Area {
             .as_mut()
             .map(|it| std::mem::take(&mut it.devices))
             .unwrap_or_default();
+        let own_devices = devices.len();
         let mut warnings = Vec::from_iter(circuit.iter().flat_map(|it| it.warnings.clone()));
         if let Some(bytes) = &files.devices {
             devices::read(
@@ -200,6 +233,8 @@ impl Area {
             devices: devices.into(),
             forecast,
             warnings,
+            misread: None,
+            own_devices,
             circuit: Arc::new(circuit),
             uses: Arc::new(uses),
             wirings: Arc::default(),

@@ -72,7 +72,7 @@ impl Area {
             energised.network,
             self.exchange_limits(&energised.substation)?,
         );
-        let mut ruled = Vec::new();
+        let (mut ruled, mut stated) = (Vec::new(), Vec::new());
         let (mut loads, mut devices, mut stores) = (Vec::new(), Vec::new(), Vec::new());
         let (mut columns, base) = (Columns::default(), network.base_mva);
         let has_ranges = self.circuit.meaning.device_ranges;
@@ -106,9 +106,19 @@ impl Area {
                 stores.push((devices.len(), index));
             }
             devices.push(flexible);
+            stated.push(device);
         }
         let band = energised.substation.infeeds.is_empty().then(|| self.band());
-        let mut responders = response::place(&ruled, (&mut network, &mut devices), band)?;
+        let mut responders = response::place(
+            &ruled,
+            (&mut network, &mut devices),
+            band,
+            self.circuit.meaning,
+        )?;
+        if self.circuit.meaning.whole_ranges {
+            (devices.iter_mut().zip(stated))
+                .try_for_each(|(it, stated)| keep_least(it, stated, base))?;
+        }
         let flow = PowerFlow::new(&network).map_err(|bus| {
             let cause = "the admittances that meet here cancel, so there is no power flow";
             Error::new(&self.circuit.file, &network.buses[bus].name, cause)
@@ -159,6 +169,24 @@ impl Area {
             None => Ok(()),
         }
     }
+}
+
+/// Refuses a plant whose least output was lowered to make room for its reactive power.
+fn keep_least(own: &mut Flexible, stated: &Device, base: f64) -> Result<()> {
+    let least = stated.p_min.min(stated.s_max);
+    if least > 0.0 && own.p_min * base < least * (1.0 - 1e-6) {
+        let cause = format!(
+            "beside the reactive power that it must give, its apparent power leaves room for {:.4} MW, which is below its least output of {least}",
+            own.p_min * base
+        );
+        return Err(Error::new(
+            DEVICES,
+            format!("device {}", quoted(&stated.id)),
+            cause,
+        ));
+    }
+    own.p_min = own.p_min.min(own.p_max);
+    Ok(())
 }
 
 fn curve(device: &Device, base: f64) -> Option<Box<Curve>> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Circuit, Link};
 use crate::error::{Problems, quoted};
-use crate::{AreaFiles, Complex, Curve, Error, Kind, Law, Result};
+use crate::{AreaFiles, Complex, Curve, Error, Kind, Law, Meaning, Result};
 
 /// A saved controller.
 #[derive(Debug)]
@@ -62,6 +62,8 @@ pub(crate) struct Hold {
     pub shift: [f64; 2],
     /// Whether its controller steps for as long as the voltage is outside those.
     pub may_hunt: bool,
+    /// The share by which loads and shunts may widen a step, if it feeds the area.
+    pub widening: f64,
 }
 
 /// What the file shows of whether a tap changer moves.
@@ -82,7 +84,8 @@ impl Link {
     /// The least and most voltage that its taps are set to hold, under any load.
     pub fn held_voltages(&self) -> Option<[f64; 2]> {
         let ([low, high], [least, most]) = (self.hold.voltages?, self.hold.shift);
-        let jump = self.taps.map_or(0.0, |it| it.widest_step()) * (high + most) - (high - low);
+        let step = self.taps.map_or(0.0, |it| it.widest_step()) * (1.0 + self.hold.widening);
+        let jump = step * (high + most) - (high - low);
         // Taps that jump over a dead band hunt round it. A setpoint that moves may end at the band's edge,
         // where the taps need room round it.
         let share = if self.hold.may_hunt {
@@ -109,7 +112,13 @@ impl Link {
 
 impl Controller {
     /// What it holds at a link, once some others move its setpoint.
-    fn compensated(&self, hold: &Hold, link: &Link, compensations: &[&Compensation]) -> Hold {
+    fn compensated(
+        &self,
+        hold: &Hold,
+        link: &Link,
+        compensations: &[&Compensation],
+        meaning: Meaning,
+    ) -> Hold {
         let mut hold = hold.clone();
         let (Some([low, high]), [_, ..]) = (hold.voltages, compensations) else {
             return hold;
@@ -126,9 +135,12 @@ impl Controller {
             ];
             hold.tuning += &it.tuning;
         }
-        // Unlike transformers in parallel carry unlike loads, so separate controllers would disagree.
-        if self.holds.len() == 1 {
+        // Unlike transformers in parallel carry unlike loads, and each gets a setpoint from its own.
+        if self.holds.len() == 1 || meaning.whole_ranges {
             hold.tuning += &format!("{:.9}", link.branch.impedance);
+        }
+        if meaning.whole_ranges && hold.tuning.contains("loading_percent") {
+            hold.tuning += &format!("{:.9?}", link.branch.limits);
         }
         hold
     }
@@ -170,7 +182,7 @@ impl Circuit {
                 .map_or(&[][..], Vec::as_slice);
             for (at, hold) in &controller.holds {
                 let link = &mut self.links[*at];
-                let hold = &controller.compensated(hold, link, compensations);
+                let hold = &controller.compensated(hold, link, compensations, self.meaning);
                 match (&link.drive, acts) {
                     (Drive::Controlled(other), true) if link.hold != *hold => {
                         let cause = format!("its controllers {other} and {id} disagree");
@@ -218,6 +230,9 @@ impl Circuit {
         }
         problems.keep(self.check_known(locked));
         problems.keep(demand_locks(loose));
+        if self.meaning.whole_ranges {
+            self.widen_hunting_steps();
+        }
         problems.or(())
     }
 
@@ -279,7 +294,7 @@ impl Circuit {
                 Drive::Presumed if has_band => "its taps can move under load",
                 Drive::Presumed | Drive::Still(_) => continue,
             };
-            let obstacle = match link.tapped(None) {
+            let obstacle = match link.tapped(None, self.meaning) {
                 _ if stated.binary_search(at).is_ok() => {
                     "regulated_substation is false: list it in regulators if they do move"
                 }

@@ -150,9 +150,13 @@ impl Circuit {
                 buses[position] = bus;
             }
         }
-        for branch in chains.branches {
+        for (branch, outer) in chains.branches.into_iter().zip(chains.outer_limits) {
             if let [Some(from), Some(to)] = [positions[branch.from], positions[branch.to]] {
-                let limits = branch.limits;
+                let limits = if self.meaning.whole_ranges {
+                    outer
+                } else {
+                    branch.limits
+                };
                 branches.push((Branch { from, to, ..branch }, limits));
             }
         }
@@ -193,8 +197,7 @@ impl Circuit {
                 continue;
             };
             if bus == 0 && is_regulated {
-                let cause = "it switches on a regulated substation's high side, which isn't modelled: list its controller in locked if it stays as saved";
-                return Err(Error::new(&self.file, format!("shunt {index}"), cause));
+                return Err(self.refuse_high_bank(*index));
             }
             let highest = if bus == 0 { band[1] } else { buses[bus].v_max };
             switched.push(Switched {
@@ -241,6 +244,11 @@ impl Circuit {
             positions,
             substation,
         })
+    }
+
+    pub(super) fn refuse_high_bank(&self, index: u64) -> Error {
+        let cause = "it switches on a regulated substation's high side, which isn't modelled: list its controller in locked if it stays as saved";
+        Error::new(&self.file, format!("shunt {index}"), cause)
     }
 
     /// Each bus has the name of its first node, and the tightest limits of them all.

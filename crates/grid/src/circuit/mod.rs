@@ -51,6 +51,8 @@ pub(crate) struct Circuit {
     /// What it calls its buses, by their numbers.
     pub bus_names: HashMap<u64, String>,
     pub controllers: Vec<Controller>,
+    /// What `locked` can name.
+    pub lockable: Elements,
     /// The shunts that switch, by their indices.
     pub switched: BTreeMap<u64, Bank>,
     pub warnings: Vec<Problem>,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 
 use super::{Circuit, Drive, Equipment, Link, Node};
-use crate::{Branch, Bus, Complex, Reference, Regulator, limits};
+use crate::{Branch, Bus, Complex, Meaning, Reference, Regulator, limits};
 
 /// What a stub drops at its rating, per unit.
 const STUB_DROP: f64 = 1e-6;
@@ -18,7 +18,7 @@ const HALF_BAND: f64 = 0.01;
 /// A transformer may drop less than this at its rating, so that a lower ratio always raises the voltage.
 const MOST_DROP: f64 = limits::VOLTAGE[0];
 
-/// One of `regulators` in `area.toml`. It overrides what the network file says.
+/// One of `regulators` in `area.toml`. It adds to what a controller in the network file may do.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StatedRegulator {
@@ -68,7 +68,11 @@ struct Motion {
 
 impl Link {
     /// What its taps do, if they move and enough is known of that.
-    pub fn tapped(&self, stated: Option<&StatedRegulator>) -> Result<Tapped, &'static str> {
+    pub fn tapped(
+        &self,
+        stated: Option<&StatedRegulator>,
+        meaning: Meaning,
+    ) -> Result<Tapped, &'static str> {
         let mut branch = self.branch.clone();
         if matches!(self.drive, Drive::Still(_)) {
             return Err("its taps are locked, or can't move");
@@ -92,13 +96,21 @@ impl Link {
                 );
             }
         };
-        let band = (stated.map(|it| it.voltage_pu).or(self.hold.voltages))
+        let mut band = (stated.map(|it| it.voltage_pu).or(self.hold.voltages))
             .filter(|&[low, high]| {
                 limits::VOLTAGE[0] <= low && low <= high && high <= limits::VOLTAGE[1]
             })
             .ok_or("nothing gives the voltage that it holds: list it in regulators")?;
-        let shift = stated.map_or(self.hold.shift, |_| [0.0; 2]);
-        if stated.is_none() && self.hold.node == Some(branch.from) {
+        let mut shift = stated.map_or(self.hold.shift, |_| [0.0; 2]);
+        let is_controlled = meaning.whole_ranges && matches!(self.drive, Drive::Controlled(_));
+        if let (Some(_), Some(own), true) = (stated, self.hold.voltages, is_controlled) {
+            // The narrower band hunts more, so it is taken to move over both.
+            let low = band[0].min(own[0] + self.hold.shift[0]);
+            let high = band[1].max(own[1] + self.hold.shift[1]);
+            band = std::cmp::min_by(band, own, |a, b| (a[1] - a[0]).total_cmp(&(b[1] - b[0])));
+            shift = [low - band[0], high - band[1]];
+        }
+        if (stated.is_none() || is_controlled) && self.hold.node == Some(branch.from) {
             (branch, end) = (reversed(branch), 1 - end);
         }
         let is_vague = stated.is_none() && self.drive == Drive::Marked;
@@ -178,6 +190,8 @@ pub(super) struct Chains {
     pub first: usize,
     pub buses: Vec<Bus>,
     pub branches: Vec<Branch>,
+    /// For each of those, the limits that its transformers' own imply.
+    pub outer_limits: Vec<[f64; 2]>,
     /// Each with the node that it holds, and its links. It has no branch yet.
     pub regulators: Vec<(usize, Vec<usize>, Regulator)>,
 }
@@ -207,9 +221,15 @@ impl Circuit {
             ..Chains::default()
         };
         for bank in banks.into_values().flatten() {
-            let branch = joined(&Vec::from_iter(bank.iter().map(|it| &it.1.branch)), 1.0);
+            let members = Vec::from_iter(bank.iter().map(|it| &it.1.branch));
+            let (branch, [near, far]) = (joined(&members, 1.0), joined(&members, -1.0).limits);
             let widening = widenings.map_or(1.0, |it| it[chains.regulators.len()]);
             let (held, regulator) = chains.add(branch, &bank[0].1.motion, widening);
+            // Only the last has the far end's limit, and an outer limit never tightens a branch's own.
+            chains
+                .outer_limits
+                .resize(chains.branches.len() - 1, [near; 2]);
+            chains.outer_limits.push([far; 2]);
             chains
                 .regulators
                 .push((held, bank.iter().map(|it| it.0).collect(), regulator));

@@ -1,15 +1,47 @@
-//! How far the shunts behind a regulator widen its steps. `docs/internals/regulators.md` derives it.
+//! How far the shunts behind a tap changer widen its steps. `docs/internals/regulators.md` derives it.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::Circuit;
+use super::substation::MOST_DROP;
+use super::{Circuit, Equipment, Link};
 use crate::{Error, Network, Result};
 
 /// The share of a step that may come back to it through the network. At 1 the voltage runs away.
 const MOST_FEEDBACK: f64 = 0.9;
 
 impl Circuit {
+    /// Finds each [`super::Hold::widening`]. Switching may put any of the area's shunts behind any transformer.
+    pub(super) fn widen_hunting_steps(&mut self) {
+        let fixed = self.nodes.iter().map(|it| it.bus.shunt);
+        let charging = self.links.iter().flat_map(|it| it.branch.shunts);
+        let swings = self.switched.values().map(|it| it.half.norm());
+        let susceptance: f64 = fixed
+            .chain(charging)
+            .map(|it| it.im.max(0.0))
+            .chain(swings)
+            .sum();
+        for at in 0..self.links.len() {
+            let link = &self.links[at];
+            let (Some([low, _]), true) = (link.hold.voltages, link.hold.may_hunt) else {
+                continue;
+            };
+            let others = match link.equipment {
+                Equipment::Winding { .. } => &self.links[at + 1..at + 3],
+                _ => &[],
+            };
+            let whole = |of: fn(&Link) -> f64| of(link) + others.iter().map(of).fold(0.0, f64::max);
+            let drop = whole(|it| {
+                it.branch.impedance.norm() * it.branch.limits[0].min(it.branch.limits[1])
+            })
+            .min(MOST_DROP);
+            let feedback =
+                (2.0 * whole(|it| it.branch.impedance.norm()) * susceptance).min(MOST_FEEDBACK);
+            let low = (low + link.hold.shift[0]).max(crate::limits::VOLTAGE[0]);
+            self.links[at].hold.widening = (low + drop) / (low - drop) / (1.0 - feedback) - 1.0;
+        }
+    }
+
     /// What each regulator's step is multiplied by. `banks` has the node that each holds, and one of its links.
     pub(super) fn widenings(
         &self,

@@ -49,7 +49,7 @@ impl Elements {
         sets
     }
 
-    fn lost_ratings(&self, earlier: &Self) -> Vec<String> {
+    pub(crate) fn lost_ratings(&self, earlier: &Self) -> Vec<String> {
         let (then, now) = (earlier.ratings(), self.ratings());
         // Buses may have been numbered afresh, so those of a table that went are matched with those that came.
         let mut strays = HashMap::<_, [Ratings; 2]>::new();

@@ -6,8 +6,10 @@
 mod bindings;
 mod losses;
 mod reference;
+mod renumbering;
 
-use std::collections::HashMap;
+use std::cell::OnceCell;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,8 @@ use crate::error::quoted;
 pub use bindings::Bindings;
 pub(crate) use losses::{BusLimits, lost_limits};
 pub use reference::Reference;
+pub(crate) use renumbering::Buses;
+pub use renumbering::Renumbering;
 
 /// A branch, a generator or a device, as one file has it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -94,7 +98,7 @@ impl Element {
     }
 }
 
-fn site(buses: &[u64]) -> String {
+pub(crate) fn site(buses: &[u64]) -> String {
     let numbers = Vec::from_iter(buses.iter().map(u64::to_string));
     format!("bus:{}", numbers.join("-"))
 }
@@ -109,7 +113,7 @@ fn number_key(number: usize) -> String {
 }
 
 /// Whether a name may have been made from an index, as `Line 3` is, and so would stay with the index.
-fn is_counted(name: &str, index: u64) -> bool {
+pub(crate) fn is_counted(name: &str, index: u64) -> bool {
     let numbers = name.split(|it: char| !it.is_ascii_digit());
     (numbers.filter_map(|it| it.parse::<u64>().ok())).any(|it| it.abs_diff(index) <= 1)
 }
@@ -210,9 +214,7 @@ impl Elements {
             true => "may be another of those there".to_owned(),
             false => format!("is {now}"),
         };
-        let rows = self.namesake(then).into_iter().chain(self.twins(then));
-        let mut rows = rows.take(MOST_TRIED);
-        let cure = match rows.find(|&at| self.is_same(at + 1, meant)) {
+        let cure = match self.find(meant) {
             Some(at) => format!("call it {}", self.stable_name(at)),
             None => format!("say again which {noun} is meant"),
         };
@@ -234,6 +236,51 @@ impl Elements {
             }
         }
         Ok(())
+    }
+
+    /// The same for a list that says one thing of all that it names, `then` and `now`. Its entries may trade
+    /// their elements, and those may follow their buses to new numbers.
+    pub(crate) fn check_set_kept(
+        &self,
+        (earlier, renumbering): (&Self, &Renumbering),
+        [then, now]: [BTreeSet<Reference>; 2],
+    ) -> Result<(), String> {
+        let meant = |reference| {
+            let own = earlier.identity(earlier.row(reference).ok()?);
+            Some((renumbering.apply(&own), own))
+        };
+        let listed = OnceCell::new();
+        let listed = || {
+            listed.get_or_init(|| {
+                BTreeSet::from_iter(then.iter().filter_map(|it| self.find(&meant(it)?.0?)))
+            })
+        };
+        for reference in then.intersection(&now) {
+            let Some((moved, own)) = meant(reference) else {
+                continue;
+            };
+            let row = self.row(reference)?;
+            let kept = match moved {
+                Some(moved) => self.check(reference, &moved),
+                None => (renumbering.check_site(reference, &own, (self, row)))
+                    .and(self.check(reference, &own)),
+            };
+            if kept.is_err() && !listed().contains(&(row - 1)) {
+                kept?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The place, from 0, of an element from another file.
+    pub fn find(&self, meant: &Identity) -> Option<usize> {
+        let places = self
+            .namesake(&meant.element)
+            .into_iter()
+            .chain(self.twins(&meant.element));
+        places
+            .take(MOST_TRIED)
+            .find(|&at| self.is_same(at + 1, meant))
     }
 
     /// A name of its own decides. Without one its buses do, and between twins their figures.

@@ -34,6 +34,9 @@ impl Case {
                 .unwrap_or_default(),
             ..Circuit::default()
         };
+        circuit.bus_names = (self.buses.iter().map(|it| it.id))
+            .zip(self.bus_names.clone())
+            .collect();
         self.add_buses(&mut circuit);
         self.add_generators(&mut circuit, &mut problems);
         for (branch, row) in self.branches.iter().zip(1..) {

@@ -311,6 +311,7 @@ impl Evaluator<'_, '_> {
 
     /// A matrix or a cell array, from after its opening bracket.
     fn brackets(&mut self, close: &str, context: Context) -> Step<Value> {
+        let mut texts = Vec::new();
         let (mut matrix, mut row) = (Matrix::default(), Matrix::default());
         let (mut numeric, mut separated, mut has_numbers) = (close == "]", true, false);
         loop {
@@ -324,7 +325,10 @@ impl Evaluator<'_, '_> {
                     return Ok(if numeric {
                         Value::Matrix(matrix)
                     } else {
-                        Value::Cells { has_numbers }
+                        Value::Cells {
+                            has_numbers,
+                            texts: texts.into(),
+                        }
                     });
                 }
                 row.cells.clear();
@@ -335,6 +339,10 @@ impl Evaluator<'_, '_> {
                 let element = self.element(context)?;
                 let is_numeric = matches!(element, Value::Number(_) | Value::Matrix(_));
                 (numeric, has_numbers) = (numeric & is_numeric, has_numbers | is_numeric);
+                if let Value::Text(text) = &element {
+                    self.spend(text.len())?;
+                    texts.push(text.to_string());
+                }
                 if numeric {
                     let simple = element.as_number().is_some() && row.rows <= 1;
                     self.spend(if simple {

@@ -64,7 +64,7 @@ fn may_matter(meaning: Meaning, name: &str, value: &Value) -> bool {
             let is_off = |row: &[f64]| switches.iter().any(|at| row.get(at - 1) == Some(&0.0));
             !matrix.each_row().all(is_off)
         }
-        Value::Cells { has_numbers } => *has_numbers,
+        Value::Cells { has_numbers, .. } => *has_numbers,
         Value::Number(_) | Value::Text(_) => false,
     }
 }

@@ -20,6 +20,7 @@ pub(super) enum Value {
     Text(String),
     /// A cell array or a list of strings. No table that is read is one.
     Cells {
+        texts: std::rc::Rc<[String]>,
         has_numbers: bool,
     },
 }

@@ -19,6 +19,8 @@ pub use elements::Part;
 pub struct Case {
     pub base_mva: f64,
     pub buses: Vec<Bus>,
+    /// `bus_name`, if it has one for each bus.
+    pub bus_names: Vec<String>,
     pub generators: Vec<Generator>,
     pub branches: Vec<Branch>,
     pub dc_lines: Vec<DcLine>,

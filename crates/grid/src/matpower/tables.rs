@@ -183,7 +183,12 @@ pub(super) fn read(meaning: crate::Meaning, file: &str, fields: &Fields) -> Resu
     for (line, cost) in dc_lines.iter_mut().zip(costs) {
         line.cost = Some(cost);
     }
+    let bus_names = match fields.get("bus_name") {
+        Some(Value::Cells { texts, .. }) if texts.len() == buses.len() => texts.to_vec(),
+        _ => Vec::new(),
+    };
     tables.problems.or(Case {
+        bus_names,
         base_mva,
         buses,
         generators,

@@ -56,6 +56,11 @@ pub(super) fn class<'a>(row: Row<'a>) -> &'a str {
         .unwrap_or("Controller")
 }
 
+/// As [`Controller::id`].
+pub(super) fn id(row: Row) -> Result<String> {
+    Ok(format!("{}:{}", class(row).escape_debug(), row.index()?))
+}
+
 /// Whether all that it does is to set figures from a time series, or to leave them as they are.
 pub(super) fn is_constant(row: Row) -> bool {
     class(row) == "ConstControl"
@@ -102,7 +107,7 @@ impl Reader {
             compensation,
         } = effect.unwrap_or_default();
         self.circuit.controllers.push(Controller {
-            id: format!("{}:{}", class(row).escape_debug(), row.index()?),
+            id: id(row)?,
             place: row.name(),
             in_service,
             is_modelled,
@@ -171,6 +176,7 @@ impl Reader {
             if let Some(link) = own.map(|(_, &(link, _))| link).min() {
                 let node = self.terminal(link, saved["side"].as_str().unwrap_or_default());
                 let hold = Hold {
+                    widening: 0.0,
                     shift: [0.0; 2],
                     may_hunt: has("vm_lower_pu") && self.circuit.meaning.controls,
                     voltages: Some([low / (1.0 + tolerance), high / (1.0 - tolerance)]),

@@ -9,6 +9,7 @@ mod devices;
 mod elements;
 mod import;
 mod json;
+mod locks;
 mod options;
 mod protection;
 mod row;
@@ -20,7 +21,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use crate::circuit::{Bank, Circuit, IgnoredTap, Node};
 use crate::elements::Label;
 use crate::error::Problems;
-use crate::{Error, ExchangeLimits, Meaning, Problem, Result, limits, text};
+use crate::{Elements, Error, ExchangeLimits, Meaning, Problem, Result, limits, text};
 use branches::{IMPEDANCE, LINE, TRAFO, TRAFO3W};
 pub use import::Import;
 use json::{Net, Row};
@@ -154,7 +155,9 @@ fn circuit(net: &Net, meaning: Meaning) -> Result<Circuit> {
     problems.keep(reader.circuit.check_links());
     problems.keep(options::check(net, &reader));
     problems.keep(reader.finish());
-    problems.or(reader.circuit)
+    let mut circuit = problems.or(reader.circuit)?;
+    circuit.lockable = Elements::new("lock", locks::read(net)?);
+    Ok(circuit)
 }
 
 /// An element is anything that is in service and joined to a bus, so this also catches tables that

@@ -109,6 +109,7 @@ impl Reader {
         let [low, high] =
             ["autoTapMin", "autoTapMax"].map(|it| figure(it).or(figure("autoTapSetp")));
         let hold = Hold {
+            widening: 0.0,
             shift: [0.0; 2],
             may_hunt: false,
             tuning: String::new(),

@@ -5,14 +5,16 @@ use std::collections::BTreeMap;
 use super::Responder;
 use crate::error::quoted;
 use crate::{
-    AreaFiles, Branch, Bus, Complex, Curve, Device, Error, Flexible, Kind, Network, PowerFlow,
-    Result,
+    AreaFiles, Branch, Bus, Complex, Curve, Day, Device, Error, Flexible, Kind, Meaning, Network,
+    PowerFlow, Profile, Result,
 };
 
 /// How the name of a stub's branch starts.
 pub(crate) const STUB_NAME: &str = "the devices at ";
 /// What a stub drops when it carries all of its devices' power, per unit.
 const STUB_DROP: f64 = 1e-7;
+/// A load's profile may have any size, so its stub is made for at least this. 50 MVA then lose 0.25 kvar in it.
+const LEAST_SCALED_MVA: f64 = 1.0;
 /// A stub's bus has this much more room than its parent, so that it never binds.
 const STUB_ROOM: f64 = 0.01;
 /// How many times a change in voltage the curves may send back. Beyond that, power flows are too slow to settle.
@@ -20,12 +22,15 @@ const MOST_FEEDBACK: f64 = 5.0;
 /// A change in voltage that is small enough to measure that by.
 const PROBE: f64 = 1e-4;
 
+const RISING: &str = "it gives more as its voltage rises, which widens the steps of the regulator in front of it: make it a shunt";
+
 /// Takes each device that has a rule, with its bus and its place among the `flexible` ones or the loads.
 /// `band` is the interface's voltage, unless that is a regulated substation's high side.
 pub(crate) fn place(
     ruled: &[(&Device, usize, usize)],
     (network, flexible): (&mut Network, &mut [Flexible]),
     band: Option<[f64; 2]>,
+    meaning: Meaning,
 ) -> Result<Vec<Responder>> {
     if ruled.is_empty() {
         return Ok(Vec::new());
@@ -53,9 +58,7 @@ pub(crate) fn place(
         };
         let [p, q] = [0, 1].map(|it| own.rule.current[it] + 2.0 * own.rule.impedance[it]);
         if regulators[bus].is_some() && device.power.re * p + device.power.im * q > 0.0 {
-            return Err(refusal(
-                "it gives more as its voltage rises, which widens the steps of the regulator in front of it: make it a shunt",
-            ));
+            return Err(refusal(RISING));
         }
         let [least, most] =
             (own.rule.q_of_u.as_ref()).map_or([0.0; 2], |it| it.span(voltages, 0.0));
@@ -64,7 +67,12 @@ pub(crate) fn place(
             hand_over(&mut own, &mut flexible[place], reactive).map_err(|it| refusal(&it))?;
         }
         if own.rule != Default::default() {
-            *sizes.entry(bus).or_insert(0.0) += device.power.l1_norm() / base + reactive;
+            let size: &mut f64 = sizes.entry(bus).or_default();
+            *size += device.power.l1_norm() / base + reactive;
+            let is_scaled = device.profile != Profile::Constant || device.q_profile.is_some();
+            if meaning.whole_ranges && is_scaled && !own.is_flexible {
+                *size = size.max(LEAST_SCALED_MVA / base);
+            }
             responders.push(own);
         }
     }
@@ -77,6 +85,44 @@ pub(crate) fn place(
     }
     responders.sort_by_key(|it| it.bus);
     Ok(responders)
+}
+
+impl Day {
+    /// Refuses a period in which the loads behind a regulator together give more P, or more Q, as their voltage rises.
+    pub(crate) fn check_rising_loads(&self) -> Result<()> {
+        if self.responders.is_empty() || self.network.regulators.is_empty() {
+            return Ok(());
+        }
+        let regulators = self.network.regulators_above();
+        for (period, profiles) in self.profiles.iter().enumerate() {
+            let mut slopes = BTreeMap::<_, Vec<_>>::new();
+            for it in self.responders.iter().filter(|it| !it.is_flexible) {
+                let Some(regulator) = regulators[it.bus] else {
+                    continue;
+                };
+                let given = self.loads[it.place].injection(profiles);
+                for (axis, given) in [given.re, given.im].into_iter().enumerate() {
+                    let slope = given * (it.rule.current[axis] + 2.0 * it.rule.impedance[axis]);
+                    slopes
+                        .entry((regulator.branch, axis))
+                        .or_default()
+                        .push((slope, it.bus));
+                }
+            }
+            let rising = slopes
+                .values()
+                .filter(|it| it.iter().map(|it| it.0).sum::<f64>() > 0.0);
+            if let Some(&(_, bus)) = rising.flatten().max_by(|a, b| a.0.total_cmp(&b.0)) {
+                let place = format!(
+                    "a load at {}, at {}",
+                    self.network.buses[bus].name,
+                    self.time(period)
+                );
+                return Err(Error::new(AreaFiles::DEVICES, place, RISING));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Leaves a flexible device's Q to its curve, which gives up to `reactive`. Its P makes room for that.

@@ -1,7 +1,7 @@
 //! References that outlive their file, and limits that the next file loses.
 
 use flexgate_grid::matpower::{Case, Part};
-use flexgate_grid::{Elements, Reference};
+use flexgate_grid::{Area, Elements, Reference, Standing};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -16,6 +16,18 @@ fn row(elements: &Elements, reference: &str) -> Result<usize, String> {
 fn kept(then: &Net, now: &Net, reference: &str) -> Result<(), String> {
     let [then, now] = [then, now].map(|it| it.area().area());
     (now.branches()).check_kept(then.branches(), [&reference.into()])
+}
+
+pub fn follows(now: &Area, then: &Area) -> Result<(), String> {
+    now.check_references(then, [&Standing::default(); 2])
+}
+
+fn keeps_outage(now: &Area, then: &Area, id: &str) -> Result<(), String> {
+    let standing = Standing {
+        outages: [id.to_owned()].into(),
+        ..Standing::default()
+    };
+    now.check_references(then, [&standing; 2])
 }
 
 fn with_switches(net: Net, switches: &[(u64, &str)]) -> Net {
@@ -137,11 +149,11 @@ fn a_devices_index_must_stay_with_it_and_its_own_name_may_move() {
         let net = (buses.iter()).fold(town(), |net, bus| net.with("sgen", json!({"bus": bus})));
         net.area().area()
     };
-    let check = |buses| plants(buses).check_devices_kept(&plants([1, 2]), ["sgen:0"]);
+    let check = |buses| keeps_outage(&plants(buses), &plants([1, 2]), "sgen:0");
     assert_eq!(check([1, 3]), Ok(()));
     assert!(check([2, 1]).is_err_and(|it| it.ends_with("call it sgen:1")));
     let moved = sample().with("roof,3", "roof,4").area();
-    assert_eq!(moved.check_devices_kept(&sample().area(), ["roof"]), Ok(()));
+    assert_eq!(keeps_outage(&moved, &sample().area(), "roof"), Ok(()));
 }
 
 #[test]
@@ -152,8 +164,8 @@ fn a_device_must_follow_its_bus_to_a_new_number() {
         sample.devices += &format!("mill,{bus},load,1\n");
         sample.area()
     };
-    let check = |names, bus| area(names, bus).check_buses_kept(&area(["east", "west"], 4));
-    assert!(check(["west", "east"], 4).is_err_and(|it| it.ends_with("now bus 5")));
+    let check = |names, bus| follows(&area(names, bus), &area(["east", "west"], 4));
+    assert!(check(["west", "east"], 4).is_err_and(|it| it.contains("now bus 5:")));
     for (names, bus) in [
         (["west", "east"], 5),
         (["north", "west"], 4),
@@ -219,4 +231,45 @@ fn a_name_that_an_export_counts_hides_no_move() {
     }
     let [then, rebuilt] = [1, 3].map(|bus| with_switches(town(), &[(bus, "Mill Lane 17")]));
     assert_eq!(kept(&then, &rebuilt, "Mill Lane 17"), Ok(()));
+}
+
+#[test]
+fn a_number_that_is_also_a_name_is_not_taken_for_a_row() {
+    let area = with_switches(town(), &[(1, "005"), (3, "004"), (3, "6")])
+        .area()
+        .area();
+    let found = |cell: &str| {
+        let table = flexgate_grid::table::Table::parse(
+            "list",
+            format!("branch\n{cell}").as_bytes(),
+            &["branch"],
+        )
+        .unwrap();
+        let reference = area
+            .branches()
+            .reference_in(table.rows().next().unwrap(), "branch");
+        reference.map(|it| area.branches().row(&it).unwrap())
+    };
+    assert_eq!(
+        ["005", "\"004\"", "6", "1"].map(found),
+        [4, 5, 6, 1].map(Ok)
+    );
+    assert!(found("5").is_err_and(|it| it.to_string().contains("name:005")));
+}
+
+#[test]
+fn a_case_keeps_its_other_limits_too() {
+    let limited = "mpc.branch(:, 8) = 15; mpc.branch(:, 12) = -4; mpc.branch(:, 13) = 4;";
+    let lost = |code: &str| case(&format!("{limited}{code}")).lost_limits(&case(limited));
+    for (code, words) in [
+        ("mpc.branch(2, 8) = 9999;", "emergency ratings: bus:2-3"),
+        ("mpc.branch(2, 13) = 360;", "angle limit: bus:2-3"),
+        ("mpc.gen(1, 4) = 9999;", "lost a limit: bus:1"),
+    ] {
+        assert!(lost(code).is_some_and(|it| it.ends_with(words)), "{code}");
+    }
+    assert_eq!(
+        lost("mpc.branch(:, 8) = 0; mpc.branch(:, 13) = 30; mpc.gen(1, 4) = 900;"),
+        None
+    );
 }

@@ -5,10 +5,11 @@ use serde_json::{Value, json};
 
 use crate::controls::{banded, object};
 use crate::net::{Net, town};
+use crate::references::follows;
 use crate::sample::{all_periods, assert_near};
 
 /// Transformers of these ratings, from `trafo 2` on, feed bus 4 from the end of the town's line. A cable goes on to a load.
-fn with_inner(ratings: &[f64], cells: &Value) -> Net {
+pub fn with_inner(ratings: &[f64], cells: &Value) -> Net {
     let mut net = town().with("bus", json!({})).with("bus", json!({}));
     for mva in ratings {
         let mut own =
@@ -25,7 +26,7 @@ fn helped(net: Net) -> Net {
     net.with("sgen", json!({"bus": 4, "p_mw": 0, "q_mvar": 0, "sn_mva": 9, "min_q_mvar": -5, "max_q_mvar": 5, "controllable": true}))
 }
 
-fn holding(net: Net, transformers: &[usize], side: &str, [low, high]: [f64; 2]) -> Net {
+pub fn holding(net: Net, transformers: &[usize], side: &str, [low, high]: [f64; 2]) -> Net {
     let saved = json!({"element": "trafo", "element_index": transformers, "side": side, "vm_lower_pu": low, "vm_upper_pu": high});
     net.with("controller", object("DiscreteTapControl", saved))
 }
@@ -269,8 +270,8 @@ fn a_listed_regulator_is_neither_ignored_nor_moved() {
     listing(&net, "'1'").is_refused(&["leave out the quotes"]);
     let moved = with_inner(&[6.0], &json!({"hv_bus": 2}));
     let [then, now] = [&net, &moved].map(|it| listing(it, "'trafo:2'").area());
-    then.check_regulators_kept(&then).unwrap();
-    now.check_regulators_kept(&then).unwrap_err();
+    follows(&then, &then).unwrap();
+    follows(&now, &then).unwrap_err();
     let count = |area: &flexgate_grid::Area| {
         let findings = area.survey(&all_periods(area)).unwrap().findings;
         findings.into_iter().find(|it| it.0 == "branches").unwrap()

@@ -18,7 +18,7 @@ fn injected(day: &Day, voltage: f64) -> Complex {
     whole(day) - whole(&town().area().day())
 }
 
-fn plant(cells: Value, sets: &str, y_vals: [f64; 2]) -> Net {
+pub fn plant(cells: Value, sets: &str, y_vals: [f64; 2]) -> Net {
     let saved = json!({"input_element": "res_bus", "input_variable": "vm_pu", "input_element_index": 3,
         "output_element": "sgen", "output_variable": sets, "output_element_index": 0, "characteristic_index": 0});
     let points = json!({"x_vals": [1, 1.08], "y_vals": y_vals});

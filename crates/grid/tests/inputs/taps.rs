@@ -336,7 +336,7 @@ fn the_band_takes_in_a_controller_that_hunts() {
     let net = bank(&[json!({"tap_step_percent": 1.5})]);
     regulated(&net).day();
     let net = net.with("controller", json!({"object": object}));
-    regulated(&net).is_refused(&["its steps may give 0.99"]);
+    regulated(&net).is_refused(&["its steps may give 0.988"]);
     let import = flexgate_grid::Import {
         start: "2027-06-01T10:00:00Z".parse().ok(),
         ..plain()

@@ -18,7 +18,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use grid::matpower::{Case, Part};
 use grid::table::Table;
-use grid::{Error, Forecast};
+use grid::{Error, Forecast, Renumbering};
 use inbox::{Files, Inbox};
 use jiff::Timestamp;
 use optimiser::{Bus, Transmission};
@@ -67,6 +67,8 @@ pub struct Inputs {
     loads: Vec<Option<String>>,
     units: Vec<Unit>,
     meter: Vec<Reading>,
+    /// Why a new `meter.csv` like this one is refused. One that an earlier release stored stays in force.
+    misread_meter: Option<String>,
     contingencies: Contingencies,
 }
 
@@ -135,16 +137,63 @@ impl Inputs {
         ) else {
             return Ok(());
         };
-        rows::check_kept(meant.mentions(name), self.mentions(name), Timestamp::MIN)
+        let renumbering = self.grid.case().renumbering(then.grid.case());
+        self.check_buses_kept(&meant, &renumbering)
+            .and_then(|()| {
+                rows::check_kept(
+                    meant.mentions(name),
+                    self.mentions(name),
+                    &renumbering,
+                    Timestamp::MIN,
+                )
+            })
             .map_err(|cause| format!("{name}: it came before the {CASE} in force: {cause}"))
     }
 
     fn check_rows_kept(&self, before: &Self, start: Timestamp) -> Result<(), String> {
+        let renumbering = self.grid.case().renumbering(before.grid.case());
+        (self.check_buses_kept(before, &renumbering))
+            .map_err(|cause| format!("{CASE}: {cause}"))?;
         LISTS.into_iter().try_for_each(|(name, noun)| {
-            rows::check_kept(before.mentions(name), self.mentions(name), start).map_err(|cause| {
+            rows::check_kept(
+                before.mentions(name),
+                self.mentions(name),
+                &renumbering,
+                start,
+            )
+            .map_err(|cause| {
                 format!("{CASE}: it would move {noun}: {cause}, with another row or name in {name}")
             })
         })
+    }
+
+    /// Refuses an area or a profile that has kept a number which is another bus's now.
+    fn check_buses_kept(&self, before: &Self, renumbering: &Renumbering) -> Result<(), String> {
+        let refusal = |what: &str, cause, list| {
+            format!("{what} is at {cause}: deliver {list} with the new numbers")
+        };
+        let number = |it: &Self, area| Some(it.grid.case().buses[it.grid.row(it.bus(area)?)].id);
+        for area in self.interfaces.keys() {
+            if let Some(bus) = number(self, area).filter(|it| number(before, area) == Some(*it)) {
+                renumbering
+                    .check(bus)
+                    .map_err(|it| refusal(area, it, INTERFACES))?;
+            }
+        }
+        let [then, now] = [before, self].map(|it| {
+            let buses = it.grid.case().buses.iter().zip(&it.loads);
+            BTreeMap::from_iter(
+                buses.filter_map(|(bus, profile)| Some((bus.id, profile.as_ref()?))),
+            )
+        });
+        for (&bus, profile) in then.iter().filter(|it| now.get(it.0) == Some(it.1)) {
+            if renumbering.number(bus).and_then(|it| now.get(&it)) != Some(profile) {
+                renumbering
+                    .check(bus)
+                    .map_err(|it| refusal(&format!("the profile {profile}"), it, LOADS))?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes the name of one of the [`LISTS`].
@@ -208,6 +257,8 @@ impl Inputs {
                 units::parse(it, case, &catalogue, profiles)
             })?,
             meter: any(bytes(METER), |it| units::meter(it, case, &catalogue))?,
+            misread_meter: bytes(METER)
+                .and_then(|it| Some(units::check_meter(it).err()?.to_string())),
             contingencies: any(bytes(CONTINGENCIES), |it| {
                 Contingencies::parse(it, case, &catalogue)
             })?,

@@ -8,7 +8,9 @@ use jiff::Timestamp;
 use protocol::calls::MAX_MESSAGE_BYTES;
 
 use super::profiles::LOAD;
-use super::{CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LOADS, OUTAGES, PROFILES, UNITS};
+use super::{
+    CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LOADS, METER, OUTAGES, PROFILES, UNITS,
+};
 use crate::alarms::{Alarm, some_of};
 
 /// The files that change together go to the registry in one message.
@@ -53,7 +55,12 @@ impl InputReader {
 
     /// Each way in which these inputs may give a schedule that looks better than it is, or none.
     pub fn doubts(&self, inputs: &Inputs) -> Vec<Alarm> {
-        let mut alarms = Vec::new();
+        let mut alarms = Vec::from_iter(
+            inputs
+                .misread_meter
+                .clone()
+                .map(|it| Alarm::notice("misread", it)),
+        );
         let lines = (inputs.grid.case().branches.iter()).filter(|it| it.in_service);
         let (all, unrated) = (
             lines.clone().count(),
@@ -131,6 +138,10 @@ impl Reader for InputReader {
             CONTINGENCIES => &["contingency", "element", "row"],
             _ => &[],
         }
+    }
+
+    fn admit(&self, name: &str, inputs: &Inputs, _: Option<&Inputs>) -> Result<(), String> {
+        (inputs.misread_meter.clone().filter(|_| name == METER)).map_or(Ok(()), Err)
     }
 
     fn parse(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {

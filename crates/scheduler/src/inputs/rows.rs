@@ -1,10 +1,10 @@
 //! How a list names the case's elements, and keeps meaning the same ones when the case changes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use grid::matpower::{Case, Part};
 use grid::table::{Row, Table};
-use grid::{Elements, Reference};
+use grid::{Elements, Reference, Renumbering};
 use jiff::Timestamp;
 
 const PARTS: [(&str, Part); 3] = [
@@ -78,28 +78,37 @@ pub fn part(row: Row) -> grid::Result<(&'static str, Part)> {
 pub fn check_kept(
     (before, earlier): (Vec<Mention>, &Catalogue),
     (mentions, catalogue): (Vec<Mention>, &Catalogue),
+    renumbering: &Renumbering,
     start: Timestamp,
 ) -> Result<(), String> {
     let stands = |it: &&Mention| it.until > start;
-    let mut listed = HashMap::<_, Vec<_>>::new();
+    let (mut listed, mut said) = (HashSet::new(), HashSet::new());
     for it in mentions.iter().filter(stands) {
-        listed
-            .entry((it.named.part, &it.about))
-            .or_default()
-            .push(it);
+        listed.insert((it.named.part, &it.about, &it.named.reference));
+        said.insert((it.named.part, &it.about, &it.says, it.named.row));
     }
+    // For each reference that has moved, why, and the row that its element has now.
+    let mut moves = HashMap::new();
     for old in before.iter().filter(stands) {
         let (part, reference) = (old.named.part, &old.named.reference);
-        let meant = earlier.of(part).identity(old.named.row + 1);
-        let check = |it: &&Mention| catalogue.of(part).check(&it.named.reference, &meant);
-        let alike = || listed.get(&(part, &old.about)).into_iter().flatten();
-        let is_renumbered = || alike().any(|it| it.says == old.says && check(it).is_ok());
-        if let Some(Err(cause)) = alike()
-            .find(|it| it.named.reference == *reference)
-            .map(check)
-            && !is_renumbered()
+        if !listed.contains(&(part, &old.about, reference)) {
+            continue;
+        }
+        let moved = moves.entry((part, reference)).or_insert_with(|| {
+            let (meant, now) = (
+                earlier.of(part).identity(old.named.row + 1),
+                catalogue.of(part),
+            );
+            let moved = renumbering.apply(&meant);
+            let kept = (now.row(reference))
+                .and_then(|row| renumbering.check_site(reference, &meant, (now, row)))
+                .and_then(|()| now.check(reference, moved.as_ref().unwrap_or(&meant)));
+            Some((kept.err()?, moved.and_then(|it| now.find(&it))))
+        });
+        if let Some((cause, row)) = moved
+            && !row.is_some_and(|row| said.contains(&(part, &old.about, &old.says, row)))
         {
-            return Err(cause);
+            return Err(cause.clone());
         }
     }
     Ok(())

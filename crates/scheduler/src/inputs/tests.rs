@@ -166,3 +166,73 @@ fn doubtful_inputs_that_are_in_force_raise_alarms() {
         ["unrated", "unlisted", "unenrolled", "forecast"]
     );
 }
+
+fn with(mut files: Files, name: &str, text: &str) -> Files {
+    files.insert(name.into(), undated(&text.as_bytes().into()));
+    files
+}
+
+#[test]
+fn a_new_case_moves_no_area_and_no_profile_to_another_bus() {
+    let weak = |branch: &str| branch.replace("0.1 0 90", "0.3 0 60");
+    let before = |area, outages| files(&[&weak(TO_TWO), TO_THREE], area, outages);
+    let traded = |area, outages| files(&[&weak(TO_THREE), TO_TWO], area, outages);
+    let cause = follow(&before("a,2", ""), &traded("a,2", "")).unwrap_err();
+    assert!(
+        cause.contains("now bus 3: deliver interfaces.csv"),
+        "{cause}"
+    );
+    let row = "branch,1,,";
+    assert_eq!(
+        follow(&before("a,2", row), &traded("a,3", row)),
+        Ok(vec![0])
+    );
+    let site = "branch,bus:1-2,,";
+    follow(&before("a,2", site), &traded("a,3", site)).unwrap_err();
+    let following = |files, bus: u8| {
+        let files = with(files, PROFILES, "time,load,town\n2027-06-01T12:00:00Z,1,2");
+        with(files, LOADS, &format!("bus,profile\n{bus},town"))
+    };
+    let first = following(before("a,1", ""), 2);
+    follow(&first, &following(traded("a,1", ""), 2)).unwrap_err();
+    follow(&first, &following(traded("a,1", ""), 3)).unwrap();
+}
+
+#[test]
+fn a_negative_floor_lets_a_store_pump_and_no_other_plant_draw() {
+    let mut plant = Case::parse(CASE, GRID.as_bytes())
+        .unwrap()
+        .generators
+        .remove(0);
+    assert_eq!(units::output_range(&plant, [Some(-1.0), None]), [0.0, 99.0]);
+    plant.p_min = -60.0;
+    for (share, least) in [(-0.5, -49.5), (-1.0, -60.0)] {
+        assert_eq!(
+            units::output_range(&plant, [Some(share), None]),
+            [least, 99.0]
+        );
+    }
+}
+
+#[test]
+fn a_reading_above_the_header_is_refused_unless_it_is_in_force() {
+    let rows = "2027-06-01T11:50:00Z,1,7\ntime,generator,p_mw\n2027-06-01T11:40:00Z,bus:1,9";
+    let stored = reader()
+        .parse(
+            &with(files(&[TO_TWO, TO_THREE], "a,2", ""), METER, rows),
+            None,
+        )
+        .unwrap();
+    assert!(
+        reader()
+            .admit(METER, &stored, None)
+            .is_err_and(|it| it.contains("above"))
+    );
+    assert_eq!(
+        (
+            reader().admit(CASE, &stored, None),
+            reader().doubts(&stored).len()
+        ),
+        (Ok(()), 1)
+    );
+}

@@ -12,6 +12,8 @@ use super::{METER, UNITS, profiles};
 
 const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
 
+const METER_COLUMNS: [&str; 3] = ["time", "generator", "p_mw"];
+
 /// No plant passes its output limits by more than their own size, and these MW.
 const METER_MARGIN_MW: f64 = 50.0;
 
@@ -56,7 +58,9 @@ impl Reading {
 
 /// Its least and most MW, given its profiles' values.
 pub fn output_range(generator: &Generator, shares: [Option<f64>; 2]) -> [f64; 2] {
-    let [least, most] = shares.map(|it| it.map(|share| share.clamp(0.0, 1.0) * generator.p_max));
+    // Only a plant that can draw power, as pumped storage can, has a use for a negative share.
+    let mw = |share: f64| (share.min(1.0) * generator.p_max).max(generator.p_min.min(0.0));
+    let [least, most] = shares.map(|it| it.map(mw));
     let most = most.unwrap_or(generator.p_max);
     [least.unwrap_or(generator.p_min).min(most), most]
 }
@@ -120,6 +124,14 @@ fn check_header(table: &Table) -> grid::Result<()> {
     Err(Error::new(UNITS, "header", cause))
 }
 
+/// Refuses a reading above the header, which 0.4.0 took for a title.
+pub fn check_meter(bytes: &[u8]) -> grid::Result<()> {
+    let is_time = |it: &str| it.parse::<Timestamp>().is_ok();
+    let is_number = |it: &str| it.replace(',', ".").parse::<f64>().is_ok();
+    Table::parse(METER, bytes, &METER_COLUMNS)?
+        .check_titles(&[("time", &is_time), ("p_mw", &is_number)])
+}
+
 /// In order of time, and else as they are listed.
 pub fn meter(bytes: &[u8], case: &Case, catalogue: &Catalogue) -> grid::Result<Vec<Reading>> {
     let reading = |row: Row| {
@@ -133,7 +145,7 @@ pub fn meter(bytes: &[u8], case: &Case, catalogue: &Catalogue) -> grid::Result<V
         }
         Ok(Reading { named, time, p_mw })
     };
-    let table = Table::parse(METER, bytes, &["time", "generator", "p_mw"])?;
+    let table = Table::parse(METER, bytes, &METER_COLUMNS)?;
     let mut readings = table
         .rows()
         .map(reading)

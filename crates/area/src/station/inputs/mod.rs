@@ -2,6 +2,7 @@
 
 mod arrival;
 pub mod charge;
+mod succession;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -68,6 +69,8 @@ pub struct Inputs {
     pub branches: BTreeMap<usize, bool>,
     /// What `switching.csv` calls those.
     pub switched: Vec<Reference>,
+    /// Why a new one like it is refused, if it is read as an earlier release did.
+    pub misread_switching: Option<String>,
     /// The row of each tie's branch.
     pub ties: BTreeMap<String, usize>,
     pub outages: BTreeSet<String>,
@@ -114,6 +117,7 @@ pub struct Reader {
     pub(super) sightings: Mutex<BTreeMap<&'static str, Sighting>>,
     /// The settings that were seen last, and the file that they name. Every look at the folder needs it.
     pub(super) network_file: Mutex<(Arc<[u8]>, Option<String>)>,
+    pub(super) displaced: succession::Displaced,
 }
 
 impl inbox::Reader for Reader {
@@ -160,12 +164,14 @@ impl inbox::Reader for Reader {
         previous: Option<&Inputs>,
     ) -> std::result::Result<(), String> {
         let arrivals = self.horizon.borrow().clone().at((self.clocks)());
+        let last = || previous.or_else(|| self.displaced.inputs(self));
         match (name, previous) {
             (FORECAST, Some(previous)) => arrivals.admit_forecast(inputs, previous),
             (METER, _) => arrivals.admit_meter(inputs, previous),
             (TIE_SWITCHES, _) => arrivals.admit_switches(inputs),
-            (_, Some(previous)) if !LIVE.contains(&name) => admit_model(name, inputs, previous),
-            _ => Ok(()),
+            (FORECAST, None) => Ok(()),
+            _ if LIVE.contains(&name) => succession::admit_list(name, inputs, last()),
+            _ => succession::admit_model(name, inputs, last()),
         }
     }
 
@@ -174,7 +180,7 @@ impl inbox::Reader for Reader {
         files: &Files,
         previous: Option<(&Files, &Inputs)>,
     ) -> std::result::Result<Inputs, String> {
-        self.read(files, previous)
+        self.read(files, previous, &self.ties)
             .map_err(|error| error.to_string())
     }
 
@@ -191,6 +197,7 @@ impl inbox::Reader for Reader {
 
     fn take(&self, revision: &Revision) {
         self.log_readings(revision);
+        self.displaced.note(revision);
         self.post.send(Event::Inputs(revision.clone()));
     }
 }
@@ -212,7 +219,12 @@ impl Reader {
         AGEING.into_iter().filter_map(sighting).collect()
     }
 
-    fn read(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs> {
+    fn read(
+        &self,
+        files: &Files,
+        previous: Option<(&Files, &Inputs)>,
+        ties: &[Tie],
+    ) -> Result<Inputs> {
         let before = previous.map(|it| it.1);
         let sightings = self.sight(files, before);
         let (area, digest) = model(files, previous)?;
@@ -223,14 +235,9 @@ impl Reader {
             );
             return Err(Error::new(AreaFiles::SETTINGS, "", cause));
         }
-        let ties = self
-            .ties
-            .iter()
-            .map(|it| Ok((it.tie.clone(), it.row(&area)?)));
+        let ties = ties.iter().map(|it| Ok((it.tie.clone(), it.row(&area)?)));
         let ties = ties.collect::<Result<_>>()?;
-        let switching = keyed(files, SWITCHING, &["branch", "closed"], |row| {
-            branch(row, &area, &ties)
-        })?;
+        let (switching, misread_switching) = switching(files, &area, &ties)?;
         let meter = meter(files)?;
         let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
         if let Some(file) = files.get(OUTAGES) {
@@ -279,6 +286,7 @@ impl Reader {
             sightings,
             branches: switching.iter().map(|(row, it)| (*row, it.1)).collect(),
             switched: switching.into_values().map(|it| it.0).collect(),
+            misread_switching,
             ties,
             outages: outages.into_keys().collect(),
             switches: new.into_values().collect(),
@@ -313,13 +321,41 @@ impl Reader {
     }
 }
 
+type Switching = BTreeMap<usize, (Reference, bool)>;
+
+/// The list, and [`Inputs::misread_switching`].
+fn switching(
+    files: &Files,
+    area: &Area,
+    ties: &BTreeMap<String, usize>,
+) -> Result<(Switching, Option<String>)> {
+    const COLUMNS: [&str; 2] = ["branch", "closed"];
+    let Some(file) = files.get(SWITCHING) else {
+        return Ok(Default::default());
+    };
+    let read = |name: &dyn Fn(Row) -> Result<Reference>| {
+        keyed(files, SWITCHING, &COLUMNS, |row| {
+            branch((row, name(row)?), area, ties)
+        })
+    };
+    let is_branch = |it: &str| area.branches().row(&it.into()).is_ok();
+    let titles = Table::parse(SWITCHING, &file.bytes, &COLUMNS)?
+        .check_titles(&[("branch", &is_branch), ("closed", &|it| !it.is_empty())]);
+    match titles.and_then(|()| read(&|row| area.branches().reference_in(row, "branch"))) {
+        Ok(list) => Ok((list, None)),
+        Err(cause) => Ok((
+            read(&|row| Reference::in_cell(row, "branch"))?,
+            Some(cause.to_string()),
+        )),
+    }
+}
+
 /// A row of `switching.csv`: the branch's row number, what it is called there, and whether it is closed.
 fn branch(
-    row: Row,
+    (row, name): (Row, Reference),
     area: &Area,
     ties: &BTreeMap<String, usize>,
 ) -> Result<(usize, (Reference, bool))> {
-    let name = Reference::in_cell(row, "branch")?;
     let branch = area.branches().row(&name).map_err(|it| row.error(it))?;
     if let Some((tie, _)) = ties.iter().find(|it| *it.1 == branch) {
         let cause = format!("which is tie {tie} and is switched through {TIE_SWITCHES}");
@@ -329,27 +365,6 @@ fn branch(
         closed @ (0 | 1) => Ok((branch, (name, closed == 1))),
         _ => Err(row.bad_cell("closed", "but must be 1 or 0")),
     }
-}
-
-/// A new model must keep the last one's limits, its devices' buses, and what each outage that still stands meant.
-fn admit_model(name: &str, inputs: &Inputs, previous: &Inputs) -> std::result::Result<(), String> {
-    let (new, old) = (&inputs.area, &previous.area);
-    let moved =
-        || Some(new.check_buses_kept(old).err()? + ": deliver devices.csv with the new numbers");
-    if name == previous.network_file
-        && let Some(cause) = new.lost_limits(old).or_else(moved).or_else(|| {
-            Some(format!(
-                "in regulators, {}",
-                new.check_regulators_kept(old).err()?
-            ))
-        })
-    {
-        let cure = "If that is meant, give the file another name, in area.toml too";
-        return Err(format!("{name}: {cause}. {cure}"));
-    }
-    let standing = inputs.outages.intersection(&previous.outages);
-    (new.check_devices_kept(old, standing))
-        .map_err(|cause| format!("{name}: in {OUTAGES}, {cause}"))
 }
 
 /// It needs no other file, so the meter counts even while they are bad.
@@ -385,7 +400,7 @@ fn model(files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<(Arc<Area
     let model = area_files(files)?;
     let area = match kept {
         Some((_, inputs)) => inputs.area.with_profiles(&model.profiles)?,
-        None => Area::parse(&model)?,
+        None => Area::parse_in_force(&model)?,
     };
     Ok((area.into(), Digest(model.digest())))
 }

@@ -15,6 +15,8 @@ use crate::station::record::Entry;
 /// Listed with the refused files while a new network has put another element in such a branch's place.
 pub const MOVED: &str = "branches";
 
+/// Likewise, while a `switching.csv` is in force that only an earlier release would have accepted.
+const MISREAD: &str = "misread";
 const TIE: &str = "the config file's tie ";
 
 fn user_of(tie: &Tie) -> String {
@@ -59,6 +61,9 @@ impl State {
                 (standing.iter()).filter_map(|it| bindings.resolve(&it.0, branches, &it.1).err()),
             )
         });
+        self.unused.remove(MISREAD);
+        self.unused
+            .extend(inputs.misread_switching.clone().map(|it| (MISREAD, it)));
         self.unused.remove(MOVED);
         self.unused
             .extend(causes.into_iter().next().map(|it| (MOVED, it)));

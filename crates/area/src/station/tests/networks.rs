@@ -85,3 +85,68 @@ fn a_network_that_has_lost_its_ratings_is_refused_and_under_another_name_has_an_
     );
     assert!(alarm(&rig).unwrap().contains("unrated branches"));
 }
+
+/// The plant's network with the numbers of buses 2 and 3 traded, as their names show.
+fn named(plant: &Plant) -> [String; 2] {
+    ["'Town'; 'Farm'", "'Farm'; 'Town'"].map(|it| {
+        format!(
+            "{}\nmpc.bus_name = {{'Grid'; {it}}};",
+            plant.rig.read("network.m")
+        )
+    })
+}
+
+#[test]
+fn another_file_name_excuses_no_renumbering() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    let [then, now] = named(&plant);
+    plant.rig.put("network.m", &then);
+    assert_eq!(cause(&plant), "");
+    plant.rig.put("next.m", &now);
+    let settings = plant.rig.read("area.toml").replace("network.m", "next.m");
+    plant.rig.put("area.toml", &settings);
+    let refused = plant.rig.status().refused;
+    assert!(
+        refused.values().any(|it| it.contains("is now bus")),
+        "{refused:?}"
+    );
+    assert_ne!(cause(&plant), "");
+}
+
+#[test]
+fn nor_does_a_restart_with_a_tie_that_the_saved_network_lacks() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.add_tie();
+    let [then, now] = named(&plant);
+    plant.rig.put("network.m", &then);
+    assert_eq!(cause(&plant), "");
+    plant.rig.inbox.sync().unwrap();
+    let longer = now + "mpc.branch(3, :) = [1 3 0.001 0.001 0 1 0 0 0 0 0 -360 360];";
+    plant.rig.put("network.m", &longer);
+    let mut config = plant.rig.station.config.clone();
+    config.ties[0].branch = 3.into();
+    plant.start_with(&config);
+    assert!(cause(&plant).contains("is now bus"), "{}", cause(&plant));
+}
+
+#[test]
+fn the_inbox_itself_refuses_a_network_that_moves_a_switched_row() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.rig.put("switching.csv", "branch,closed\n2,1");
+    plant.rig.put("network.m", &with_a_row_before(&plant));
+    assert_ne!(cause(&plant), "");
+    assert!(plant.rig.status().refused.contains_key("network.m"));
+}
+
+#[test]
+fn a_switched_row_that_was_sorted_above_the_header_is_refused() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant
+        .rig
+        .put("switching.csv", "1,1\nbranch,closed\nbus:2-3,0");
+    assert!(cause(&plant).contains("above"), "{}", cause(&plant));
+    plant
+        .rig
+        .put("switching.csv", "Week 23\nbranch,closed\nbus:2-3,0");
+    assert_eq!(cause(&plant), "");
+}

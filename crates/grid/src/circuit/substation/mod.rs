@@ -29,7 +29,7 @@ pub(crate) use travel::Travel;
 /// Transformers in parallel must shift the phase alike, to within this many radians.
 const PHASE_TOLERANCE: f64 = 2e-3;
 /// No tap changer makes up for more of a drop across its transformer than this, per unit.
-const MOST_DROP: f64 = 0.3;
+pub(super) const MOST_DROP: f64 = 0.3;
 
 /// What is stated of a regulated substation, per unit.
 #[derive(Clone, Copy, Debug, PartialEq)]

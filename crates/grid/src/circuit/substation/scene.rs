@@ -64,6 +64,17 @@ impl<'a> Scene<'a> {
         !self.occupied[node]
             && self.circuit.nodes[node].bus.shunt == Complex::ZERO
             && self.hanging[node].is_empty()
+            && self.bank_at(node).is_none()
+    }
+
+    /// The index of a switched shunt there.
+    pub(super) fn bank_at(&self, node: usize) -> Option<u64> {
+        let mut banks = self
+            .circuit
+            .switched
+            .iter()
+            .filter(|_| self.circuit.meaning.whole_ranges);
+        banks.find(|it| it.1.node == node).map(|it| *it.0)
     }
 
     /// The switches in a row that carry on from `node` just the current that came by the links

@@ -47,6 +47,9 @@ impl Scene<'_> {
     pub(super) fn idle_spur(&self, spur: &[Stretch], supply: [f64; 2]) -> Result<Idle> {
         let (nodes, links) = (&self.circuit.nodes, &self.circuit.links);
         let far = |it: &Stretch| links[it.link].ends()[1 - it.near];
+        if let Some(index) = spur.iter().find_map(|it| self.bank_at(far(it))) {
+            return Err(self.circuit.refuse_high_bank(index));
+        }
         let hanging = |it: &Stretch| {
             let is_half_open = |at: &&usize| self.states[**at] != [true; 2];
             self.hanging[far(it)]

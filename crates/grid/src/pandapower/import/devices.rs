@@ -81,6 +81,14 @@ impl<'a> Devices<'a> {
         let sign = if device.kind == Kind::Load { -1.0 } else { 1.0 };
         for law in Law::ALL {
             if let Some(curve) = saved.curve_of(law) {
+                if drives[0].columns[1].is_some() {
+                    return row.refuse("a series of its scaling would scale its curve too, which isn't modelled: make that a series of p_mw");
+                }
+                let is_profile = drives[0].is_share() && !drives[0].is_steady();
+                if law == Law::POfU && is_profile && drives[0].factor < curve.at(0.0) * (1.0 - 1e-9)
+                {
+                    return row.refuse("its profile is a share of p_mw, which its P(U) curve may have turned down: save it at the curve's top");
+                }
                 device
                     .follow(law, curve.clone())
                     .or_else(|it| row.refuse(it))?;
@@ -127,7 +135,14 @@ impl<'a> Devices<'a> {
                         row.problem("it is taken to give nothing where it plans to draw power"),
                     );
                 }
-                self.flexible(&device, nameplate, drives, &mut entry)?;
+                // A stated rating gives every import of this plant the same scale.
+                let stated = row.optional("sn_mva")?.filter(|_| !drives[0].is_share());
+                self.flexible(
+                    &device,
+                    nameplate.max(stated.unwrap_or(0.0)),
+                    drives,
+                    &mut entry,
+                )?;
                 entry.state("p_min_mw", device.p_min, 0.0);
                 if kind == Kind::Chp && plan[0][0] <= 0.0 && plan[1][0] < plan[1][1] {
                     let cause = "it stops at times, so its reactive power is held steady, and doesn't follow its series";
@@ -208,8 +223,19 @@ impl<'a> Devices<'a> {
             _ if rating == 0.0 || active.factor == 0.0 && device.kind == Kind::Battery => {
                 String::new()
             }
+            kind if !share.is_steady() => {
+                // A rating that the series decides differs from one import to the next.
+                let [least, most] = self.profiles.range(active)?;
+                let is_rescaled =
+                    !active.is_share() || (most.max(-least) >= rating && share.factor.abs() != 1.0);
+                (self.profiles).share(
+                    share,
+                    kind != Kind::Battery,
+                    is_rescaled.then_some(rating),
+                )?
+            }
             Kind::Battery => self.profiles.named(share)?,
-            _ => self.profiles.share(share)?,
+            _ => self.profiles.column(share)?,
         };
         entry.texts.insert("profile", profile);
         entry.state("p_max_mw", device.p_max, rating);

@@ -176,7 +176,7 @@ impl<'a> Profiles<'a> {
 
     /// The name of a profile that holds what a drive gives.
     pub fn named(&mut self, drive: Drive) -> Result<String> {
-        self.profile(drive, false)
+        self.share(drive, false, None)
     }
 
     /// The same, or no name if it always gives 1.
@@ -187,22 +187,28 @@ impl<'a> Profiles<'a> {
         }
     }
 
-    /// The same for a plant's share, which is never below zero.
-    pub fn share(&mut self, drive: Drive) -> Result<String> {
-        match drive.is_steady() {
-            true => self.column(drive),
-            false => self.profile(drive, true),
-        }
-    }
-
-    fn profile(&mut self, drive: Drive, is_one_way: bool) -> Result<String> {
+    /// The same for a device's share, which for a plant is never below zero. The name has any `rating` that
+    /// the series was divided by, so that a forecast on another scale is refused.
+    pub fn share(&mut self, drive: Drive, is_one_way: bool, rating: Option<f64>) -> Result<String> {
         let identity = (drive.columns, drive.factor.to_bits(), is_one_way);
         if !self.known.contains_key(&identity) {
             let least = if is_one_way { 0.0 } else { f64::NEG_INFINITY };
             let values = self.means(drive)?.into_iter().map(|it| it.max(least));
             let label = (drive.columns.iter().flatten().next())
                 .map(|&[frame, at]| self.frames[frame].label(at));
-            self.add(label.as_deref().unwrap_or("steady"), values.collect())?;
+            let mut label = label.unwrap_or("steady".to_owned());
+            if let Some(mw) = rating.map(super::devices::rounded) {
+                let cause = format!(
+                    "profiles.csv has it as a share of {mw} MW, and so must every later forecast"
+                );
+                self.notes.push(Problem::new(
+                    self.file,
+                    format!("series {}", quoted(&label)),
+                    cause,
+                ));
+                label += &format!("_share_of_{mw}_mw");
+            }
+            self.add(&label, values.collect())?;
             self.known.insert(identity, self.columns.len() - 1);
         }
         Ok(self.columns[self.known[&identity]].0.clone())

@@ -1,0 +1,355 @@
+//! Finds the buses that a new file gives other numbers.
+//!
+//! A name of its own decides where a bus went. Any other bus keeps its number if it still has all its
+//! branches. If one that hasn't turns up under another number, the file was renumbered, and no number is
+//! trusted: each bus is then looked for by the branches round it, and from its neighbours.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+
+use super::{Elements, Identity, Reference, is_counted, site};
+use crate::error::quoted;
+
+/// How many branches away the surroundings that tell buses apart reach.
+const REACH: usize = 4;
+
+/// One file's buses.
+pub(crate) struct Buses {
+    all: Vec<Bus>,
+    places: HashMap<u64, usize>,
+}
+
+struct Bus {
+    number: u64,
+    name: String,
+    /// A hash of its own figures.
+    figures: u64,
+    ways: Vec<Way>,
+}
+
+/// A branch, seen from one end.
+struct Way {
+    to: usize,
+    /// Hashes of all its figures, and of its impedance alone.
+    figures: [u64; 2],
+}
+
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+fn hash_figures(figures: &[f32]) -> u64 {
+    hash(Vec::from_iter(
+        figures.iter().map(|it| (it + 0.0).to_bits()),
+    ))
+}
+
+/// The place of each mark that only one has.
+fn unique(marks: impl Iterator<Item = (usize, u64)>) -> BTreeMap<u64, usize> {
+    let mut places = BTreeMap::new();
+    for (at, mark) in marks {
+        let place = places.entry(mark).or_insert(Some(at));
+        *place = place.filter(|it| *it == at);
+    }
+    (places.into_iter())
+        .filter_map(|(mark, at)| Some((mark, at?)))
+        .collect()
+}
+
+/// The places in two files that share such a mark.
+fn pairs([then, now]: [BTreeMap<u64, usize>; 2]) -> Vec<(usize, usize)> {
+    (then.into_iter())
+        .filter_map(|(mark, at)| Some((at, *now.get(&mark)?)))
+        .collect()
+}
+
+impl Buses {
+    /// Takes each one's number, name and own figures.
+    pub fn new<'a>(
+        buses: impl Iterator<Item = (u64, Option<&'a String>, Vec<f64>)>,
+        branches: &Elements,
+    ) -> Self {
+        let mut all = Vec::from_iter(buses.map(|(number, name, figures)| Bus {
+            number,
+            name: name.map_or("", |it| it.trim()).to_owned(),
+            figures: hash_figures(&Vec::from_iter(figures.iter().map(|&it| it as f32))),
+            ways: Vec::new(),
+        }));
+        let places = HashMap::from_iter(all.iter().map(|it| it.number).zip(0..));
+        for branch in &branches.all {
+            // A winding has one bus, since its star point has no number.
+            let ends = [branch.buses.first(), branch.buses.last()].map(|it| places.get(it?));
+            let figures = [&branch.figures[..], &branch.figures[..2]].map(hash_figures);
+            if let [Some(&from), Some(&to)] = ends {
+                for [from, to] in [[from, to], [to, from]] {
+                    let bus: &mut Bus = &mut all[from];
+                    bus.ways.push(Way { to, figures });
+                }
+            }
+        }
+        Self { all, places }
+    }
+
+    fn names(&self) -> BTreeMap<u64, usize> {
+        let named = self
+            .all
+            .iter()
+            .enumerate()
+            .filter(|it| !it.1.name.is_empty());
+        unique(named.map(|(at, it)| (at, hash(&it.name))))
+    }
+
+    /// As `Bus 3` is, or `N103` beside `N104`.
+    fn has_counted_name(&self, bus: &Bus) -> bool {
+        let offset = |bus: &Bus| {
+            let mut numbers = bus.name.rsplit(|it: char| !it.is_ascii_digit());
+            Some(
+                numbers
+                    .find_map(|it| it.parse::<u64>().ok())?
+                    .wrapping_sub(bus.number),
+            )
+        };
+        let beside = [bus.number.wrapping_sub(1), bus.number.wrapping_add(1)];
+        let mut beside = beside.iter().filter_map(|it| self.places.get(it));
+        is_counted(&bus.name, bus.number)
+            || (offset(bus).is_some() && beside.any(|&it| offset(&self.all[it]) == offset(bus)))
+    }
+
+    /// Ways to mark each bus by its surroundings, the most telling first.
+    fn marks(&self) -> Vec<Vec<u64>> {
+        let round = |bus: &Bus, mark: &dyn Fn(&Way) -> u64| {
+            bus.ways.iter().map(mark).fold(0, u64::wrapping_add)
+        };
+        let mut marks = vec![
+            Vec::from_iter(self.all.iter().map(|it| round(it, &|way| way.figures[1]))),
+            Vec::from_iter(
+                self.all
+                    .iter()
+                    .map(|it| hash((it.figures, round(it, &|way| way.figures[0])))),
+            ),
+        ];
+        for reach in 1..REACH {
+            let last = &marks[reach];
+            let wider =
+                |(bus, own)| hash((own, round(bus, &|way| hash((way.figures, last[way.to])))));
+            marks.push(self.all.iter().zip(last).map(wider).collect());
+        }
+        marks.reverse();
+        marks
+    }
+
+    /// Each branch of a bus, by the number at its other end and its figures.
+    fn branches(&self, bus: &Bus) -> Vec<(u64, u64)> {
+        let mut all = Vec::from_iter(
+            bus.ways
+                .iter()
+                .map(|it| (self.all[it.to].number, it.figures[0])),
+        );
+        all.sort_unstable();
+        all
+    }
+}
+
+/// Which bus of one file is which of the next, by their places.
+#[derive(Clone)]
+struct Matching<'a> {
+    then: &'a Buses,
+    now: &'a Buses,
+    went: Vec<Option<usize>>,
+    is_taken: Vec<bool>,
+}
+
+impl Matching<'_> {
+    fn join(&mut self, (old, new): (usize, usize)) -> bool {
+        let are_free = self.went[old].is_none() && !self.is_taken[new];
+        if are_free {
+            (self.went[old], self.is_taken[new]) = (Some(new), true);
+        }
+        are_free
+    }
+
+    /// The new bus with an old one's number.
+    fn heir(&self, old: usize) -> Option<usize> {
+        self.now.places.get(&self.then.all[old].number).copied()
+    }
+
+    fn has_moves(&self) -> bool {
+        (0..self.went.len()).any(|old| self.went[old].is_some() && self.went[old] != self.heir(old))
+    }
+
+    /// Matches the buses that are just as they were. Gives those that have only gained branches, with their heirs.
+    fn keep_whole_buses(&mut self) -> BTreeMap<usize, usize> {
+        let mut grown = BTreeMap::new();
+        for (old, bus) in self.then.all.iter().enumerate() {
+            let Some(new) = self
+                .heir(old)
+                .filter(|&it| self.now.all[it].figures == bus.figures)
+            else {
+                continue;
+            };
+            let (had, has) = (
+                self.then.branches(bus),
+                self.now.branches(&self.now.all[new]),
+            );
+            if had == has {
+                self.join((old, new));
+            } else if had.iter().all(|it| has.binary_search(it).is_ok()) {
+                grown.insert(old, new);
+            }
+        }
+        grown
+    }
+
+    /// Those that have `grown` keep their numbers, unless another is found there.
+    fn find_the_rest(&mut self, grown: BTreeMap<usize, usize>) {
+        if !self.went.contains(&None) {
+            return;
+        }
+        for (then, now) in self.then.marks().into_iter().zip(self.now.marks()) {
+            let found = pairs([then, now].map(|it| unique(it.into_iter().enumerate())));
+            for pair in found.into_iter().filter(|it| !grown.contains_key(&it.0)) {
+                self.join(pair);
+            }
+        }
+        for pair in grown {
+            self.join(pair);
+        }
+        // A bus that only gave some branches to a new busbar has stayed.
+        self.follow_branches(false);
+        self.follow_branches(true);
+    }
+
+    /// Goes on from the buses that are matched, along each branch that is like no other there.
+    fn follow_branches(&mut self, may_move: bool) {
+        let mut waiting =
+            VecDeque::from_iter((0..self.went.len()).filter_map(|it| Some((it, self.went[it]?))));
+        while let Some((old, new)) = waiting.pop_front() {
+            for kind in 0..2 {
+                let mark = |it: &Way| (it.to, it.figures[kind]);
+                let then = self.then.all[old]
+                    .ways
+                    .iter()
+                    .filter(|it| self.went[it.to].is_none());
+                let now = self.now.all[new]
+                    .ways
+                    .iter()
+                    .filter(|it| !self.is_taken[it.to]);
+                for pair in pairs([unique(then.map(mark)), unique(now.map(mark))]) {
+                    if (may_move || self.heir(pair.0) == Some(pair.1)) && self.join(pair) {
+                        waiting.push_back(pair);
+                    }
+                }
+            }
+        }
+    }
+
+    /// For a bus that wasn't found: whether its number is another's now, or is beside none of its neighbours.
+    fn has_lost_its_number(&self, old: usize) -> bool {
+        let Some(new) = self.heir(old) else {
+            return false;
+        };
+        let neighbours = Vec::from_iter(
+            self.then.all[old]
+                .ways
+                .iter()
+                .filter_map(|it| self.went[it.to]),
+        );
+        let is_beside = self.now.all[new]
+            .ways
+            .iter()
+            .any(|it| neighbours.contains(&it.to));
+        self.is_taken[new] || !(is_beside || neighbours.is_empty())
+    }
+}
+
+/// The buses that have lost their numbers, by those. Each has its name, and its new number if that is known.
+#[derive(Debug, Default)]
+pub struct Renumbering(HashMap<u64, (String, Option<u64>)>);
+
+impl Renumbering {
+    pub(crate) fn between(then: &Buses, now: &Buses) -> Self {
+        let mut matching = Matching {
+            then,
+            now,
+            went: vec![None; then.all.len()],
+            is_taken: vec![false; now.all.len()],
+        };
+        for (old, new) in pairs([then, now].map(Buses::names)) {
+            if matching.heir(old) != Some(new) || !then.has_counted_name(&then.all[old]) {
+                matching.join((old, new));
+            }
+        }
+        let mut trusting = matching.clone();
+        let grown = trusting.keep_whole_buses();
+        trusting.find_the_rest(grown);
+        if !trusting.has_moves() {
+            return Self::default();
+        }
+        matching.find_the_rest(BTreeMap::new());
+        let moved = then.all.iter().enumerate().filter_map(|(old, bus)| {
+            let number = matching.went[old].map(|it| now.all[it].number);
+            let has_moved =
+                number.map_or_else(|| matching.has_lost_its_number(old), |it| it != bus.number);
+            has_moved.then(|| (bus.number, (bus.name.clone(), number)))
+        });
+        Self(moved.collect())
+    }
+
+    /// The number that a bus has now, if that is known.
+    pub fn number(&self, earlier: u64) -> Option<u64> {
+        self.0.get(&earlier).map_or(Some(earlier), |it| it.1)
+    }
+
+    /// Refuses a number that is another bus's now. The cause follows "is at".
+    pub fn check(&self, number: u64) -> Result<(), String> {
+        let Some((name, now)) = self.0.get(&number) else {
+            return Ok(());
+        };
+        let now = now.map_or("another bus".to_owned(), |it| format!("bus {it}"));
+        Err(match &**name {
+            "" => format!("bus {number}, which by its branches is now {now}"),
+            _ => format!(
+                "bus {number}, which was {}, and that is now {now}",
+                quoted(name)
+            ),
+        })
+    }
+
+    /// Refuses a reference that finds its element's old bus numbers in `row`, though they are other buses' now.
+    pub fn check_site(
+        &self,
+        reference: &Reference,
+        meant: &Identity,
+        (elements, row): (&Elements, usize),
+    ) -> Result<(), String> {
+        let buses = &meant.element.buses;
+        if elements.all[row - 1].buses != *buses
+            || self
+                .apply(meant)
+                .is_some_and(|it| it.element.buses == *buses)
+        {
+            return Ok(());
+        }
+        let (noun, text) = (elements.noun, reference.to_string());
+        buses
+            .iter()
+            .try_for_each(|&it| self.check(it))
+            .map_err(|cause| {
+                format!(
+                    "{noun} {} was {}, at {cause}: say again which {noun} is meant",
+                    text.escape_debug(),
+                    site(buses)
+                )
+            })
+    }
+
+    /// An element of the earlier file, at the numbers that its buses have now.
+    pub fn apply(&self, meant: &Identity) -> Option<Identity> {
+        let mut moved = meant.clone();
+        for bus in &mut moved.element.buses {
+            *bus = self.number(*bus)?;
+        }
+        moved.element.buses.sort_unstable();
+        Some(moved)
+    }
+}
