@@ -1,0 +1,27 @@
+# Knowing a bus again, and reading files more strictly
+
+## Buses
+
+Devices and areas name their buses by number. An export with other numbers moved them unseen unless pandapower named the buses.
+
+| option | outcome |
+| --- | --- |
+| Store an identity for each bus with the pins | Not built. The record is copied at each save, and one bus's figures can't show a renumbering among like cables |
+| Refuse any bus whose branches changed | Not built. It refuses every rerating and new spur |
+| Match the two whole files | Chosen |
+
+A name decides, unless it counts along with the index. Buses that keep all their branches are first taken to have stayed. The others are looked
+for by hashes of their surroundings, up to four branches away, and then along branches from those that are found. If any has moved, the matching
+starts again and trusts no number.
+
+The first version trusted a bus that had only gained branches. The seeded test broke that at seed 238: a leaf that trades numbers with its parent
+keeps its one branch. Such buses now keep their numbers only if no other bus is found there. 3,000 seeds then passed.
+
+`Elements::row` stayed public, since enrolment and the gateway resolve references that have no earlier meaning. A tie's move is still found by
+its pin, after the delivery, because the config file can only be mended once the network is in the folder.
+
+## Stricter readers
+
+A refusal of files that are in force would stop an area at its upgrade. So new checks sit behind `Meaning::whole_ranges`. Files that only
+0.4.0 gives a day keep that meaning, with an alarm, and a delivery with any other such fault is refused. Their proofs count as outdated, not untied.
+The cost is that such an area goes on with the set that it had, which may not hold, until its files are mended.
