@@ -150,7 +150,7 @@ fn check_spelling(table: &Table, meaning: Meaning) -> Result<()> {
     let is_known = |name: &str| COLUMNS.contains(&name) || RARE_COLUMNS.contains(&name);
     for name in table.names().iter().filter(|it| !is_known(&key(it))) {
         let mut meant = RARE_COLUMNS.to_vec();
-        meant.retain(|it| table.column(it).is_none() && resembles(&key(name), it));
+        meant.retain(|it| table.column(it).is_none() && resembles(&key(name), it, meaning));
         meant.retain(|&it| meaning.controls || !CONTROL_COLUMNS.contains(&it));
         if !meant.is_empty() {
             let cause = format!(
@@ -165,11 +165,12 @@ fn check_spelling(table: &Table, meaning: Meaning) -> Result<()> {
 }
 
 /// Whether a name is one slip from a column's, or has its words in any order, with any unit or none.
-fn resembles(name: &str, column: &str) -> bool {
-    const UNITS: [&str; 7] = ["percent", "mw", "kw", "mvar", "kvar", "mwh", "kwh"];
+fn resembles(name: &str, column: &str, meaning: Meaning) -> bool {
+    const UNITS: [&str; 6] = ["mw", "kw", "mvar", "kvar", "mwh", "kwh"];
+    let is_unit = |word: &str| UNITS.contains(&word) || (meaning.controls && word == "percent");
     let words = |name: &str| {
         let words = name.split(|it: char| !it.is_alphanumeric());
-        let words = words.filter(|it| !it.is_empty() && !UNITS.contains(it));
+        let words = words.filter(|it| !it.is_empty() && !is_unit(it));
         Vec::from_iter(words.map(str::to_owned))
     };
     let (own, mut known) = (words(name), words(column));

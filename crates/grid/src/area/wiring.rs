@@ -116,7 +116,7 @@ impl Area {
             self.circuit.meaning,
         )?;
         if self.circuit.meaning.whole_ranges {
-            (devices.iter_mut().zip(stated))
+            (devices.iter().zip(stated))
                 .try_for_each(|(it, stated)| keep_least(it, stated, base))?;
         }
         let flow = PowerFlow::new(&network).map_err(|bus| {
@@ -172,7 +172,7 @@ impl Area {
 }
 
 /// Refuses a plant whose least output was lowered to make room for its reactive power.
-fn keep_least(own: &mut Flexible, stated: &Device, base: f64) -> Result<()> {
+fn keep_least(own: &Flexible, stated: &Device, base: f64) -> Result<()> {
     let least = stated.p_min.min(stated.s_max);
     if least > 0.0 && own.p_min * base < least * (1.0 - 1e-6) {
         let cause = format!(
@@ -185,7 +185,6 @@ fn keep_least(own: &mut Flexible, stated: &Device, base: f64) -> Result<()> {
             cause,
         ));
     }
-    own.p_min = own.p_min.min(own.p_max);
     Ok(())
 }
 
@@ -239,7 +238,7 @@ fn per_unit<'a>(
         // One that has less than its least gives just that.
         let lowest = least.min(flexible.power.re).min(0.0);
         [flexible.q_min, flexible.q_max] = curve.span([lowest, most.max(0.0)], 0.0);
-        (flexible.p_min, flexible.p_max, flexible.s_max) = (least, most, f64::INFINITY);
+        (flexible.p_min, flexible.p_max, flexible.s_max) = (least.min(most), most, f64::INFINITY);
     }
     if has_ranges {
         let most = flexible.most_active();
