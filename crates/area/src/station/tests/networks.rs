@@ -105,12 +105,12 @@ fn another_file_name_excuses_no_renumbering() {
     plant.rig.put("next.m", &now);
     let settings = plant.rig.read("area.toml").replace("network.m", "next.m");
     plant.rig.put("area.toml", &settings);
+    assert_ne!(cause(&plant), "");
     let refused = plant.rig.status().refused;
     assert!(
         refused.values().any(|it| it.contains("is now bus")),
         "{refused:?}"
     );
-    assert_ne!(cause(&plant), "");
 }
 
 #[test]
