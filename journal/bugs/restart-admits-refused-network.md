@@ -1,6 +1,6 @@
 # restart-admits-refused-network
 
-State: fixed. Rank 1.
+State: open. Rank 1.
 
 - **Found by:** a model tester, on `7cef2689`.
 - **How it showed:** A renumbered network was refused, and then accepted after a restart with a new tie. A line carried 140%.
