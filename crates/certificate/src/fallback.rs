@@ -1,4 +1,4 @@
-//! Checks one dispatch for the first period, with no summary: a fallback's, or one for new input.
+//! Checks one dispatch for one period, with no summary: a fallback's, or one for new input.
 
 use grid::{Complex, Day, Flexible, Period, narrow};
 use num_complex::Complex32;
@@ -11,6 +11,8 @@ use crate::{ALLOWED_MISS, Failure, LANES};
 
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
+/// How often the band may be halved round a curve's knee.
+const MOST_HALVINGS: u8 = 6;
 /// How far single precision may move an output, as a share of its device's size.
 const SINGLE: f64 = 1e-6;
 
@@ -38,11 +40,14 @@ impl Dispatch {
     }
 }
 
-/// Judges dispatches for a day's first period, across the band.
+/// Judges dispatches for one period of a day, across the band.
 pub struct Judge<'a> {
     day: &'a Day,
+    period: usize,
     figures: Period,
-    /// `None` if there is no forecast error or dead band to allow for.
+    /// Whether there is a forecast error or a dead band to allow for.
+    may_err: bool,
+    /// `None` if power flows are enough.
     model: Option<Result<Model<'a>, Unproven>>,
 }
 
@@ -63,34 +68,34 @@ fn check_curve(device: &Flexible, off: f64) -> Result<(), Failure> {
 }
 
 impl<'a> Judge<'a> {
-    /// Limits must hold within the stated forecast errors, by the proof that a summary has.
+    /// In the first period, limits must hold within the stated forecast errors, by the proof that a summary has.
     pub fn new(day: &'a Day) -> Self {
-        Self::within(day, day.period(0))
+        Self::of_period(day, 0)
     }
 
-    fn within(day: &'a Day, figures: Period) -> Self {
-        let errors = figures.uncertainty.iter();
-        let may_err = errors.chain(&figures.shortfall).any(|it| *it > 0.0);
-        let model = may_err.then(|| Model::new(day));
-        Self {
-            day,
-            figures,
-            model,
-        }
+    /// The same in any period. After the first, the stores' energy is unknown, so ask only what it [carries](Self::carries).
+    pub fn of_period(day: &'a Day, period: usize) -> Self {
+        Self::within(day, period, day.period(period))
     }
 
     /// Limits need hold only if the forecast comes true, though wherever the regulators stand.
     pub fn on_forecast(day: &'a Day) -> Self {
-        if day.network.has_play() {
-            let mut exact = day.first_period();
-            exact.forecast_error = Default::default();
-            return Self::within(day, exact.period(0));
-        }
-        let (figures, model) = (day.period(0), None);
+        let mut exact = day.first_period();
+        exact.forecast_error = Default::default();
+        Self::within(day, 0, exact.period(0))
+    }
+
+    fn within(day: &'a Day, period: usize, figures: Period) -> Self {
+        let errors = figures.uncertainty.iter();
+        let may_err = errors.chain(&figures.shortfall).any(|it| *it > 0.0);
+        // Equipment that responds can take a limit furthest between any states that are sampled.
+        let needs_proof = may_err || day.responds() || day.network.has_play();
         Self {
             day,
+            period,
             figures,
-            model,
+            may_err,
+            model: needs_proof.then(|| Model::new(day)),
         }
     }
 
@@ -98,7 +103,7 @@ impl<'a> Judge<'a> {
         &self.figures
     }
 
-    /// The proof's model, if there is an error to allow for.
+    /// The proof's model, if power flows aren't enough.
     pub fn model(&self) -> Option<&Model<'a>> {
         self.model.as_ref()?.as_ref().ok()
     }
@@ -125,6 +130,17 @@ impl<'a> Judge<'a> {
                 }
             }
         }
+        self.keeps_network(dispatch)
+    }
+
+    /// Whether outputs keep the limits of the network and the exchange. It takes the devices' own as checked.
+    pub fn carries(&self, outputs: &[Complex]) -> Result<(), Failure> {
+        let (period, verdict) = (self.period, self.keeps_network(&outputs.to_vec().into()));
+        verdict.map(drop).map_err(|it| Failure { period, ..it })
+    }
+
+    fn keeps_network(&self, dispatch: &Dispatch) -> Result<Complex, Failure> {
+        let day = self.day;
         let mut cases = vec![(&dispatch.middle[..], day.middle_voltage())];
         let ends = (0..2).filter(|_| day.band[0] < day.band[1]);
         cases.extend(ends.map(|end| (dispatch.at_end(end), day.band[end])));
@@ -138,7 +154,7 @@ impl<'a> Judge<'a> {
         if let [_, low, high] = &drawn[..] {
             let ends = [(dispatch.at_end(0), &low[..]), (dispatch.at_end(1), high)];
             let jumping =
-                |busbar| day.jumping_taps((0, &self.figures), self.model.is_some(), busbar, ends);
+                |busbar| day.jumping_taps((self.period, &self.figures), self.may_err, busbar, ends);
             if let Some(taps) = (0..low.len()).find_map(jumping) {
                 return fail(taps.into(), 0.0);
             }
@@ -151,11 +167,12 @@ impl<'a> Judge<'a> {
             !day.network.has_play(),
             day.forecast_error == Default::default(),
         ) {
+            (true, _) if !self.may_err => "the band",
             (true, _) => "the stated forecast error",
             (false, true) => "the regulators' dead bands",
             (false, false) => "the stated forecast error and the regulators' dead bands",
         };
-        match self.prove(dispatch) {
+        match self.prove_in_parts(dispatch, MOST_HALVINGS) {
             Ok(drifts) => self.check_exchange(&drawn, drifts).map(|()| made),
             Err(Unproven::Centre { name, .. }) => fail(format!("{name}, within {doubt}"), 0.0),
             Err(cause) => fail(format!("{doubt}: {cause}"), 0.0),
@@ -250,6 +267,35 @@ impl<'a> Judge<'a> {
         })
     }
 
+    /// The proof is loose by how far a curve bends within the band, so it may hold for each half instead.
+    fn prove_in_parts(&self, dispatch: &Dispatch, halvings: u8) -> Result<[[f64; 2]; 2], Unproven> {
+        let (whole, [low, high]) = (self.prove(dispatch), self.day.band);
+        if whole.is_ok() || halvings == 0 || low == high || !self.figures.has_ramps() {
+            return whole;
+        }
+        let ends = [0, 1].map(|end| dispatch.at_end(end).to_vec());
+        let halfway = Vec::from_iter(ends[0].iter().zip(&ends[1]).map(|(a, b)| (a + b) / 2.0));
+        let mut drifts = [[0.0; 2]; 2];
+        for moved in 0..2 {
+            let (mut day, mut ends) = (self.day.clone(), ends.clone());
+            (day.band[moved], ends[moved]) = (day.middle_voltage(), halfway.clone());
+            let half = Dispatch {
+                middle: Vec::new(),
+                ends: Some(ends),
+            };
+            let own = Judge::within(&day, self.period, self.figures.clone())
+                .prove_in_parts(&half, halvings - 1)?;
+            for (all, &own) in drifts.as_flattened_mut().iter_mut().zip(own.as_flattened()) {
+                // Split busbars may stand in both halves at once.
+                *all = match day.split_busbars.is_empty() {
+                    true => own.max(*all),
+                    false => own + *all,
+                };
+            }
+        }
+        Ok(drifts)
+    }
+
     /// Gives how far forecast error may move the exchange.
     fn prove(&self, dispatch: &Dispatch) -> Result<[[f64; 2]; 2], Unproven> {
         let Some(model) = &self.model else {
@@ -259,7 +305,7 @@ impl<'a> Judge<'a> {
         // A plant that is held below its forecast can lose that much less.
         let cap = |it: usize| f64::max(dispatch.at_end(0)[it].re, dispatch.at_end(1)[it].re);
         if !figures.shortfall.is_empty() {
-            figures.shortfall = day.shortfall_within(0, cap);
+            figures.shortfall = day.shortfall_within(self.period, cap);
         }
         let mut outputs = |_, end: usize, outputs: &mut [Complex32]| {
             for (output, &given) in outputs.iter_mut().zip(dispatch.at_end(end)) {

@@ -4,10 +4,11 @@ use std::collections::HashMap;
 
 use certificate::{Decoder, Evidence, Frame, PerPole, Triangulation, Unpacked, Witness};
 use grid::lanes::dispatch;
-use grid::{Basis, Complex, Day, Period};
+use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use serde_bytes::Bytes;
 
+use crate::lapse::proved_day;
 use crate::search::{Spot, Weights};
 
 /// Where a device stood at the proof: among the devices, and among the stores.
@@ -28,10 +29,7 @@ pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {
 
 /// The day with its stores' efficiencies as they were proved. `None` unless the evidence shows that any has changed.
 pub fn with_proved_efficiencies(day: &Day, evidence: &Evidence) -> Option<Day> {
-    let Ok(Basis::Day(stored)) = evidence.basis() else {
-        return None;
-    };
-    let (proved, places) = (stored.day().ok()?, places(day, evidence));
+    let (proved, places) = (proved_day(evidence)?, places(day, evidence));
     let mut stores = day.stores.clone();
     for (index, store) in stores.iter_mut().enumerate() {
         let place = (places.as_ref()).map_or(Some(index), |it| it[store.device]?.1);

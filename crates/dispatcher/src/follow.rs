@@ -3,14 +3,18 @@
 use certificate::{ALLOWED_MISS, Breach, Devices, Evidence, Failure, Flows, LANES, Spent};
 use grid::{Complex, Day};
 
+use crate::afresh::Afresh;
 use crate::blender::{self, Opened, Stand};
 use crate::fit_stores;
 use crate::lane::{self, Lane};
+use crate::lapse::Change;
 use crate::mend::Mender;
 use crate::trim::Anchor;
-use crate::{Carried, Outputs};
+use crate::{Carried, Outputs, Reserves};
 
 const REACH: &str = "the reach of its devices";
+/// The room for a proof is only an estimate, so mending tries these multiples of it.
+const ROOMS: [f64; 4] = [1.0, 0.85, 0.7, 2.0];
 
 /// A series to follow at some interface voltage.
 #[derive(Clone, Copy)]
@@ -28,6 +32,10 @@ pub struct Course<'a> {
     pub mends: bool,
     /// The day that blends are read against, if that is another.
     pub blended: Option<&'a Day>,
+    /// Each period's, since the proof. It is empty if that holds.
+    pub changes: &'a [Change],
+    /// From this period on, outputs need room for forecast error even where the proof has lapsed.
+    pub roomy_from: usize,
 }
 
 /// How far one try at a series got.
@@ -202,7 +210,7 @@ impl Course<'_> {
         done: &mut Try,
     ) -> Result<(), Failure> {
         let day = self.day;
-        let mut devices = Devices::new(day);
+        let (mut devices, afresh) = (Devices::new(day), &self.afresh());
         self.aim(0, |first, mut lanes, flows| {
             if done.blended.len() == first {
                 done.blended.extend(lanes.iter().map_while(Lane::stores));
@@ -220,8 +228,12 @@ impl Course<'_> {
                 first,
                 &mut Vec::from_iter(lanes.iter_mut().map(Lane::case_mut)),
             );
-            self.settle(first, (&mut lanes, spent), flows, exchanges, done)
+            self.settle(first, (&mut lanes, spent), (flows, afresh), exchanges, done)
         })
+    }
+
+    fn afresh(&self) -> Afresh<'_> {
+        Afresh::new(self.day, self.voltages[0], self.changes, self.roomy_from)
     }
 
     /// Judges the lanes from period `first` on, whose outputs keep the devices' limits.
@@ -229,7 +241,7 @@ impl Course<'_> {
         &self,
         first: usize,
         (lanes, spent): (&mut [Lane], Vec<Spent>),
-        flows: &mut Flows,
+        (flows, afresh): (&mut Flows, &Afresh),
         exchanges: &[[f64; 2]],
         done: &mut Try,
     ) -> Result<(), Failure> {
@@ -261,6 +273,7 @@ impl Course<'_> {
                 Err(Breach::Exchange(limit, beyond)) => (limit, beyond),
                 Err(Breach::Miss(miss)) => (spent.unwrap_or_else(|| REACH.into()), miss),
                 Ok(()) => {
+                    afresh.prove(period, lane)?;
                     if period == 0 {
                         done.ends = self.ends(lane);
                     }
@@ -280,12 +293,13 @@ impl Course<'_> {
     /// Goes period by period, and [mends](Mender) each that its blend doesn't carry.
     fn judge_mending(&self, exchanges: &[[f64; 2]], done: &mut Try) -> Result<(), Failure> {
         let day = self.day;
-        let mut devices = Devices::new(day);
+        let (mut devices, afresh) = (Devices::new(day), &self.afresh());
         self.aim(0, |first, mut lanes, flows| {
             for (period, lane) in (first..).zip(lanes.chunks_mut(1)) {
                 let (before, blend) = (devices.clone(), lane[0].outputs.clone());
                 let spent = devices.keep_limits(period, &mut [lane[0].case_mut()]);
-                let Err(failure) = self.settle(period, (lane, spent), flows, exchanges, done)
+                let Err(failure) =
+                    self.settle(period, (lane, spent), (flows, afresh), exchanges, done)
                 else {
                     continue;
                 };
@@ -300,15 +314,24 @@ impl Course<'_> {
                     voltages: &self.voltages[..1],
                     powers: &before.powers(period, &figures),
                     target: lane[0].own_target(),
+                    room: None,
                 };
                 // A running area holds its first period to the whole band.
                 let voltages = &[self.voltages[0], day.band[0], day.band[1]];
-                let across = (period == 0).then(|| Mender { voltages, ..mender }.mend(&blend));
-                let mended = across.flatten().or_else(|| mender.mend(&blend));
-                lane[0].outputs = mended.ok_or(failure)?;
-                devices = before;
-                let spent = devices.keep_limits(period, &mut [(&figures, &mut lane[0].outputs)]);
-                self.settle(period, (lane, spent), flows, exchanges, done)?;
+                let mut mend = |room: Option<(&Reserves, f64)>| {
+                    let mender = Mender { room, ..mender };
+                    let across = (period == 0).then(|| Mender { voltages, ..mender }.mend(&blend));
+                    lane[0].outputs = across.flatten().or_else(|| mender.mend(&blend))?;
+                    devices = before.clone();
+                    let spent =
+                        devices.keep_limits(period, &mut [(&figures, &mut lane[0].outputs)]);
+                    Some(self.settle(period, (lane, spent), (flows, afresh), exchanges, done))
+                };
+                if let Err(failure) = mend(None).ok_or(failure)? {
+                    let reserves = afresh.reserves(period);
+                    let mut rooms = (reserves.iter()).flat_map(|it| ROOMS.map(|times| (it, times)));
+                    rooms.find_map(|it| mend(Some(it))?.ok()).ok_or(failure)?;
+                }
             }
             Ok(())
         })

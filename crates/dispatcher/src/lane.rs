@@ -131,6 +131,16 @@ impl<'a> Lane<'a> {
         self.best.1
     }
 
+    /// How far its devices are from its spot's blend, all together.
+    pub fn departure_mva(&mut self) -> f64 {
+        let (blend, _) = self.blender.at(self.spot);
+        let moves = blend
+            .iter()
+            .zip(&self.outputs)
+            .map(|(a, b)| (a - b).norm_sqr().sqrt());
+        moves.sum::<f64>() * self.day.network.base_mva
+    }
+
     /// Each store's output, unless its best spot misses.
     pub fn stores(&self) -> Option<Vec<f64>> {
         let outputs = self.day.stores.iter().map(|it| self.outputs[it.device].re);
@@ -194,6 +204,7 @@ impl<'a> Lane<'a> {
             voltages: &[self.voltage],
             powers: &Vec::from_iter(powers),
             target: self.own_target(),
+            room: None,
         };
         match mender.mend(&self.outputs) {
             Some(outputs) => (outputs, FAIR_MISS),

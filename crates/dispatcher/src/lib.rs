@@ -1,8 +1,10 @@
 //! From setpoints to device outputs.
 //!
 //! None of this search is trusted. Every answer is held to the devices' limits by
-//! [`certificate::Devices`], and judged by a full AC power flow in [`certificate::Flows`].
+//! [`certificate::Devices`], and judged by a full AC power flow in [`certificate::Flows`]. Where new input
+//! has made the summary's proof lapse, [`certificate::Judge`] proves it too.
 
+mod afresh;
 mod anchors;
 mod blender;
 mod columns;
@@ -10,13 +12,16 @@ mod ends;
 mod fit;
 mod follow;
 mod lane;
+mod lapse;
 mod mend;
+mod reserves;
 mod search;
 mod trade;
 mod trim;
 
 pub use columns::complete;
 pub use fit::fit_stores;
+pub use reserves::Reserves;
 
 use certificate::{ALLOWED_MISS, Evidence, Failure};
 use grid::{Complex, Day};
@@ -134,6 +139,8 @@ pub fn dispatch_at(
         anchors: &[],
         mends: false,
         blended: None,
+        changes: &lapse::changes(day, evidence),
+        roomy_from: day.periods,
     };
     let anchors = &course.anchors();
     let mut course = Course { anchors, ..course };
@@ -145,10 +152,16 @@ pub fn dispatch_at(
             .whole()
     };
     let mut outputs = follow(course);
-    // Only blends have the proof's room for forecast error, so nothing else will do while it holds.
-    if outputs.is_err() && certificate::check(day, summary.clone(), evidence.clone()).is_err() {
-        course.mends = true;
-        outputs = follow(course);
+    if outputs.is_err() {
+        // Only blends have the proof's room for forecast error, so nothing else will do while it holds.
+        let was_doubted = !course.changes.is_empty();
+        course.mends = certificate::check(day, summary.clone(), evidence.clone()).is_err();
+        if !course.mends {
+            course.changes = &[];
+        }
+        if course.mends || was_doubted {
+            outputs = follow(course);
+        }
     }
     let outputs = outputs?;
     course.check_trade(exchanges)?;
@@ -192,6 +205,9 @@ pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> C
         anchors: &[],
         mends: false,
         blended: None,
+        changes: &lapse::changes(day, evidence),
+        // The caller proves the first across the whole band, and may have to make do with less.
+        roomy_from: 1,
     };
     course.or_as_proved(|it| it.follow(&exchanges))
 }

@@ -5,6 +5,8 @@
 use grid::{Complex, Day, Period};
 use linear::Rows;
 
+use crate::Reserves;
+
 /// The devices are moved in so many clusters of neighbours, each tried in turn. Stores have their own.
 const CLUSTERS: [usize; 2] = [1, 12];
 const MOST_STEPS: usize = 8;
@@ -28,6 +30,8 @@ pub struct Mender<'a> {
     pub powers: &'a [[f64; 2]],
     /// In MVA.
     pub target: Complex,
+    /// What to leave at each limit for a proof, and the multiple of that.
+    pub room: Option<(&'a Reserves, f64)>,
 }
 
 /// A solved power flow.
@@ -164,6 +168,7 @@ impl Mender<'_> {
     fn solve(&self, outputs: &[Complex], mut voltages: Vec<Complex>) -> Option<State> {
         let (day, injections) = (self.day, self.day.injections(self.figures, outputs));
         let (mut made, mut excesses) = (Complex::ZERO, Vec::new());
+        let room = |limit| self.room.map_or(0.0, |(it, times)| times * it.at(limit));
         for &voltage in self.voltages.iter().rev() {
             for flow in day.flow.edges().iter().chain([&*day.flow]) {
                 made = flow.solve_with(
@@ -171,7 +176,11 @@ impl Mender<'_> {
                     voltage,
                     &mut voltages,
                 )?;
-                excesses.extend(day.network.excesses(&voltages).map(|it| it.amount));
+                excesses.extend(
+                    day.network
+                        .excesses(&voltages)
+                        .map(|it| it.amount + room(it.limit)),
+                );
             }
         }
         Some(State {

@@ -79,7 +79,9 @@ pub fn hold_singly(day: &Day, judge: &Judge, exchange: [f64; 2]) -> Result<Held,
 
 /// As [`hold`], with no room for forecast error.
 pub fn hold_on_forecast(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
-    find(day, &Judge::on_forecast(day), exchange, Reach::Borrowed)
+    let mut exact = day.clone();
+    exact.forecast_error = Default::default();
+    hold(&exact, exchange)
 }
 
 /// The least and the most that each store can give through the first period.

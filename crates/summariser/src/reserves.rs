@@ -2,8 +2,6 @@
 //!
 //! The tracer only has an estimate of that room, so the prover judges each centre that has little more.
 
-mod estimate;
-
 use std::sync::Arc;
 
 use certificate::Checker;
@@ -18,7 +16,7 @@ use crate::centres::{Known, VOUCHED_SLACK};
 use crate::classes::Fleet;
 use crate::model::Model;
 use crate::progress::Meter;
-pub use estimate::Reserves;
+pub use dispatcher::Reserves;
 
 /// A centre with more slack than this has room for any estimate's error.
 pub const SURE_SLACK: f64 = 0.1;

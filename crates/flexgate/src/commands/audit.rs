@@ -148,6 +148,12 @@ impl Evidence {
 /// Returns the area whose summary it proved.
 fn prove_again(schedule: &Schedule, proof: &Path, proving: &Proving) -> Result<String> {
     let (verdict, digest) = proving.run(|options| area::reprove_with(proof, options))?;
+    // Only its own label says that an earlier release made a proof. The schedule's ID vouches for its age.
+    let is_of_earlier_release = schedule.findings().is_none() && !schedule.withholds_findings();
+    ensure!(
+        verdict.validity != grid::Validity::Outdated || is_of_earlier_release,
+        "its set holds only for the files as a release before this schedule's read them, and not as they are read today"
+    );
     conclude(&verdict)?;
     let (summary, _) = verdict.certified.into_parts();
     ensure!(

@@ -320,6 +320,8 @@ fn is_physical(day: &Day) -> bool {
         .chain(day.devices.iter().map(|it| &it.curve))
         .flatten();
     (day.network.base_mva > 0.0 && load >= 0.0 && solar >= 0.0)
+        // Only releases that stored no day proved these easier ones.
+        && (day.covers_drift && !day.is_held_firm)
         && curves.all(|it| it.check().is_ok())
         && day
             .caps
@@ -429,6 +431,15 @@ mod tests {
         ] {
             let refusal = changed(|it| it.put(name, &vec![&value; count])).unwrap_err();
             assert!(refusal.to_string().contains("damaged"), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_stored_day_cannot_claim_an_earlier_releases_easier_terms() {
+        let mut drifting = random_day(1, 2);
+        drifting.covers_drift = false;
+        for day in [drifting, random_day(1, 2).held_firm()] {
+            assert!(day.stored().day().is_err());
         }
     }
 

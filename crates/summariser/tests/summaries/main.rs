@@ -7,6 +7,7 @@ mod curves;
 mod cycles;
 mod end_charge;
 mod facets;
+mod false_passes;
 mod feasible;
 mod feeder;
 mod forecast_error;

@@ -1,0 +1,76 @@
+//! Proves outputs one by one, where the summary's proof no longer covers them.
+//!
+//! Power flows can't stand in for that: no current is monotone in the loads' errors, or in the states of
+//! capacitors and regulators.
+
+use std::cell::OnceCell;
+
+use certificate::{ALLOWED_MISS, Failure, Judge};
+use grid::Day;
+
+use crate::Reserves;
+use crate::lane::Lane;
+use crate::lapse::Change;
+
+pub struct Afresh<'a> {
+    day: &'a Day,
+    voltage: f64,
+    changes: &'a [Change],
+    /// The first period whose outputs need room for forecast error.
+    roomy_from: usize,
+    /// The day at that one voltage: with no forecast error, and with the stated one.
+    days: [OnceCell<Day>; 2],
+}
+
+impl<'a> Afresh<'a> {
+    pub fn new(day: &'a Day, voltage: f64, changes: &'a [Change], roomy_from: usize) -> Self {
+        Self {
+            day,
+            voltage,
+            changes,
+            roomy_from,
+            days: Default::default(),
+        }
+    }
+
+    /// Whether a lane's outputs, which have passed their power flows, keep the limits by a proof too.
+    pub fn prove(&self, period: usize, lane: &mut Lane) -> Result<(), Failure> {
+        match self.day_for(period, || lane.departure_mva() > ALLOWED_MISS) {
+            Some(day) => Judge::of_period(day, period).carries(&lane.outputs),
+            None => Ok(()),
+        }
+    }
+
+    /// About the room that mended outputs need for that.
+    pub fn reserves(&self, period: usize) -> Option<Reserves> {
+        let day = self.day_for(period, || true)?;
+        let judge = Judge::of_period(day, period);
+        Some(Reserves::of(
+            day,
+            &judge.model()?.pieces(),
+            &[(period, false)],
+        ))
+    }
+
+    /// The day to prove a period's outputs for. `None` if they need no proof of their own.
+    fn day_for(&self, period: usize, is_no_blend: impl FnOnce() -> bool) -> Option<&Day> {
+        let needs_room = match self.changes.get(period)? {
+            Change::Energy => is_no_blend().then_some(true)?,
+            Change::Foreseen => false,
+            Change::Unforeseen => true,
+        };
+        let may_err = needs_room
+            && period >= self.roomy_from
+            && self.day.forecast_error != Default::default();
+        let at_voltage = || {
+            let mut day = self.day.clone();
+            day.band = [self.voltage; 2];
+            if !may_err {
+                day.forecast_error = Default::default();
+            }
+            day
+        };
+        (may_err || self.day.network.has_play())
+            .then(|| self.days[usize::from(may_err)].get_or_init(at_voltage))
+    }
+}
