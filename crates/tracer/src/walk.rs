@@ -99,6 +99,10 @@ impl<S: Simd> Heaviest<S> {
             return self.include(line.site, series, inverse * line.inverse_rating, 1.0);
         };
         for (end, site) in ends.iter().zip(END_SITES) {
+            let (voltage, inverse) = (
+                voltage.max(end.least_voltage),
+                inverse.min(end.least_voltage.recip()),
+            );
             let flow = scale_add(C32::splat(voltage.simd, end.charging), voltage, series);
             self.include(
                 line.site + site,

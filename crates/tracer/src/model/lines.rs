@@ -9,6 +9,8 @@ use super::chains::Span;
 const NEGLIGIBLE: f64 = 3e-4;
 /// An end is off centre if its shunt takes more than this share of its limit.
 const OFF_CENTRE: f64 = 0.25;
+/// If it takes more than this, the end's near side closes in as the voltage rises.
+const CLOSING_IN: f64 = 0.5;
 /// The least share of a limit that serves as the scale of its flow.
 const LEAST_SCALE: f64 = 0.1;
 
@@ -55,6 +57,9 @@ pub struct LineEnd {
     /// What its distance from its limit is multiplied by. The travel of a substation's taps is a huge
     /// disc far off centre, whose loading is always near 1. This gives it the scale of the flows that it admits.
     pub stretch: f32,
+    /// It is judged at no lower `w` than this. The taps' discs are tightest at the top of the band, and one
+    /// dispatch for the whole band is solved only at its bottom.
+    pub least_voltage: f32,
 }
 
 impl Default for Line {
@@ -73,7 +78,8 @@ impl Default for Line {
 
 impl Line {
     /// `ratio` refers the branch's to bus. The series flow runs towards that bus if `forward`.
-    pub(super) fn new(index: usize, branch: &Branch, ratio: f64, forward: bool) -> Self {
+    /// `top` is that of the band.
+    pub(super) fn new(index: usize, branch: &Branch, ratio: f64, forward: bool, top: f64) -> Self {
         let sign = if forward { 1.0 } else { -1.0 };
         let charging = [
             branch.shunts[0].conj() * (sign * ratio),
@@ -91,6 +97,10 @@ impl Line {
             stretch: match charging[end].norm() / limits[end] {
                 taken if taken > OFF_CENTRE => (1.0 - taken).max(LEAST_SCALE).recip() as f32,
                 _ => 1.0,
+            },
+            least_voltage: match charging[end].norm() > CLOSING_IN * limits[end] {
+                true => (top * top) as f32,
+                false => 0.0,
             },
         };
         let (sure, rating) = (at_least(1e-6), at_least(LEAST_SCALE));
@@ -126,11 +136,11 @@ impl Line {
 }
 
 impl CoreLine {
-    pub(super) fn new(network: &Network, span: &Span, node_of: &[usize]) -> Self {
+    pub(super) fn new(network: &Network, span: &Span, node_of: &[usize], top: f64) -> Self {
         let branches = || span.branches.iter().map(|&index| &network.branches[index]);
         let line = |(&index, &bus): (&usize, &usize)| {
             let branch = &network.branches[index];
-            Line::new(index, branch, 1.0, branch.from == bus)
+            Line::new(index, branch, 1.0, branch.from == bus, top)
         };
         let lines: Vec<Line> = span
             .branches

@@ -125,7 +125,7 @@ impl Nodes {
             meshes,
             core_lines: (spans
                 .iter()
-                .map(|span| CoreLine::new(network, span, &node_of)))
+                .map(|span| CoreLine::new(network, span, &node_of, day.band[1])))
             .collect(),
             node_of,
         };
@@ -135,13 +135,13 @@ impl Nodes {
         for response in day.responses(0) {
             nodes.nodes[nodes.node_of[response.bus]].is_steep = !response.ramps.is_empty();
         }
-        nodes.refer(network);
+        nodes.refer(network, day.band[1]);
         nodes.measure_distances();
         nodes
     }
 
     /// Behind a regulator, each limit leaves room for its dead band.
-    fn refer(&mut self, network: &Network) {
+    fn refer(&mut self, network: &Network, top: f64) {
         let above = network.regulators_above();
         let mut ratios = vec![1.0; self.nodes.len()];
         let mut shunts: Vec<Complex> = self
@@ -171,7 +171,7 @@ impl Nodes {
                 ..branch.clone()
             });
             let branch = derated.as_ref().unwrap_or(branch);
-            self.nodes[child].line = Line::new(index, branch, ratios[to], child == to);
+            self.nodes[child].line = Line::new(index, branch, ratios[to], child == to, top);
         }
         for ((node, shunt), &ratio) in self.nodes.iter_mut().zip(shunts).zip(&ratios) {
             (node.shunt, node.ratio) = (narrow(shunt.conj() * ratio), ratio as f32);
