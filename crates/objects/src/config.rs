@@ -53,6 +53,15 @@ impl Config {
         Ok(Arc::new(RealStore::start(name, place)?))
     }
 
+    /// The same, for a process in another working folder.
+    pub fn absolute(mut self) -> std::io::Result<Self> {
+        let paths = [&mut self.folder, &mut self.credentials, &mut self.authority];
+        for path in paths.into_iter().flatten() {
+            *path = std::path::absolute(&path)?;
+        }
+        Ok(self)
+    }
+
     fn bucket(&self, bucket: &str) -> Result<(String, Place)> {
         let is_plain = |it: char| it.is_ascii_alphanumeric() || ".-_".contains(it);
         ensure!(

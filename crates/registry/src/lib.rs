@@ -36,7 +36,10 @@ mod unavailable;
 mod vault;
 mod workers;
 
-pub use backup::{Backup, back_up, copy_state, rehearse, rehearse_state, restore, restore_state};
+pub use backup::{
+    Backup, Circumstances, back_up, copy_state, copy_state_in, rehearse, rehearse_state, restore,
+    restore_state,
+};
 pub use clock::WallClock;
 pub use config::{Config, History, Peer, Retention, Tuning};
 pub use consensus::{Image, LOG_FILE, State};

@@ -10,7 +10,7 @@ use protocol::{Revoked, Trunk};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::backup::is_backup;
+use crate::backup::{is_backup, note_stores};
 use crate::clock::Clock;
 use crate::{Config, Front, History, Lanes, Replica, Surroundings};
 
@@ -62,6 +62,10 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         "{} is a backup: fill a new state folder from it with `admin restore`",
         config.state.display()
     );
+    let stores = config.history.as_ref().map_or(&[][..], |it| &it.stores);
+    if let Err(error) = note_stores(&*disk, stores) {
+        tracing::warn!("backups won't find the history's stores: {error:#}");
+    }
     let listener = listen(&config).with_context(|| format!("can't listen on {}", config.listen))?;
     let memory = crate::memory::folder_for(&config.state).inspect_err(|error| {
         tracing::warn!(

@@ -143,7 +143,7 @@ fn a_backup_is_refused_as_a_state_folder() {
     let state = folder.path().join("live");
     let image = Image::founding([(1, config.listen.to_string())].into()).unwrap();
     image.save(&disk::RealDisk::open(&state).unwrap()).unwrap();
-    flexgate_registry::back_up(&state, &config.state).unwrap();
+    flexgate_registry::back_up(&state, &config.state, false).unwrap();
     // A replica that got past the folder would fail on its port, and not run for ever.
     let _taken = std::net::TcpListener::bind(config.listen).unwrap();
     assert!(refusal(config).contains("is a backup"));

@@ -95,7 +95,7 @@ impl World {
     /// Gives every replica the two stores from its next start, and has it keep only two cycles.
     pub fn use_stores(&mut self) {
         let retention = Retention {
-            stores: vec![self.stores.both[0].clone(), self.stores.both[1].clone()],
+            stores: self.stores(),
             keep_cycles: KEEP_CYCLES,
             audit_every: AUDIT_EVERY,
         };
@@ -105,6 +105,10 @@ impl World {
     /// Edits what a replica's config says of stores, for its next start.
     pub fn retention(&mut self, name: &str) -> &mut Option<Retention> {
         &mut self.machine(name).retention
+    }
+
+    pub fn stores(&self) -> Vec<Arc<dyn objects::Store>> {
+        vec![self.stores.both[0].clone(), self.stores.both[1].clone()]
     }
 
     pub fn store(&self, index: usize) -> &SimulatedStore {

@@ -165,7 +165,7 @@ impl Years {
         figures.push(("peak memory after those, MB", site.servers.peak_memory()?.1));
         for name in ["a first backup, ms", "one with nothing new, ms"] {
             let began = Instant::now();
-            back_up(&site.state(1), &folder.join("backup"))?;
+            back_up(&site.state(1), &folder.join("backup"), false)?;
             figures.push((name, millis(began.elapsed())));
         }
         site.servers.stop().await?;

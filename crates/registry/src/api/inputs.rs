@@ -42,6 +42,10 @@ impl Visit<'_> {
         if !(1..newest.version).contains(&version) {
             return Err(none());
         }
+        let machine = &self.replica.node.machine;
+        if let Some(inputs) = machine.applied().state.archive.lookback.inputs(version) {
+            return Ok(inputs.clone());
+        }
         let span = Span {
             before: Some(version + 1),
             ..Span::newest(1)

@@ -25,9 +25,8 @@ impl Held {
             horizon: ledger.horizon().clone(),
         };
         held.pages = held.unmoved(archive.links().map(|it| it.digest).collect());
-        // No gate may depend on a store, and the inputs in force can be of any age.
         if !held.horizon.moves.is_empty() {
-            (held.payloads).extend(ledger.inputs().digests().map(|it| it.1));
+            held.payloads.extend(archive.lookback.payloads());
         }
         held
     }
@@ -63,27 +62,18 @@ impl Held {
     }
 }
 
-/// The part of what is held that a move may list too, or that the next may take.
-#[derive(Default)]
-pub struct Fringe {
-    /// All that is from before the cycle.
-    pub old: BTreeSet<Digest>,
-    /// The same, and whatever else could have the same bytes: any input file, and a summary that
-    /// came twice in one cycle.
-    pub all: BTreeSet<Digest>,
-}
+/// The part of what is held that a move may list too: all from before a cycle, and whatever else could
+/// have the same bytes, which is any input file, and a summary that came twice in one cycle.
+pub struct Fringe(BTreeSet<Digest>);
 
 impl Fringe {
-    /// `later` has any records that the archive doesn't have yet.
     pub async fn before<F: Future<Output = io::Result<Page>>>(
         cycle: u64,
         held: &Held,
-        (archive, later): (&Archive, &[Record]),
+        archive: &Archive,
         read: impl Fn(Digest) -> F,
     ) -> io::Result<Self> {
-        let mut fringe = Self::default();
-        let new = Self::payloads_since(cycle, archive.recent().chain(later));
-        (held.payloads.iter()).for_each(|it| fringe.add(&[*it], !new.contains(it)));
+        let mut fringe = BTreeSet::from_iter(held.payloads.iter().copied());
         let inputs = archive.top(Shelf::Inputs, |_| false).contents().0;
         let mut unread = Vec::new();
         for link in archive.links().filter(|it| held.pages.contains(&it.digest)) {
@@ -93,22 +83,16 @@ impl Fringe {
             let has_moved = held.horizon.extent.pages.contains(&digest);
             if !has_moved && (*cycles.start() < cycle || is_of_inputs) {
                 let page = read(digest).await?;
-                fringe.add(&[digest], *cycles.end() < cycle);
-                fringe.add(&page.contents().1, *cycles.end() < cycle);
+                fringe.insert(digest);
+                fringe.extend(page.contents().1);
                 unread.extend(page.links.into_iter().map(|it| (it, is_of_inputs)));
             }
         }
-        Ok(fringe)
+        Ok(Self(fringe))
     }
 
-    fn payloads_since<'a>(cycle: u64, all: impl Iterator<Item = &'a Record>) -> BTreeSet<Digest> {
-        let new = all.filter(|it| it.cycle() >= cycle);
-        new.flat_map(Record::payloads).collect()
-    }
-
-    fn add(&mut self, digests: &[Digest], is_old: bool) {
-        self.old.extend(digests.iter().filter(|_| is_old));
-        self.all.extend(digests);
+    pub fn contains(&self, digest: &Digest) -> bool {
+        self.0.contains(digest)
     }
 }
 

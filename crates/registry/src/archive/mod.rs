@@ -6,6 +6,7 @@
 
 mod held;
 mod index;
+mod lookback;
 mod schedules;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use summary::Digest;
 
 pub use held::{Fringe, Held, cover};
 use index::Index;
+use lookback::Lookback;
 use schedules::Schedules;
 
 const FORMAT: Format = Format {
@@ -37,6 +39,7 @@ pub struct Archive {
     shelves: BTreeMap<ledger::Shelf, Shelf>,
     pub index: Index,
     pub schedules: Schedules,
+    pub lookback: Lookback,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -93,17 +96,22 @@ impl Page {
 }
 
 impl Archive {
-    /// Before log version 6 it had no indexes.
+    /// Before log version 6 it had no indexes, and before 7 no lookback.
     pub fn decode(bytes: &[u8], ledger: &Ledger) -> postcard::Result<Self> {
         let (shelves, rest) = postcard::take_from_bytes(bytes)?;
-        let (index, schedules) = match rest {
-            [] => (Index::assumed(ledger), Schedules::default()),
+        let ((index, schedules), rest) = match rest {
+            [] => ((Index::assumed(ledger), Schedules::default()), rest),
+            rest => postcard::take_from_bytes(rest)?,
+        };
+        let lookback = match rest {
+            [] => Lookback::assumed(ledger),
             rest => postcard::from_bytes(rest)?,
         };
         Ok(Self {
             shelves,
             index,
             schedules,
+            lookback,
         })
     }
 
@@ -111,6 +119,7 @@ impl Archive {
     pub fn push(&mut self, record: Record, page_bytes: usize) -> io::Result<Vec<Bytes>> {
         self.index.add(&record);
         self.schedules.add(&record);
+        self.lookback.add(&record);
         let shelf = self.shelves.entry(record.shelf()).or_default();
         let mut page = Page {
             links: Vec::new(),

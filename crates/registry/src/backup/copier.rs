@@ -9,20 +9,14 @@ use disk::Disk;
 use jiff::Timestamp;
 use summary::Digest;
 
-use super::checked::Checked;
 use crate::Tuning;
-use crate::archive::{Held, Page, cover};
+use crate::archive::{Held, Page};
 use crate::store::{Holding, Packs, Payload, Source};
 
 /// How long a running replica gets to fetch a payload that its log already names.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 const BATCH_BYTES: usize = 16 << 20;
-/// Behind a horizon, a backup reads this much of what it holds, and this many times what is new.
-const CHECKED_BYTES: usize = 1 << 30;
-const CHECKED_SHARE: usize = 4;
-/// What a read costs, however little it brings.
-const READ_BYTES: usize = 32 << 10;
 
 /// What to do about a payload that neither folder has.
 pub enum Lacking {
@@ -36,11 +30,6 @@ pub struct Copier<'a> {
     pub target: (&'a dyn Disk, Packs),
     lacking: Lacking,
     pub held: &'a Held,
-    /// How much more of what the target has is to be read. The rest is taken to be sound.
-    budget: usize,
-    /// The pages beneath which all has been read.
-    checked: BTreeSet<Digest>,
-    copied_bytes: usize,
     has_lost_a_page: bool,
     pub copied: u64,
     pub lost: BTreeSet<Digest>,
@@ -58,9 +47,6 @@ impl<'a> Copier<'a> {
             target: (target, Packs::open(target, Tuning::default().pack_bytes)?),
             lacking,
             held,
-            budget: usize::MAX,
-            checked: BTreeSet::new(),
-            copied_bytes: 0,
             has_lost_a_page: false,
             copied: 0,
             lost: BTreeSet::new(),
@@ -69,83 +55,41 @@ impl<'a> Copier<'a> {
 
     /// It reads all that the target has already, since that may have gone bad.
     pub fn copy_all(&mut self) -> Result<()> {
-        if self.copy_pages(self.held.pages.clone())? {
-            self.checked.clear();
-        }
+        self.copy_pages(self.held.pages.clone())?;
         self.copy_payloads(self.held.payloads.clone())?;
         self.copy_orphans()
     }
 
-    /// Copies what is new, and then reads a share of the rest, from where the last backup stopped.
-    pub fn copy_new(&mut self, last: Checked) -> Result<()> {
-        self.budget = 0;
-        self.copy_all()?;
-        self.budget = CHECKED_BYTES + CHECKED_SHARE * self.copied_bytes;
-        self.checked = last.pages;
-        self.copy_all()?;
-        // They may be beneath pages that weren't read, and may have turned up since.
-        self.lacking = Lacking::GoOn;
-        self.copy_payloads(last.lost.into_iter().collect())
+    fn copy_pages(&mut self, pages: Vec<Digest>) -> Result<()> {
+        (self.held.unmoved(pages).into_iter()).try_for_each(|it| self.copy_page(it))
     }
 
-    /// What the next backup may take for granted.
-    pub fn checked(&self) -> Checked {
-        Checked {
-            horizon: self.held.horizon.mark(),
-            lengths: self.target.1.lengths(),
-            pages: self.checked.clone(),
-            lost: self.lost.clone(),
-        }
-    }
-
-    /// Returns whether all that is beneath them has been read.
-    fn copy_pages(&mut self, pages: Vec<Digest>) -> Result<bool> {
-        let mut is_all_read = true;
-        for digest in self.held.unmoved(pages) {
-            is_all_read &= self.checked.contains(&digest) || self.copy_page(digest)?;
-        }
-        Ok(is_all_read)
-    }
-
-    fn copy_page(&mut self, digest: Digest) -> Result<bool> {
-        let reads = self.budget > 0;
-        if !reads && self.is_present(digest) {
-            return Ok(false);
-        }
+    fn copy_page(&mut self, digest: Digest) -> Result<()> {
         let (bytes, is_new) = match self.kept(digest)? {
             Some(bytes) => (Some(bytes), false),
             None => (self.read(digest)?, true),
         };
         let Some(bytes) = bytes else {
             self.has_lost_a_page = true;
-            return Ok(true);
+            return Ok(());
         };
         let (pages, payloads) = Page::decode(digest, &bytes)?.contents();
-        let is_all_read = self.copy_pages(pages.clone())? && reads;
+        self.copy_pages(pages)?;
         self.copy_payloads(payloads)?;
-        self.budget = self.budget.saturating_sub(bytes.len());
         if is_new {
             self.write(&[Payload::new(bytes)])?;
         }
-        if is_all_read {
-            cover(&mut self.checked, digest, &pages);
-        }
-        Ok(is_all_read)
+        Ok(())
     }
 
     fn copy_payloads(&mut self, mut digests: Vec<Digest>) -> Result<()> {
-        let reads = self.budget > 0;
         let mut seen = BTreeSet::new();
         digests.retain(|&digest| seen.insert(digest));
         let (mut batch, mut size) = (Vec::new(), 0);
         for digest in digests {
-            if !reads && self.is_present(digest) {
-                continue;
-            }
-            if let Some(bytes) = self.kept(digest)? {
-                self.budget = self.budget.saturating_sub(bytes.len().max(READ_BYTES));
-            } else if let Some(bytes) = self.read(digest)? {
-                self.copied_bytes += bytes.len();
+            if self.kept(digest)?.is_none()
+                && let Some(bytes) = self.read(digest)?
+            {
                 size += bytes.len();
                 batch.push(Payload::new(bytes));
                 self.copied += 1;
@@ -167,11 +111,6 @@ impl<'a> Copier<'a> {
             self.lost = named;
         }
         Ok(())
-    }
-
-    /// Whether the target has a record of it, which is not read.
-    fn is_present(&self, digest: Digest) -> bool {
-        self.target.1.absent(self.target.0, vec![digest]).is_empty()
     }
 
     /// The target's own copy, if it is sound.

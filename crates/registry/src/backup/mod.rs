@@ -2,29 +2,30 @@
 //!
 //! A backup holds packs, as a state folder does, and its logs.
 
-mod checked;
 mod copier;
+mod lineage;
 mod logs;
+mod moved;
 mod pruning;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use disk::{Disk, Log, RealDisk};
-use futures::FutureExt;
-use ledger::{Event, Record, Shelf};
 use protocol::Member;
 use summary::Digest;
 
-use crate::archive::{self, Page};
-use crate::consensus::{Image, LOG_FILE, addresses_of, position_of, read_committed};
+use crate::consensus::{Image, LOG_FILE, addresses_of, read_committed};
 use crate::peers::BOOTS_FILE;
 use crate::rule::ClusterId;
-use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
-use checked::Checked;
+use crate::store::{INVENTORY_FILE, Inventory};
+use crate::vault::{Stores, Vault};
 use copier::{Copier, Lacking};
+use lineage::{crosses_a_restore, follows};
 pub use logs::is_backup;
 use logs::{best_log, every_log, save_log, save_sure, set_aside, sure_until};
+pub use moved::note_stores;
 
 /// What a backup or a restore did.
 #[derive(Debug, PartialEq)]
@@ -40,12 +41,34 @@ pub struct Backup {
     pub members: Vec<Member>,
 }
 
+/// What a backup knows beyond its two folders.
+#[derive(Default)]
+pub struct Circumstances {
+    /// Where the replica's old history is. Without them, nothing leaves the backup.
+    pub stores: Vec<Arc<dyn objects::Store>>,
+    /// The administrator's word that a restore since the last backup was no rehearsal.
+    pub is_after_restore: bool,
+}
+
 /// Brings the backup in the folder `to` up to date with the state folder `from`, and mends it.
 ///
 /// It fails unless the result holds all that the backup did, and every payload that the cluster
 /// has. An earlier backup then stands.
-pub fn back_up(from: &Path, to: &Path) -> Result<Backup> {
-    between(from, to, copy_state)
+pub fn back_up(from: &Path, to: &Path, is_after_restore: bool) -> Result<Backup> {
+    between(from, to, |source, target| {
+        let stores = moved::noted_stores(source).unwrap_or_else(|error| {
+            tracing::warn!("the history's stores can't be used: {error:#}");
+            Vec::new()
+        });
+        copy_state_in(
+            source,
+            target,
+            &Circumstances {
+                stores,
+                is_after_restore,
+            },
+        )
+    })
 }
 
 /// Fills the state folder `to` with all that is sound in the backup `from`.
@@ -74,9 +97,17 @@ fn between(
 
 /// [`back_up`], between any two disks.
 pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
+    copy_state_in(source, target, &Circumstances::default())
+}
+
+pub fn copy_state_in(
+    source: &dyn Disk,
+    target: &dyn Disk,
+    known: &Circumstances,
+) -> Result<Backup> {
     loop {
         let cleared = Inventory::read(source).cleared;
-        let copied = copy_once(source, target);
+        let copied = copy_once(source, target, known);
         // A running replica may have cleared what its log still named when this began.
         if copied.is_ok() || Inventory::read(source).cleared <= cleared {
             return copied;
@@ -84,7 +115,7 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     }
 }
 
-fn copy_once(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
+fn copy_once(source: &dyn Disk, target: &dyn Disk, known: &Circumstances) -> Result<Backup> {
     ensure!(
         !(target.exists(BOOTS_FILE)? || target.exists(INVENTORY_FILE)?),
         "the second folder is a replica's state, not a backup"
@@ -100,31 +131,33 @@ fn copy_once(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
         image.old_version.is_none(),
         "an earlier release wrote it, and could not restore this program's copy: back it up with that release's program"
     );
+    let held = image.replay()?.held()?;
+    let vault = Vault::at(Stores::new(known.stores.clone()), held.horizon.clone());
     let earlier = best_log(target)?;
     if let Some(earlier) = &earlier {
         committed = committed.and(committed.max(sure_until(target, earlier)));
-        if !follows((source, &image), (target, earlier))? {
+        let is_continued = follows((source, &image), (target, earlier), &vault)?;
+        ensure!(
+            known.is_after_restore || !crosses_a_restore(&image, earlier),
+            "this replica has been restored since that backup: add --after-restore if it is of the live cluster, or use a new folder for a rehearsal"
+        );
+        if !is_continued {
             set_aside(target, earlier.clone())?;
         }
     }
     let lacking = Lacking::WaitUnless(Inventory::read(source).lost);
-    let held = image.replay()?.held()?;
     let mut copier = Copier::new(source, target, &held, lacking)?;
-    match Checked::take(target, &copier.target.1, &held.horizon)? {
-        Some(checked) => copier.copy_new(checked)?,
-        None => copier.copy_all()?,
-    }
+    copier.copy_all()?;
     save_log(target, &image)?;
     // Another leader's commit could have overwritten the end of this copy.
     let leader = image.last().map(|last| last.written_under);
     let since = read_committed(source).filter(|it| Some(it.written_under) == leader);
     save_sure(target, &image, committed.max(since))?;
-    if let Some(earlier) = &earlier
-        && let Err(error) = pruning::prune(target, &copier.target.1, &copier.lost, earlier, &image)
-    {
+    if earlier.is_none() {
+        pruning::note_pruned(target, held.horizon.mark())?;
+    } else if let Err(error) = pruning::prune(&copier.target, &copier.lost, &image, &vault.stores) {
         tracing::warn!("history that has moved to the stores stays in this backup too: {error:#}");
     }
-    copier.checked().save(target)?;
     Ok(outcome(&image, copier))
 }
 
@@ -177,87 +210,4 @@ fn outcome(image: &Image, copier: Copier) -> Backup {
             .map(|(id, address)| Member { id, address })
             .collect(),
     }
-}
-
-type Folder<'a> = (&'a dyn Disk, &'a Image);
-
-/// Whether the later log is seen to hold all the earlier one's events. It fails if it lacks one that was
-/// committed.
-fn follows(later: Folder, earlier: Folder) -> Result<bool> {
-    let (Some(new), Some(old)) = (later.1.last(), earlier.1.last()) else {
-        return Ok(true);
-    };
-    // A rehearsal holds every event of the backup that it came from.
-    let clusters = later.1.identity().zip(earlier.1.identity());
-    ensure!(
-        !clusters.is_some_and(|(new, old)| new.surely_differs(old)),
-        "the backup holds another cluster's history, which this replica doesn't continue: use a new folder"
-    );
-    ensure!(
-        new >= old,
-        "its log (entry {}) is older than the backup's (entry {}): back up a replica that has caught up, or use a new folder",
-        new.index,
-        old.index
-    );
-    let is_same_era = new.written_under.era() == old.written_under.era();
-    match lacks_last_event(later, earlier) {
-        Ok(false) => return Ok(true),
-        // A page that is lost for good must not end backups.
-        Err(_) if is_same_era => return Ok(false),
-        lacks => lacks?,
-    };
-    let (mut committed, end) = (earlier.1.clone(), sure_until(earlier.0, earlier.1));
-    (committed.entries).retain(|it| Some(position_of(it.log_id)) <= end);
-    ensure!(
-        !lacks_last_event(later, (earlier.0, &committed))?,
-        "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-v6-1.log and backup-v6-2.log away to give that history up"
-    );
-    Ok(false)
-}
-
-fn lacks_last_event(later: Folder, earlier: Folder) -> Result<bool> {
-    // Pages go by their hashes, so either folder's copy will do.
-    let disks = [later.0, earlier.0];
-    let Some(last) = newest_event(disks, earlier.1, |_| true)? else {
-        return Ok(false);
-    };
-    // Its page is then in the stores alone. A history that forked would be of another era.
-    let line = |(_, log): Folder| (log.identity(), log.last().map(|it| it.written_under.era()));
-    let due = later.1.replay()?.state.ledger.horizon().extent.due;
-    let may_have_moved = last.cycle < due && line(later) == line(earlier);
-    let ends_search = |it: &Event| *it == last || it.revision < last.revision;
-    match newest_event(disks, later.1, ends_search) {
-        Err(_) if may_have_moved => Ok(false),
-        found => Ok(found?.as_ref() != Some(&last)),
-    }
-}
-
-fn newest_event(
-    disks: [&dyn Disk; 2],
-    image: &Image,
-    keep: impl Fn(&Event) -> bool,
-) -> Result<Option<Event>> {
-    let keep = |record: &Record| matches!(record, Record::Event(it) if keep(it));
-    let replayed = image.replay()?;
-    let mut found = replayed.records.into_iter().rfind(keep);
-    if found.is_none() {
-        let packs = [Packs::read(disks[0])?, Packs::read(disks[1])?];
-        let read = |digest| {
-            let page = (packs.iter().zip(disks)).find_map(|(packs, disk)| {
-                match packs.salvage(disk, digest) {
-                    Ok(Holding::Intact(bytes)) => Some(Page::decode(digest, &bytes)),
-                    _ => None,
-                }
-            });
-            let lost = || format!("page {digest} is missing or damaged: use a new folder");
-            std::future::ready(page.unwrap_or_else(|| Err(std::io::Error::other(lost()))))
-        };
-        let top = replayed.state.archive.top(Shelf::Events, keep);
-        let search = archive::search(read, top, &[0..=u64::MAX], 1, keep).now_or_never();
-        found = search.context("no read waits")??.pop();
-    }
-    Ok(match found {
-        Some(Record::Event(event)) => Some(event),
-        _ => None,
-    })
 }

@@ -1,52 +1,71 @@
-//! Removes from a backup what has moved to the stores since the last one.
+//! Removes from a backup what has moved, once every store has given it back.
 
 use std::collections::BTreeSet;
 use std::future::ready;
 use std::io;
 
-use anyhow::{Context, Result, bail};
-use disk::Disk;
+use anyhow::{Context, Result, bail, ensure};
+use disk::{Disk, Format};
 use futures::FutureExt;
+use ledger::Mark;
 use summary::Digest;
 
 use super::logs::other_logs;
+use super::moved::wait_for;
 use crate::archive::{Fringe, Page};
 use crate::consensus::Image;
 use crate::store::{Holding, Packs};
+use crate::vault::{Manifest, Stores, Verified};
 
-/// The `later` log must continue the `earlier`, and be the backup's by now.
+/// It only spares work: the backup has nothing left of the moves up to this one.
+const FILE: &str = "pruned";
+const FORMAT: Format = Format {
+    name: "pruned part of a backup",
+    version: 1,
+};
+
+/// The log must be the backup's by now.
 pub fn prune(
-    disk: &dyn Disk,
-    packs: &Packs,
+    (disk, packs): &(&dyn Disk, Packs),
     lost: &BTreeSet<Digest>,
-    earlier: &Image,
-    later: &Image,
+    image: &Image,
+    stores: &Stores,
 ) -> Result<()> {
-    let [before, after] = [earlier.replay()?, later.replay()?].map(|it| it.state.ledger);
-    let (before, after) = (before.horizon().mark(), after.horizon());
-    if after.mark() == before || !after.includes(before) {
+    let (disk, log) = (*disk, image.replay()?);
+    let held = log.held()?;
+    let done: Option<Mark> = FORMAT.load(disk, FILE).ok().flatten();
+    let done = done.filter(|it| held.horizon.includes(*it));
+    let moves = &held.horizon.moves[done.map_or(0, Mark::moves)..];
+    if moves.is_empty() {
         return Ok(());
     }
     if let Some(log) = other_logs(disk)?.first() {
         bail!("{log} may need it: begin a new backup once you won't go back to that log");
     }
-    let fringe = |image: &Image| {
-        let read = |digest| {
-            ready(match packs.holding(disk, digest) {
-                Holding::Intact(bytes) => Page::decode(digest, &bytes),
-                _ if lost.contains(&digest) => Ok(Page::default()),
-                _ => Err(io::Error::other(format!("page {digest} is damaged"))),
-            })
-        };
-        let log = image.replay()?;
-        let (held, records) = (log.held()?, (&log.state.archive, &*log.records));
-        let found = Fringe::before(after.extent.due, &held, records, read).now_or_never();
-        anyhow::Ok(found.context("no read waits")??)
+    let read = |digest| {
+        ready(match packs.holding(disk, digest) {
+            Holding::Intact(bytes) => Page::decode(digest, &bytes),
+            _ if lost.contains(&digest) => Ok(Page::default()),
+            _ => Err(io::Error::other(format!("page {digest} is damaged"))),
+        })
     };
-    let (then, now) = (fringe(earlier)?, fringe(later)?);
-    packs.clear(
-        disk,
-        &Vec::from_iter(then.old.difference(&now.all).copied()),
-    )?;
-    Ok(packs.index(disk)?)
+    let fringe =
+        Fringe::before(held.horizon.extent.due, &held, &log.state.archive, read).now_or_never();
+    let (fringe, mut kept) = (fringe.context("no read waits")??, 0);
+    for &name in moves {
+        let manifest = wait_for(Manifest::read(stores, name))?;
+        let spent = Vec::from_iter(manifest.digests().filter(|it| !fringe.contains(it)));
+        if packs.absent(disk, spent.clone()).len() < spent.len() {
+            let (verified, rest) = wait_for(Verified::read(stores, (name, &manifest), &spent))?;
+            packs.clear(disk, &verified.into_digests())?;
+            kept += rest.items.len() - packs.absent(disk, rest.items).len();
+        }
+    }
+    packs.index(disk)?;
+    ensure!(kept == 0, "a store lacks {kept} of its pages and payloads");
+    Ok(note_pruned(disk, held.horizon.mark())?)
+}
+
+pub fn note_pruned(disk: &dyn Disk, until: Mark) -> io::Result<()> {
+    FORMAT.save(disk, FILE, &until)
 }

@@ -2,57 +2,76 @@
 //!
 //! The log says how far it has come, so neither a restart nor an election starts it again.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Result;
 use ledger::{Audit, Command};
 use summary::Digest;
 
-use super::Keeper;
+use super::{Duty, Keeper};
 use crate::config::Retention;
+use crate::store::lock;
 use crate::vault::{Manifest, Object};
 
 /// The longest rest while a move is beyond repair, so that a store that is put right is soon noticed.
 const RECHECK: Duration = Duration::from_hours(1);
 
 impl Keeper {
-    pub(super) async fn audit(&self, retention: &Retention) -> Result<()> {
-        let (count, audit) = self
-            .vault()
-            .horizon(|it| (it.moves.len(), it.audit.clone()));
-        if count == 0 || !self.leads() {
-            return Ok(());
+    /// Takes the steps that are due. Each move after the first `paced` has made the way round longer,
+    /// and so calls for a step of its own.
+    pub(super) async fn audit(
+        &self,
+        retention: &Retention,
+        paced: &Mutex<Option<usize>>,
+    ) -> Result<()> {
+        loop {
+            let (count, is_urgent, mut audit) = (self.vault())
+                .horizon(|it| (it.moves.len(), it.urgent_steps > 0, it.audit.clone()));
+            if count == 0 || !self.leads() {
+                *lock(paced) = None;
+                return Ok(());
+            }
+            if !self.are_stores_well() {
+                return self.refill().await;
+            }
+            let (now, known) = (self.clock.agreed(), *lock(paced).get_or_insert(count));
+            let rested = now.duration_since(audit.rested_since).unsigned_abs();
+            let rest = retention.audit_every / count as u32;
+            let is_hurt = !audit.beyond_repair.is_empty();
+            let rest = if is_hurt { rest.min(RECHECK) } else { rest };
+            // A step that is late shortens the next rest.
+            let late = rested
+                .saturating_sub(rest)
+                .min(retention.audit_every)
+                .min(RECHECK);
+            if is_urgent || rested >= rest {
+                audit.rested_since = now - late;
+            } else if known < count {
+                *lock(paced) = Some(known + 1);
+            } else {
+                return Ok(());
+            }
+            self.take_a_step(count, audit).await?;
+            lock(&self.failures).remove(&Duty::Audit);
+            if is_urgent {
+                return Ok(());
+            }
         }
-        if !self.are_stores_well() {
-            return self.refill().await;
-        }
-        let rested = self.clock.agreed().duration_since(audit.rested_since);
-        let rest = retention.audit_every / count as u32;
-        let is_hurt = !audit.beyond_repair.is_empty();
-        let rest = if is_hurt { rest.min(RECHECK) } else { rest };
-        if rested.unsigned_abs() < rest && !self.is_audit_urgent() {
-            return Ok(());
-        }
-        self.take_a_step(count, audit).await
-    }
-
-    fn is_audit_urgent(&self) -> bool {
-        self.vault().horizon(|it| it.urgent_steps > 0)
     }
 
     async fn take_a_step(&self, count: usize, mut audit: Audit) -> Result<()> {
-        let (place, is_urgent) = (audit.next % count, self.is_audit_urgent());
-        let hurt = &audit.beyond_repair;
+        let (place, hurt) = (audit.next % count, &audit.beyond_repair);
         let again = hurt.iter().nth(place % hurt.len().max(1)).copied();
         for place in again.into_iter().filter(|&it| it != place).chain([place]) {
-            self.audit_move(place, &mut audit, is_urgent).await?;
+            self.audit_move(place, &mut audit).await?;
         }
-        audit.rested_since = self.clock.agreed();
         audit.next = place + 1;
         self.record(Command::NoteAudit(audit)).await
     }
 
-    /// Fills a store that is new, emptied or rolled back. Its own markers say how far that has come.
+    /// Fills a store that is new, emptied or rolled back. Its markers only say how far that has come:
+    /// it may have lost more, before or meanwhile, so a whole audit follows.
     async fn refill(&self) -> Result<()> {
         let moves = self.vault().horizon(|it| it.moves.clone());
         let mut whole = moves.len();
@@ -70,34 +89,40 @@ impl Keeper {
         }
         for (place, &manifest) in moves.iter().enumerate().skip(whole) {
             let mut audit = self.vault().horizon(|it| it.audit.clone());
-            self.audit_move(place, &mut audit, true).await?;
+            self.doubt_stores().await?;
+            self.audit_move(place, &mut audit).await?;
             self.record(Command::NoteAudit(audit)).await?;
+            if let Some(&previous) = moves[..place].last() {
+                self.stores().witness(Some(previous)).await?;
+            }
             self.stores().mark_whole(Some(manifest)).await?;
         }
         Ok(())
     }
 
-    async fn audit_move(&self, place: usize, audit: &mut Audit, is_urgent: bool) -> Result<()> {
+    async fn audit_move(&self, place: usize, audit: &mut Audit) -> Result<()> {
         let manifest = self.vault().horizon(|it| it.moves[place]);
-        if self.mend_move(manifest, is_urgent).await? {
+        if self.mend_move(manifest).await? {
             audit.beyond_repair.remove(&place);
         } else {
             tracing::error!(%manifest, "no store has a sound copy of part of a move");
-            audit.beyond_repair.insert(place);
+            if audit.beyond_repair.insert(place) {
+                self.doubt_stores().await?;
+            }
         }
         Ok(())
     }
 
     /// Returns whether every store now has all of it.
-    async fn mend_move(&self, manifest: Digest, is_urgent: bool) -> Result<bool> {
+    async fn mend_move(&self, manifest: Digest) -> Result<bool> {
         let manifest = Object::Manifest(manifest);
-        let Some(bytes) = self.stores().mend(manifest, is_urgent).await? else {
+        let Some(bytes) = self.mend(manifest, None).await? else {
             return Ok(false);
         };
         let mut is_whole = true;
         for object in Manifest::decode(&bytes)?.objects() {
             self.give_way().await;
-            is_whole &= self.stores().mend(object, is_urgent).await?.is_some();
+            is_whole &= self.mend(object, None).await?.is_some();
         }
         Ok(is_whole)
     }

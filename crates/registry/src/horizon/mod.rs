@@ -5,10 +5,10 @@
 
 mod audit;
 mod clearing;
+mod mending;
 mod moving;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -75,11 +75,11 @@ impl Keeper {
         let Some(retention) = &self.retention else {
             return;
         };
-        let memory = tokio::sync::Mutex::default();
+        let (memory, paced) = (tokio::sync::Mutex::default(), Mutex::default());
         futures::join!(
             self.repeat(Duty::Watch, || self.watch()),
             self.repeat(Duty::Move, || self.move_what_is_due(retention)),
-            self.repeat(Duty::Audit, || self.audit(retention)),
+            self.repeat(Duty::Audit, || self.audit(retention, &paced)),
             self.repeat(Duty::Clear, || async {
                 self.clear(&mut *memory.lock().await).await
             }),
@@ -128,20 +128,7 @@ impl Keeper {
             self.stores().mark_whole(None).await?;
         }
         self.stores().witness(last).await?;
-        let mended = self.stores().mend_suspects().await;
-        self.call_for_an_audit().await;
-        mended
-    }
-
-    /// Where there is some damage there may be more. The log tells the leader, and any after it.
-    async fn call_for_an_audit(&self) {
-        let are_doubted = &self.stores().are_doubted;
-        if are_doubted.swap(false, Relaxed) {
-            let entry = Entry::new(self.clock.agreed(), Command::DoubtStores);
-            if !matches!(self.leader.write(entry, Vec::new()).await, Ok(Ok(_))) {
-                are_doubted.store(true, Relaxed);
-            }
-        }
+        self.mend_suspects().await
     }
 
     /// Does a duty over and over, with an alarm for as long as it fails.

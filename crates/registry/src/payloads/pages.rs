@@ -37,7 +37,17 @@ impl Fetcher {
     ) -> io::Result<Vec<Record>> {
         let keep =
             |record: &Record| cycles.iter().any(|it| it.contains(&record.cycle())) && keep(record);
-        let top = machine.applied().state.archive.top(shelf, keep);
+        let top = {
+            let archive = &machine.applied().state.archive;
+            let ends = (shelf == Shelf::Ended).then(|| archive.lookback.ends_of(cycles));
+            match ends.flatten() {
+                Some(records) => Page {
+                    links: Vec::new(),
+                    records,
+                },
+                None => archive.top(shelf, keep),
+            }
+        };
         let read = |digest| async move {
             match self.vault.horizon(|it| it.moves.is_empty()) {
                 true => self.page(digest).await,

@@ -33,6 +33,7 @@ pub use inventory::{INVENTORY_FILE, Inventory};
 pub use packs::{Lengths, Packs, Source};
 pub use uploads::Destination;
 
+use crate::vault::Verified;
 use crate::workers::Workers;
 use crate::{Tuning, WallClock};
 use writer::Writer;
@@ -182,7 +183,8 @@ impl Store {
 
     /// Removes payloads that have moved, but for any that was uploaded again shortly before they were
     /// `chosen`, or since. Calls must not overlap.
-    pub async fn clear(&self, mut digests: Vec<Digest>, chosen: Instant) -> io::Result<()> {
+    pub async fn clear(&self, moved: Verified, chosen: Instant) -> io::Result<()> {
+        let mut digests = moved.into_digests();
         {
             let awaiting = lock(&self.awaiting_entries);
             digests.retain(|it| awaiting.get(it).is_none_or(|&at| at + PROPOSING < chosen));

@@ -255,7 +255,11 @@ impl Place {
     pub fn remove(self, disk: &dyn Disk) -> io::Result<()> {
         let Range { start, end } = self.span();
         disk.extend(&path(self.pack), start, REMOVED)?;
-        disk.erase(&path(self.pack), start + HEAD_BYTES as u64..end)
+        match self.length {
+            // A hole of no length is refused.
+            0 => Ok(()),
+            _ => disk.erase(&path(self.pack), start + HEAD_BYTES as u64..end),
+        }
     }
 
     fn heads(self, record: &[u8], digest: Digest) -> bool {

@@ -78,6 +78,15 @@ impl Manifest {
         stores.read_part(bundle, Some(part), open).await
     }
 
+    /// Those that a read of this item needs.
+    pub(super) fn bundles_of(&self, digest: Digest) -> impl Iterator<Item = Object> {
+        let place = self.place_of(digest);
+        let both = place
+            .into_iter()
+            .chain(place.and_then(|it| self.place_of(it.base?)));
+        both.map(|it| Object::Bundle(self.bundles[it.bundle as usize]))
+    }
+
     pub(super) fn place_of(&self, digest: Digest) -> Option<&Place> {
         let at = self.items.binary_search_by_key(&digest, |it| it.0).ok()?;
         Some(&self.items[at].1)

@@ -2,6 +2,7 @@
 //! short is carried on by making it again.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -76,17 +77,12 @@ impl<'a> Shipment<'a> {
         if self.items.contains_key(&digest) {
             return Ok(());
         }
-        if self.bundle.is_empty() {
-            self.bundle = BUNDLE.encode(&())?;
-        }
         let (bytes, base) = self.pack(digest, bytes, series)?;
-        self.bundle.extend(digest.0);
-        let length = u32::try_from(bytes.len())?;
-        self.bundle.extend(length.to_le_bytes());
-        let (bundle, start) = (self.bundles.len() as u32, self.bundle.len() as u32);
-        let span = start..start + length;
+        let (bundle, span) = (
+            self.bundles.len() as u32,
+            append(&mut self.bundle, digest, &bytes)?,
+        );
         self.items.insert(digest, Place { bundle, span, base });
-        self.bundle.extend(bytes);
         if self.bundle.len() >= PAGES_A_BUNDLE * self.page_bytes {
             self.send_bundle().await?;
         }
@@ -153,6 +149,46 @@ impl<'a> Shipment<'a> {
             (self.bundles).push(self.stores.write(Object::Bundle, bundle).await?);
         }
         Ok(())
+    }
+}
+
+/// Returns where the frame is.
+fn append(bundle: &mut Vec<u8>, digest: Digest, frame: &[u8]) -> Result<Range<u32>> {
+    if bundle.is_empty() {
+        *bundle = BUNDLE.encode(&())?;
+    }
+    let length = u32::try_from(frame.len())?;
+    bundle.extend(digest.0);
+    bundle.extend(length.to_le_bytes());
+    let start = bundle.len() as u32;
+    bundle.extend(frame);
+    Ok(start..start + length)
+}
+
+impl Manifest {
+    /// Makes one of its bundles again, if `read` has all that was in it. Check the result's digest.
+    pub async fn remake<F: Future<Output = Option<Bytes>>>(
+        &self,
+        object: Object,
+        read: impl Fn(Digest) -> F,
+    ) -> Option<Bytes> {
+        let number = (self.bundles.iter()).position(|&it| Object::Bundle(it) == object)?;
+        let mut items = Vec::from_iter(
+            self.items
+                .iter()
+                .filter(|it| it.1.bundle as usize == number),
+        );
+        items.sort_by_key(|it| it.1.span.start);
+        let mut bundle = Vec::new();
+        for (digest, place) in items {
+            let base = match place.base {
+                Some(base) => read(base).await?,
+                None => Bytes::new(),
+            };
+            let frame = patch::make(&base, &read(*digest).await?).ok()?;
+            append(&mut bundle, *digest, &frame).ok()?;
+        }
+        Some(bundle.into())
     }
 }
 

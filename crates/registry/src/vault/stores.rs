@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -58,6 +58,31 @@ fn naming(store: &dyn Store) -> String {
     format!("store {}", store.name())
 }
 
+/// Every store answered, and none has a sound copy. Any other error says nothing of the object.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Lost(String);
+
+/// What the stores have of one object.
+pub struct Copies {
+    object: Object,
+    pub sound: Option<Bytes>,
+    lacking: Vec<Arc<dyn Store>>,
+}
+
+impl Copies {
+    pub fn are_all_sound(&self) -> bool {
+        self.sound.is_some() && self.lacking.is_empty()
+    }
+
+    /// With a copy from elsewhere, if that is sound.
+    pub fn or(mut self, spare: Option<Bytes>) -> Self {
+        let is_sound = |it: &Bytes| Digest::of(it) == self.object.digest();
+        self.sound = self.sound.or_else(|| spare.filter(is_sound));
+        self
+    }
+}
+
 #[derive(Default)]
 pub struct Stores {
     all: Vec<Arc<dyn Store>>,
@@ -67,8 +92,6 @@ pub struct Stores {
     suspects: Mutex<BTreeSet<Object>>,
     /// By store, how many objects it had lost or damaged, and when the last was found.
     damage: Mutex<BTreeMap<String, (u64, Instant)>>,
-    /// Whether damage was mended that the log has yet to hear of.
-    pub are_doubted: AtomicBool,
 }
 
 impl Stores {
@@ -94,7 +117,7 @@ impl Stores {
         ensure!(!self.all.is_empty(), "this replica's config lists none");
         let (count, first, key) = (self.all.len(), self.preferred.load(Relaxed), object.key());
         let (mut unasked, mut calls) = (first..first + count, FuturesUnordered::new());
-        let mut causes = Vec::new();
+        let (mut causes, mut have_all_answered) = (Vec::new(), true);
         loop {
             if let Some(at) = unasked.next().map(|it| it % count) {
                 calls.push(self.all[at].get(&key, part.clone()).map(move |it| (at, it)));
@@ -108,7 +131,11 @@ impl Stores {
                     None => (at, format!("{key} is damaged")),
                 },
                 Ok(Some((at, Ok(None)))) => (at, format!("{key} is missing")),
-                Ok(Some((at, Err(error)))) => (at, error.to_string()),
+                Ok(Some((at, Err(error)))) => {
+                    have_all_answered = false;
+                    (at, error.to_string())
+                }
+                Ok(None) if have_all_answered => bail!(Lost(causes.join("; "))),
                 Ok(None) => bail!(causes.join("; ")),
                 Err(_) => continue,
             };
@@ -148,41 +175,62 @@ impl Stores {
         try_join_all(puts).await.map(drop)
     }
 
-    /// Reads an object from every store, and mends those that lack it. `None` if they all do.
-    /// Damage puts the rest in doubt, unless that `is_all_being_read` already.
-    pub async fn mend(&self, object: Object, is_all_being_read: bool) -> Result<Option<Bytes>> {
-        let key = object.key();
-        let copies = join_all(self.all.iter().map(|it| it.get(&key, None))).await;
-        let mut found = copies.iter().flatten().flatten();
-        let sound = found.find(|it| Digest::of(it) == object.digest()).cloned();
-        let mut outcome = Ok(());
-        for (store, copy) in self.all.iter().zip(copies) {
+    /// Reads an object from every store. It fails if one is down.
+    pub async fn examine(&self, object: Object) -> Result<Copies> {
+        let key = &object.key();
+        let reads = self.all.iter().map(|store| async move {
+            if let Ok(copy) = store.get(key, None).await {
+                return Ok(Ok(copy));
+            }
             // A read may fail for this object alone, as at a bad sector.
-            let mended = match (&sound, copy) {
-                (Some(sound), Ok(Some(copy))) if copy == sound => continue,
-                (Some(sound), _) => store.put_checked(&key, sound.clone()).await,
-                (None, copy) => copy.map(drop),
-            };
-            if mended.is_ok() && sound.is_some() {
+            let name = || naming(&**store);
+            store.get(&marker(None), None).await.with_context(name)?;
+            anyhow::Ok(store.get(key, None).await.with_context(name))
+        });
+        let (mut sound, mut lacking, mut unread) = (None, Vec::new(), None);
+        for (store, copy) in self.all.iter().zip(try_join_all(reads).await?) {
+            match copy {
+                Ok(Some(bytes)) if Digest::of(&bytes) == object.digest() => sound = Some(bytes),
+                other => {
+                    lacking.push(store.clone());
+                    unread = unread.or(other.err());
+                }
+            }
+        }
+        match unread {
+            Some(error) if sound.is_none() => Err(error),
+            _ => Ok(Copies {
+                object,
+                sound,
+                lacking,
+            }),
+        }
+    }
+
+    /// Gives the sound copy to each store that lacks it.
+    pub async fn mend(&self, copies: &Copies) -> Result<()> {
+        let sound = copies.sound.as_ref().context("no copy is sound")?;
+        let (key, mut outcome) = (copies.object.key(), Ok(()));
+        for store in &copies.lacking {
+            let mended = store.put_checked(&key, sound.clone()).await;
+            if mended.is_ok() {
                 tracing::warn!(store = store.name(), key, "mended an object");
-                self.are_doubted.fetch_or(!is_all_being_read, Relaxed);
                 let mut damage = lock(&self.damage);
                 let count = damage.get(store.name()).map_or(0, |it| it.0);
                 damage.insert(store.name().into(), (count + 1, Instant::now()));
             }
             outcome = outcome.and(mended.with_context(|| naming(&**store)));
         }
-        outcome.map(|()| sound)
+        outcome
     }
 
-    /// Mends what reads have found wrong.
-    pub async fn mend_suspects(&self) -> Result<()> {
-        loop {
-            let Some(object) = lock(&self.suspects).pop_first() else {
-                return Ok(());
-            };
-            self.mend(object, false).await?;
-        }
+    /// What reads have found wrong.
+    pub fn suspects(&self) -> BTreeSet<Object> {
+        lock(&self.suspects).clone()
+    }
+
+    pub fn acquit(&self, object: Object) {
+        lock(&self.suspects).remove(&object);
     }
 
     /// How many objects have been mended lately, by store.

@@ -9,7 +9,8 @@ use ledger::{SetStanding, Standing};
 use protocol::Span;
 use protocol::calls::{ForceJoin, ListCycles, With};
 use registry::{
-    Holding, INDEX_FOLDER, Image, LOG_FILE, PAYLOAD_FOLDER, Packs, copy_state, restore_state,
+    Circumstances, Holding, INDEX_FOLDER, Image, LOG_FILE, PAYLOAD_FOLDER, Packs, copy_state,
+    copy_state_in, restore_state,
 };
 use summary::Digest;
 
@@ -240,6 +241,15 @@ fn a_backup_never_goes_back_nor_to_another_history() {
     world.run_for(Duration::from_secs(2));
     assert!(refusal(world.disk(REPLICAS[0])).contains("doesn't continue"));
     assert_eq!(reach(&backup), reached);
+    // It might be a rehearsal, and the live cluster still running.
+    let (reached, unasked) = (reach(&older), copy_state(world.disk(REPLICAS[0]), &older));
+    assert!(unasked.unwrap_err().to_string().contains("--after-restore"));
+    assert_eq!(reach(&older), reached);
+    let known = Circumstances {
+        is_after_restore: true,
+        ..Circumstances::default()
+    };
+    copy_state_in(world.disk(REPLICAS[0]), &older, &known).unwrap();
     copy_state(world.disk(REPLICAS[0]), &older).unwrap();
 
     let swapped = copy_state(&backup, world.disk(REPLICAS[0])).unwrap_err();

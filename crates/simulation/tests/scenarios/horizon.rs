@@ -1,5 +1,7 @@
 //! History that moves to stores: crashes, faulty stores, wipes, backups and restores around that.
 
+mod last_copies;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use objects::{Condition, SimulatedStore};
 use protocol::Error;
 use protocol::calls::FileChange;
 use rayon::prelude::*;
-use registry::{Holding, LOG_FILE, Packs, copy_state};
+use registry::{Circumstances, Holding, LOG_FILE, Packs, copy_state, copy_state_in};
 use summary::Digest;
 
 use crate::backups::{backup_of, restore};
@@ -62,6 +64,14 @@ fn assert_alarm(world: &mut World, words: &str) {
     assert!(raised.is_some(), "{words:?} is not in {:?}", alarms(world));
 }
 
+fn back_up(world: &World, backup: &SimulatedDisk) -> Result<registry::Backup, String> {
+    let known = Circumstances {
+        stores: world.stores(),
+        ..Circumstances::default()
+    };
+    copy_state_in(world.disk(THREE[0]), backup, &known).map_err(|it| it.to_string())
+}
+
 fn count(disk: &SimulatedDisk) -> usize {
     Packs::list(disk).unwrap().len()
 }
@@ -86,7 +96,7 @@ fn disks_and_backups_stop_growing_and_everything_is_still_served() {
     let mut most_held = |rounds| {
         let held = |_| {
             age(&mut world, 5);
-            copy_state(world.disk(THREE[0]), &backup).unwrap();
+            back_up(&world, &backup).unwrap();
             let disks = THREE.iter().map(|name| world.disk(name));
             disks.chain([&backup]).map(count).max().unwrap()
         };
@@ -311,7 +321,7 @@ fn a_backup_from_either_side_of_the_horizon_restores_whole() {
         let (newest, backup) = (latest_summary(&mut world), backup_of(&mut world));
         age(&mut world, 10);
         if is_repeated {
-            copy_state(world.disk(THREE[0]), &backup).unwrap();
+            back_up(&world, &backup).unwrap();
             assert!(!Packs::list(&backup).unwrap().contains(&newest));
         }
         restore(&mut world, &backup, THREE);

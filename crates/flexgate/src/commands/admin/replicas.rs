@@ -49,6 +49,9 @@ pub enum Command {
         state: PathBuf,
         /// A new folder, or an earlier backup of the same cluster
         backup: PathBuf,
+        /// The live cluster has been restored since the folder's last backup, and this is no rehearsal
+        #[arg(long)]
+        after_restore: bool,
     },
     /// Copy a backup into a stopped replica's empty state folder, checking every byte
     Restore {
@@ -105,7 +108,11 @@ impl Command {
                 cluster.run(async |client| Ok(client.call_at(&address, order).await?))?;
                 println!("the replica at {address} has joined");
             }
-            Self::BackUp { state, backup } => report(&registry::back_up(&state, &backup)?),
+            Self::BackUp {
+                state,
+                backup,
+                after_restore,
+            } => report(&registry::back_up(&state, &backup, after_restore)?),
             Self::Restore {
                 backup,
                 state,
