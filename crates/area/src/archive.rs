@@ -1,9 +1,11 @@
 //! The private part of a summary, and proving it again long after.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, ensure};
 use certificate::Evidence;
@@ -73,6 +75,16 @@ pub(crate) fn proof_digest(files: Digest, conditions: &Conditions, evidence: &[u
     Digest::of(&parts.expect("these types always encode"))
 }
 
+/// Archiving and pruning take turns, since a new proof may share the files of one that is leaving.
+pub(crate) fn in_turn<T>(archive: &Path, work: impl FnOnce() -> T) -> T {
+    static TURNS: Mutex<BTreeMap<PathBuf, Arc<Mutex<()>>>> = Mutex::new(BTreeMap::new());
+    let mut turns = TURNS.lock().unwrap_or_else(PoisonError::into_inner);
+    let turn = turns.entry(archive.into()).or_default().clone();
+    drop(turns);
+    let _turn = turn.lock();
+    work()
+}
+
 /// Archives a summary's encoded private part, after the files in `pages` that its evidence is in.
 /// Where some of that is lost for good, it keeps the rest.
 pub(crate) fn keep(
@@ -83,7 +95,14 @@ pub(crate) fn keep(
     pages: &Path,
 ) -> io::Result<()> {
     disk::mark(archive, &owner(area))?;
-    let (disk, folder) = (RealDisk::open(archive)?, archive.join(PAGES));
+    in_turn(archive, || {
+        copy_pages(pages, archive.join(PAGES), cycle, private)?;
+        let (disk, name) = (RealDisk::open(archive)?, format!("cycle-{cycle}.proof"));
+        file(&disk, &name, private)
+    })
+}
+
+fn copy_pages(pages: &Path, folder: PathBuf, cycle: u64, private: &[u8]) -> io::Result<()> {
     let (copies, originals) = (RealDisk::open(&folder)?, RealDisk::open(pages)?);
     let index = Private::decode("the proof", private)?.evidence;
     let open = |folder| Evidence::from_bytes(&index, Some(folder)).ok();
@@ -116,17 +135,22 @@ pub(crate) fn keep(
     if !is_archived() {
         tracing::error!(cycle, "some of a proof's pages were lost before archiving");
     }
-    let name = format!("cycle-{cycle}.proof");
-    match disk.read(&name)? {
-        Some(earlier) if earlier == private => return Ok(()),
-        // A registry that is restored from a backup uses some cycles' numbers again.
-        Some(earlier) => {
-            let aside = format!("cycle-{cycle}-{:.12}.proof", Digest::of(&earlier));
-            disk.rename(&name, &aside)?;
-        }
+    Ok(())
+}
+
+/// Gives a proof this name. Any other that has it is set aside.
+pub(crate) fn file(disk: &dyn Disk, name: &str, proof: &[u8]) -> io::Result<()> {
+    match disk.read(name)? {
+        Some(earlier) if earlier == proof => return Ok(()),
+        Some(earlier) => disk.rename(name, &name_aside(name, Digest::of(&earlier)))?,
         None => {}
     }
-    disk::replace(&disk, &name, private)
+    disk::replace(disk, name, proof)
+}
+
+/// A registry that is restored from a backup uses some cycles' numbers again.
+pub(crate) fn name_aside(name: &str, proof: Digest) -> String {
+    name.replace(".proof", &format!("-{proof:.12}.proof"))
 }
 
 pub(crate) fn is_proof(name: &str) -> bool {

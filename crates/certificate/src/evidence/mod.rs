@@ -187,6 +187,11 @@ impl Evidence {
         self.blobs().all(Blob::is_intact)
     }
 
+    /// How many of its pages are in files.
+    pub fn spooled_pages(&self) -> usize {
+        self.blobs().filter_map(Blob::file).count()
+    }
+
     /// Each spooled page that can still be read: its file's name, its offset there, and its bytes.
     pub fn intact_pages(&self) -> impl Iterator<Item = (&str, u64, Vec<u8>)> {
         self.blobs().filter_map(Blob::placed)

@@ -1,5 +1,7 @@
 //! An area's own files: what it keeps, what it removes, and whose folders it may use.
 
+mod depot;
+
 use super::*;
 
 impl Rig {

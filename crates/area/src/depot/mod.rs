@@ -5,13 +5,15 @@
 //! AREA/cycle-N.proof     the archived file, and where each of its pages goes
 //! ```
 
+mod pruning;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use certificate::Evidence;
 use disk::{Disk, Format, RealDisk};
@@ -23,21 +25,31 @@ use summary::Digest;
 use tokio::sync::watch;
 
 use crate::Config;
-use crate::archive::{PAGES, Private};
+use crate::archive::{PAGES, Private, name_aside};
 
 const PARCEL: Format = Format {
     name: "stored proof",
     version: 1,
 };
+/// One of version 1 could be for a part of a proof, and so counts for nothing.
 const RECEIPT: Format = Format {
     name: "receipt for a stored proof",
-    version: 1,
+    version: 2,
 };
 /// The archive's folder of receipts, each named as its proof is. Without one, that is sent again.
 const RECEIPTS: &str = "stored";
 const LOOK_EVERY: Duration = Duration::from_mins(1);
 /// A standby may get a proof before its pages. Any that it lacks after this long are lost.
 const ARRIVING: Duration = Duration::from_hours(1);
+/// Each look asks the store for this many of the proofs that it has taken, in turn.
+const SOUGHT_A_LOOK: usize = 32;
+/// One of them is read back with its pages at every so many looks: three times as often as one comes.
+const LOOKS_AN_AUDIT: usize = 5;
+
+/// With their dates, oldest first.
+type Proofs = BTreeSet<(SystemTime, String)>;
+/// The pages that the store has given back during one look. The next proof mostly shares them.
+type ReadBack = BTreeSet<Digest>;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Parcel {
@@ -46,6 +58,10 @@ struct Parcel {
     pages: BTreeSet<(String, u64, Digest)>,
 }
 
+/// A proof that the store has given back, with every page. Nothing else may be pruned.
+struct Verified(Parcel);
+
+/// It only spares sending the proof again.
 #[derive(Serialize, Deserialize)]
 struct Receipt {
     store: String,
@@ -85,6 +101,37 @@ impl Shelf {
             .get(&page_name(digest))?
             .filter(|it| Digest::of(it) == digest))
     }
+
+    fn has_whole(&self, name: &str) -> Result<bool> {
+        let Some(Ok(parcel)) = self.get(name)?.map(|it| PARCEL.decode::<Parcel>(name, &it)) else {
+            return Ok(false);
+        };
+        (parcel.pages.iter()).try_fold(true, |all, it| Ok(all && self.page(it.2)?.is_some()))
+    }
+
+    fn bring_pages(&self, parcel: &Parcel, to: &dyn Disk) -> Result<()> {
+        let mut outcome = Ok(());
+        for (file, offset, digest) in &parcel.pages {
+            ensure!(is_plain(file), "it names the file {file:?}");
+            match self.page(*digest)? {
+                Some(page) => to.write(&format!("{PAGES}/{file}"), *offset, &page)?,
+                None => {
+                    outcome = Err(anyhow!(
+                        self.lacks(&(page_name(*digest) + " that is sound"))
+                    ))
+                }
+            }
+        }
+        outcome
+    }
+
+    fn lacks(&self, what: &str) -> String {
+        format!("{} has no {}/{what}", self.store.name(), self.area)
+    }
+}
+
+fn is_plain(name: &str) -> bool {
+    Path::new(name).file_name().is_some_and(|it| it == name)
 }
 
 fn page_name(digest: Digest) -> String {
@@ -98,8 +145,8 @@ pub(crate) struct Depot {
     /// The pages in the area's state.
     working: PathBuf,
     keep: Option<Duration>,
-    /// The pages of the last proof that was sent. The next mostly shares them.
-    confirmed: BTreeSet<Digest>,
+    /// It starts anywhere, so that restarts leave no proof out of the audit.
+    looks: usize,
 }
 
 impl Depot {
@@ -123,7 +170,7 @@ impl Depot {
             archive,
             working: config.state.join(PAGES),
             keep: keep.transpose().context("archive_days")?,
-            confirmed: BTreeSet::new(),
+            looks: rand::random::<u32>() as usize,
         }))
     }
 
@@ -140,61 +187,42 @@ impl Depot {
         Ok(faults)
     }
 
-    fn tidy(&mut self) -> Result<()> {
-        let (mut old, mut needed, mut outcome) = (Vec::new(), BTreeSet::new(), Ok(true));
-        let page_files = self.disk.list(PAGES)?;
-        let proofs = self.proofs()?;
-        self.notice_an_emptied_store(&proofs)?;
-        for (modified, name) in proofs {
-            // One that can't be sent must not keep the later ones out.
-            match self.receipt(&name, modified).with_context(|| name.clone()) {
-                Ok(Some(_)) if self.is_old(modified) => old.push((name, modified)),
-                Ok(Some(receipt)) => needed.extend(receipt.page_files),
-                unsent => outcome = outcome.and(unsent.map(|_| false)),
-            }
-        }
-        if !outcome? {
-            return Ok(());
-        }
-        if !old.is_empty() {
-            self.confirmed.clear();
-        }
-        for (name, modified) in old {
-            // The store may have lost some of it since.
-            if self
-                .send(&name, modified)
-                .with_context(|| name.clone())?
-                .is_none()
-            {
-                return Ok(());
-            }
-            self.disk.remove(&name)?;
-            self.disk.remove(&format!("{RECEIPTS}/{name}"))?;
-        }
-        // A proof that has yet to be archived may share a file that is still in the state.
-        for file in page_files.iter().filter(|it| !needed.contains(*it)) {
-            let path = self.archive.join(PAGES).join(file);
-            let is_old = path
-                .metadata()
-                .and_then(|it| it.modified())
-                .is_ok_and(|it| self.is_old(it));
-            if is_old && !self.working.join(file).try_exists()? {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(())
+    #[cfg(test)]
+    pub fn use_store(&mut self, store: Arc<dyn Store>) {
+        self.shelf.store = store;
     }
 
-    /// A new store may have the old one's name. The oldest receipt tells, so it is removed last.
-    fn notice_an_emptied_store(&mut self, proofs: &BTreeSet<(SystemTime, String)>) -> Result<()> {
-        let mut sent = (proofs.iter()).filter(|it| self.saved_receipt(&it.1, it.0).is_some());
-        if let Some((_, oldest)) = sent.next()
-            && !self.shelf.has(oldest)?
-        {
-            for name in sent.rev().map(|it| &it.1).chain([oldest]) {
-                self.disk.remove(&format!("{RECEIPTS}/{name}"))?;
+    pub fn tidy(&mut self) -> Result<()> {
+        let (proofs, mut read_back) = (self.proofs()?, ReadBack::new());
+        self.looks += 1;
+        self.audit(&proofs)?;
+        let (mut old, mut outcome) = (Vec::new(), Ok(()));
+        // The newest first, since all the others may have to be sent again.
+        for (modified, name) in proofs.into_iter().rev() {
+            // One that can't be sent must not keep the others out.
+            match (self.receipt(&name, modified, &mut read_back)).with_context(|| name.clone()) {
+                Ok(Some(_)) if self.is_old(modified) => old.push(name),
+                other => outcome = outcome.and(other.map(drop)),
             }
-            self.confirmed.clear();
+        }
+        outcome.and(self.prune(old))
+    }
+
+    /// A store that has lost one thing may have lost any, so every receipt is then void.
+    fn audit(&self, proofs: &Proofs) -> Result<()> {
+        let sent = (proofs.iter()).filter(|it| self.saved_receipt(&it.1, it.0).is_some());
+        let sent = Vec::from_iter(sent.map(|it| &it.1));
+        let nth = |turn: usize| sent[turn % sent.len()];
+        let mut is_sound = true;
+        for turn in 0..SOUGHT_A_LOOK.min(sent.len()) {
+            is_sound = is_sound && self.shelf.has(nth(self.looks * SOUGHT_A_LOOK + turn))?;
+        }
+        if !sent.is_empty() && self.looks.is_multiple_of(LOOKS_AN_AUDIT) {
+            is_sound = is_sound && self.shelf.has_whole(nth(self.looks / LOOKS_AN_AUDIT))?;
+        }
+        if !is_sound {
+            tracing::warn!("the archive's store has lost something, so every proof is sent again");
+            (sent.iter()).try_for_each(|name| self.disk.remove(&format!("{RECEIPTS}/{name}")))?;
         }
         Ok(())
     }
@@ -204,8 +232,7 @@ impl Depot {
         (saved.ok()?).filter(|it| it.modified == modified && it.store == self.shelf.store.name())
     }
 
-    /// Oldest first.
-    fn proofs(&self) -> Result<BTreeSet<(SystemTime, String)>> {
+    fn proofs(&self) -> Result<Proofs> {
         let names = self.disk.list("")?.into_iter();
         let dated = |name| Ok((self.archive.join(&name).metadata()?.modified()?, name));
         names
@@ -220,53 +247,61 @@ impl Depot {
     }
 
     /// Sends the proof, unless that has been done.
-    fn receipt(&mut self, name: &str, modified: SystemTime) -> Result<Option<Receipt>> {
-        let path = format!("{RECEIPTS}/{name}");
+    fn receipt(
+        &self,
+        name: &str,
+        modified: SystemTime,
+        read_back: &mut ReadBack,
+    ) -> Result<Option<Receipt>> {
         if let Some(receipt) = self.saved_receipt(name, modified) {
             return Ok(Some(receipt));
         }
-        let receipt = self.send(name, modified)?;
-        (receipt.iter()).try_for_each(|it| RECEIPT.save(&self.disk, &path, it))?;
-        Ok(receipt)
+        let Some(Verified(parcel)) = self.send(name, age(modified) < ARRIVING, read_back)? else {
+            return Ok(None);
+        };
+        let receipt = Receipt {
+            store: self.shelf.store.name().into(),
+            modified,
+            page_files: parcel.pages.into_iter().map(|it| it.0).collect(),
+        };
+        RECEIPT.save(&self.disk, &format!("{RECEIPTS}/{name}"), &receipt)?;
+        Ok(Some(receipt))
     }
 
-    /// Returns once the store has given back the proof and its pages. `None` if some may yet arrive.
-    fn send(&mut self, name: &str, modified: SystemTime) -> Result<Option<Receipt>> {
+    /// Stores all that can be read, and fails unless that is everything. `None` if pages may yet arrive.
+    fn send(
+        &self,
+        name: &str,
+        is_arriving: bool,
+        read_back: &mut ReadBack,
+    ) -> Result<Option<Verified>> {
         let proof = fs::read(self.archive.join(name))?;
         let index = Private::decode(name, &proof)?.evidence;
-        let evidence = Evidence::from_bytes(&index, Some(&self.archive.join(PAGES)));
-        let stored = self.shelf.get(name)?;
-        let mut earlier = (stored.as_ref()).and_then(|it| PARCEL.decode::<Parcel>(name, it).ok());
-        // A registry that is restored from a backup uses some cycles' numbers again.
-        if let Some((other, bytes)) = earlier.take_if(|it| *it.proof != proof).zip(stored) {
-            let ending = format!("-{:.12}.proof", Digest::of(&other.proof));
-            self.shelf.put(&name.replace(".proof", &ending), bytes)?;
-        }
-        if !evidence.as_ref().is_ok_and(Evidence::is_intact) && age(modified) < ARRIVING {
+        let open = || Evidence::from_bytes(&index, Some(&self.archive.join(PAGES)));
+        let is_intact = open().is_ok_and(|it| it.is_intact());
+        if !is_intact && is_arriving {
             return Ok(None);
         }
-        // Nothing else says which pages it has, and they must not be pruned unsent.
-        let evidence = match earlier {
-            Some(_) => evidence.ok(),
-            None => Some(evidence?),
-        };
-        let mut pages = earlier
-            .as_ref()
-            .map(|it| it.pages.clone())
-            .unwrap_or_default();
-        let mut confirmed = BTreeSet::new();
-        for (file, offset, bytes) in evidence.iter().flat_map(Evidence::intact_pages) {
+        let stored = self.shelf.get(name)?;
+        let mut earlier = (stored.as_ref()).and_then(|it| PARCEL.decode::<Parcel>(name, it).ok());
+        if let Some((other, bytes)) = earlier.take_if(|it| *it.proof != proof).zip(stored) {
+            (self.shelf).put(&name_aside(name, Digest::of(&other.proof)), bytes)?;
+        }
+        if let Some(earlier) = earlier.as_ref().filter(|_| !is_intact) {
+            // The count below tells whether the two had it all between them.
+            _ = self.shelf.bring_pages(earlier, &self.disk);
+        }
+        let (evidence, mut count) = (open()?, 0);
+        let mut pages = BTreeSet::from_iter(earlier.iter().flat_map(|it| it.pages.clone()));
+        for (file, offset, bytes) in evidence.intact_pages() {
             let digest = Digest::of(&bytes);
-            if !self.confirmed.contains(&digest) && self.shelf.page(digest)?.is_none() {
+            if !read_back.contains(&digest) && self.shelf.page(digest)?.is_none() {
                 self.shelf.put(&page_name(digest), bytes.into())?;
             }
+            read_back.insert(digest);
             pages.insert((file.into(), offset, digest));
-            confirmed.insert(digest);
+            count += 1;
         }
-        for (.., digest) in pages.iter().filter(|it| !confirmed.contains(&it.2)) {
-            (self.shelf.page(*digest)?).context("neither it nor the archive has all the pages")?;
-        }
-        let page_files = pages.iter().map(|it| it.0.clone()).collect();
         let parcel = Parcel {
             proof: proof.into(),
             pages,
@@ -274,12 +309,12 @@ impl Depot {
         if earlier.as_ref() != Some(&parcel) {
             self.shelf.put(name, PARCEL.encode(&parcel)?.into())?;
         }
-        self.confirmed = confirmed;
-        Ok(Some(Receipt {
-            store: self.shelf.store.name().into(),
-            modified,
-            page_files,
-        }))
+        let unread = evidence.spooled_pages() - count;
+        ensure!(
+            unread == 0,
+            "{unread} of its pages can't be read: if they are lost for good, move it out of the archive"
+        );
+        Ok(Some(Verified(parcel)))
     }
 }
 
@@ -289,28 +324,25 @@ fn age(modified: SystemTime) -> Duration {
 
 /// Writes one of an area's proofs, and its pages, from a store into a folder. Returns the proof's path.
 pub fn retrieve(store: &objects::Config, area: &str, name: &str, to: &Path) -> Result<PathBuf> {
-    let is_plain = |name: &str| Path::new(name).file_name().is_some_and(|it| it == name);
     ensure!(
         is_plain(name),
         "give only the proof's name, such as cycle-42.proof"
     );
     let (store, area) = (store.open()?, area.to_owned());
     let shelf = Shelf { store, area };
-    let lacks = |what: &str| format!("{} has no {}/{what}", shelf.store.name(), shelf.area);
     let stored = shelf
         .get(name)
         .with_context(|| shelf.store.name().to_owned())?;
-    let parcel: Parcel = PARCEL.decode(name, &stored.with_context(|| lacks(name))?)?;
+    let parcel: Parcel = PARCEL.decode(name, &stored.with_context(|| shelf.lacks(name))?)?;
     let disk = RealDisk::open(to)?;
     let is_free = disk.read(name)?.is_none_or(|there| there == *parcel.proof);
     ensure!(is_free, "{} holds another proof of that name", to.display());
-    for (file, offset, digest) in parcel.pages {
-        ensure!(is_plain(&file), "{name} names the file {file:?}");
-        let page = shelf
-            .page(digest)?
-            .with_context(|| lacks(&(page_name(digest) + " that is sound")))?;
-        disk.write(&format!("{PAGES}/{file}"), offset, &page)?;
-    }
+    shelf.bring_pages(&parcel, &disk)?;
     disk::replace(&disk, name, &parcel.proof)?;
+    let index = Private::decode(name, &parcel.proof)?.evidence;
+    ensure!(
+        Evidence::from_bytes(&index, Some(&to.join(PAGES))).is_ok_and(|it| it.is_intact()),
+        "{name} was stored without some of its pages"
+    );
     Ok(to.join(name))
 }
