@@ -145,7 +145,7 @@ pub(crate) struct Depot {
     /// The pages in the area's state.
     working: PathBuf,
     keep: Option<Duration>,
-    /// It starts anywhere, so that restarts leave no proof out of the audit.
+    /// It starts by the clock, so that the audit goes on after a restart.
     looks: usize,
 }
 
@@ -170,7 +170,7 @@ impl Depot {
             archive,
             working: config.state.join(PAGES),
             keep: keep.transpose().context("archive_days")?,
-            looks: rand::random::<u32>() as usize,
+            looks: age(SystemTime::UNIX_EPOCH).div_duration_f64(LOOK_EVERY) as usize,
         }))
     }
 

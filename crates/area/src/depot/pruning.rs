@@ -5,6 +5,7 @@ use std::fs;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use disk::Disk;
 
 use super::{Depot, LOOK_EVERY, RECEIPTS, ReadBack, Verified};
 use crate::archive::{PAGES, Private, in_turn, refers_to};
@@ -34,7 +35,7 @@ impl Depot {
     }
 
     fn remove_unused_pages(&self) -> Result<()> {
-        let (folder, mut unused) = (self.archive.join(PAGES), BTreeSet::new());
+        let (folder, mut unused) = (self.archive.join(PAGES), BTreeSet::<String>::new());
         for file in self.disk.list(PAGES)? {
             let modified = folder.join(&file).metadata().and_then(|it| it.modified());
             // A proof that has yet to be archived may share a file that is still in the state.

@@ -421,7 +421,13 @@ async fn move_whole(stored: Stored, store: &str) {
     let disk = disk::RealDisk::open(stored.path("registry-1/state")).unwrap();
     let old = registry::Packs::list(&disk).unwrap();
     let mut exchange = start_moving(stored, store).await;
-    let is_cleared = || (registry::Packs::list(&disk).unwrap().iter()).all(|it| !old.contains(it));
+    // Since 0.4.0 the history has the schedulers' inputs, and those in force must stay on the replicas.
+    let inputs = exchange.admin.inputs().await.unwrap();
+    let is_in_force = |digest: &Digest| inputs.digests().any(|it| it.1 == *digest);
+    let is_cleared = || {
+        let held = registry::Packs::list(&disk).unwrap();
+        old.iter().all(|it| held.contains(it) == is_in_force(it))
+    };
     exchange.until(|_| is_cleared()).await;
     let said = exchange
         .stored
@@ -459,7 +465,9 @@ async fn replicas_whose_pages_differ_each_keep_what_their_own_name() {
 
 #[rstest]
 #[tokio::test]
-async fn an_old_history_moves_whole_to_folders(#[values(FIRST, SECOND, THIRD)] release: Release) {
+async fn an_old_history_moves_whole_to_folders(
+    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+) {
     let stored = Stored::unpack(release);
     fs::create_dir(stored.path("store")).unwrap();
     move_whole(stored, "folder = '../store'").await;
@@ -468,7 +476,7 @@ async fn an_old_history_moves_whole_to_folders(#[values(FIRST, SECOND, THIRD)] r
 #[rstest]
 #[tokio::test]
 #[ignore = "needs an S3 server"]
-async fn s3_takes_an_old_history_whole(#[values(FIRST, SECOND, THIRD)] release: Release) {
+async fn s3_takes_an_old_history_whole(#[values(FIRST, SECOND, THIRD, FOURTH)] release: Release) {
     let bucket = std::env::var("TEST_S3_STORE").unwrap();
     let store = format!("{bucket}\nprefix = '{:x}'", rand::random::<u64>());
     move_whole(Stored::unpack(release), &store).await;

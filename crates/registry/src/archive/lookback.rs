@@ -14,7 +14,7 @@ const MOST_VERSIONS: usize = 64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lookback {
-    /// From the last that was published, as far back as a schedule reaches.
+    /// From the last that was published, as far back as a schedule can reach.
     ended: Vec<Ended>,
     /// Those of that schedule.
     scheduled: Option<Inputs>,
@@ -52,7 +52,7 @@ impl Lookback {
             self.ended.clear();
         }
         self.ended.push(ended.clone());
-        keep_last(&mut self.ended, ended.cycle.periods as usize);
+        keep_last(&mut self.ended, summary::MAX_PERIODS);
         keep_last(&mut self.present, 1);
     }
 

@@ -115,8 +115,8 @@ fn a_lost_move_hides_no_earlier_one() {
     restart(&mut world, THREE, Loss::Unsynced);
     assert!(THREE.iter().all(|it| serves_within(&mut world, it, LONG)));
     fetch(&mut world, old).unwrap();
-    let said = fetch(&mut world, later).unwrap_err().to_string();
-    assert!(said.contains("is missing"), "{said}");
+    let lost = fetch(&mut world, later);
+    assert!(matches!(lost, Err(Error::Unavailable(_))), "{lost:?}");
 }
 
 #[test]
