@@ -357,7 +357,7 @@ async fn a_backup_with_two_old_logs_restores_and_takes_a_later_one() {
     let mut exchange = carry_on(stored).await;
     let way_back = || fs::read(exchange.stored.path("backup/backup-1.log")).unwrap();
     let before = way_back();
-    (exchange.stored).succeed("admin back-up registry-1/state backup");
+    (exchange.stored).succeed("admin back-up registry-1/state backup --after-restore");
     assert!(way_back() == before);
     exchange.stop();
     restore_all(&exchange.stored);
@@ -379,7 +379,7 @@ async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] r
 
     let exchange = carry_on(stored).await;
     let stored = &exchange.stored;
-    stored.succeed("admin back-up registry-1/state backup");
+    stored.succeed("admin back-up registry-1/state backup --after-restore");
     let way_back = fs::read(stored.path("backup/raft.log")).unwrap();
     assert!(way_back == old_log);
 
