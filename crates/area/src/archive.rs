@@ -1,6 +1,6 @@
 //! The private part of a summary, and proving it again long after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -28,6 +28,8 @@ const FIRST_FORMAT: Format = Format {
 
 /// The folder that holds pages of evidence, in an area's state and in its archive.
 pub(crate) const PAGES: &str = "pages";
+/// Digests, end to end.
+const PRUNED: &str = "stored/pruned";
 
 /// How an area marks the folders that are its own.
 pub(crate) fn owner(area: &str) -> String {
@@ -151,6 +153,17 @@ pub(crate) fn file(disk: &dyn Disk, name: &str, proof: &[u8]) -> io::Result<()> 
 /// A registry that is restored from a backup uses some cycles' numbers again.
 pub(crate) fn name_aside(name: &str, proof: Digest) -> String {
     name.replace(".proof", &format!("-{proof:.12}.proof"))
+}
+
+/// The proofs that have left for the object store, which the other copy of a pair needn't give back.
+pub(crate) fn pruned(archive: &Path) -> io::Result<BTreeSet<Digest>> {
+    let bytes = RealDisk::open(archive)?.read(PRUNED)?.unwrap_or_default();
+    Ok(bytes.as_chunks().0.iter().copied().map(Digest).collect())
+}
+
+pub(crate) fn note_pruned(disk: &dyn Disk, Digest(proof): Digest) -> io::Result<()> {
+    let end = disk.length(PRUNED)?.unwrap_or(0);
+    disk.write(PRUNED, end - end % proof.len() as u64, &proof)
 }
 
 pub(crate) fn is_proof(name: &str) -> bool {

@@ -6,9 +6,10 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use disk::Disk;
+use summary::Digest;
 
 use super::{Depot, LOOK_EVERY, RECEIPTS, ReadBack, Verified};
-use crate::archive::{PAGES, Private, in_turn, refers_to};
+use crate::archive::{PAGES, Private, in_turn, note_pruned, refers_to};
 
 impl Depot {
     /// Takes them from the last on. A backlog is left for later looks, so that new proofs don't wait.
@@ -30,6 +31,7 @@ impl Depot {
         // Another may have taken its name meanwhile.
         if self.disk.read(name)?.is_some_and(|it| it == *stored.proof) {
             self.disk.remove(name)?;
+            note_pruned(&self.disk, Digest::of(&stored.proof))?;
         }
         Ok(self.disk.remove(&format!("{RECEIPTS}/{name}"))?)
     }

@@ -28,6 +28,12 @@ pub enum Request {
     Offer(Lot, Vec<Item>),
     /// Part of a file, from this offset on.
     Piece(Item, u64, ByteBuf),
+    /// The active copy's archive. Answered with the digests of the proofs that only the standby has.
+    Compare(super::archives::Catalogue),
+    /// Answered with the files of some of those.
+    Describe(std::collections::BTreeSet<Digest>),
+    /// Answered with that part of a file.
+    Read(Item, std::ops::Range<u64>),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -136,6 +142,9 @@ impl Remote {
     pub(super) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let (lane, room) = match &request {
             Request::Ask | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
+            Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
+                (Lot::Archive.name(), 0)
+            }
             Request::Offer(lot, _) => (lot.name(), 0),
             Request::Piece(item, _, bytes) => (item.lot.name(), bytes.len()),
         };

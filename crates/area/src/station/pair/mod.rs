@@ -4,6 +4,7 @@
 //! Only the registry makes a copy active. Nothing that is lost or late on this link can make an output
 //! unsafe: it only lengthens a gap. See `journal/standby.md`.
 
+mod archives;
 mod handover;
 mod heritage;
 mod merging;

@@ -74,6 +74,16 @@ impl Station {
             Request::Update(update) => {
                 encode(self.blocking(move |it| it.take_update(&pair, update)).await)
             }
+            Request::Compare(all) => encode(
+                self.blocking(move |it| it.take_catalogue(&pair, &all))
+                    .await,
+            ),
+            Request::Describe(wanted) => {
+                encode(self.blocking(move |it| it.describe(&wanted)).await)
+            }
+            Request::Read(item, span) => {
+                encode(self.blocking(move |it| it.read_piece(&item, span)).await)
+            }
             Request::Offer(lot, items) => encode(
                 self.blocking(move |it| it.take_offer(&pair, lot, items))
                     .await,

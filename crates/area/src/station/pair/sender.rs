@@ -22,7 +22,7 @@ use crate::status::STANDBY;
 /// An update goes at least this often, which finds a standby that has restarted.
 const UPDATE_EVERY: Duration = Duration::from_secs(2);
 const OFFER_EVERY: Duration = Duration::from_mins(5);
-const PIECE_BYTES: u64 = 1 << 20;
+pub const PIECE_BYTES: u64 = 1 << 20;
 /// Longer than a standby takes to restart.
 pub const ALARM_AFTER: Duration = Duration::from_secs(15);
 
@@ -106,7 +106,7 @@ impl Station {
                 _ = roles.changed() => {}
                 never = self.ship_record(pair, incarnation) => return never,
                 never = self.ship_files(pair, Lot::Proofs) => return never,
-                never = self.ship_files(pair, Lot::Archive), if self.config.archive.is_some() => return never,
+                never = self.ship_files(pair, Lot::Archive) => return never,
                 never = watch => return never,
                 never = self.give_way_if_unfit(pair, token) => return never,
             }
@@ -237,12 +237,16 @@ impl Station {
         }
     }
 
-    /// Returns once the standby lacks nothing.
+    /// Returns once neither copy lacks anything.
     async fn supply(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Result<()> {
         loop {
+            let owed = match lot {
+                Lot::Proofs => Vec::new(),
+                Lot::Archive => self.compare_archives(pair).await?,
+            };
             let items = self.blocking(move |station| station.list(lot)).await?;
             let lacking: Vec<Item> = pair.other.call(Request::Offer(lot, items)).await?;
-            if lacking.is_empty() {
+            if lacking.is_empty() && owed.is_empty() {
                 return Ok(());
             }
             for item in lacking {
@@ -252,6 +256,9 @@ impl Station {
                     let piece = Request::Piece(item.clone(), offset, bytes.into());
                     pair.other.call::<()>(piece).await?;
                 }
+            }
+            for proof in owed {
+                self.collect(pair, proof).await?;
             }
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Such a file only grows, so its name and length say whether the standby has it. Every call blocks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use crate::archive::{self, PAGES, Private, refers_to};
 use crate::station::{Station, lock};
 
 /// Ends the name of a file that is still arriving.
-const PART: &str = ".part";
+pub(super) const PART: &str = ".part";
 
 /// What a waiting copy knows of the files in its state.
 #[derive(Default)]
@@ -27,12 +27,25 @@ pub struct Stock {
     received: BTreeSet<String>,
     /// The last proof whose pages were damaged, and those of its files that have yet to come again.
     damaged: (String, BTreeSet<String>),
+    /// How many offers of the archive have come, and the number of the last of which it lacked nothing.
+    archive_offers: (u64, u64),
+    /// How many had come when each received proof was first left out of an offer.
+    dropped_at: BTreeMap<String, u64>,
+    /// Of its archive, in either role.
+    pub digests: super::archives::Digests,
 }
 
 impl Stock {
     /// Whether the proof of this summary has come.
     pub fn has(&self, summary: Digest) -> bool {
         (self.received.iter()).any(|it| it.ends_with(&summary.to_string()))
+    }
+
+    /// Whether this archive has a proof that the active copy has dropped, if a schedule named it. That
+    /// copy archives it first, but the next offer of its archive may have been listed earlier.
+    fn is_archived_if_named(&mut self, proof: &str) -> bool {
+        let (count, last_met) = self.archive_offers;
+        last_met > *self.dropped_at.entry(proof.into()).or_insert(count) + 1
     }
 }
 
@@ -48,7 +61,7 @@ impl Station {
         Ok((Arc::new(disk), String::new()))
     }
 
-    fn place(&self, item: &Item) -> Result<(Arc<dyn Disk>, String)> {
+    pub(super) fn place(&self, item: &Item) -> Result<(Arc<dyn Disk>, String)> {
         let name = &item.name;
         ensure!(
             !name.contains('/') && !name.starts_with('.'),
@@ -58,7 +71,7 @@ impl Station {
         Ok((disk, folder + name))
     }
 
-    fn items(
+    pub(super) fn items(
         &self,
         lot: Lot,
         is_pack: bool,
@@ -80,7 +93,9 @@ impl Station {
 
     /// Pages come before the proofs that refer to them.
     pub(super) fn list(&self, lot: Lot) -> Result<Vec<Item>> {
-        if lot == Lot::Archive {
+        if lot == Lot::Archive && self.config.archive.is_none() {
+            return Ok(Vec::new());
+        } else if lot == Lot::Archive {
             let proofs = self.items(lot, false, archive::is_proof)?;
             return Ok([self.items(lot, true, |it| !it.contains('.'))?, proofs].concat());
         }
@@ -107,6 +122,11 @@ impl Station {
     /// Gives those that it lacks.
     pub(super) fn take_offer(&self, pair: &Pair, lot: Lot, items: Vec<Item>) -> Result<Vec<Item>> {
         pair.check_waiting()?;
+        let number = {
+            let count = &mut lock(&pair.stock).archive_offers.0;
+            *count += u64::from(lot == Lot::Archive);
+            *count
+        };
         let mut lacking = Vec::new();
         for item in &items {
             let is_sound = lot == Lot::Archive
@@ -118,16 +138,17 @@ impl Station {
                 lacking.push(item.clone());
             }
         }
-        if lacking.is_empty() && lot == Lot::Proofs {
-            self.remove_all_but(pair, &items)?;
+        match lot {
+            _ if !lacking.is_empty() => {}
+            Lot::Proofs => self.remove_all_but(pair, &items)?,
+            Lot::Archive => lock(&pair.stock).archive_offers.1 = number,
         }
         Ok(lacking)
     }
 
-    fn has(&self, item: &Item) -> Result<bool> {
+    pub(super) fn has(&self, item: &Item) -> Result<bool> {
         let (disk, path) = self.place(item)?;
-        let is_final = item.lot == Lot::Archive && !item.is_pack;
-        Ok((disk.length(&path)?).is_some_and(|it| is_final || it >= item.length))
+        Ok((disk.length(&path)?).is_some_and(|it| it >= item.length))
     }
 
     /// Most pages of the archive have crossed the link before.
@@ -160,10 +181,21 @@ impl Station {
             })
         };
         let is_in = |items: &[Item], name: &str| items.iter().any(|it| it.name == name);
+        {
+            let Stock {
+                received,
+                dropped_at,
+                ..
+            } = &mut *lock(&pair.stock);
+            dropped_at.retain(|name, _| received.contains(name) && !is_in(offered, name));
+        }
         // A proof that only this copy has stays until it is active again, and can archive it.
         let is_spare = |name: &str| {
-            let is_shared = lock(&pair.stock).received.contains(name);
-            is_proof(name) && !is_in(offered, name) && (is_shared || self.config.archive.is_none())
+            let stock = &mut lock(&pair.stock);
+            is_proof(name)
+                && !is_in(offered, name)
+                && (self.config.archive.is_none()
+                    || stock.received.contains(name) && stock.is_archived_if_named(name))
         };
         remove(self.items(Lot::Proofs, false, |it| it.ends_with(PART) || is_spare(it))?)?;
         let (idle, used) = (Spool::idle_in(&self.solver.pages), self.list(Lot::Proofs)?);

@@ -1,5 +1,7 @@
 //! What a standby makes of the active copy's shipments.
 
+mod archives;
+
 use super::wire::{Wire, copy_journal};
 use super::*;
 use crate::station::pair::Role;
