@@ -69,16 +69,11 @@ pub async fn last_published(
     client: &Client,
     cycle: &Cycle,
 ) -> anyhow::Result<Option<(u64, Published)>> {
-    let last = cycle.number - 1;
-    for count in [1, cycle.periods.into()].into_iter().filter(|_| last > 0) {
-        let ended = client
-            .cycles(Span::cycles(cycle.number.saturating_sub(count), last))
-            .await?;
-        let published = ended
-            .into_iter()
-            .filter_map(|it| Some((it.cycle.number, it.schedule?)));
-        if let Some(found) = published.max_by_key(|it| it.0) {
-            return Ok(Some(found));
+    // One at a time, since the cycles before it may be in a store that is down.
+    for number in (cycle.number.saturating_sub(cycle.periods.into()).max(1)..cycle.number).rev() {
+        let ended = client.cycles(Span::cycles(number, number)).await?.pop();
+        if let Some(published) = ended.and_then(|it| it.schedule) {
+            return Ok(Some((number, published)));
         }
     }
     Ok(None)
