@@ -29,14 +29,16 @@ impl Keeper {
             // One that can't be read at all must not keep the stores unwell. Each read reports it again.
             let copies = self.stores().examine(object).await;
             let copies = copies.inspect_err(|_| self.stores().acquit(object))?;
-            let is_lost = self.mend_from(copies).await?.is_none();
-            // While either alarm is up, further reads of it must not start the audit again and again.
-            let is_news = (self.vault())
-                .horizon(|it| it.urgent_steps == 0 && it.audit.beyond_repair.is_empty());
-            if is_lost && is_news {
+            if self.mend_from(copies).await?.is_none() && self.stores().note_lost(object) {
                 self.doubt_stores().await?;
             }
             self.stores().acquit(object);
+        }
+        // One that is still lost is enough to keep the alarm up.
+        while let Some(object) = self.stores().first_lost()
+            && self.mend(object, None).await?.is_some()
+        {
+            self.stores().note_found(object);
         }
         Ok(())
     }

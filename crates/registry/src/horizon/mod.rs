@@ -100,6 +100,8 @@ impl Keeper {
                 alarms.push(format!(
                     "no store has a sound copy of part of {count} moves"
                 ));
+            } else if let Some(object) = self.stores().first_lost() {
+                alarms.push(format!("no store has a sound copy of {}", object.key()));
             }
             if let count @ 1.. = horizon.urgent_steps.min(horizon.moves.len()) {
                 alarms.push(format!(

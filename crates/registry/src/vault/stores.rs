@@ -40,7 +40,7 @@ impl Object {
         digest
     }
 
-    pub(super) fn key(self) -> String {
+    pub fn key(self) -> String {
         match self {
             Self::Bundle(digest) => format!("bundles/{digest:.2}/{digest}"),
             Self::Manifest(digest) => format!("manifests/{digest:.2}/{digest}"),
@@ -90,6 +90,8 @@ pub struct Stores {
     preferred: AtomicUsize,
     /// Objects that a store failed to give.
     suspects: Mutex<BTreeSet<Object>>,
+    /// The suspects of which no store had a sound copy.
+    lost: Mutex<BTreeSet<Object>>,
     /// By store, how many objects it had lost or damaged, and when the last was found.
     damage: Mutex<BTreeMap<String, (u64, Instant)>>,
 }
@@ -231,6 +233,19 @@ impl Stores {
 
     pub fn acquit(&self, object: Object) {
         lock(&self.suspects).remove(&object);
+    }
+
+    /// Returns whether that is news.
+    pub fn note_lost(&self, object: Object) -> bool {
+        lock(&self.lost).insert(object)
+    }
+
+    pub fn note_found(&self, object: Object) {
+        lock(&self.lost).remove(&object);
+    }
+
+    pub fn first_lost(&self) -> Option<Object> {
+        lock(&self.lost).first().copied()
     }
 
     /// How many objects have been mended lately, by store.
