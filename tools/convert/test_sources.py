@@ -100,17 +100,54 @@ def test_an_impedance_correction_is_refused():
         from_raw(transformers=[record])
 
 
+def vsc(mw=50, mode=1, end=VSC_END):
+    return from_raw(vsc=[f"'LINK',1,1.0,1,1\n10,1,1,320,1.02,{end}\n20,2,{mode},{mw},1.0,{end}"])
+
+
 @pytest.mark.parametrize("mode", [1, 2])
-def test_a_vsc_link_is_a_dc_line_that_runs_both_ways(mode):
-    link = f"'LINK',1,1.0,1,1\n10,1,1,320,1.02,{VSC_END}\n20,2,{mode},50,1.0,{VSC_END}"
-    case = from_raw(vsc=[link])
-    assert (len(case["gen"]), case["dcline"][0, 9:11].tolist()) == (1, [-400, 400])
+@pytest.mark.parametrize(("amperes", "mva"), [(1200, 400), (300, 207.85)])
+def test_a_vsc_link_runs_both_ways_within_its_power_and_current(mode, amperes, mva):
+    case = vsc(mode=mode, end=VSC_END.replace("1200", str(amperes)))
+    back, forth, *q = case["dcline"][0, 9:15]
+    assert (len(case["gen"]), back) == (1, -forth)
+    assert np.hypot(forth, q) == pytest.approx(4 * [mva], abs=0.01)
 
 
-def test_a_classic_link_is_no_load():
-    link = f"'LINK',1,1,60,500,0,0,0.1,I,0,20,1\n10,2,25,10,0,{LCC_END}\n20,2,25,15,0,{LCC_END}"
+@pytest.mark.parametrize("mw", [0, 0.1, 50])
+def test_a_vsc_links_losses_do_not_depend_on_its_saved_power(mw):
+    # Each end loses 100 kW and 0.1 kW per A, and the cable 1 ohm, at 320 kV and 387 MW.
+    assert vsc(mw)["dcline"][0, 15:17] == pytest.approx([0.2, 0.2 / 320 + 387 / 320**2], rel=0.01)
+
+
+def test_a_vsc_station_whose_other_end_is_off_still_gives_reactive_power():
+    grid = town()
+    for bus in "ab":
+        grid.net.create_vsc_converter_stations(
+            id=f"end {bus}", **grid.at(bus), loss_factor=1, voltage_regulator_on=False, target_q=0
+        )
+        grid.net.create_minmax_reactive_limits(id=f"end {bus}", min_q=-70, max_q=80)
+    grid.net.create_hvdc_lines(
+        id="link", converter_station1_id="end a", converter_station2_id="end b", r=1, max_p=100,
+        nominal_v=320, target_p=0, converters_mode="SIDE_1_RECTIFIER_SIDE_2_INVERTER",
+    )  # fmt: skip
+    grid.net.update_vsc_converter_stations(id="end a", connected=False)
+    assert from_xiidm(grid)["gen"][1:, [0, 3, 4, 7, 8, 9]].tolist() == [[2, 80, -70, 1, 0, 0]]
+
+
+def test_a_classic_link_is_no_load_and_absorbs_what_its_angles_say():
+    link = f"'LINK',1,1,60,500,0,0,0.1,I,0,20,1\n10,2,15,15,0,{LCC_END}\n20,2,20,20,0,{LCC_END}"
     case = from_raw(dc=[link])
-    assert (case["bus"][:, 2].tolist(), case["dcline"][0, 9:11].tolist()) == ([0, 100], [60, 60])
+    assert case["bus"][:, 2].tolist() == [0, 100]
+    assert case["dcline"][0, 9:11] == pytest.approx([60, 60])
+    # The power factor is about the DC voltage over its ideal one. Commutation takes 2.3 kV.
+    factors = 500 / 502.3 * np.cos(np.radians([15, 20]))
+    assert case["dcline"][0, [11, 13]] == pytest.approx(-60 * np.tan(np.acos(factors)), rel=0.01)
+
+
+@pytest.mark.parametrize("saved", [37, -20, 0, 130])
+def test_a_switched_shunt_stays_as_saved_between_or_beyond_its_steps(saved):
+    case = from_raw(switched=[f"20,2,0,1,1.05,0.95,0,100,'',{saved},2,50"])
+    assert case["bus"][1, 5] == pytest.approx(saved)
 
 
 def test_version_35_keeps_its_breakers_and_distributed_generation():
@@ -183,6 +220,45 @@ def test_a_capability_curve_stays_inside_the_sources(seed):
     least = np.maximum(row[4], np.interp(at, row[10:12], row[[12, 14]]))
     assert (most <= np.interp(at, p, high) + 1e-6).all() and most.mean() >= high.min() - 1e-6
     assert (least >= np.interp(at, p, low) - 1e-6).all() and least.mean() <= low.max() + 1e-6
+
+
+@pytest.mark.parametrize("p", [[0, 20, 380, 400], [0, 50, 200, 400]])
+def test_a_fitted_curve_leaves_some_q_at_every_output(p):
+    grid = town()
+    grid.net.create_curve_reactive_limits(
+        id=4 * ["plant"], p=p, min_q=[0, 0, -150, -300], max_q=[0, 0, 150, 300]
+    )
+    row = from_xiidm(grid)["gen"][0]
+    assert (np.minimum(row[3], row[[13, 15]]) >= np.maximum(row[4], row[[12, 14]])).all()
+
+
+def test_a_plant_may_be_larger_than_the_placeholder():
+    with pytest.raises(SystemExit, match="true limit"):
+        from_raw(generators=[(10, 100, 20000)])
+    costs = Path("costs.csv")
+    costs.write_text(costs.read_text().replace("9999", "20000"))
+    assert run("grid.raw")["gen"][0, 8] == 20000
+
+
+def test_a_bus_with_no_busbar_keeps_its_number_when_a_line_opens():
+    grid = Builder(a=400)
+    grid.generator("plant", "a", 50, 400)
+    net, level = grid.net, {"voltage_level_id": "yard"}
+    net.create_voltage_levels(
+        id="yard", substation_id="s", topology_kind="NODE_BREAKER", nominal_v=400
+    )
+    for node in 1, 2, 3:
+        net.create_switches(id=f"q{node}", **level, node1=0, node2=node, kind="BREAKER", open=False)
+    net.create_loads(id="town", **level, node=3, p0=50, q0=0)
+    for node in 1, 2:
+        net.create_lines(
+            id=f"line {node}", voltage_level1_id="va", bus1_id="a", voltage_level2_id="yard",
+            node2=node, r=0.5, x=5,
+        )  # fmt: skip
+    for is_open in False, True:
+        net.update_switches(id="q1", open=is_open)
+        buses = from_xiidm(grid)["bus"]
+        assert buses[buses[:, 2] > 0, 0].tolist() == [2]
 
 
 def test_a_battery_is_no_load():

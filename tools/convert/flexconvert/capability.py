@@ -1,11 +1,12 @@
 """Fits MATPOWER's capability curve, a box cut by two lines, inside a curve of any shape."""
 
 from collections import defaultdict
-from itertools import combinations
+from itertools import combinations, product
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import Refusal
 from .case import Range
 from .source import Row, Source
 
@@ -38,20 +39,27 @@ class Curves:
         p, low, high = self._corners(row, p_range)
         if not np.ptp(low) and not np.ptp(high):
             return (low[0], high[0]), (0,) * 6
-        (floor, under), (ceiling, over) = _below(p, -low), _below(p, high)
-        return (-floor, ceiling), (p[0], p[-1], -under[0], over[0], -under[-1], over[-1])
+        pairs = product(_below(p, -low), _below(p, high))
+        for (_, floor, under), (_, ceiling, over) in sorted(
+            pairs, key=lambda it: -it[0][0] - it[1][0]
+        ):
+            # Edges that cross would rule out the outputs beyond.
+            if (np.minimum(over, ceiling) + np.minimum(under, floor) >= -1e-9).all():
+                ends = np.minimum(-under, over), over
+                return (-floor, ceiling), (p[0], p[-1], *(it[at] for at in (0, -1) for it in ends))
+        raise Refusal(f"no straight edges fit inside the capability curve of {row['id']}")
 
 
-def _below(p: Array, q: Array) -> tuple[float, Array]:
-    """The ceiling and the line whose lesser keeps the most area below the curve."""
-    best, most = (q.min(), np.full_like(q, q.min())), q.min() * np.ptp(p)
+def _below(p: Array, q: Array) -> list[tuple[float, float, Array]]:
+    """Each ceiling and line whose lesser stays below the curve, after the area that it keeps."""
+    found = [(q.min() * np.ptp(p), q.min(), np.full_like(q, q.min()))]
     for a, b in combinations(range(len(p)), 2):
         if slope := (q[b] - q[a]) / (p[b] - p[a]):
             line = q[a] + slope * (p - p[a])
-            for ceiling in q:
+            for ceiling in sorted(q, reverse=True):
                 at = np.sort([*p, np.clip(p[a] + (ceiling - q[a]) / slope, p[0], p[-1])])
                 kept = np.minimum(np.interp(at, p, line), ceiling)
-                area = float(np.trapezoid(kept, at))
-                if area > most and (kept <= np.interp(at, p, q) + 1e-9).all():
-                    best, most = (ceiling, line), area
-    return best
+                if (kept <= np.interp(at, p, q) + 1e-9).all():
+                    found.append((float(np.trapezoid(kept, at)), ceiling, line))
+                    break
+    return found

@@ -86,6 +86,7 @@ class DcLine:
     powers: tuple[complex, complex]
     p_range: Range
     q_ranges: tuple[Range, Range]
+    idle_loss_mw: float
     lost_share: float
 
     def row(self) -> list[float]:
@@ -93,7 +94,8 @@ class DcLine:
         head = [*(it.number for it in self.ends), self.is_live]
         powers = [-first.real, second.real, first.imag, second.imag]
         limits = [*self.p_range, *self.q_ranges[0], *self.q_ranges[1]]
-        return [*head, *powers, *(it.magnitude for it in self.ends), *limits, 0, self.lost_share]
+        losses = [self.idle_loss_mw, self.lost_share]
+        return [*head, *powers, *(it.magnitude for it in self.ends), *limits, *losses]
 
 
 @dataclass

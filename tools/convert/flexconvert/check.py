@@ -92,5 +92,5 @@ def _surpluses(case: Case) -> dict[Bus, complex]:
         surplus[generator.bus] += generator.power * generator.is_live
     for link in case.dc_lines:
         for bus, power in zip(link.ends, link.powers, strict=True):
-            surplus[bus] += power
+            surplus[bus] += power * link.is_live
     return surplus

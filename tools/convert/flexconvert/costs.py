@@ -69,6 +69,6 @@ def _limit(row: sheets.Row, column: str, source: float) -> float:
                 f"{row.place}: the grid's {column} is {source:g}. Empty the cell to follow the grid"
             )
         return source
-    if abs(stated := row.number(column)) >= UNSTATED_MW:
+    if abs(stated := row.number(column)) == UNSTATED_MW:
         raise Refusal(f"{row.place}: the grid states no {column}, so give the plant's true limit")
     return stated

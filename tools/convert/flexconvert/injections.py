@@ -64,6 +64,12 @@ def fixed(source: Source, topology: Topology) -> list[Generator]:
         held.append(
             _generator(topology, it | {"p": 0}, 0, (0, 0), q_range if it["regulating"] else (0, 0))
         )
+    stations = source.by_id("vsc_converter_stations")
+    for link in source.rows("hvdc_lines"):
+        ends = [stations.get(link[f"converter_station{n}_id"]) for n in "12"]
+        # With its other end off, a station still gives reactive power.
+        if len(live := [it for it in ends if it and is_connected(it)]) == 1:
+            held.append(_generator(topology, live[0], 0, (0, 0), curves.always(live[0], (0, 0))))
     return held
 
 

@@ -36,8 +36,9 @@ def add_all(source: Source, topology: Topology, case: Case) -> None:
             q_ranges = curves.always(first, (-most, most)), curves.always(second, (-most, most))
         ends, powers = (topology.at(first), topology.at(second)), (given(first), given(second))
         is_live = is_connected(first) and is_connected(second)
+        idle = source.idle_losses_mw.get(it["id"], 0)
         case.dc_lines.append(
-            DcLine(it["id"], it["name"], ends, is_live, powers, p_range, q_ranges, lost)
+            DcLine(it["id"], it["name"], ends, is_live, powers, p_range, q_ranges, idle, lost)
         )
         case.merged.update(end["id"] for end in (first, second))
     notice("These classic DC links keep their saved power all day", held)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pypowsybl
 
-from . import Refusal, notice, some
+from . import Refusal, notice, raw_links, some
 from .case import Range
 from .records import FIELDS, Line, Records
 from .source import Source
@@ -35,6 +35,7 @@ def load(path: Path) -> Source:
     records = Records(path.read_bytes().decode("utf-8-sig", "backslashreplace"))
     _mend_loads(records)
     _mend_branches(records)
+    _mend_switched_shunts(records)
     _switch_off_dead_buses(records)
     _trim_ids(records)
     with tempfile.TemporaryDirectory() as folder:
@@ -46,6 +47,7 @@ def load(path: Path) -> Source:
             _check_substations(source, Source(pypowsybl.network.load(mended)))
     _check_imported(records, source)
     _read_limits(records, source)
+    _read_links(records, source)
     _read_wind(records, source)
     return source
 
@@ -89,6 +91,13 @@ def _mend_branches(records: Records) -> None:
     for line in records.firsts("branch"):
         # A minus sign only marks the metered end.
         line.set(I=abs(line.number("I")), J=abs(line.number("J")))
+
+
+def _mend_switched_shunts(records: Records) -> None:
+    """The importer takes the step nearest to the saved value, so that becomes the only one."""
+    for line in records.firsts("switched shunt"):
+        line.set(N1=1, B1=line.number("BINIT") or 1)
+        del line.cells[len(line.names) :]
 
 
 def _switch_off_dead_buses(records: Records) -> None:
@@ -152,12 +161,15 @@ def _read_limits(records: Records, source: Source) -> None:
     for first, _, *windings in records.sections["transformer"]:
         for side, winding in zip(SIDES if first.number("K") else [""], windings, strict=False):
             source.ratings[_id("transformer", first), side] = _ratings(winding)
-    for first, *ends in records.sections["VSC DC line"]:
-        # The importer makes up a rating from the saved flow.
-        if first.number("STAT", 1) and (
-            stated := [it.number("SMAX") for it in ends if it.number("SMAX")]
-        ):
-            source.network.update_hvdc_lines(id=_id("VSC DC line", first), max_p=min(stated))
+
+
+def _read_links(records: Records, source: Source) -> None:
+    buses = {it.number("I"): it for it in records.firsts("bus")}
+    readers = {"VSC DC line": raw_links.read_vsc, "two-terminal DC line": raw_links.read_classic}
+    for section, read in readers.items():
+        for record in records.sections[section]:
+            if record[0].number("STAT", 1):
+                read(record, _id(section, record[0]), buses, source)
 
 
 def _read_wind(records: Records, source: Source) -> None:

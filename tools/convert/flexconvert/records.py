@@ -17,6 +17,7 @@ SECTIONS = (
 RATES = "RATEA,RATEB,RATEC," + ",".join(f"RATE{n}*" for n in range(4, 13))
 WINDING = f"WINDV,NOMV,ANG,{RATES},COD,CONT,NODE*,RMA,RMI,VMA,VMI,NTP,TAB"
 CONVERTER = "IBUS,TYPE,MODE,DCSET,ACSET,ALOSS,BLOSS,MINLOSS,SMAX,IMAX,PWF,MAXQ,MINQ"
+BRIDGES = "IBUS,NB,ANMX,ANMN,RC,XC,EBAS,TR,TAP"
 # For each line of a record. A star marks what only version 35 has.
 FIELDS = {
     "bus": ["I,NAME,BASKV,IDE,AREA,ZONE,OWNER,VM,VA,NVHI,NVLO"],
@@ -29,11 +30,11 @@ FIELDS = {
     "branch": [f"I,J,CKT,R,X,B,NAME*,{RATES},GI,BI,GJ,BJ,STAT"],
     "switching device": [f"I,J,CKT,X,{RATES},STAT,NSTAT,MET,STYPE,NAME"],
     "transformer": ["I,J,K,CKT,CW,CZ,CM,MAG1,MAG2,NMETR,NAME,STAT", "", *3 * [WINDING]],
-    "two-terminal DC line": ["NAME,STAT", "", ""],
+    "two-terminal DC line": ["NAME,STAT,RDC,SETVL,VSCHD,VCMOD,RCOMP", BRIDGES, BRIDGES],
     "VSC DC line": ["NAME,STAT", CONVERTER, CONVERTER],
     "multi-terminal DC line": ["NAME,NCONV,NDCBS,NDCLN,STAT"],
     "FACTS device": ["NAME,I,J,STAT"],
-    "switched shunt": ["I,ID*,MODSW,ADJM,STAT"],
+    "switched shunt": ["I,ID*,MODSW,ADJM,STAT,VSWHI,VSWLO,SWREG,NREG*,RMPCT,RMIDNT,BINIT,N1,B1"],
     "GNE device": ["NAME"],
     "induction machine": ["I,ID,STAT"],
 }

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 
 from scipy.cluster.hierarchy import DisjointSet
@@ -87,10 +88,43 @@ class Topology:
             self._case.merged.add(it["id"])
             if (first := self._first.get(it["bus_id"], bus)) is not bus:
                 self._case.branches.append(Branch(it["id"], "its coupling", (first, bus), True))
-        for it in sorted(self._source.rows("terminals"), key=lambda it: it["element_id"]):
+        bare: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+        for it in self._source.rows("terminals"):
             if it["bus_id"] and it["bus_id"] not in self._first:
-                level = it["voltage_level_id"]
-                self._add(f"{level} at {it['element_id']}", "", level, it["bus_id"])
+                bare[it["voltage_level_id"]][it["bus_id"]].append(it["element_id"])
+        for level, buses in sorted(bare.items()):
+            hubs = _hubs(self._source, level)
+            for joined, elements in buses.items():
+                hub = hubs[frozenset(elements)].pop()
+                self._add(f"{level} between {hub}", "", level, joined)
+
+
+def _hubs(source: Source, level: str) -> dict[frozenset[str], list[str]]:
+    """By a bus's elements, what is wired to its busiest node. That stands in for a busbar."""
+    wiring = source.network.get_node_breaker_topology(level)
+    wired, joined = DisjointSet(wiring.nodes.index), DisjointSet(wiring.nodes.index)
+    for it in wiring.internal_connections.itertuples():
+        wired.merge(it.node1, it.node2)
+        joined.merge(it.node1, it.node2)
+    elements = {node: it for node, it in wiring.nodes["connectable_id"].items() if it}
+    attached: dict[int, list[str]] = defaultdict(list)
+    for node, element in elements.items():
+        attached[wired[node]].append(element)
+    for it in wiring.switches.itertuples():
+        for node in it.node1, it.node2:
+            attached[wired[node]].append(it.Index)
+        if not it.open:
+            joined.merge(it.node1, it.node2)
+    hubs, taken = defaultdict(list), set()
+    for nodes in joined.subsets():
+        ids = min((sorted(attached[it]) for it in nodes), key=lambda it: (-len(it), it))
+        name = " and ".join(ids[:2])
+        # Two parallel switches would give both their ends one name.
+        while name in taken:
+            name += "'"
+        taken.add(name)
+        hubs[frozenset(elements[it] for it in nodes if it in elements)].append(name)
+    return hubs
 
 
 def is_connected(row: Row, side: str = "") -> bool:
