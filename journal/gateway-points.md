@@ -17,7 +17,7 @@ These were weighed by reading, and only the chosen one was built.
 | Where | A file of the area's own in the inbox | A full disk would refuse the news, and copies merge whole files |
 | Where it is laid over | In the study alone | Searches take an unchanged revision for an echo of their own booking, and would keep their outputs |
 | Order | Time tags | A tag that lags loses to a deaf gateway's last interrogation |
-| Row against point | The file's date | An unrelated delivery would pass for news. The point notes the row that it overruled instead |
+| Row against point | The file's date | An unrelated delivery would pass for news. The point notes when its row changed instead. Our first design noted only the value that it had overruled, and testers broke that in five ways |
 | Row against point | The point for ever | An operator whose source is down couldn't report an opening |
 | An open tie | Report the neighbour, and let its point object | A neighbour with no point would count on a dead section |
 | A repeated tie | Report it whenever the registry differs | Two closed breakers would trade the section for ever |

@@ -7,20 +7,12 @@ goes silent, and then the hydro plant's breaker opens. The master of the healthy
 
 import time
 
-from harness.room import Gateway, Room
+from harness.room import pair_with_breaker
 from harness.script import CONTROL, main, say
 
 
 def check():
-    room = Room()
-    room.add_standby("t", "spare")
-    source, points = room.source(), {10: ("breaker", "bus:2-3", True)}
-    room.start("t")
-    first = Gateway(room, "gateway-a", "t", "t", source, points)
-    room.wait_for_summaries()
-    room.start("spare")
-    second = Gateway(room, "gateway-b", "spare", "t", source, points)
-    room.run_first_period(first, second)
+    room, source, first, second = pair_with_breaker()
     source.set(1, 1.5)
     time.sleep(0.3)
     if not CONTROL:

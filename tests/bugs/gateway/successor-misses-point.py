@@ -7,20 +7,12 @@ In `--control` the point stays valid.
 import time
 
 from harness.iec104 import INVALID
-from harness.room import Gateway, Room
+from harness.room import pair_with_breaker
 from harness.script import CONTROL, main
 
 
 def check():
-    room = Room()
-    room.add_standby("t", "spare")
-    source, points = room.source(), {10: ("breaker", "bus:2-3", True)}
-    room.start("t")
-    first = Gateway(room, "gateway-a", "t", "t", source, points)
-    room.wait_for_summaries()
-    room.start("spare")
-    second = Gateway(room, "gateway-b", "spare", "t", source, points)
-    room.run_first_period(first, second)
+    room, source, first, second = pair_with_breaker()
     room.stop("spare", "gateway-b")
     source.set(10, False)
     room.expect("outputs without the hydro plant", lambda: (first.given() or 0).real > 0.5)

@@ -1,7 +1,7 @@
 //! Lays the gateways' points over the operator's files, which they never change.
 //!
 //! A point that a gateway vouches for outranks any row. One that none does keeps its last good state,
-//! until a row about the same thing is new since then.
+//! until a row about the same thing is new since then. If they differ in an unknown order, the area holds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -13,7 +13,7 @@ use inbox::Snapshot;
 use super::State;
 use crate::station::inputs::{Inputs, OUTAGES, Revision, SWITCHING};
 use crate::station::record::Entry;
-use crate::station::telecontrol::{Point, PointId, PointKind, Points, Receipt, Switchgear};
+use crate::station::telecontrol::{Point, PointId, PointKind, Points, Receipt, Row, Switchgear};
 use crate::status::PointStates;
 
 /// Listed with the refused files while a point leaves the network in doubt.
@@ -25,6 +25,9 @@ const VOUCHED_FOR: Duration = Duration::from_secs(30);
 pub struct Switchyard {
     /// The revision in force, as the files alone make it.
     files: Option<Revision>,
+    /// When its rows last changed, and when this copy last compared them with the points.
+    changed_at: Duration,
+    compared_at: Option<Duration>,
     /// Its devices' ids, and those devices whose id is an index.
     devices: OnceLock<(BTreeSet<String>, Elements)>,
     /// The points that were last laid over that, and what came of it.
@@ -43,8 +46,10 @@ struct Outcome {
     branches: BTreeMap<usize, bool>,
     outages: BTreeSet<String>,
     in_force: PointStates,
-    /// Why a point no longer means what it did.
-    lost: Option<String>,
+    /// The points that differ from a row, in an unknown order.
+    disputed: BTreeSet<PointId>,
+    /// Why some point leaves the network unknown.
+    doubt: Option<String>,
 }
 
 /// What a point is about.
@@ -60,6 +65,7 @@ impl State {
         if self.heard.is_none() {
             return;
         }
+        self.date_rows();
         let believed = told.points.iter().filter(|it| it.is_believed);
         let believed = believed.map(|it| it.id.clone()).collect();
         (self.switchyard.heard).insert(told.gateway.clone(), (self.now.steady, believed));
@@ -87,16 +93,20 @@ impl State {
         if let Some(inputs) = self.filed() {
             for (id, point) in &mut points.states {
                 let subject = self.subject(inputs, id, point.meant.as_ref()).ok();
-                if self.is_vouched_for(id) || moved.iter().any(|it| it.0 == *id) {
-                    point.row = subject.as_ref().and_then(|it| it.row);
+                if !self.record.points.states.contains_key(id) {
+                    let by = self.time_at(self.switchyard.changed_at);
+                    let is_on = subject.as_ref().and_then(|it| it.row);
+                    point.row = Row::between(is_on, jiff::Timestamp::MIN, by);
                 }
+                point.row.settle(point.state.confirmed, self.time());
                 point.meant = subject.and_then(|it| it.identity).or(point.meant.take());
             }
         }
         // A row that a point has overruled is stale, and may be one that an earlier release's gateway
         // wrote. So the point outlasts its removal, until that file is delivered again.
         points.states.retain(|id, it| {
-            !it.gateways.is_empty() || id.kind != PointKind::Tie && it.row == Some(!it.state.is_on)
+            !it.gateways.is_empty()
+                || id.kind != PointKind::Tie && it.row.is_on == Some(!it.state.is_on)
         });
         self.note_points(points);
         for (id, was_known) in &moved {
@@ -105,6 +115,27 @@ impl State {
             }
             self.switchyard.noted = self.saving.noted;
         }
+    }
+
+    /// Notes each row that has changed. One that a start finds came after all that the record has.
+    fn date_rows(&mut self) {
+        let Some(inputs) = self.filed().filter(|_| self.heard.is_some()) else {
+            return;
+        };
+        let mut points = Points::clone(&self.record.points);
+        let compared = self.switchyard.compared_at.map(|it| self.time_at(it));
+        for (id, point) in &mut points.states {
+            if let Ok(subject) = self.subject(inputs, id, point.meant.as_ref())
+                && subject.row != point.row.is_on
+            {
+                let confirmed = point.state.confirmed;
+                let after = compared.map_or(confirmed, |it| it.max(confirmed));
+                let by = self.time().max(after + Duration::from_nanos(1));
+                point.row = Row::between(subject.row, after, by);
+            }
+        }
+        self.switchyard.compared_at = Some(self.now.steady);
+        self.note_points(points);
     }
 
     fn note_points(&mut self, points: Points) {
@@ -118,13 +149,21 @@ impl State {
         match self.switchyard.files.clone() {
             Some(_) if Arc::ptr_eq(&files, &self.revision) => return self.overlaid(),
             Some(before) if !self.is_mirror() => {
-                let is_new = |name| files.files.get(name) != before.files.get(name);
+                let is_delivered = |id: &PointId| {
+                    let name = match id.kind {
+                        PointKind::Breaker => SWITCHING,
+                        PointKind::Outage => OUTAGES,
+                        PointKind::Tie => return false,
+                    };
+                    files.files.get(name) != before.files.get(name)
+                };
                 let mut points = Points::clone(&self.record.points);
-                points.states.retain(|id, it| match id.kind {
-                    _ if !it.gateways.is_empty() => true,
-                    PointKind::Breaker => !is_new(SWITCHING),
-                    _ => !is_new(OUTAGES),
-                });
+                (points.states).retain(|id, it| !it.gateways.is_empty() || !is_delivered(id));
+                for (id, point) in &mut points.states {
+                    if is_delivered(id) && self.switchyard.outcome.disputed.contains(id) {
+                        point.row = Row::between(point.row.is_on, self.time(), self.time());
+                    }
+                }
                 self.note_points(points);
             }
             _ => {}
@@ -132,12 +171,20 @@ impl State {
         if self.filed().map(|it| it.files) != files.value.as_ref().ok().map(|it| it.files) {
             self.switchyard.devices.take();
         }
+        let rows = |it: &Inputs| (it.branches.clone(), it.outages.clone());
+        if self.filed().map(rows) != files.value.as_deref().ok().map(rows) {
+            self.switchyard.changed_at = self.now.steady;
+        }
         self.switchyard.files = Some(files);
+        self.date_rows();
         self.overlaid()
     }
 
     /// Follows the points, and the gateways' falling silent.
     pub(super) fn review_points(&mut self, is_tick: bool) {
+        if is_tick {
+            self.date_rows();
+        }
         let (yard, now) = (&mut self.switchyard, self.now.steady);
         let witnessed = &mut self.dating.witnessed.points;
         *witnessed = self.record.points.moved_at.max(*witnessed);
@@ -165,7 +212,7 @@ impl State {
                 "the other copy saw a point move at {time:.0}, and some point has had no good state since"
             ));
         }
-        let doubt = self.switchyard.outcome.lost.clone();
+        let doubt = self.switchyard.outcome.doubt.clone();
         doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
     }
 
@@ -212,7 +259,8 @@ impl State {
 
     /// Whether `row` is later news than the point.
     pub(super) fn gives_way(&self, id: &PointId, point: &Point, row: Option<bool>) -> bool {
-        row.is_some() && row != point.row && !self.is_vouched_for(id)
+        let is_later = point.row.is_later_than(point.state.confirmed) == Some(true);
+        row.is_some() && (is_later || row != point.row.is_on) && !self.is_vouched_for(id)
     }
 
     fn filed(&self) -> Option<&Inputs> {
@@ -244,19 +292,40 @@ impl State {
         for (id, point) in &self.record.points.states {
             let subject = match self.subject(inputs, id, point.meant.as_ref()) {
                 Ok(subject) if !self.gives_way(id, point, subject.row) => subject,
+                // The row speaks in its place, so the thing's other points don't overrule that.
+                Ok(Subject { branch, row, .. }) => {
+                    if let (Some(branch), Some(false)) = (branch, row) {
+                        closed.insert(branch, false);
+                    } else if id.kind == PointKind::Outage {
+                        out.insert(id.name.clone(), true);
+                    }
+                    continue;
+                }
                 Err(cause) if point.meant.is_some() && !point.gateways.is_empty() => {
                     let cure = "Mend the gateway's points file, and restart the gateway";
-                    (outcome.lost).get_or_insert(format!("{id}: {cause}. {cure}"));
+                    (outcome.doubt).get_or_insert(format!("{id}: {cause}. {cure}"));
                     continue;
                 }
                 _ => continue,
             };
             let is_on = point.state.is_on;
+            if id.kind != PointKind::Tie
+                && subject.row == Some(!is_on)
+                && !self.is_vouched_for(id)
+                && point.row.is_later_than(point.state.confirmed).is_none()
+            {
+                outcome.disputed.insert(id.clone());
+                outcome.doubt.get_or_insert(format!(
+                    "{id} last differed from the row for {:?}, and either may be the later. Make the \
+                     point valid, or deliver the true row",
+                    id.name
+                ));
+            }
             let of_kind = outcome.in_force.entry(id.kind.to_string()).or_default();
             let shown = of_kind.entry(id.name.clone()).or_insert(is_on);
             if id.kind == PointKind::Outage {
                 *shown |= is_on;
-                out.insert(id.name.clone(), *shown);
+                *out.entry(id.name.clone()).or_default() |= is_on;
             } else {
                 *shown &= is_on;
             }

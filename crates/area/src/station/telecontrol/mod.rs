@@ -3,6 +3,7 @@
 mod messages;
 mod points;
 mod readings;
+mod row;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use messages::*;
 pub(super) use points::{Point, Points};
+pub(super) use row::Row;
 
 use super::state::Event;
 use super::{Reader, Station, lock};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{PointId, PointState, Switchgear};
+use super::{PointId, PointState, Row, Switchgear};
 
 /// A gateway's time is ahead of the area's by no more than this, unless that has been set back.
 const MOST_AHEAD: SignedDuration = SignedDuration::from_secs(5);
@@ -23,8 +23,7 @@ pub struct Point {
     /// The gateway that brought that state, and those whose points files have it.
     bringer: String,
     pub gateways: BTreeSet<String>,
-    /// What the files or the registry said of the same thing, when a gateway last vouched for it.
-    pub row: Option<bool>,
+    pub row: Row,
     /// The element that its name first meant.
     pub meant: Option<grid::Identity>,
 }
@@ -93,7 +92,7 @@ impl Point {
             state,
             bringer: gateway.into(),
             gateways: [gateway.into()].into(),
-            row: None,
+            row: Row::NONE,
             meant: None,
         }
     }

@@ -136,6 +136,41 @@ fn a_row_overrules_only_a_point_that_nobody_vouches_for_and_only_if_it_is_newer(
 }
 
 #[test]
+fn only_its_source_and_not_a_gateways_repeat_makes_a_point_later_than_a_row() {
+    let rig = Rig::with_spurs();
+    let closed = [rig.point(PointKind::Breaker, "bus:2-3", 1, true)];
+    rig.tell("g", &closed);
+    rig.wait(SECOND);
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    rig.wait(SECOND);
+    rig.tell("g", &closed);
+    rig.wait(SECOND * 31);
+    assert_eq!(rig.switched_off().0, [1]);
+
+    rig.tell_one(PointKind::Breaker, "bus:2-3", true);
+    rig.wait(SECOND * 31);
+    assert!(rig.switched_off().0.is_empty());
+}
+
+#[test]
+fn a_stale_state_that_may_be_older_or_newer_than_a_row_leaves_no_day_until_a_delivery() {
+    let rig = Rig::with_spurs();
+    let mut stale = rig.point(PointKind::Breaker, "bus:2-3", 1, true);
+    stale.is_believed = false;
+    rig.wait(SECOND);
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    rig.tell("g", &[stale]);
+    assert!(
+        rig.digest()
+            .unwrap_err()
+            .contains("either may be the later")
+    );
+    rig.wait(SECOND);
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    assert_eq!(rig.switched_off().0, [1]);
+}
+
+#[test]
 fn a_removed_point_leaves_no_state_behind_and_bares_no_stale_row() {
     let rig = Rig::with_spurs();
     rig.put("outages.csv", "id\nfarm\n");
