@@ -32,6 +32,8 @@ pub struct Copies {
     pub highest: u64,
     /// The last `asked` of an active copy.
     clock: (Instant, Timestamp),
+    /// Until then, it goes by this machine's clock.
+    pub has_told_time: bool,
 }
 
 impl Copies {
@@ -40,6 +42,7 @@ impl Copies {
             contacts: vec![Contact::Untried; count],
             highest: if count > 1 { highest } else { 0 },
             clock,
+            has_told_time: false,
         }
     }
 
@@ -51,7 +54,7 @@ impl Copies {
         }
         self.contacts[copy] = sight.map_or(Contact::Lost, Contact::Seen);
         if let Some(active) = self.active(now) {
-            self.clock = active.asked;
+            (self.clock, self.has_told_time) = (active.asked, true);
         }
     }
 

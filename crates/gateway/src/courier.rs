@@ -1,9 +1,9 @@
 //! Decides what to deliver to one area, and when.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use area::telecontrol::{Picture, PointId, PointKind, PointReading, Readings, Receipt, Switchgear};
+use area::telecontrol::{Picture, PointId, PointReading, Readings, Receipt, Switchgear};
 use jiff::Timestamp;
 
 use crate::Config;
@@ -50,12 +50,15 @@ struct Round {
 pub struct Courier {
     gateway: String,
     pub gauges: Vec<Gauge>,
+    pub dropped: Vec<PointId>,
     pub rules: Rules,
     meter_every_s: i64,
     charge_every_s: i64,
     rounds: [Round; 3],
     /// A meter reading for each interval since the last that the area took. Its payment rests on them all.
     samples: BTreeMap<i64, (Timestamp, [f64; 2])>,
+    /// Those from before the area told the time. This machine's clock could put them in another period.
+    undated: VecDeque<(Instant, [f64; 2])>,
     metered_until: Timestamp,
 }
 
@@ -64,22 +67,39 @@ impl Courier {
         Self {
             gateway: gateway.into(),
             gauges,
+            dropped: Vec::new(),
             rules,
             meter_every_s: config.meter_every_s.into(),
             charge_every_s: config.charge_every_s.into(),
             rounds: Default::default(),
             samples: BTreeMap::new(),
+            undated: VecDeque::new(),
             metered_until: Timestamp::MIN,
         }
     }
 
     /// Notes the meter, whether or not any copy can be reached.
-    pub fn sample(&mut self, time: Timestamp) {
+    pub fn sample(&mut self, (now, time): (Instant, Timestamp), is_areas_time: bool) {
+        let exchange = self.meter(time).map(|it| it.1);
+        if is_areas_time {
+            let earlier = std::mem::take(&mut self.undated).into_iter();
+            for (at, exchange) in earlier.chain(exchange.map(|it| (now, it))) {
+                self.keep(time - (now - at), exchange);
+            }
+        } else {
+            let pause = Duration::from_secs(self.meter_every_s.unsigned_abs());
+            let is_due = self.undated.back().is_none_or(|it| now >= it.0 + pause);
+            (self.undated).extend(exchange.filter(|_| is_due).map(|it| (now, it)));
+            if self.undated.len() == MOST_SAMPLES {
+                self.undated.pop_front();
+            }
+        }
+    }
+
+    fn keep(&mut self, time: Timestamp, exchange: [f64; 2]) {
         let interval = |time: Timestamp| time.as_second() / self.meter_every_s;
-        if interval(time) > interval(self.metered_until)
-            && let Some(row) = self.meter(time)
-        {
-            self.samples.entry(interval(time)).or_insert(row);
+        if interval(time) > interval(self.metered_until) {
+            (self.samples.entry(interval(time))).or_insert((time, exchange));
             if self.samples.len() == MOST_SAMPLES {
                 self.samples.pop_first();
             }
@@ -199,22 +219,17 @@ impl Courier {
     }
 
     fn switchgear(&self, at: (Instant, Timestamp)) -> Switchgear {
-        let reading = |(_, gauge): (_, &Gauge)| PointReading {
-            id: PointId {
-                kind: match gauge.point.signal {
-                    Signal::In(Input::Breaker) => PointKind::Breaker,
-                    Signal::In(Input::Outage) => PointKind::Outage,
-                    _ => PointKind::Tie,
-                },
-                name: gauge.point.name.clone(),
-                address: (gauge.point.station, gauge.point.address),
-            },
-            last: gauge.state(at),
-            is_believed: gauge.reading(at.1, &self.rules).is_ok(),
+        let reading = |(_, gauge): (_, &Gauge)| {
+            Some(PointReading {
+                id: gauge.point.id()?,
+                last: gauge.state(at),
+                is_believed: gauge.reading(at.1, &self.rules).is_ok(),
+            })
         };
         Switchgear {
             gateway: self.gateway.clone(),
-            points: self.of_lot(Lot::Switchgear).map(reading).collect(),
+            points: self.of_lot(Lot::Switchgear).filter_map(reading).collect(),
+            dropped: self.dropped.clone(),
             stores: Vec::from_iter(self.of_lot(Lot::Charges).map(|it| it.1.point.name.clone())),
         }
     }

@@ -13,6 +13,8 @@ use crate::wire::asdu::{Object, Value, quality};
 const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
 /// The area's time seems to fall by less than this, unless it is set back.
 const SET_BACK: SignedDuration = SignedDuration::from_secs(1);
+/// A measured value calls for an interrogation no more often, since it may change all the time.
+const ASK_AGAIN: SignedDuration = SignedDuration::from_secs(10);
 const TOO_OLD: &str = "it is older than max_age_s";
 
 #[derive(Clone)]
@@ -86,6 +88,13 @@ impl Gauge {
         })
     }
 
+    pub fn backdate(&mut self, since: Instant) {
+        if let Some(Reading { came, .. }) = &mut self.last {
+            let wait = came.0.saturating_duration_since(since);
+            *came = (came.0 - wait, came.1 - wait);
+        }
+    }
+
     pub fn note_delivered(&mut self, changes: u64) {
         self.owed_since.take_if(|_| changes == self.changes);
     }
@@ -127,7 +136,10 @@ impl Gauge {
             Some(None) => Err("its time is invalid"),
             Some(Some(time)) if time > now + CLOCK_ERROR => Err("its time is in the future"),
             Some(Some(time)) if now > time + rules.max_age => Err(TOO_OLD),
-            Some(Some(time)) if is_overtaken(time) && !is_state => return false,
+            // It is a replay, or news by a slow clock, and only the source can say which.
+            Some(Some(time)) if is_overtaken(time) && !is_state => {
+                return before.is_some_and(|it| it.value != value && now > it.came.1 + ASK_AGAIN);
+            }
             Some(Some(time)) if is_overtaken(time) => Err("its time is before its last"),
             Some(Some(time)) => Ok(time.min(now)),
         };

@@ -16,7 +16,7 @@ use crate::copies::{Copies, LEASE};
 use crate::courier::{Courier, Parcel};
 use crate::gauge::{Gauge, Rules};
 use crate::image::Image;
-use crate::points::{Order, Output, Points, Signal};
+use crate::points::{Order, Output, Point, Points, Signal};
 use crate::view::View;
 use crate::wire::asdu::Object;
 
@@ -82,7 +82,7 @@ impl Area {
 
     /// The next delivery, and the copy that gets it.
     pub fn due(&mut self, now: Instant) -> Option<(usize, Parcel)> {
-        self.courier.sample(self.copies.time(now));
+        (self.courier).sample((now, self.copies.time(now)), self.copies.has_told_time);
         let (sight, time) = (self.copies.active(now)?, self.copies.time(now));
         Some((sight.copy, self.courier.due(&sight.picture, time, now)?))
     }
@@ -116,16 +116,20 @@ impl Hub {
             }
         }
         let (mut areas, mut inputs, mut numbered) = (Vec::new(), HashMap::new(), Vec::new());
+        let all = &points.all;
         for (number, (id, points)) in by_area.into_iter().enumerate() {
             let own = points.iter().filter(|it| it.signal.is_input());
             for (place, point) in own.clone().enumerate() {
                 inputs.insert((point.station, point.address), (number, place));
             }
             let gauges = own.map(|&it| Gauge::new(it.clone())).collect();
+            let unused = all.iter().filter(|it| it.area == *id && !it.is_used);
+            let mut courier = Courier::new(name, gauges, rules.clone(), config);
+            courier.dropped = unused.filter_map(Point::id).collect();
             areas.push(Area {
                 id: id.clone(),
                 copies: copies(id),
-                courier: Courier::new(name, gauges, rules.clone(), config),
+                courier,
                 bell: Arc::default(),
                 good_until: now,
                 misinformed_until: now,
@@ -238,6 +242,13 @@ impl Hub {
         let time = time.round(jiff::Unit::Millisecond).unwrap_or(time);
         bell.notify_one();
         courier.gauges[gauge].take(object, is_asked, (now, time), &courier.rules)
+    }
+
+    /// What was just taken may have waited since `since`.
+    pub fn backdate(&mut self, station: u16, address: u32, since: Instant) {
+        if let Some(&(area, gauge)) = self.inputs.get(&(station, address)) {
+            self.areas[area].courier.gauges[gauge].backdate(since);
+        }
     }
 
     /// The link to these stations is down.

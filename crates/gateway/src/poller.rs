@@ -18,12 +18,17 @@ const BARREN_ROUNDS: u32 = 2;
 /// How soon it notices that a station is wanted.
 const LOOK: Duration = Duration::from_millis(500);
 
+/// A look that is this late shows a pause. What waited meanwhile is read within as long again.
+const PAUSE: Duration = Duration::from_secs(1);
+
 pub struct Poller<'a> {
     hub: &'a Shared,
     stations: &'a [u16],
     every: Duration,
     next_round: Instant,
     next_look: Instant,
+    /// When the last pause began and ended, while messages may be from within it.
+    pause: Option<[Instant; 2]>,
     waiting: VecDeque<u16>,
     /// The station that is answering, and until when it is waited for.
     asked: Option<(u16, Instant)>,
@@ -41,11 +46,21 @@ impl<'a> Poller<'a> {
             every,
             next_round: now,
             next_look: now,
+            pause: None,
             waiting: VecDeque::new(),
             asked: None,
             rounds: 0,
             has_spare: false,
         }
+    }
+
+    fn look(&mut self, now: Instant) {
+        if now > self.next_look + PAUSE {
+            self.pause = Some([self.pause.map_or(self.next_look - LOOK, |it| it[0]), now]);
+        } else if self.pause.take_if(|it| now > it[1] + PAUSE).is_some() {
+            self.stations.iter().for_each(|it| self.ask(*it));
+        }
+        self.next_look = now + LOOK;
     }
 
     fn ask(&mut self, station: u16) {
@@ -57,6 +72,7 @@ impl<'a> Poller<'a> {
 
 impl Application for Poller<'_> {
     fn take(&mut self, message: Asdu, now: Instant) -> Result<()> {
+        self.look(now);
         let Header {
             kind,
             cause,
@@ -81,6 +97,10 @@ impl Application for Poller<'_> {
                     self.rounds = 0;
                 }
                 must_ask |= hub.take(station, object, is_scan, now);
+                // It must not pass for later than what another gateway read meanwhile.
+                if let Some([since, _]) = self.pause {
+                    hub.backdate(station, object.address, since);
+                }
             }
         }
         if must_ask {
@@ -95,7 +115,7 @@ impl Application for Poller<'_> {
             self.rounds = self.rounds.saturating_add(1);
             self.stations.iter().for_each(|it| self.ask(*it));
         }
-        self.next_look = now + LOOK;
+        self.look(now);
         let mut hub = self.hub.lock();
         (self.stations.iter().filter(|it| hub.wanted.remove(it))).for_each(|it| self.ask(*it));
         self.asked.take_if(|it| now >= it.1);

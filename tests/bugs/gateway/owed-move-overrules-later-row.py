@@ -30,7 +30,9 @@ def check():
     seconds, worst, flags = gateway.watch(25)
     if seconds > 1:
         return False, f"valid outputs loaded the line to {worst:.0%} for {seconds:.0f} s ({flags})"
-    room.expect("outputs", lambda: gateway.given() is not None)
+    if not CONTROL:  # It missed both, so it can't know their order.
+        room.deliver("t", "switching.csv", "branch,closed\nbus:2-3,0\n")
+    room.expect("outputs without the hydro plant", lambda: (gateway.given() or 0).real > 0.5)
     return True, "the row opened the branch"
 
 

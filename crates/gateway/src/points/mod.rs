@@ -9,6 +9,7 @@ mod tests;
 use std::collections::HashMap;
 use std::fmt;
 
+use area::telecontrol::{PointId, PointKind};
 use grid::table::{Row, Table};
 use grid::{Error, Problems, Reference, Result};
 
@@ -37,6 +38,23 @@ pub struct Point {
     pub scale: f64,
     /// One that isn't only keeps its address.
     pub is_used: bool,
+}
+
+impl Point {
+    /// As its area knows it, if it is a breaker's, an outage's or a tie's.
+    pub fn id(&self) -> Option<PointId> {
+        let kind = match self.signal {
+            Signal::In(Input::Breaker) => PointKind::Breaker,
+            Signal::In(Input::Outage) => PointKind::Outage,
+            Signal::In(Input::Tie) => PointKind::Tie,
+            _ => return None,
+        };
+        Some(PointId {
+            kind,
+            name: self.name.clone(),
+            address: (self.station, self.address),
+        })
+    }
 }
 
 impl fmt::Display for Point {

@@ -18,9 +18,12 @@ impl State {
         let tie = setting.ties.get(name)?;
         let row = Some(tie.feeder == *self.own_id()?);
         let points = self.record.points.states.iter().filter(|(id, point)| {
-            let is_outdated = setting.is_live && point.state.confirmed < tie.switched_at;
-            (id.kind, &*id.name) == (PointKind::Tie, name)
-                && (self.is_vouched_for(id) || !is_outdated && !self.gives_way(id, point, row))
+            // A switch's own date counts where it has one, since it may reach the registry late.
+            let gives_way = match setting.is_live {
+                true => !self.is_vouched_for(id) && point.state.confirmed < tie.switched_at,
+                false => self.gives_way(id, point, row),
+            };
+            (id.kind, &*id.name) == (PointKind::Tie, name) && !gives_way
         });
         let states = points.map(|(id, point)| (point.state, self.is_vouched_for(id)));
         states.reduce(|one, other| {

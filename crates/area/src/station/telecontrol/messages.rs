@@ -50,6 +50,8 @@ pub struct Switchgear {
     /// Tells it from the area's other gateways, and outlasts a restart.
     pub gateway: String,
     pub points: Vec<PointReading>,
+    /// Those that its points file has, but not as used.
+    pub dropped: Vec<PointId>,
     /// The stores whose charge it reads.
     pub stores: Vec<String>,
 }

@@ -79,7 +79,8 @@ impl Points {
             let is_awaited = unread.iter().any(|it| {
                 it.id.kind == id.kind && (it.id.name == id.name || it.id.address == id.address)
             });
-            if !is_awaited && point.gateways.remove(&told.gateway) {
+            // A gateway that has moved has another name.
+            if !is_awaited && (point.gateways.remove(&told.gateway) || told.dropped.contains(id)) {
                 point.gateways.retain(|it| running(it));
             }
         }

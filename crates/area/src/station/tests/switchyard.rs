@@ -49,6 +49,7 @@ impl Rig {
             gateway,
             points,
             stores: Vec::new(),
+            dropped: Vec::new(),
         };
         self.station.post.send(Event::Points(told.into()));
         self.guard();
@@ -203,6 +204,7 @@ fn a_move_that_cannot_be_saved_leaves_no_day_and_is_not_acknowledged() {
     let told = Arc::new(Switchgear {
         gateway: "g".into(),
         stores: Vec::new(),
+        dropped: Vec::new(),
         points,
     });
     let receipt = || rig.station.step(|it| it.receipt(&told));
