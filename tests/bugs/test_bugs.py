@@ -2,6 +2,7 @@
 
 import csv
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -72,6 +73,6 @@ def test_the_promise_holds(script, tmp_path):
         pytest.skip(f"it can't mount here: {last}")
     if code and ("network namespace could not" in last or "must be run as root" in last):
         pytest.skip(f"it lacks the right or the tools here: {last}")
-    if code and "set OLD_FLEXGATE" in last:
+    if code and re.search(r"set \w*FLEXGATE", last):
         pytest.skip(f"it needs an earlier release: {last}")
     assert code == 0, f"no verdict:\n{said[-4000:]}"

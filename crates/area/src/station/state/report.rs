@@ -142,7 +142,7 @@ impl State {
             // An area that has lost its pair would leave the registry's dates untrue.
             to_witness: self.role.is_confirmed.then(|| match self.role.is_paired {
                 true => self.dating.witnessed.clone(),
-                false => Witnessed::new(),
+                false => self.dating.witnessed.only_points(),
             }),
             fault: failure.map(|it| format!("the outputs or the state can't be written: {it}")),
             unwritten: self.desk.unwritten().map(|it| (it.cycle, it.start)),

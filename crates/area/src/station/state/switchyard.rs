@@ -84,12 +84,15 @@ impl State {
             Some(time) => points.are_confirmed(told, time, self.time()),
             None => !moved.is_empty(),
         };
-        if is_up_to_date {
-            // It must rise though the clock is set back.
-            let last = points.moved_at.max(self.dating.witnessed.points);
-            points.moved_at = Some(self.time()).max(last.map(|it| it + Duration::from_nanos(1)));
-        }
         points.disown(told, |it| self.switchyard.heard.contains_key(it));
+        let is_retired = self.record.points.are_read() && !points.are_read();
+        if is_up_to_date || is_retired && self.missed_move().is_none() {
+            points.note_move(
+                self.record.writer,
+                self.time(),
+                self.dating.witnessed.points,
+            );
+        }
         if let Some(inputs) = self.filed() {
             for (id, point) in &mut points.states {
                 let subject = self.subject(inputs, id, point.meant.as_ref()).ok();
@@ -97,6 +100,7 @@ impl State {
                     let by = self.time_at(self.switchyard.changed_at);
                     let is_on = subject.as_ref().and_then(|it| it.row);
                     point.row = Row::between(is_on, jiff::Timestamp::MIN, by);
+                    point.row.is_inherited = true;
                 }
                 point.row.settle(point.state.confirmed, self.time());
                 point.meant = subject.and_then(|it| it.identity).or(point.meant.take());
@@ -159,9 +163,13 @@ impl State {
                 };
                 let mut points = Points::clone(&self.record.points);
                 (points.states).retain(|id, it| !it.gateways.is_empty() || !is_delivered(id));
-                for (id, point) in &mut points.states {
-                    if is_delivered(id) && self.switchyard.outcome.disputed.contains(id) {
-                        point.row = Row::between(point.row.is_on, self.time(), self.time());
+                for (id, point) in points.states.iter_mut().filter(|it| is_delivered(it.0)) {
+                    let (row, now) = (&mut point.row, self.time());
+                    let says_out = row.is_on == Some(id.kind == PointKind::Outage);
+                    if self.switchyard.outcome.disputed.contains(id) {
+                        *row = Row::between(row.is_on, now, now);
+                    } else if std::mem::take(&mut row.is_inherited) && says_out {
+                        row.may_be_of(now);
                     }
                 }
                 self.note_points(points);
@@ -187,7 +195,7 @@ impl State {
         }
         let (yard, now) = (&mut self.switchyard, self.now.steady);
         let witnessed = &mut self.dating.witnessed.points;
-        *witnessed = self.record.points.moved_at.max(*witnessed);
+        *witnessed = self.record.points.last_move.max(*witnessed);
         yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
         let before = std::mem::replace(&mut yard.laid, self.record.points.clone());
         let is_due = is_tick && !before.states.is_empty() || !Arc::ptr_eq(&before, &yard.laid);
@@ -209,7 +217,8 @@ impl State {
     pub(super) fn check_points(&self) -> Result<(), String> {
         if let Some(time) = self.missed_move() {
             return Err(format!(
-                "the other copy saw a point move at {time:.0}, and some point has had no good state since"
+                "this copy lacks a point's move of {time:.0}. Run its gateway until every point has had a \
+                 good state, or once with the others' `used` at 0"
             ));
         }
         let doubt = self.switchyard.outcome.doubt.clone();
@@ -218,7 +227,9 @@ impl State {
 
     /// When the registry says that a point last moved, if the record lacks that.
     fn missed_move(&self) -> Option<jiff::Timestamp> {
-        (self.dating.witnessed.points).filter(|it| Some(*it) > self.record.points.moved_at)
+        let last = self.dating.witnessed.points?;
+        let points = &self.record.points;
+        (Some(last) > points.last_move && (last.has_points || points.are_read())).then_some(last.at)
     }
 
     /// A restart would go back to the network before it.

@@ -9,6 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 use summary::Digest;
 
 use crate::station::inputs::{FORECAST, OUTAGES, SWITCHING, absence};
+use crate::station::telecontrol::LastMove;
 
 /// How many earlier deliveries of each file it names.
 const KEPT: usize = 8;
@@ -18,8 +19,7 @@ const KEPT: usize = 8;
 pub struct Witnessed {
     /// Each has a date, which only rises, and tells the later of two views.
     files: BTreeMap<String, (Timestamp, Delivery)>,
-    /// When a gateway's point last moved.
-    pub points: Option<Timestamp>,
+    pub points: Option<LastMove>,
 }
 
 /// All that 0.4.0 writes and reads. It goes first, so either copy may be upgraded first.
@@ -38,6 +38,14 @@ fn tag(name: &str, network: Option<Digest>, file: Option<Digest>) -> Digest {
 impl Witnessed {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// A lone copy needs only this, since its files outlast its `state`.
+    pub fn only_points(&self) -> Self {
+        Self {
+            points: self.points,
+            ..Self::new()
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {

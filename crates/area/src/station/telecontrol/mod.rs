@@ -17,7 +17,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 pub use messages::*;
-pub(super) use points::{Point, Points};
+pub(super) use points::{LastMove, Point, Points};
 pub(super) use row::Row;
 
 use super::state::Event;

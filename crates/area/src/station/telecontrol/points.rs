@@ -14,7 +14,16 @@ const MOST_AHEAD: SignedDuration = SignedDuration::from_secs(5);
 pub struct Points {
     pub states: BTreeMap<PointId, Point>,
     /// The last move up to which none was missed.
-    pub moved_at: Option<Timestamp>,
+    pub last_move: Option<LastMove>,
+}
+
+/// The registry witnesses it, so a copy knows that its states are old, whatever its disk says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastMove {
+    /// It goes first, since a copy that was cut off can see a later move and miss its successor's.
+    incarnation: u64,
+    pub at: Timestamp,
+    pub has_points: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -58,6 +67,20 @@ impl Points {
             }
         }
         moved
+    }
+
+    pub fn are_read(&self) -> bool {
+        self.states.values().any(|it| !it.gateways.is_empty())
+    }
+
+    /// The last move must rise though the clock is set back.
+    pub fn note_move(&mut self, incarnation: u64, now: Timestamp, witnessed: Option<LastMove>) {
+        let last = self.last_move.max(witnessed);
+        self.last_move = Some(LastMove {
+            incarnation: last.map_or(incarnation, |it| incarnation.max(it.incarnation)),
+            at: last.map_or(now, |it| now.max(it.at + SignedDuration::from_nanos(1))),
+            has_points: self.are_read(),
+        });
     }
 
     /// Whether the sources have sent each of a gateway's points since `time`.

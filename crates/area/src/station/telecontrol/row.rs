@@ -10,13 +10,24 @@ pub struct Row {
     /// They began to say so between these times.
     after: Timestamp,
     by: Timestamp,
+    /// Its file is from before the point, so a gateway of 0.4.0 may have written it.
+    pub is_inherited: bool,
 }
 
 impl Row {
     pub const NONE: Self = Self::between(None, Timestamp::MIN, Timestamp::MIN);
 
     pub const fn between(is_on: Option<bool>, after: Timestamp, by: Timestamp) -> Self {
-        Self { is_on, after, by }
+        Self {
+            is_on,
+            after,
+            by,
+            is_inherited: false,
+        }
+    }
+
+    pub fn may_be_of(&mut self, now: Timestamp) {
+        self.by = now;
     }
 
     /// `None` if the order isn't known.

@@ -172,6 +172,21 @@ fn a_stale_state_that_may_be_older_or_newer_than_a_row_leaves_no_day_until_a_del
 }
 
 #[test]
+fn a_first_delivery_that_repeats_an_inherited_opening_is_not_passed_over() {
+    let rig = Rig::with_spurs();
+    let deliver = || rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    deliver();
+    rig.tell_one(PointKind::Breaker, "bus:2-3", true);
+    rig.wait(SECOND * 31);
+    assert!(rig.switched_off().0.is_empty());
+    deliver();
+    assert!(rig.digest().is_err());
+    rig.wait(SECOND);
+    deliver();
+    assert_eq!(rig.switched_off().0, [1]);
+}
+
+#[test]
 fn a_removed_point_leaves_no_state_behind_and_bares_no_stale_row() {
     let rig = Rig::with_spurs();
     rig.put("outages.csv", "id\nfarm\n");
