@@ -38,8 +38,8 @@ pub use depot::retrieve;
 pub use enrolment::{first_fallback, limits, terms};
 pub use operator::{CONFIG, areas_in, configs_at, run_all};
 pub use os::SOLVER_THREAD;
-pub use station::telecontrol;
 use station::{Remote, Share, Station, Surroundings};
+pub use station::{telecontrol, with_lists};
 pub use status::{Alarm, Reported, Saved, Status, status_path};
 pub use turns::pass_over;
 
@@ -166,6 +166,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             never = answer_other => match never {},
             never = counter.serve_locally() => match never {},
             stop = report_unsaved => stop,
+            stop = station::Displaced::keep_beside(&config.folder, inbox.subscribe()) => stop,
             stop = fill_depot => stop,
             cause = inbox.failed() => Err(anyhow!(cause)),
         }

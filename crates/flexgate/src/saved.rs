@@ -61,7 +61,7 @@ impl Folders {
             Ok(Evidence::from_bytes(bytes, None)?)
         })?;
         let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
-        Ok((summary, evidence, conditions))
+        Ok((summary, evidence, area::with_lists(&self.area, conditions)?))
     }
 }
 

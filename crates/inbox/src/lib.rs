@@ -25,7 +25,7 @@ pub use entry::FINISHING;
 pub use folder::is_alike;
 pub use inbox::{GivesWay, Inbox, WHOLE_FOLDER};
 pub use order::{Delivery, Order};
-pub use saved::has_saved;
+pub use saved::{has_saved, outdated};
 
 #[derive(Clone, Debug)]
 pub struct File {

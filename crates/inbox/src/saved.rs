@@ -13,6 +13,8 @@ use crate::{File, Files};
 
 const FOLDER: &str = "in-force";
 const INDEX: &str = "index";
+/// What an index is renamed to once it has missed a save.
+const OUTDATED: &str = "outdated";
 const FORMAT: Format = Format {
     name: "inputs in force",
     version: 1,
@@ -54,6 +56,29 @@ pub fn saved_at(state: &Path) -> Option<SystemTime> {
         .ok()
 }
 
+/// The files that were last saved, if later ones could not be. They must not come back into force.
+pub fn outdated(state: &Path) -> Option<Files> {
+    Some(read(&state.join(FOLDER), OUTDATED).ok()?.0)
+}
+
+fn read(folder: &Path, index: &str) -> io::Result<(Files, Index)> {
+    let index: Index = FORMAT.decode(index, &std::fs::read(folder.join(index))?)?;
+    let mut files = Files::new();
+    for (name, (contents, delivered)) in &index {
+        let bytes = match contents {
+            Contents::Inline(bytes) => bytes.to_vec(),
+            Contents::Apart(named) => Some(std::fs::read(folder.join(named))?)
+                .filter(|bytes| hash(bytes) == *named)
+                .ok_or_else(|| io::Error::other(format!("its {name} is damaged")))?,
+        };
+        files.insert(
+            name.clone(),
+            File::new(bytes.into(), UNIX_EPOCH + *delivered),
+        );
+    }
+    Ok((files, index))
+}
+
 fn hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_string()
 }
@@ -69,23 +94,7 @@ impl Saved {
 
     /// A damaged copy counts as none.
     pub fn load(&mut self) -> Option<Files> {
-        let load = || {
-            let bytes = std::fs::read(self.folder.join(INDEX))?;
-            let index: Index = FORMAT.decode(INDEX, &bytes)?;
-            let mut files = Files::new();
-            for (name, (contents, delivered)) in &index {
-                let bytes = match contents {
-                    Contents::Inline(bytes) => bytes.to_vec(),
-                    Contents::Apart(named) => Some(std::fs::read(self.folder.join(named))?)
-                        .filter(|bytes| hash(bytes) == *named)
-                        .ok_or_else(|| io::Error::other(format!("its {name} is damaged")))?,
-                };
-                let (bytes, delivered) = (bytes.into(), UNIX_EPOCH + *delivered);
-                files.insert(name.clone(), File::new(bytes, delivered));
-            }
-            io::Result::Ok((files, index))
-        };
-        self.last = (load().inspect_err(|error| {
+        self.last = (read(&self.folder, INDEX).inspect_err(|error| {
             if self.folder.join(INDEX).exists() {
                 tracing::warn!(%error, "the saved inputs are unusable");
             }
@@ -104,7 +113,10 @@ impl Saved {
             last => self.write(files, last.unwrap_or_default()),
         };
         // An older set must not come back into force at a restart.
-        let index = index.inspect_err(|_| drop(std::fs::remove_file(self.folder.join(INDEX))))?;
+        let [current, outdated] = [INDEX, OUTDATED].map(|it| self.folder.join(it));
+        let retire =
+            || std::fs::rename(&current, &outdated).or_else(|_| std::fs::remove_file(&current));
+        let index = index.inspect_err(|_| drop(retire()))?;
         self.last = Some((files.clone(), index));
         Ok(())
     }
@@ -135,7 +147,7 @@ impl Saved {
         let needed = BTreeSet::from_iter(apart(&index));
         for name in disk.list("")? {
             let is_own = blake3::Hash::from_hex(name.trim_end_matches(".draft")).is_ok();
-            if is_own && !needed.contains(&*name) {
+            if name == OUTDATED || is_own && !needed.contains(&*name) {
                 disk.remove(&name).ok();
             }
         }

@@ -1,7 +1,6 @@
 //! What the last published schedule leaves for the next: where each generator stands, and what its
 //! study of outages learnt. It comes from the registry, so it is the same whoever published.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -14,8 +13,9 @@ use summary::{Schedule, ScheduleId};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
-use crate::alarms::{Alarm, Alarms};
+use crate::alarms::{Alarm, Alarms, some_of};
 use crate::deliveries::Deliveries;
+use crate::inputs::Origin;
 use crate::{Inputs, listings};
 
 const TOPIC: &str = "ramps";
@@ -40,22 +40,27 @@ impl Earlier {
             .start
             .duration_since(schedule.header().start)
             .div_duration_f64(PERIOD) as usize;
-        let mut by_bus = HashMap::<_, Vec<_>>::new();
-        for (row, (bus, outputs)) in listed.outputs_mw().enumerate() {
-            let mw = later
-                .checked_sub(1)
-                .and_then(|period| outputs.get(period).copied());
-            by_bus.entry(bus).or_default().push((row, mw));
-        }
-        let case = now.grid.case();
+        let told = Vec::from_iter(listed.outputs_mw().map(|(bus, outputs)| {
+            (
+                bus,
+                later
+                    .checked_sub(1)
+                    .and_then(|period| outputs.get(period).copied()),
+            )
+        }));
+        let (case, is_covered) = (now.grid.case(), told.iter().any(|it| it.1.is_some()));
+        let origins = then.map(|then| now.origins(then, cycle.start));
         let outputs = case.generators.iter().enumerate().map(|(row, generator)| {
-            let is_same =
-                |old| then.map_or(old == row, |then| now.has_generator_of(row, then, old));
-            by_bus
-                .get(&case.buses[generator.bus].id)?
-                .iter()
-                .find(|it| is_same(it.0))?
-                .1
+            match origins.as_ref().map(|it| it[row]) {
+                Some(Origin::Row(old)) => told.get(old)?.1,
+                Some(Origin::New) => is_covered.then_some(generator.p_min.max(0.0)),
+                Some(Origin::Unknown) => None,
+                None => {
+                    told.get(row)
+                        .filter(|it| it.0 == case.buses[generator.bus].id)?
+                        .1
+                }
+            }
         });
         Some(Self {
             outputs_mw: outputs.collect(),
@@ -90,6 +95,7 @@ pub struct Recall {
 struct Known {
     between: (ScheduleId, jiff::Timestamp),
     grid: Arc<Transmission>,
+    listings: Vec<(usize, String)>,
     earlier: Earlier,
 }
 
@@ -114,9 +120,11 @@ impl Recall {
             return Ok(Earlier::default());
         };
         let (between, mut known) = ((published.id, cycle.start), self.known.lock().await);
+        let listings = inputs.listings();
         if let Some(it) = known
             .as_ref()
             .filter(|it| it.between == between && Arc::ptr_eq(&it.grid, &inputs.grid))
+            .filter(|it| it.listings == listings)
         {
             return Ok(it.earlier.clone());
         }
@@ -140,11 +148,27 @@ impl Recall {
             );
             self.alarms.raise(Alarm::notice(TOPIC, text));
         }
+        let ramps = found
+            .iter()
+            .flat_map(|it| inputs.rules(cycle.start, it).ramps);
+        let free = ramps.filter(|it| it.before_mw.is_none());
+        let rows = Vec::from_iter(free.map(|it| (it.generator + 1).to_string()));
+        let is_covered = found
+            .iter()
+            .any(|it| it.outputs_mw.iter().any(Option::is_some));
+        if let Some(rows) = some_of(rows.iter()).filter(|_| is_covered) {
+            let text = format!(
+                "generators {rows} can't be found in the schedule of cycle {number}, so they ramp into cycle {} only if they are metered",
+                cycle.number
+            );
+            self.alarms.raise(Alarm::notice(TOPIC, text));
+        }
         let (grid, earlier) = (inputs.grid.clone(), found.unwrap_or_default());
         Ok(known
             .insert(Known {
                 between,
                 grid,
+                listings,
                 earlier,
             })
             .earlier

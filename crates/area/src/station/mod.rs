@@ -33,8 +33,9 @@ use tokio::sync::{Notify, watch};
 
 pub use clock::Now;
 pub(crate) use exit::{Share, outputs_folder, stop_early};
+pub(crate) use inputs::Displaced;
 use inputs::Horizon;
-pub use inputs::{Reader, Revision};
+pub use inputs::{Reader, Revision, with_lists};
 pub(crate) use outputs::HEADER;
 use outputs::{Output, Told};
 use pair::Pair;
@@ -202,7 +203,7 @@ impl Station {
             post: post.clone(),
             sightings: Mutex::default(),
             network_file: Mutex::default(),
-            displaced: Default::default(),
+            displaced: Displaced::new(config),
         });
         let outputs = outputs_folder(config);
         let boot = around.other.as_ref().map(|_| around.boot.clone());

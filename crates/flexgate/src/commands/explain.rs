@@ -54,6 +54,7 @@ pub fn run(args: Args) -> Result<()> {
                 Conditions::new(area.forecast.start, area.forecast.periods.min(wanted))
             }
         };
+        let conditions = area::with_lists(folder, conditions)?;
         return limits(&area.day(&conditions)?, summary, args.period);
     }
     ensure!(

@@ -52,7 +52,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let files = AreaFiles::read(&args.area)?;
     let area = Area::parse(&files)?;
     let start = args.start.unwrap_or(area.forecast.start);
-    let day = area.day(&Conditions::new(start, args.periods))?;
+    let conditions = area::with_lists(&args.area, Conditions::new(start, args.periods))?;
+    let day = area.day(&conditions)?;
     let settings = Settings {
         quality: if args.coarse {
             Quality::Coarse

@@ -1,19 +1,21 @@
 //! An area's branches and devices, as live inputs name them and as its next files must keep them.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use super::{Area, DEVICES};
 use crate::circuit::{Circuit, Link};
 use crate::elements::{BusLimits, Buses, Element, Label, lost_limits};
 use crate::error::quoted;
-use crate::{Device, Elements, ExchangeLimits, Reference, Renumbering};
+use crate::{Device, Elements, ExchangeLimits, Identity, Reference, Renumbering};
 
 /// What an area's live lists name.
 #[derive(Default)]
 pub struct Standing {
     pub switched: BTreeSet<Reference>,
     pub outages: BTreeSet<String>,
+    /// See [`Area::note_moves`].
+    pub former_buses: BTreeMap<String, u64>,
 }
 
 impl Area {
@@ -48,12 +50,14 @@ impl Area {
 
         let stood = HashSet::<_>::from_iter(earlier.listed_devices());
         for (id, bus) in self.listed_devices().filter(|it| stood.contains(it)) {
-            renumbering.check(bus).map_err(|cause| {
-                format!(
-                    "device {} is at {cause}: deliver {DEVICES} with the new numbers",
-                    quoted(id)
-                )
-            })?;
+            renumbering
+                .check_after(bus, then.former_buses.get(id).copied())
+                .map_err(|cause| {
+                    format!(
+                        "device {} is at {cause}: deliver {DEVICES} with the new numbers",
+                        quoted(id)
+                    )
+                })?;
         }
 
         let check_branches = |[then, now]: [&BTreeSet<Reference>; 2]| {
@@ -62,7 +66,7 @@ impl Area {
                 let Ok(meant) = old.row(reference).map(|it| old.identity(it)) else {
                     return Ok(());
                 };
-                renumbering.check_site(reference, &meant, (new, new.check(reference, &meant)?))
+                renumbering.check_reference(reference, &meant, new)
             })
         };
         let regulators = [earlier, self].map(|it| {
@@ -110,6 +114,30 @@ impl Area {
             .numbered_devices()
             .check_set_kept((&earlier.numbered_devices(), &renumbering), outages))
         .map_err(within("outages.csv"))
+    }
+
+    /// Notes the bus that each device has left since the `earlier` files, which have the same network.
+    /// A `devices.csv` with new numbers may come just before the network that has them.
+    pub fn note_moves(&self, earlier: &Self, former_buses: &mut BTreeMap<String, u64>) {
+        let stood = HashMap::<_, _>::from_iter(earlier.listed_devices());
+        for (id, bus) in self.listed_devices() {
+            let left = stood.get(id).filter(|it| **it != bus);
+            former_buses.extend(left.map(|it| (id.to_owned(), *it)));
+        }
+    }
+
+    /// If buses have other numbers than in the `earlier` files, what takes a branch or a device of those along.
+    pub fn follower<'a>(&self, earlier: &'a Self) -> Option<impl Fn(&mut Identity) + use<'a>> {
+        if Arc::ptr_eq(&self.circuit, &earlier.circuit) {
+            return None;
+        }
+        let renumbering = Renumbering::between(&earlier.buses(), &self.buses());
+        let devices = (!renumbering.is_empty()).then(|| earlier.numbered_devices())?;
+        Some(move |meant: &mut Identity| {
+            if earlier.branches().has(meant) || devices.has(meant) {
+                renumbering.follow(meant);
+            }
+        })
     }
 
     /// The id and the bus of each row of `devices.csv`.

@@ -256,20 +256,23 @@ impl Elements {
             })
         };
         for reference in then.intersection(&now) {
-            let Some((moved, own)) = meant(reference) else {
+            let Some((_, own)) = meant(reference) else {
                 continue;
             };
-            let row = self.row(reference)?;
-            let kept = match moved {
-                Some(moved) => self.check(reference, &moved),
-                None => (renumbering.check_site(reference, &own, (self, row)))
-                    .and(self.check(reference, &own)),
-            };
+            let (row, kept) = (
+                self.row(reference)?,
+                renumbering.check_reference(reference, &own, self),
+            );
             if kept.is_err() && !listed().contains(&(row - 1)) {
                 kept?;
             }
         }
         Ok(())
+    }
+
+    /// Whether that is one of these, just as this file has it.
+    pub(crate) fn has(&self, meant: &Identity) -> bool {
+        (self.twins(&meant.element)).any(|it| self.all[it] == meant.element)
     }
 
     /// The place, from 0, of an element from another file.

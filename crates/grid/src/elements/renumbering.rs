@@ -315,8 +315,32 @@ impl Renumbering {
         })
     }
 
+    /// The same, unless a list has just gone there from the `former` number of that very bus, ahead of the network.
+    pub fn check_after(&self, number: u64, former: Option<u64>) -> Result<(), String> {
+        match former.and_then(|it| self.number(it)) == Some(number) {
+            true => Ok(()),
+            false => self.check(number),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Refuses unless a reference means in the new `elements` what it `meant` in the earlier file.
+    pub fn check_reference(
+        &self,
+        reference: &Reference,
+        meant: &Identity,
+        elements: &Elements,
+    ) -> Result<(), String> {
+        self.check_site(reference, meant, (elements, elements.row(reference)?))?;
+        let moved = self.apply(meant);
+        (elements.check(reference, moved.as_ref().unwrap_or(meant))).map(drop)
+    }
+
     /// Refuses a reference that finds its element's old bus numbers in `row`, though they are other buses' now.
-    pub fn check_site(
+    fn check_site(
         &self,
         reference: &Reference,
         meant: &Identity,
@@ -341,6 +365,14 @@ impl Renumbering {
                     site(buses)
                 )
             })
+    }
+
+    /// Moves an element of the earlier file to the numbers that its buses have now, or to none.
+    pub(crate) fn follow(&self, meant: &mut Identity) {
+        match self.apply(meant) {
+            Some(moved) => *meant = moved,
+            None => meant.element.buses.clear(),
+        }
     }
 
     /// An element of the earlier file, at the numbers that its buses have now.

@@ -105,7 +105,7 @@ impl Inputs {
         (self.forecast.as_ref()).map_or(Ok(None), |it| it.series(profile, start, periods))
     }
 
-    fn out(&self, part: Part, from: Timestamp) -> impl Iterator<Item = usize> {
+    pub(super) fn out(&self, part: Part, from: Timestamp) -> impl Iterator<Item = usize> {
         let outages = self
             .outages
             .iter()

@@ -2,10 +2,12 @@
 
 mod contingencies;
 mod day;
+mod origins;
 mod outages;
 mod profiles;
 mod reader;
 mod rows;
+mod sites;
 #[cfg(test)]
 pub(crate) mod tests;
 mod units;
@@ -18,13 +20,14 @@ use anyhow::Context;
 use bytes::Bytes;
 use grid::matpower::{Case, Part};
 use grid::table::Table;
-use grid::{Error, Forecast, Renumbering};
+use grid::{Error, Forecast};
 use inbox::{Files, Inbox};
 use jiff::Timestamp;
 use optimiser::{Bus, Transmission};
 
 use crate::deliveries::undated;
 use contingencies::Contingencies;
+pub(crate) use origins::Origin;
 use outages::Outage;
 pub(crate) use reader::InputReader;
 use rows::{Catalogue, Mention};
@@ -65,6 +68,8 @@ pub struct Inputs {
     outages: Vec<Outage>,
     /// Each bus's own profile, by its row.
     loads: Vec<Option<String>>,
+    /// See [`Self::sites_left`].
+    former_sites: sites::Sites,
     units: Vec<Unit>,
     meter: Vec<Reading>,
     /// Why a new `meter.csv` like this one is refused. One that an earlier release stored stays in force.
@@ -167,35 +172,6 @@ impl Inputs {
         })
     }
 
-    /// Refuses an area or a profile that has kept a number which is another bus's now.
-    fn check_buses_kept(&self, before: &Self, renumbering: &Renumbering) -> Result<(), String> {
-        let refusal = |what: &str, cause, list| {
-            format!("{what} is at {cause}: deliver {list} with the new numbers")
-        };
-        let number = |it: &Self, area| Some(it.grid.case().buses[it.grid.row(it.bus(area)?)].id);
-        for area in self.interfaces.keys() {
-            if let Some(bus) = number(self, area).filter(|it| number(before, area) == Some(*it)) {
-                renumbering
-                    .check(bus)
-                    .map_err(|it| refusal(area, it, INTERFACES))?;
-            }
-        }
-        let [then, now] = [before, self].map(|it| {
-            let buses = it.grid.case().buses.iter().zip(&it.loads);
-            BTreeMap::from_iter(
-                buses.filter_map(|(bus, profile)| Some((bus.id, profile.as_ref()?))),
-            )
-        });
-        for (&bus, profile) in then.iter().filter(|it| now.get(it.0) == Some(it.1)) {
-            if renumbering.number(bus).and_then(|it| now.get(&it)) != Some(profile) {
-                renumbering
-                    .check(bus)
-                    .map_err(|it| refusal(&format!("the profile {profile}"), it, LOADS))?;
-            }
-        }
-        Ok(())
-    }
-
     /// Takes the name of one of the [`LISTS`].
     fn mentions(&self, name: &str) -> (Vec<Mention<'_>>, &Catalogue) {
         let mentions = match name {
@@ -230,7 +206,11 @@ impl Inputs {
                     .map(Arc::new),
             };
             required(INTERFACES)?;
-            Self::on(grid, catalogue, forecast, bytes)
+            let mut inputs = Self::on(grid, catalogue, forecast, bytes)?;
+            if let Some(before) = kept(CASE) {
+                inputs.former_sites = inputs.sites_left(before);
+            }
+            grid::Result::Ok(inputs)
         };
         parse().map_err(|error| error.to_string())
     }
@@ -258,10 +238,11 @@ impl Inputs {
             })?,
             meter: any(bytes(METER), |it| units::meter(it, case, &catalogue))?,
             misread_meter: bytes(METER)
-                .and_then(|it| Some(units::check_meter(it).err()?.to_string())),
+                .and_then(|it| Some(units::check_meter(it, case, &catalogue).err()?.to_string())),
             contingencies: any(bytes(CONTINGENCIES), |it| {
                 Contingencies::parse(it, case, &catalogue)
             })?,
+            former_sites: Default::default(),
             grid,
             catalogue,
             forecast,

@@ -50,7 +50,8 @@ impl InputReader {
                 "{CASE}: {lost}. To lift a limit, widen it, and a rating by twenty times at most"
             ));
         }
-        inputs.check_rows_kept(before, self.start)
+        inputs.check_rows_kept(before, self.start)?;
+        inputs.check_ramps_kept(before, self.start)
     }
 
     /// Each way in which these inputs may give a schedule that looks better than it is, or none.

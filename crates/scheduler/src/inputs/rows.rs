@@ -99,11 +99,11 @@ pub fn check_kept(
                 earlier.of(part).identity(old.named.row + 1),
                 catalogue.of(part),
             );
-            let moved = renumbering.apply(&meant);
-            let kept = (now.row(reference))
-                .and_then(|row| renumbering.check_site(reference, &meant, (now, row)))
-                .and_then(|()| now.check(reference, moved.as_ref().unwrap_or(&meant)));
-            Some((kept.err()?, moved.and_then(|it| now.find(&it))))
+            let cause = renumbering.check_reference(reference, &meant, now).err()?;
+            Some((
+                cause,
+                renumbering.apply(&meant).and_then(|it| now.find(&it)),
+            ))
         });
         if let Some((cause, row)) = moved
             && !row.is_some_and(|row| said.contains(&(part, &old.about, &old.says, row)))

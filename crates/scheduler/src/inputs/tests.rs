@@ -196,6 +196,15 @@ fn a_new_case_moves_no_area_and_no_profile_to_another_bus() {
     let first = following(before("a,1", ""), 2);
     follow(&first, &following(traded("a,1", ""), 2)).unwrap_err();
     follow(&first, &following(traded("a,1", ""), 3)).unwrap();
+    // The lists may come first.
+    let first = following(before("a,2", ""), 2);
+    let (lists, old) = (
+        following(before("a,3", ""), 3),
+        reader().parse(&first, None).unwrap(),
+    );
+    let between = reader().parse(&lists, Some((&first, &old))).unwrap();
+    let last = following(traded("a,3", ""), 3);
+    assert_eq!(reader().parse(&last, Some((&lists, &between))).err(), None);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! `units.csv` and `meter.csv`: what each generator can do, and what it has done.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use grid::matpower::{Case, Generator, Part};
 use grid::table::{Row, Table};
@@ -16,6 +16,9 @@ const METER_COLUMNS: [&str; 3] = ["time", "generator", "p_mw"];
 
 /// No plant passes its output limits by more than their own size, and these MW.
 const METER_MARGIN_MW: f64 = 50.0;
+
+/// An idle plant draws less than this share of its rating.
+const MOST_OWN_USE: f64 = 0.1;
 
 pub struct Unit {
     pub named: Named,
@@ -124,12 +127,34 @@ fn check_header(table: &Table) -> grid::Result<()> {
     Err(Error::new(UNITS, "header", cause))
 }
 
-/// Refuses a reading above the header, which 0.4.0 took for a title.
-pub fn check_meter(bytes: &[u8]) -> grid::Result<()> {
+/// Refuses what 0.4.0 took: a reading above the header, one with its sign turned round, or two that disagree.
+pub fn check_meter(bytes: &[u8], case: &Case, catalogue: &Catalogue) -> grid::Result<()> {
     let is_time = |it: &str| it.parse::<Timestamp>().is_ok();
     let is_number = |it: &str| it.replace(',', ".").parse::<f64>().is_ok();
-    Table::parse(METER, bytes, &METER_COLUMNS)?
-        .check_titles(&[("time", &is_time), ("p_mw", &is_number)])
+    let table = Table::parse(METER, bytes, &METER_COLUMNS)?;
+    table.check_titles(&[("time", &is_time), ("p_mw", &is_number)])?;
+    let mut read = HashMap::new();
+    for row in table.rows() {
+        let (at, p_mw) = (
+            catalogue.in_cell(Part::Generators, row, "generator")?.row,
+            row.number("p_mw")?,
+        );
+        let Generator { p_min, p_max, .. } = case.generators[at];
+        if p_mw < p_min.min(0.0) - METER_MARGIN_MW - MOST_OWN_USE * p_max.abs() {
+            let cause =
+                format!("but that generator gives {p_min} to {p_max} MW, and output is positive");
+            return Err(row.bad_cell("p_mw", cause));
+        }
+        if read
+            .insert((at, row.time("time")?), p_mw)
+            .is_some_and(|it| it != p_mw)
+        {
+            return Err(
+                row.error("an earlier row gives that generator another output at that time")
+            );
+        }
+    }
+    Ok(())
 }
 
 /// In order of time, and else as they are listed.

@@ -2,10 +2,11 @@
 
 mod arrival;
 pub mod charge;
+mod displaced;
+mod lists;
 mod succession;
 
-use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use grid::table::{Row, Table};
@@ -18,6 +19,8 @@ use tokio::sync::watch;
 
 pub use arrival::{Horizon, Reading};
 use charge::Charges;
+pub use displaced::Displaced;
+pub use lists::with_lists;
 
 use super::clock::Sighting;
 use super::record::Figures;
@@ -71,6 +74,8 @@ pub struct Inputs {
     pub switched: Vec<Reference>,
     /// Why a new one like it is refused, if it is read as an earlier release did.
     pub misread_switching: Option<String>,
+    /// See [`Area::note_moves`].
+    former_buses: Arc<BTreeMap<String, u64>>,
     /// The row of each tie's branch.
     pub ties: BTreeMap<String, usize>,
     pub outages: BTreeSet<String>,
@@ -117,7 +122,7 @@ pub struct Reader {
     pub(super) sightings: Mutex<BTreeMap<&'static str, Sighting>>,
     /// The settings that were seen last, and the file that they name. Every look at the folder needs it.
     pub(super) network_file: Mutex<(Arc<[u8]>, Option<String>)>,
-    pub(super) displaced: succession::Displaced,
+    pub(super) displaced: Displaced,
 }
 
 impl inbox::Reader for Reader {
@@ -237,20 +242,9 @@ impl Reader {
         }
         let ties = ties.iter().map(|it| Ok((it.tie.clone(), it.row(&area)?)));
         let ties = ties.collect::<Result<_>>()?;
-        let (switching, misread_switching) = switching(files, &area, &ties)?;
+        let (switching, misread_switching) = lists::switching(files, &area, &ties)?;
         let meter = meter(files)?;
-        let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
-        if let Some(file) = files.get(OUTAGES) {
-            Table::parse(OUTAGES, &file.bytes, &["id"])?
-                .check_titles(&[("id", &|it| ids.contains(it))])?;
-        }
-        let outages = keyed(files, OUTAGES, &["id"], |row| {
-            match ids.contains(row.text("id")) {
-                true => Ok((row.text("id").to_owned(), ())),
-                false => Err(row.bad_cell("id", "which is not a device of this area")),
-            }
-        })?;
-        drop(ids);
+        let outages = lists::outages(files, &area)?;
         let switches = |name| {
             keyed(files, name, &["time", "tie", "feeder"], |row| {
                 self.switch(name, row)
@@ -286,9 +280,10 @@ impl Reader {
             sightings,
             branches: switching.iter().map(|(row, it)| (*row, it.1)).collect(),
             switched: switching.into_values().map(|it| it.0).collect(),
-            misread_switching,
+            misread_switching: misread_switching.map(|it| it.to_string()),
+            former_buses: succession::former_buses((files, &area), previous),
             ties,
-            outages: outages.into_keys().collect(),
+            outages,
             switches: new.into_values().collect(),
             receipts: saved.into_values().collect(),
             area,
@@ -318,52 +313,6 @@ impl Reader {
             is_receipt: file == SAVED_SWITCHES,
         };
         Ok((switch.tie.clone(), switch))
-    }
-}
-
-type Switching = BTreeMap<usize, (Reference, bool)>;
-
-/// The list, and [`Inputs::misread_switching`].
-fn switching(
-    files: &Files,
-    area: &Area,
-    ties: &BTreeMap<String, usize>,
-) -> Result<(Switching, Option<String>)> {
-    const COLUMNS: [&str; 2] = ["branch", "closed"];
-    let Some(file) = files.get(SWITCHING) else {
-        return Ok(Default::default());
-    };
-    let read = |name: &dyn Fn(Row) -> Result<Reference>| {
-        keyed(files, SWITCHING, &COLUMNS, |row| {
-            branch((row, name(row)?), area, ties)
-        })
-    };
-    let is_branch = |it: &str| area.branches().row(&it.into()).is_ok();
-    let titles = Table::parse(SWITCHING, &file.bytes, &COLUMNS)?
-        .check_titles(&[("branch", &is_branch), ("closed", &|it| !it.is_empty())]);
-    match titles.and_then(|()| read(&|row| area.branches().reference_in(row, "branch"))) {
-        Ok(list) => Ok((list, None)),
-        Err(cause) => Ok((
-            read(&|row| Reference::in_cell(row, "branch"))?,
-            Some(cause.to_string()),
-        )),
-    }
-}
-
-/// A row of `switching.csv`: the branch's row number, what it is called there, and whether it is closed.
-fn branch(
-    (row, name): (Row, Reference),
-    area: &Area,
-    ties: &BTreeMap<String, usize>,
-) -> Result<(usize, (Reference, bool))> {
-    let branch = area.branches().row(&name).map_err(|it| row.error(it))?;
-    if let Some((tie, _)) = ties.iter().find(|it| *it.1 == branch) {
-        let cause = format!("which is tie {tie} and is switched through {TIE_SWITCHES}");
-        return Err(row.bad_cell("branch", cause));
-    }
-    match row.whole_number("closed")? {
-        closed @ (0 | 1) => Ok((branch, (name, closed == 1))),
-        _ => Err(row.bad_cell("closed", "but must be 1 or 0")),
     }
 }
 

@@ -1,36 +1,26 @@
 //! What a new model or list must keep of the one that it follows.
 
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use grid::Standing;
+use grid::{Area, Standing};
 use inbox::Files;
 
-use super::{Inputs, Reader, Revision, SWITCHING};
+use super::{Inputs, SWITCHING, is_same};
 
-/// The files that a process found saved, if they no longer fit its config file. New ones still follow them.
-#[derive(Default)]
-pub struct Displaced {
-    files: OnceLock<Files>,
-    inputs: OnceLock<Option<Inputs>>,
-}
-
-impl Displaced {
-    /// Only the first revision counts, which is the saved one.
-    pub(super) fn note(&self, revision: &Revision) {
-        (self.files).get_or_init(|| {
-            revision
-                .value
-                .as_ref()
-                .map_or_else(|_| revision.files.clone(), |_| Files::new())
-        });
+/// See [`Area::note_moves`]. A new network starts with none.
+pub(super) fn former_buses(
+    (files, area): (&Files, &Area),
+    previous: Option<(&Files, &Inputs)>,
+) -> Arc<BTreeMap<String, u64>> {
+    let Some((_, before)) = previous.filter(|it| is_same(files, it.0, &it.1.network_file)) else {
+        return Arc::default();
+    };
+    let mut buses = before.former_buses.clone();
+    if !Arc::ptr_eq(&area.devices, &before.area.devices) {
+        area.note_moves(&before.area, Arc::make_mut(&mut buses));
     }
-
-    pub(super) fn inputs(&self, reader: &Reader) -> Option<&Inputs> {
-        let files = self.files.get()?;
-        self.inputs
-            .get_or_init(|| reader.read(files, None, &[]).ok())
-            .as_ref()
-    }
+    buses
 }
 
 /// A model that an earlier release misread stays in force, but no other may enter.
@@ -55,6 +45,7 @@ pub(super) fn admit_model(
     let standing = [previous, inputs].map(|it| Standing {
         switched: it.switched.iter().cloned().collect(),
         outages: it.outages.clone(),
+        former_buses: BTreeMap::clone(&it.former_buses),
     });
     (new.check_references(old, standing.each_ref())).map_err(|cause| format!("{name}: {cause}"))
 }

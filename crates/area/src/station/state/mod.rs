@@ -281,6 +281,7 @@ impl State {
     }
 
     fn take_inputs(&mut self, revision: Revision, is_at_start: bool) {
+        self.follow_buses(&revision);
         let revision = self.lay_points(revision);
         let before = std::mem::replace(&mut self.revision, revision);
         self.log_deliveries();

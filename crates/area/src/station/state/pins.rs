@@ -9,7 +9,7 @@ use grid::Bindings;
 
 use super::State;
 use crate::Tie;
-use crate::station::inputs::{Inputs, SWITCHING};
+use crate::station::inputs::{Inputs, Revision, SWITCHING};
 use crate::station::record::Entry;
 
 /// Listed with the refused files while a new network has put another element in such a branch's place.
@@ -45,6 +45,26 @@ impl State {
 
     pub(super) fn unpin(&mut self, users: &[String]) {
         self.bind(|it| it.retain(|user, _| users.iter().all(|it| it != user)));
+    }
+
+    /// Takes pins and points along to the numbers that their buses have in the `next` files.
+    pub(super) fn follow_buses(&mut self, next: &Revision) {
+        let (Ok(then), Ok(now), false) =
+            (self.revision.value.clone(), &next.value, self.is_mirror())
+        else {
+            return;
+        };
+        let Some(follow) = now.area.follower(&then.area) else {
+            return;
+        };
+        let (mut pins, mut points) = (self.record.pins.clone(), (*self.record.points).clone());
+        let meant = points
+            .states
+            .values_mut()
+            .filter_map(|it| it.meant.as_mut());
+        meant.chain(pins.values_mut()).for_each(follow);
+        self.note(Entry::Pins(pins));
+        self.note(Entry::Points(points.into()));
     }
 
     pub(super) fn check_pins(&mut self, inputs: &Inputs) {

@@ -150,3 +150,52 @@ fn a_switched_row_that_was_sorted_above_the_header_is_refused() {
         .put("switching.csv", "Week 23\nbranch,closed\nbus:2-3,0");
     assert_eq!(cause(&plant), "");
 }
+
+/// Two spurs from bus 1, before and after an export trades their numbers. No device is on either.
+fn spurs(plant: &Plant) -> [String; 2] {
+    let buses = "1.1 0.9; 4 1 0 0 0 0 1 1 0 20 1 1.1 0.9; 5 1 0 0 0 0 1 1 0 20 1 1.1 0.9];";
+    [[4, 5], [5, 4]].map(|[thin, thick]| {
+        let spurs = format!(
+            "360; 1 {thin} 0.01 0.01 0 1 0 0 0 0 1 -360 360; 1 {thick} 0.002 0.002 0 3 0 0 0 0 1 -360 360];"
+        );
+        (plant.rig.read("network.m").replace("1.1 0.9];", buses)).replace("360];", &spurs)
+    })
+}
+
+#[test]
+fn a_tie_follows_its_branch_through_new_bus_numbers() {
+    for (branch, has_moved) in [("bus:1-4", true), ("3", false)] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        let [then, now] = spurs(&plant);
+        plant.rig.put("network.m", &then);
+        plant.add_tie();
+        let mut config = plant.rig.station.config.clone();
+        config.ties[0].branch = branch.into();
+        plant.start_with(&config);
+        assert_eq!(cause(&plant), "");
+        plant.rig.put("network.m", &now);
+        for _ in 0..2 {
+            let cause = cause(&plant);
+            assert_eq!(
+                (cause.contains("call it bus:1-5"), cause.is_empty()),
+                (has_moved, !has_moved),
+                "{cause}"
+            );
+            plant.rig.restart();
+        }
+    }
+}
+
+#[test]
+fn devices_may_get_their_new_numbers_just_before_the_network() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    let [then, now] = named(&plant);
+    plant.rig.put("network.m", &then);
+    let mut devices = plant.rig.read("devices.csv");
+    for (id, old, new) in [("mill", 2, 3), ("farm", 2, 3), ("a", 2, 3), ("b", 3, 2)] {
+        devices = devices.replace(&format!(" {id},{old},"), &format!(" {id},{new},"));
+    }
+    plant.rig.put("devices.csv", &devices);
+    plant.rig.put("network.m", &now);
+    assert_eq!(cause(&plant), "");
+}

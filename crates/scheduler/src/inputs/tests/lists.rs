@@ -167,3 +167,67 @@ fn a_new_case_moves_no_row_of_any_list() {
         assert!(now.check_meant_for(&then, name, &files).is_err(), "{name}");
     }
 }
+
+#[test]
+fn a_generator_is_known_again_beside_a_new_twin_and_on_another_busbar() {
+    let inputs = |buses: &[u32], units| {
+        reader()
+            .parse(&with(buses, &[(UNITS, units)]), None)
+            .unwrap()
+    };
+    let then = inputs(&[1, 1, 2], "1,,,5,\n2,,,5,");
+    let [first, second, third] = [0, 1, 2].map(Origin::Row);
+    for (buses, units, origins) in [
+        (
+            &[1, 1, 2, 1][..],
+            "1,,,5,\n2,,,5,",
+            &[first, second, third, Origin::New][..],
+        ),
+        (
+            &[1, 1, 1, 2],
+            "2,,,5,\n3,,,5,",
+            &[Origin::New, first, second, third],
+        ),
+        (
+            &[1, 1, 1, 2],
+            "1,,,5,\n2,,,5,\n3,,,5,",
+            &[first, second, Origin::New, third],
+        ),
+        (&[1, 3, 2], "1,,,5,\n2,,,5,", &[first, second, third]),
+    ] {
+        assert_eq!(
+            inputs(buses, units).origins(&then, reader().start),
+            origins,
+            "{units}"
+        );
+    }
+}
+
+#[test]
+fn one_that_is_not_known_again_needs_a_reading() {
+    let before = with(&[1, 2], &[(UNITS, "bus:2,,,5,")]);
+    let first = reader().parse(&before, None).unwrap();
+    let follow = |meter| {
+        let files = with(&[1, 3, 3], &[(UNITS, "2,,,3,\n3,,,3,"), (METER, meter)]);
+        reader().parse(&files, Some((&before, &first))).map(drop)
+    };
+    assert!(follow("").is_err_and(|it| it.contains("generator 2 has a ramp")));
+    assert_eq!(
+        follow("2027-06-01T11:50:00Z,2,30\n2027-06-01T11:50:00Z,3,30"),
+        Ok(())
+    );
+}
+
+#[test]
+fn a_new_reading_with_the_wrong_sign_or_a_rival_is_refused() {
+    let admit = |rows| {
+        let inputs = reader().parse(&with(&[1], &[(METER, rows)]), None).unwrap();
+        reader().admit(METER, &inputs, None)
+    };
+    assert!(admit("2027-06-01T11:50:00Z,1,-90").is_err());
+    assert!(admit("2027-06-01T11:50:00Z,1,30\n2027-06-01T11:50:00Z,bus:1,40").is_err());
+    assert_eq!(
+        admit("2027-06-01T11:50:00Z,1,-3\n2027-06-01T11:50:00Z,1,-3"),
+        Ok(())
+    );
+}

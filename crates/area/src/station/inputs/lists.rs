@@ -1,0 +1,89 @@
+//! `switching.csv` and `outages.csv`.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use grid::table::{Row, Table};
+use grid::{Area, AreaFiles, Conditions, Error, Reference, Result};
+use inbox::{File, Files};
+
+use super::{OUTAGES, SWITCHING, TIE_SWITCHES, keyed};
+
+/// Adds what the lists in an area's folder say.
+pub fn with_lists(folder: &Path, mut conditions: Conditions) -> Result<Conditions> {
+    let mut files = Files::new();
+    for name in [SWITCHING, OUTAGES] {
+        if folder.join(name).exists() {
+            let bytes = grid::read_file(&folder.join(name))?;
+            files.insert(name.into(), File::new(bytes.into(), UNIX_EPOCH));
+        }
+    }
+    if files.is_empty() {
+        return Ok(conditions);
+    }
+    let area = Area::parse_in_force(&AreaFiles::read(folder)?)?;
+    let (switching, misread) = switching(&files, &area, &BTreeMap::new())?;
+    conditions.branches = switching.iter().map(|(row, it)| (*row, it.1)).collect();
+    conditions.out_of_service = outages(&files, &area)?;
+    misread.map_or(Ok(conditions), Err)
+}
+
+pub(super) fn outages(files: &Files, area: &Area) -> Result<BTreeSet<String>> {
+    let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
+    if let Some(file) = files.get(OUTAGES) {
+        Table::parse(OUTAGES, &file.bytes, &["id"])?
+            .check_titles(&[("id", &|it| ids.contains(it))])?;
+    }
+    let outages = keyed(files, OUTAGES, &["id"], |row| {
+        match ids.contains(row.text("id")) {
+            true => Ok((row.text("id").to_owned(), ())),
+            false => Err(row.bad_cell("id", "which is not a device of this area")),
+        }
+    })?;
+    Ok(outages.into_keys().collect())
+}
+
+type Switching = BTreeMap<usize, (Reference, bool)>;
+
+/// The list, and [`super::Inputs::misread_switching`].
+pub(super) fn switching(
+    files: &Files,
+    area: &Area,
+    ties: &BTreeMap<String, usize>,
+) -> Result<(Switching, Option<Error>)> {
+    const COLUMNS: [&str; 2] = ["branch", "closed"];
+    let Some(file) = files.get(SWITCHING) else {
+        return Ok(Default::default());
+    };
+    let read = |name: &dyn Fn(Row) -> Result<Reference>| {
+        keyed(files, SWITCHING, &COLUMNS, |row| {
+            branch((row, name(row)?), area, ties)
+        })
+    };
+    let is_branch = |it: &str| area.branches().row(&it.into()).is_ok();
+    let titles = Table::parse(SWITCHING, &file.bytes, &COLUMNS)?
+        .check_titles(&[("branch", &is_branch), ("closed", &|it| !it.is_empty())]);
+    match titles.and_then(|()| read(&|row| area.branches().reference_in(row, "branch"))) {
+        Ok(list) => Ok((list, None)),
+        Err(cause) => Ok((read(&|row| Reference::in_cell(row, "branch"))?, Some(cause))),
+    }
+}
+
+/// A row of `switching.csv`: the branch's row number, what it is called there, and whether it is closed.
+fn branch(
+    (row, name): (Row, Reference),
+    area: &Area,
+    ties: &BTreeMap<String, usize>,
+) -> Result<(usize, (Reference, bool))> {
+    let branch = area.branches().row(&name).map_err(|it| row.error(it))?;
+    if let Some((tie, _)) = ties.iter().find(|it| *it.1 == branch) {
+        let cause = format!("which is tie {tie} and is switched through {TIE_SWITCHES}");
+        return Err(row.bad_cell("branch", cause));
+    }
+    match row.whole_number("closed")? {
+        closed @ (0 | 1) => Ok((branch, (name, closed == 1))),
+        _ => Err(row.bad_cell("closed", "but must be 1 or 0")),
+    }
+}
