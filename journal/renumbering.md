@@ -20,8 +20,16 @@ keeps its one branch. Such buses now keep their numbers only if no other bus is 
 `Elements::row` stayed public, since enrolment and the gateway resolve references that have no earlier meaning. A tie's move is still found by
 its pin, after the delivery, because the config file can only be mended once the network is in the folder.
 
+A second reading found two faults in that version:
+
+- A pin compared bus numbers, so a tie or a point called `bus:1-4` stayed with the numbers, and its new branch passed for the old one, rerated. Pins and points now follow their buses.
+- Files that are copied in order of name bring the renumbered list first. It then seemed to have stood, and the network that matched it was refused for good.
+  So a process remembers the bus that each device, area or profile has left, until the next network. A real move, and then an export that gives the old bus the new one's number, look the same, and pass.
+
 ## Stricter readers
 
 A refusal of files that are in force would stop an area at its upgrade. So new checks sit behind `Meaning::whole_ranges`. Files that only
 0.4.0 gives a day keep that meaning, with an alarm, and a delivery with any other such fault is refused. Their proofs count as outdated, not untied.
 The cost is that such an area goes on with the set that it had, which may not hold, until its files are mended.
+
+63 sample areas and six SimBench grids gave the same summaries before and after, byte for byte. One sample gained a warning, for a column of notes.
