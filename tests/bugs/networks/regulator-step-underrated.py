@@ -4,11 +4,17 @@ That widens each step, so the taps hunt, and must still keep the held bus's limi
 """
 
 import numpy as np
-from harness.replay import Refused, apply, battery, dispatch, flow, imported, pp
+from harness.replay import Refused, apply, battery, dispatch, imported, pp
 from harness.script import CONTROL, main
 from pandapower.control import DiscreteTapControl
 
-BAND, ROOM = (1.0235, 1.05), 0.0002
+BAND, ROOM = (1.0237, 1.05), 0.0002
+
+
+def flow(net):
+    """A flat start fails across so stiff a transformer."""
+    start = [1, 20 / net.trafo.vn_lv_kv[0], 1, 1]
+    pp.runpp(net, numba=False, init_vm_pu=start, init_va_degree=[0] * 4, max_iteration=100)
 
 
 def check():
@@ -20,11 +26,11 @@ def check():
     pp.create_line_from_parameters(net, 0, 1, 15, 0.5, 0.38, 0, 0.6)
     taps = dict(tap_side="lv", tap_neutral=0, tap_min=0, tap_max=6, tap_step_percent=2.5, tap_pos=0)
     pp.create_transformer_from_parameters(
-        net, 1, 2, 20, 20, 20.8 if CONTROL else 22.8, 0.2, 1, 0, 0, tap_changer_type="Ratio", **taps
+        net, 1, 2, 20, 20, 20.8 if CONTROL else 22.7, 0.2, 1, 0, 0, tap_changer_type="Ratio", **taps
     )
     control = DiscreteTapControl(net, 0, *BAND)
     pp.create_line_from_parameters(net, 2, 3, 20, 0.5, 0.38, 0, 0.6)
-    pp.create_load(net, 3, 0.5 if CONTROL else 4.5)
+    pp.create_load(net, 3, 0.5 if CONTROL else 4.1)
     pp.create_load(net, 1, 0.01)
     battery(net, 3, 0.3, 0.3)
     try:
@@ -32,7 +38,7 @@ def check():
     except Refused as refusal:
         return not CONTROL, f"it is refused: {refusal}"
     beyond, series = 0, summary.series(summary.extreme(np.array([1 + 0j])))
-    for voltage in np.linspace(0.99, 1.01, 81):
+    for voltage in np.linspace(0.99, 1.01, 161):
         net.ext_grid.vm_pu = voltage
         apply(net, dispatch(series, voltage)[0])
         flow(net)
