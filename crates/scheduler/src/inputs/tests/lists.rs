@@ -208,7 +208,7 @@ fn one_that_is_not_known_again_needs_a_reading() {
     let before = with(&[1, 2], &[(UNITS, "bus:2,,,5,")]);
     let first = reader().parse(&before, None).unwrap();
     let follow = |meter| {
-        let files = with(&[1, 3, 3], &[(UNITS, "2,,,3,\n3,,,3,"), (METER, meter)]);
+        let files = with(&[1, 2, 2], &[(UNITS, "2,,,3,\n3,,,3,"), (METER, meter)]);
         reader().parse(&files, Some((&before, &first))).map(drop)
     };
     assert!(follow("").is_err_and(|it| it.contains("generator 2 has a ramp")));
