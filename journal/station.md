@@ -24,7 +24,7 @@ To compact it is to write the fewest entries that make the record, so there is n
 | A heartbeat, and an interval that widens at full power where there was none | Chosen. A stop of 3 s widens a 2 MW battery by 3.4 kWh in all |
 
 The price is paid by a charger that is never read. Each stop takes its rating times the downtime from its leeway, until it is read once.
-A snapshot that also restores the process's memory looks like a pause, and is still believed.
+A [seal](seal.md) has since spared plain stops, and [missed time](bugs/silent-rollback-keeps-account.md) counts as a gap.
 
 **A pass that can't be carried gets the safest outputs.** It used to get none, unless it only lacked room for error. With intervals that would have been a cliff:
 a battery that was to end the period empty is a few kW short after a restart, and every device would have lost its outputs for that.
@@ -67,5 +67,5 @@ Most of the old lines were rules that users need, about readings, bands and fore
 
 ## What is left
 
-- A schedule is `unverifiable` if its first row is dropped, and a device restated, before it is verified.
+- A schedule is `unverifiable` if its first row is dropped, and a device restated, before it is verified, [in some cases](bugs/restated-row-unverifiable.md).
 - The simulation replaces the inbox's threads and the solver's. Its plant has no charger or tie, and its forecasts keep the running row. Scenarios cover those.

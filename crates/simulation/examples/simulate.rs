@@ -6,7 +6,7 @@ use std::time::Instant;
 use clap::Parser;
 use flexgate_simulation::{
     Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_orders,
-    simulate_pair, simulate_plant,
+    simulate_pair, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -32,6 +32,9 @@ struct Args {
     /// Give that station a standby
     #[arg(long, requires = "plant")]
     standby: bool,
+    /// Give the plant a charger, a tie and a curve, and play unwritable outputs and missed gates as well
+    #[arg(long, requires = "plant")]
+    rough: bool,
     /// Deliver inputs, and move old history to faulty stores as well
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant"])]
     horizon: bool,
@@ -46,12 +49,15 @@ fn main() -> ExitCode {
         deliveries,
         plant,
         standby,
+        rough,
         horizon,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
         _ if deliveries => simulate_deliveries,
+        _ if rough && standby => |seed| simulate_rough(seed, 2).0,
+        _ if rough => |seed| simulate_rough(seed, 1).0,
         _ if standby => |seed| simulate_pair(seed).0,
         _ if horizon => simulate_horizon,
         _ if plant => |seed| simulate_plant(seed).0,

@@ -2,7 +2,7 @@
 
 use flexgate_simulation::{
     simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_orders,
-    simulate_pair, simulate_plant,
+    simulate_pair, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 
@@ -69,6 +69,17 @@ fn a_plant_that_obeys_two_copies_does_too_and_the_standby_takes_over() {
     };
     let followed: usize = (0..32).into_par_iter().map(run).sum();
     assert!(followed > 64, "{followed}");
+}
+
+#[test]
+fn so_does_one_with_more_equipment_under_more_faults() {
+    let run = |seed| {
+        let (verdict, followed) = simulate_rough(seed, 1 + seed as usize / 8);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        followed
+    };
+    let followed: usize = (0..16).into_par_iter().map(run).sum();
+    assert!(followed > 16, "{followed}");
 }
 
 #[test]

@@ -1,8 +1,11 @@
 """Every sync on the active machine hangs, as on a dead disk or share. A new forecast then comes to both copies.
 
 Within 75 s the area must have a summary again, since its standby is healthy: by itself, or else after `flexgate handover`.
-`--control` has no hang.
+`--control` has no hang. `--outage` sends one in place of the forecast, so that only the proof is synced.
 """
+
+import sys
+import time
 
 from harness import CONTROL, main, until
 from harness.pair import Pair
@@ -18,15 +21,21 @@ class Shimmed(Pair):
 def check():
     x = Shimmed([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0})
     x.read()
-    x.pass_gate(0)
-    x.go_to(0, 1)
+    is_outage = "--outage" in sys.argv
+    if not is_outage:
+        x.pass_gate(0)
+        x.go_to(0, 1)
     x.read()
     x.wait_for_summary()
+    time.sleep(3 * is_outage)  # Until the journal has the last reading.
     version = lambda: x.view("t").status.last_version.number
     before = version()
     slow_disk(x, "a", 0 if CONTROL else 100_000)
-    x.load[3] = 1.4
-    x.forecast()
+    if is_outage:
+        x.deliver("area", "outages.csv", "id\ny\n")
+    else:
+        x.load[3] = 1.4
+        x.forecast()
     is_saved = lambda: version() > before and x.has_summary("t")
     if until(is_saved, 75):
         return True, "the new forecast has its summary"

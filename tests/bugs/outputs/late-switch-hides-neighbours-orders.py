@@ -2,15 +2,18 @@
 
 Until then u's rows tell the battery to give power, and it does. Its last reading is from minute 2.
 Area t must not count on the charge that went since. With `--control` the switch is reported at once.
+With `--unheard` t reports it at once, but u has been killed, and t has no rows of its own until minute 9.
 """
 
 import shutil
+import sys
 import time
 
 from harness import CONTROL, TOP, Stuck, main, yard
 from harness.formats import iso, rows_if_any, unix
 from harness.plant import battery
 
+UNHEARD = "--unheard" in sys.argv
 TIES = 'ties = [{ tie = "k", branch = 2 }]'
 
 
@@ -49,17 +52,26 @@ def check():
     x.expect("u's rows", lambda: x.orders(0))
 
     report = lambda: (
-        x.deliver("u", "ties.csv", f"time,tie,feeder\n{iso(x.at(0, 1))},k,t\n") or time.sleep(3)
+        x.deliver(
+            "area" if UNHEARD else "u", "ties.csv", f"time,tie,feeder\n{iso(x.at(0, 1))},k,t\n"
+        )
+        or time.sleep(3)
     )
     x.go_to(0, 1)
     time.sleep(2)
-    if CONTROL:
+    if UNHEARD:
+        x.deliver("area", "outages.csv", "id\nmisspelt\n")
+        if not CONTROL:
+            x.stop("u")
+    if CONTROL or UNHEARD:
         report()
     x.go_to(0, 2)
     x.read()
     x.go_to(0, 9)
     time.sleep(2)
-    if not CONTROL:
+    if UNHEARD:
+        x.deliver("area", "outages.csv", "id\n")
+    elif not CONTROL:
         report()
     if x.view("t").ties["k"].feeder != "t":
         raise Stuck("the switch was not saved")

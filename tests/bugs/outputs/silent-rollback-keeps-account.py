@@ -5,10 +5,12 @@ makes it use the battery. At minute 9 it is put back to the snapshot. Period 1 n
 
 The snapshot is a stopped process whose clock stands, with its folder. The machine that runs on is a copy of that folder.
 With `--control` the snapshot has no memory, so the area starts on it anew.
+With `--unnoticed` the process sees no pause, and nothing sets its clock.
 """
 
 import shutil
 import signal
+import sys
 import time
 
 from harness import CONTROL, TOP, main, say
@@ -33,13 +35,7 @@ def prepare(x):
     x.environment["area"] = {"FLEXGATE_CLOCK_OFFSET_FILE": str(TOP / "own")}
 
 
-def check():
-    x = Guest([battery("x", 1.5, 0.3, 0.3)], {1: 3.0}, prepare=prepare)
-    x.pass_gate(0)
-    x.go_to(0, 1)
-    x.read()
-    x.wait_for_summary()
-
+def run_on_and_go_back(x):
     x.send("area", signal.SIGSTOP)
     x.is_saved = True
     shutil.copytree(TOP / "area", TOP / "on", ignore=shutil.ignore_patterns("*.socket"))
@@ -75,6 +71,22 @@ def check():
     x.lag = 0  # As NTP does.
     x._set_offset(x.offset)
     time.sleep(3)
+
+
+def check():
+    x = Guest([battery("x", 1.5, 0.3, 0.3)], {1: 3.0}, prepare=prepare)
+    x.pass_gate(0)
+    x.go_to(0, 1)
+    x.read()
+    x.wait_for_summary()
+
+    if "--unnoticed" in sys.argv and not CONTROL:
+        time.sleep(3)  # Until it has asked the time for the last skip.
+        x.is_saved = True
+        x.go_to(0, 9)
+        x.plant.energy["x"] -= 0.13
+    else:
+        run_on_and_go_back(x)
     x.read_meter()
     x.wait_for_summary(must=False)
     verdict = x.verdict(x.gate(1))

@@ -21,12 +21,14 @@ use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
 pub use meter_log::{MeterLog, MeterRows, Outlet};
+pub(crate) use site::next_gate;
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};
 
 /// The pause after a call or a write fails for a reason that time may cure.
 const RETRY: Duration = Duration::from_millis(500);
-const HUNG_AFTER: Duration = Duration::from_secs(30);
+/// A write that takes this long has failed.
+pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(30);
 
 struct Agent<'a, S> {
     area: &'a str,

@@ -83,7 +83,7 @@ impl Setting {
 
 /// A gate closes as long before its cycle's `start` as the `last` was due to. That holds only if the
 /// last kept to the clock: a trial's gates come sooner, and an administrator's at any time.
-fn next_gate(last: &Cycle, start: Timestamp) -> Option<Timestamp> {
+pub(crate) fn next_gate(last: &Cycle, start: Timestamp) -> Option<Timestamp> {
     let delay = SignedDuration::from_secs(last.delay_s.into());
     let due = last.closed_at?.checked_sub(delay).ok()?;
     let lead = last.start.duration_since(due);

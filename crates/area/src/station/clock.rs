@@ -14,7 +14,7 @@ pub const TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
 const DRIFT: f64 = 1e-4;
 
 /// One look at the machine's clocks.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Now {
     /// The time since the machine booted. Nothing sets it.
     pub steady: Duration,
@@ -235,6 +235,29 @@ impl Clock {
         let missed = self.missed.unwrap_or_default().saturating_sub(file.missed);
         let stamped = now.files.duration_since(file.at.files).unwrap_or_default();
         file.first_age() + stamped.clamp(steady, steady + missed)
+    }
+}
+
+/// An instant at which the time was sure.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Moment {
+    pub clock: Clock,
+    pub now: Now,
+}
+
+impl Moment {
+    pub fn time(self) -> Timestamp {
+        self.clock.time(self.now)
+    }
+
+    /// How much of the time since an `earlier` one of this boot the machine has not counted.
+    pub fn missed_since(self, earlier: Self) -> SignedDuration {
+        let counted = self.now.steady.saturating_sub(earlier.now.steady);
+        let by_replicas = self.time().duration_since(earlier.time()) - signed(counted);
+        // Its own clock may have been put right already. A drill that skips time leaves this one alone.
+        let stamped = self.now.files.duration_since(earlier.now.files);
+        let own = signed(stamped.unwrap_or_default().saturating_sub(counted));
+        by_replicas.min(self.clock.correction - earlier.clock.correction + own)
     }
 }
 

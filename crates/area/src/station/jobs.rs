@@ -9,15 +9,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::Client;
-use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::clock::Answers;
+use super::clock::{Answers, Moment};
 use super::inputs::{SAVED_SWITCHES, Switch, TIE_SWITCHES};
+use super::outputs::Writing;
 use super::record::Entry;
 use super::state::{Event, Job, TICK};
 use super::{Jobs, Station, lock};
-use crate::agent::{Setting, Site};
+use crate::agent::{HUNG_AFTER, Setting, Site};
 use crate::status::CUT_OFF;
 use crate::turns::{Claim, Urgency};
 
@@ -29,18 +29,18 @@ const CONFIRM_EVERY: Duration = Duration::from_secs(10);
 
 impl Station {
     pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
-        let ask_time = Notify::new();
         tokio::select! {
-            biased;
-            never = self.keep_stepping() => never,
-            never = self.do_jobs(jobs, client, &ask_time) => never,
-            never = self.keep_time(client, &ask_time) => never,
-            never = self.keep_confirming(client) => never,
-            never = self.keep_readings_saved() => never,
-            never = self.keep_shipping() => never,
-            never = self.watch_certificate() => never,
-            never = self.write_status() => never,
-        }
+                    biased;
+                    never = self.keep_stepping() => never,
+                    never = self.do_jobs(jobs, client) => never,
+                    never = self.keep_time(client) => never,
+                    never = self.keep_confirming(client) => never,
+                    never = self.keep_readings_saved() => never,
+                    never = self.keep_shipping() => never,
+        never = self.watch_proofs() => never,
+                    never = self.watch_certificate() => never,
+                    never = self.write_status() => never,
+                }
     }
 
     async fn keep_stepping(self: &Arc<Self>) -> Infallible {
@@ -54,6 +54,23 @@ impl Station {
                 _ = wake.changed() => continue,
             }
             self.blocking(|station| station.step(|_| ())).await;
+        }
+    }
+
+    /// The next proof that is saved ends the fault.
+    async fn watch_proofs(self: &Arc<Self>) -> Infallible {
+        let mut securing = self.solver.securing.subscribe();
+        loop {
+            _ = securing.wait_for(|it| *it > 0).await;
+            if timeout(HUNG_AFTER, securing.wait_for(|it| *it == 0))
+                .await
+                .is_err()
+            {
+                self.fault(
+                    "proof",
+                    Some(format!("syncing the proof has taken over {HUNG_AFTER:?}")),
+                );
+            }
         }
     }
 
@@ -97,19 +114,14 @@ impl Station {
         }
     }
 
-    async fn do_jobs(
-        self: &Arc<Self>,
-        mut jobs: Jobs,
-        client: &Client,
-        ask_time: &Notify,
-    ) -> Infallible {
+    async fn do_jobs(self: &Arc<Self>, mut jobs: Jobs, client: &Client) -> Infallible {
         let mut running = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
                 Some(job) = jobs.0.recv() => running.push(async move {
                     match job {
-                        Job::AskTime => ask_time.notify_one(),
+                        Job::AskTime => self.ask_time.notify_one(),
                         Job::Switch(switch) => self.send_switch(client, switch).await,
                         job => self.blocking(|station| station.work(job)).await,
                     }
@@ -127,18 +139,7 @@ impl Station {
                 let found = search.run(|cause| self.post.send(Event::Cause(number, cause)));
                 self.post.send(Event::Found(number, found.into()));
             }
-            Job::Write(writing) => {
-                let is_stopped = lock(&self.is_stopped);
-                if !*is_stopped {
-                    let written = writing.carry_out(&self.outputs);
-                    self.running_changed
-                        .send_if_modified(|()| written.running.is_some());
-                    if written.day == Some(Ok(())) {
-                        self.instructed.send_replace(None);
-                    }
-                    self.post.send(Event::Written(written, self.now().steady));
-                }
-            }
+            Job::Write(writing) => self.write(writing),
             Job::Draft(urgency, output) => {
                 let _turn = self.await_turn(urgency);
                 let drafts = output.draft_day(&self.outputs, "long-draft");
@@ -164,6 +165,27 @@ impl Station {
             Job::JudgeAgain => self.folder.clone().reconsider(),
             Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
         }
+    }
+
+    /// It blocks.
+    fn write(&self, writing: Writing) {
+        let is_stopped = lock(&self.is_stopped);
+        if *is_stopped {
+            return;
+        }
+        let seal = (self.seal.as_ref()).filter(|_| writing.changes.contains(&true));
+        seal.inspect(|it| it.remove());
+        let clock = writing.clock;
+        let (written, now) = (writing.carry_out(&self.outputs), self.now());
+        if let Some((seal, clock)) = seal.zip(clock) {
+            // Without it, the next stop only counts as a gap.
+            seal.set(Moment { clock, now }).ok();
+        }
+        (self.running_changed).send_if_modified(|()| written.running.is_some());
+        if written.day == Some(Ok(())) {
+            self.instructed.send_replace(None);
+        }
+        self.post.send(Event::Written(written, now.steady));
     }
 
     /// It blocks. The turn lasts until the claim is dropped, or lapses.
@@ -194,21 +216,30 @@ impl Station {
         self.post.send(Event::Switched(send.await));
     }
 
-    async fn keep_time(&self, client: &Client, asked: &Notify) -> Infallible {
+    async fn keep_time(&self, client: &Client) -> Infallible {
         if self.config.trial {
             return std::future::pending().await;
         }
         loop {
+            let asked = self.now().steady;
             let pause = match self.ask_time(client).await {
                 true => ASK_EVERY,
                 false => TICK,
             };
+            self.time_asked.send_replace(Some(asked));
             tokio::select! {
                 biased;
-                () = asked.notified() => {}
+                () = self.ask_time.notified() => {}
                 () = client.pause_in_step(pause) => {}
             }
         }
+    }
+
+    /// A machine that was put back to a snapshot may have no other sign of it than the replicas' time.
+    pub(super) async fn compare_clocks(&self) {
+        let (mut asked, now) = (self.time_asked.subscribe(), self.now().steady);
+        self.ask_time.notify_one();
+        _ = timeout(ANSWER, asked.wait_for(|it| it.is_none_or(|it| it >= now))).await;
     }
 
     /// Returns whether most replicas agree and one serves. It then waits for no silent one.

@@ -37,7 +37,7 @@ pub(crate) use inputs::Displaced;
 use inputs::Horizon;
 pub use inputs::{Reader, Revision, with_lists};
 pub(crate) use outputs::HEADER;
-use outputs::{Output, Told};
+use outputs::{Output, Seal, Told};
 use pair::Pair;
 pub use pair::{Remote, hand_over};
 use record::Journal;
@@ -61,6 +61,8 @@ pub struct Surroundings {
     pub other: Option<Remote>,
     /// Differs for each machine, and each time that it boots.
     pub boot: String,
+    /// A folder in the machine's memory, which outlasts the process.
+    pub memory: Option<PathBuf>,
 }
 
 fn this_boot() -> String {
@@ -75,6 +77,7 @@ impl Surroundings {
             has_threads: true,
             other: None,
             boot: this_boot(),
+            memory: Some("/dev/shm".into()),
         })
     }
 }
@@ -147,6 +150,10 @@ pub struct Station {
     stepped: watch::Sender<()>,
     changes: watch::Sender<()>,
     horizon: watch::Sender<Horizon>,
+    /// Has the replicas asked the time at once.
+    ask_time: Notify,
+    /// When the last such question that has ended was put, by the boot clock. `None` if none is ever put.
+    time_asked: watch::Sender<Option<Duration>>,
     revision: watch::Sender<Revision>,
     /// What the registry should witness, once this copy is active.
     to_witness: watch::Sender<Option<Witnessed>>,
@@ -158,6 +165,7 @@ pub struct Station {
     journal: Mutex<Journal>,
     pair: Option<Arc<Pair>>,
     outputs: PathBuf,
+    seal: Option<Seal>,
     /// Held while output files are replaced.
     is_stopped: Mutex<bool>,
     solver: Arc<Solver>,
@@ -206,6 +214,7 @@ impl Station {
             displaced: Displaced::new(config),
         });
         let outputs = outputs_folder(config);
+        let seal = (around.memory.as_ref()).map(|it| Seal::new(it, &outputs, &around.boot));
         let boot = around.other.as_ref().map(|_| around.boot.clone());
         let journal = Journal::in_folder(&config.state, &outputs, boot);
         let (record, is_behind) = journal.load(&*around.disk);
@@ -220,6 +229,7 @@ impl Station {
             is_behind,
             is_paired: around.other.is_some(),
             told: Told::read(&outputs),
+            sealed: seal.as_ref().and_then(Seal::unbroken_since),
             named: outputs::read_writer(&outputs),
             withdrawal: outputs::withdrawal(&outputs),
             revisions: revisions.collect(),
@@ -238,6 +248,8 @@ impl Station {
             stepped: watch::Sender::default(),
             changes: watch::Sender::default(),
             horizon,
+            ask_time: Notify::new(),
+            time_asked: watch::Sender::default(),
             to_witness: watch::Sender::default(),
             area: area.into(),
             config: config.clone(),
@@ -245,6 +257,7 @@ impl Station {
             folder: folder.clone(),
             journal: journal.into(),
             outputs,
+            seal,
             is_stopped: Mutex::default(),
             solver: solver.into(),
             studied: watch::Sender::default(),

@@ -342,6 +342,7 @@ impl Site for Arc<Station> {
     ) -> Result<Checked, Rejection> {
         let (setting, delivery) = (self.turn_to(setting).await, delivery.clone());
         if setting.is_live {
+            self.compare_clocks().await;
             self.blocking(Station::take_in).await;
             let (start, basis) = (setting.start, self.ask(State::basis).await);
             _ = timeout(

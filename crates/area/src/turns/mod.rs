@@ -198,7 +198,7 @@ impl Board {
 }
 
 /// Another user's file could hold this area up for ever.
-fn open_own(path: &Path) -> io::Result<File> {
+pub(crate) fn open_own(path: &Path) -> io::Result<File> {
     let mut options = File::options();
     options.read(true).write(true).create(true).mode(0o600);
     let file = options.custom_flags(libc::O_NOFOLLOW).open(path)?;

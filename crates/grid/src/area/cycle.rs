@@ -101,6 +101,11 @@ impl Area {
         Ok(day.with_last_taps().with_caps())
     }
 
+    /// Whether the network file has the branch in that row closed.
+    pub fn is_closed(&self, row: usize) -> bool {
+        self.circuit.saved_states().get(row.wrapping_sub(1)) == Some(&[true; 2])
+    }
+
     fn series(&self, (profile, role): &(Profile, Role), rows: Range<usize>) -> Result<Vec<f64>> {
         let Some(column) = self.forecast.profile(profile)? else {
             return Ok(vec![1.0; rows.len()]);

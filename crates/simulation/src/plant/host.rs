@@ -130,6 +130,13 @@ impl Host {
         }
     }
 
+    /// The same machine, with a tie in its config.
+    pub fn with_tie(&self, tie: area::Tie) -> Self {
+        let mut host = self.clone();
+        Arc::make_mut(&mut host.config).ties.push(tie);
+        host
+    }
+
     pub fn machine(&self) -> MutexGuard<'_, Machine> {
         self.machine.lock().expect("a simulated task panicked")
     }
@@ -203,6 +210,7 @@ impl Host {
             clocks: Arc::new(move || host.now()),
             disk: disk.clone(),
             has_threads: false,
+            memory: Some(self.config.state.clone()),
             boot: format!("{} {}", self.name, self.machine().boots),
             other: (self.config.standby.as_ref()).map(|it| self.remote(&it.peer)),
         };

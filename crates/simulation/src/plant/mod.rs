@@ -7,6 +7,7 @@ mod feeder;
 mod host;
 mod pair;
 mod returns;
+mod rough;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -23,7 +24,7 @@ pub use host::Host;
 use crate::world::{AREAS, replica_name};
 use crate::{Loss, Verdict, World};
 
-/// It has no tie.
+/// It has no tie, but in a rough run.
 const AREA: &str = "a4";
 /// Its machines.
 const COPIES: [&str; 2] = [AREA, "a4@2"];
@@ -43,6 +44,8 @@ struct Run {
     /// How long before its period a gate closes, and the first period of the open cycle.
     lead: SignedDuration,
     open: i32,
+    /// No gate closes before this.
+    gates_from: jiff::Timestamp,
     /// What a rollback brings back, besides the disk: the inputs in force and the outputs.
     snapshots: [(inbox::Files, [Option<Vec<u8>>; 3]); 2],
     /// By cycle, each exchange that scheduled outputs were seen to make.
@@ -51,29 +54,47 @@ struct Run {
 
 /// Also gives how many cycles had scheduled outputs.
 pub fn simulate_plant(seed: u64) -> (Verdict, usize) {
-    play(seed, 1)
+    play(seed, 1, false)
 }
 
 /// The same with a standby. Faults strike either machine, or the link between them.
 pub fn simulate_pair(seed: u64) -> (Verdict, usize) {
-    play(seed, 2)
+    play(seed, 2, false)
 }
 
-fn play(seed: u64, copies: usize) -> (Verdict, usize) {
+/// Either of those with a charger, a tie and a curve, and with outputs that can't be written and gates
+/// that are missed.
+pub fn simulate_rough(seed: u64, copies: usize) -> (Verdict, usize) {
+    play(seed, copies, true)
+}
+
+fn play(seed: u64, copies: usize, is_rough: bool) -> (Verdict, usize) {
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
     let mut run = Run::new(seed, copies, folder.path());
+    if is_rough {
+        run.add_equipment();
+    }
     if let Err(failure) = run.world.begin() {
         return (Verdict::failed(failure), 0);
     }
     // They would only make the run slower.
     let others = AREAS.iter().filter(|it| **it != AREA);
     others.for_each(|it| run.world.kill(it, Loss::Process));
+    if is_rough {
+        run.enrol_tie();
+    }
     for _ in 0..ROUNDS {
         run.skip();
         run.change_input();
+        if is_rough {
+            run.play_rough();
+        }
         run.play_fault();
         run.watch(PROMISED);
         run.judge();
+    }
+    if is_rough {
+        run.take_section_back();
     }
     if copies > 1 {
         run.check_takeover();
@@ -113,9 +134,11 @@ impl Run {
                 time: hosts[0].time(),
                 mwh: [0.2; 2],
                 loads: BTreeMap::new(),
+                extras: None,
             },
             lead: SignedDuration::from_mins([5, 5, 20, 50][seed as usize % 4]),
             open: 0,
+            gates_from: start_of(0),
             writers: BTreeMap::new(),
             snapshots: Default::default(),
             made: BTreeMap::new(),
@@ -142,15 +165,19 @@ impl Run {
 
     fn read(&self) {
         let (time, [a, b]) = (self.feeder.time, self.feeder.mwh);
+        let vans = self
+            .feeder
+            .extras
+            .map(|it| format!("\n{time},vans,{}", it.ahead_mwh));
+        let vans = vans.unwrap_or_default();
         self.deliver(
             "charge.csv",
-            &format!("time,id,mwh\n{time},a,{a}\n{time},b,{b}"),
+            &format!("time,id,mwh\n{time},a,{a}\n{time},b,{b}{vans}"),
         );
         self.deliver("meter.csv", &format!("time,p_mw,q_mvar\n{time},1,0"));
     }
 
-    fn skip(&mut self) {
-        let skip = Duration::from_secs(self.world.random.random_range(0..180));
+    fn skip_by(&mut self, skip: Duration) {
         (self.hosts.iter()).for_each(|it| it.machine().skipped += skip);
         let skipped = self.hosts[0]
             .machine()
@@ -160,7 +187,14 @@ impl Run {
         (1..=REPLICAS).for_each(|id| self.world.set_skew(&replica_name(id), skipped));
         // The station's timers know nothing of the skip, so it notices at its next tick.
         self.watch(Duration::from_millis(1200));
-        if self.feeder.time + self.lead >= start_of(self.open) {
+    }
+
+    fn skip(&mut self) {
+        let skip = Duration::from_secs(self.world.random.random_range(0..180));
+        self.skip_by(skip);
+        if self.feeder.time + self.lead >= start_of(self.open)
+            && self.feeder.time >= self.gates_from
+        {
             self.open += 1;
             self.world.close_gate();
         }

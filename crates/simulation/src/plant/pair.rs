@@ -105,6 +105,31 @@ mod tests {
     use crate::world::replica_name;
 
     #[test]
+    fn a_handover_waits_for_the_true_gate_and_not_for_what_an_early_one_foretells() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut run = Run::new(1, 2, folder.path());
+        run.world.begin().unwrap();
+        let go_to = |run: &mut Run, second| {
+            let now = run.feeder.time.as_duration().unsigned_abs();
+            run.skip_by(Duration::from_secs(second).saturating_sub(now + TAKEOVER));
+            run.read();
+            run.watch(TAKEOVER);
+        };
+        for minute in [0, 10, 25, 38] {
+            go_to(&mut run, 60 * minute);
+            run.world.close_gate();
+            run.watch(TAKEOVER);
+        }
+        for (second, moves) in [(53 * 60, true), (54 * 60 + 30, false)] {
+            go_to(&mut run, second);
+            let active = run.followed();
+            run.hand_over(active);
+            run.watch(TAKEOVER);
+            assert_eq!(run.followed() != active, moves);
+        }
+    }
+
+    #[test]
     fn a_handover_that_has_failed_moves_nothing_later() {
         let folder = tempfile::tempdir().unwrap();
         let mut run = Run::new(1, 2, folder.path());

@@ -1,6 +1,7 @@
 //! What an area tells its control systems to do.
 
 mod rows;
+mod seal;
 mod told;
 mod writing;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use summary::ScheduleId;
 
 use rows::Rows;
+pub use seal::Seal;
 pub use told::Told;
 pub use writing::{DayFiles, Writing, Written};
 

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::{Draft, NOW, Output, RUNNING, WRITER, finish_day, write_running, write_writer};
+use crate::station::clock::Clock;
 
 pub struct Writing {
     /// One for each period, in order. The last is for `now.csv`.
@@ -15,6 +16,8 @@ pub struct Writing {
     pub writer: Option<(u64, bool)>,
     /// A copy with a foreign record names none. Its disk may be a clone, or the registry may use that number again.
     pub is_disowned: bool,
+    /// The clock to seal changed files by, if the account goes by one.
+    pub clock: Option<Clock>,
 }
 
 pub enum DayFiles {
@@ -42,6 +45,7 @@ impl Writing {
             day: Some(DayFiles::First),
             writer: None,
             is_disowned,
+            clock: None,
         }
     }
 

@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
+use ledger::Cycle;
 use protocol::Client;
+use protocol::calls::Span;
 use summary::Basis;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Pair;
 use super::messages::{RECORD, Remote, Request, Role};
-use crate::agent::Setting;
+use crate::agent::next_gate;
 use crate::station::state::{State, TICK};
 use crate::station::{Station, lock};
 
@@ -70,7 +72,9 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             bail!("the standby is not ready: {cause}");
         }
         let soon = ours.time + CLEAR_OF_GATE;
-        let is_near = Setting::of(&view).gate.is_some_and(|it| it < soon);
+        let is_near = foresee_gate(client, &view.cycle)
+            .await?
+            .is_some_and(|it| it < soon);
         ensure!(
             !is_near && view.cycle.closed_at.is_none() && view.owed.is_empty(),
             "a gate is near, or its schedule has yet to be verified"
@@ -104,6 +108,22 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
         }
     }
     Err(cause)
+}
+
+/// One gate may have been closed or dated early, so it takes the middle of what the last three foretell.
+async fn foresee_gate(client: &Client, open: &Cycle) -> Result<Option<Timestamp>> {
+    let span = Span {
+        first_cycle: open.number.saturating_sub(3).max(1),
+        ..Span::ALL
+    };
+    let ended = client.cycles(span).await?;
+    let mut times = Vec::from_iter(
+        ended
+            .iter()
+            .filter_map(|it| next_gate(&it.cycle, open.start)),
+    );
+    times.sort();
+    Ok(times.get(times.len() / 2).copied())
 }
 
 impl Station {

@@ -90,3 +90,14 @@ pub fn of_any<'a>(
     }
     gains
 }
+
+/// `own`, with a spread that holds `other` too.
+pub fn either(own: &Gains, other: &Gains) -> Gains {
+    let of_store = |id: &String| {
+        let [own, other] = [own, other].map(|it| it.get(id).copied().unwrap_or_default());
+        let beyond = [own.mwh - other.mwh, other.mwh - own.mwh];
+        let spread = [0, 1].map(|way| own.spread[way].max(beyond[way] + other.spread[way]));
+        (id.clone(), Gain { spread, ..own })
+    };
+    own.keys().chain(other.keys()).map(of_store).collect()
+}

@@ -36,8 +36,8 @@ use super::outputs::Told;
 use super::telecontrol::Points;
 use crate::agent::Setting;
 
-/// By tie: its revision, and when the area first heard of that.
-pub type News = BTreeMap<String, (u64, Timestamp)>;
+/// By tie: its last revision, when the area first heard of that, and its feeder.
+pub type News = BTreeMap<String, (u64, Timestamp, String)>;
 
 /// By who refers to a branch, and how: the element that it has always meant.
 pub type Pins = BTreeMap<(String, String), grid::Identity>;

@@ -4,10 +4,10 @@
 //! row has been dropped thus keeps its megawatts, however the devices are restated. The next forecast
 //! tells a real change from that: its columns don't make up for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use grid::{Area, Complex, Device, Forecast, PERIOD, Profile};
+use grid::{Area, Complex, Device, Forecast, Kind, PERIOD, Profile};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -21,6 +21,8 @@ const KEPT: [i32; 2] = [12, 24];
 
 /// A column that makes up for this share of a device's change may have been restated with it.
 const MADE_UP: f64 = 0.25;
+/// One that makes up for all of it, but for this share, has been.
+const LEFT_OVER: f64 = 0.05;
 
 pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 /// The columns that scale a device, by [`Forecast::key`], and its plan's P and Q and its range of P.
@@ -263,6 +265,28 @@ impl Recall {
                 .filter_map(|(time, sheet)| sheet.value(name, *time)))
             .collect();
         }
+        let digest = rows[0].1.figures;
+        let old = (digest != inputs.figures.digest).then(|| self.figures_of(digest));
+        let mut old = old.map(|it| it.ok_or_else(|| lacking("it"))).transpose()?;
+        if let Some((old, newest)) = old.as_mut().zip(self.sheets.last())
+            && rows.iter().all(|it| it.1.figures == digest)
+        {
+            let new = inputs.figures.decode().unwrap_or_default();
+            // A rating that bounds a device, or a reactive power that no column scales, is no mere unit.
+            let is_plain = |it: &&Device| it.kind == Kind::Load && it.q_profile.is_none();
+            let plain = BTreeSet::from_iter(area.devices.iter().filter(is_plain).map(|it| &it.id));
+            let mut users = users_of_columns(&new);
+            users.retain(|_, ids| ids.iter().all(|id| plain.contains(id)));
+            for (key, ids) in users {
+                let growth = rows[0].1.growth(key, newest);
+                let Some(factor) = growth.and_then(|it| change_of_unit(&ids, old, &new, it)) else {
+                    continue;
+                };
+                let own = dropped.iter_mut().filter(|it| Forecast::key(it.0) == *key);
+                own.flat_map(|it| it.1).for_each(|it| *it *= factor);
+                old.extend(ids.into_iter().map(|id| (id.clone(), new[id].clone())));
+            }
+        }
         let longer = forecast.after(&(start, dropped));
         Arc::make_mut(&mut area).forecast = longer.ok_or_else(|| lacking("it"))?;
         let wanted = area.devices.iter().filter(|it| is_wanted(it));
@@ -273,10 +297,8 @@ impl Recall {
             }
         }
 
-        let digest = rows[0].1.figures;
-        if digest != inputs.figures.digest {
-            let old = self.figures_of(digest);
-            let devices = as_they_were(&area.devices, old.ok_or_else(|| lacking("it"))?, is_wanted);
+        if let Some(old) = old {
+            let devices = as_they_were(&area.devices, old, is_wanted);
             let devices = devices.map_err(|id| lacking(&format!("{id:?}")))?;
             if *devices != *area.devices {
                 let old = area.with_devices(devices).into();
@@ -285,6 +307,36 @@ impl Recall {
         }
         Ok(Model { area, restated })
     }
+}
+
+fn users_of_columns(all: &BTreeMap<String, Scaled>) -> BTreeMap<&String, Vec<&String>> {
+    let mut users = BTreeMap::<_, Vec<_>>::new();
+    for (id, (columns, _)) in all {
+        for key in columns.iter().flatten() {
+            users.entry(key).or_default().push(id);
+        }
+    }
+    users
+}
+
+/// What a column's old rows must be multiplied by, if its `growth` shows that only its unit has changed.
+/// Every device that uses it must have shrunk by that one factor, and have no other column.
+fn change_of_unit(
+    ids: &[&String],
+    old: &BTreeMap<String, Scaled>,
+    new: &BTreeMap<String, Scaled>,
+    growth: f64,
+) -> Option<f64> {
+    let factor = old.get(ids[0])?.1[0] / new[ids[0]].1[0];
+    let has_shrunk = |id: &&String| {
+        let (Some(old), new @ ([Some(_), None, None], _)) = (old.get(*id), &new[*id]) else {
+            return false;
+        };
+        let mut pairs = old.1.iter().zip(new.1);
+        old.0 == new.0 && pairs.all(|(old, new)| (new * factor - old).abs() <= 1e-6 * old.abs())
+    };
+    let is_made_up = (growth / factor.ln() - 1.0).abs() < LEFT_OVER;
+    (is_made_up && ids.iter().all(has_shrunk)).then_some(factor)
 }
 
 /// The devices with their `old` figures, or the id of one whose old rows say nothing about it.

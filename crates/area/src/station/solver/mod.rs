@@ -41,6 +41,8 @@ const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
 const LOOK: Duration = Duration::from_millis(200);
 
 pub struct Solver {
+    /// How many proofs' pages are being synced.
+    pub securing: tokio::sync::watch::Sender<usize>,
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
     pub board: Board,
@@ -68,6 +70,7 @@ impl Solver {
         settings.threads = config.threads();
         settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
         Self {
+            securing: Default::default(),
             pages: config.state.join(PAGES),
             board: if has_threads {
                 Board::of_this_machine()
@@ -280,7 +283,10 @@ impl Solver {
 
     fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {
         let evidence = certified.evidence().to_index()?;
-        self.packs.secure(certified.evidence())?;
+        self.securing.send_modify(|it| *it += 1);
+        let secured = self.packs.secure(certified.evidence());
+        self.securing.send_modify(|it| *it -= 1);
+        secured?;
         let inputs = case.revision.value.clone().map_err(anyhow::Error::msg)?;
         let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
         let summary = certified.encoded().naming(proof);

@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use super::State;
 use super::time::WRONG;
 use crate::agent::Setting;
+use crate::station::clock::Moment;
 use crate::station::inputs::charge::LONGEST_PROJECTION;
 use crate::station::record::gain::{self, Gain, Gains};
 use crate::station::record::{Entry, period_at};
@@ -25,6 +26,8 @@ pub struct Booking {
     /// Whether the plant follows these files. With two copies it may not, until they name this incarnation.
     pub is_followed: bool,
     is_stuck: bool,
+    /// Since when the files that it found are known to have stood.
+    pub sealed: Option<Moment>,
     /// When the files were first written.
     first_written: Option<Duration>,
     /// When it learnt that another process may have run the area since, until that gap has been booked.
@@ -40,6 +43,7 @@ impl Booking {
             are_files_known,
             is_followed,
             is_stuck: false,
+            sealed: None,
             first_written: None,
             took_over: None,
             booked: None,
@@ -77,16 +81,17 @@ impl State {
         let Some(heard) = self.heard.clone().filter(|_| self.horizon.clock.is_set()) else {
             return;
         };
+        self.note_news();
         if !heard.is_live {
             return self.book_whole_period();
         }
-        self.note_news();
         let first_written = self.booking.first_written.map(|it| self.time_at(it));
         if let Some(began) = self.booking.began.take() {
             self.booking.are_files_known |= self.record.until.is_none();
             if self.record.active.is_none() {
                 self.note(Entry::Active(self.time_at(began)));
             }
+            self.book_stop(self.time_at(began));
             self.close_gap(&heard, self.time_at(began));
             if let Some(time) = first_written {
                 self.book_live(&heard, time);
@@ -105,6 +110,38 @@ impl State {
             self.book_live(&heard, self.time_at(steady));
             self.booking.booked = Some((self.basis, period_at(self.time_at(steady), heard.start)));
         }
+    }
+
+    /// A stop is no gap if the recorded rows have stood in the files throughout, and no other process has run.
+    /// The API and the gateways gave a hold meanwhile, so the plant may have followed either.
+    fn book_stop(&mut self, until: Timestamp) {
+        let (booking, now) = (&self.booking, self.moment());
+        let Some((sealed, since)) = booking.sealed.zip(self.record.until) else {
+            return;
+        };
+        let is_alone = booking.took_over.is_none() && booking.is_followed;
+        let have_stood = booking.are_files_known
+            && (sealed.time()..until).contains(&since)
+            && now.clock.is_told()
+            && now.missed_since(sealed).abs() <= WRONG;
+        if !(is_alone && have_stood) {
+            return;
+        }
+        for start in self.steering.found.clone() {
+            let stop = since.max(start)..until.min(start + PERIOD);
+            if stop.is_empty() {
+                continue;
+            }
+            let Some((held, _)) = self.unordered(start) else {
+                return;
+            };
+            let stood = self.record.account.last_gains(start);
+            self.book_rest(start, stop.start, gain::either(&stood, &held).into());
+            if stop.end < start + PERIOD {
+                self.book_rest(start, stop.end, stood);
+            }
+        }
+        self.note(Entry::Until(Some(until)));
     }
 
     /// The record vouches for nothing after its last heartbeat. It may be an old one, or another process

@@ -6,13 +6,12 @@ use std::time::Duration;
 use jiff::Timestamp;
 
 use super::{Job, PATIENCE, State};
+use crate::agent::HUNG_AFTER;
 use crate::station::outputs::{DayFiles, Draft, Output, Told, Writing, Written};
 use crate::station::record::Entry;
-use crate::station::record::gain::{Gain, Gains};
+use crate::station::record::gain::{Gains, either};
 use crate::turns::Urgency;
 
-/// A write that takes this long has failed. One that keeps wrong rows in the files has only [`PATIENCE`].
-const HUNG_AFTER: Duration = Duration::from_secs(30);
 const HUNG: &str = "the disk doesn't answer";
 
 /// An output, and whether the day's files have more than its first period.
@@ -57,17 +56,6 @@ pub struct Desk {
 
 fn is_like(own: &Arc<Output>, other: &Arc<Output>) -> bool {
     Arc::ptr_eq(own, other) || own.starts_like(other)
-}
-
-/// `own`, with a spread that holds `other` too.
-fn either(own: &Gains, other: &Gains) -> Gains {
-    let of_store = |id: &String| {
-        let [own, other] = [own, other].map(|it| it.get(id).copied().unwrap_or_default());
-        let beyond = [own.mwh - other.mwh, other.mwh - own.mwh];
-        let spread = [0, 1].map(|way| own.spread[way].max(beyond[way] + other.spread[way]));
-        (id.clone(), Gain { spread, ..own })
-    };
-    own.keys().chain(other.keys()).map(of_store).collect()
 }
 
 impl Desk {
@@ -291,6 +279,7 @@ impl State {
                 day,
                 writer: writer.map(|it| (it, is_renamed)),
                 is_disowned: self.record.is_foreign,
+                clock: Some(self.horizon.clock).filter(|it| is_live && it.is_told()),
             }));
         }
         draft.into_iter().for_each(|it| self.order(it));

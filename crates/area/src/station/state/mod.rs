@@ -37,7 +37,7 @@ pub use messages::{Command, Event, Job};
 pub use report::Report;
 pub use witness::{Witnessed, is_witnessed};
 
-use super::clock::Now;
+use super::clock::{Moment, Now};
 use super::inputs::{AGEING, FORECAST, Horizon, Revision};
 use super::outputs::{Output, Told};
 use super::record::{Entry, Recall, Record};
@@ -58,6 +58,8 @@ pub struct Start {
     /// The rows in the output files, and the hold that would withdraw those files.
     pub told: BTreeMap<Timestamp, Told>,
     pub withdrawal: Option<Output>,
+    /// Since when they are known to have stood.
+    pub sealed: Option<Moment>,
     /// The incarnation that they name.
     pub named: Option<u64>,
     /// The inputs that were saved, and then those in the folder.
@@ -155,6 +157,7 @@ impl State {
             report: Report::default(),
             record: start.record,
         };
+        state.booking.sealed = start.sealed.filter(|_| !start.is_behind);
         let (edited, forecast) = (state.edited_ties(), state.record.recall.forecast());
         for revision in start.revisions {
             // Such a tie is meant for the folder's network, and not for the one that was saved.
@@ -356,6 +359,13 @@ impl State {
     /// Ties switch and cycles open while the agent is at work on an older view.
     fn take_view(&mut self, setting: Setting) {
         self.horizon.note(&setting);
+        if self
+            .viewed
+            .iter()
+            .any(|it| it.ties_revision > setting.ties_revision)
+        {
+            self.repeat_switches();
+        }
         let is_older = |it: &Setting| it.ties_revision < setting.ties_revision;
         let older = self.heard.clone().filter(is_older);
         self.viewed = Some(setting);

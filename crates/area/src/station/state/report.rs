@@ -92,6 +92,7 @@ impl State {
             (UNSAFE_BAND, on_plain(true)),
             ("band", on_plain(false)),
             ("clock", self.remark_on_clock()),
+            ("ties", self.remark_on_ties()),
         ];
         // A second copy that has no link to the first was started by mistake.
         let waiting = self.role.standby.clone();

@@ -95,6 +95,7 @@ impl State {
         inputs: &'a Inputs,
         setting: &Setting,
         conditions: &mut Conditions,
+        last: Option<&Case>,
     ) -> Amiss<'a> {
         let start = conditions.start;
         // An old file supports no new promise. One that has been made is kept while its readings last.
@@ -120,8 +121,14 @@ impl State {
                 self.carry_forward(store, (time, mwh), setting.is_live, switched, start)
             };
             let mut state = reading.and_then(|(time, mwh)| carry(Some(time), mwh));
-            if let (Err(cause), Kind::Charger) = (state.clone(), store.kind) {
-                let is_counted = row.is_none() && gauges.is_none_or(|it| it.was_never_read(id));
+            let is_charger = store.kind == Kind::Charger;
+            // One bad row undoes no promise that counted on that battery.
+            let is_promised = || is_ordered && last.is_none_or(|it| !it.idle.contains(id));
+            if let Err(cause) = state.clone()
+                && (is_charger || is_promised())
+            {
+                let is_counted =
+                    is_charger && row.is_none() && gauges.is_none_or(|it| it.was_never_read(id));
                 match gauges
                     .and_then(|it| it.newest(id))
                     .map(|(time, mwh)| carry(Some(time), mwh))
@@ -242,18 +249,26 @@ impl State {
     /// Records when it heard of each tie's revision. An earlier release's record has only the revision.
     pub(super) fn note_news(&mut self) {
         let known = self.record.heard.as_ref().map(|it| &it.0.ties);
-        let news = self.readings.noticed.iter().map(|(id, &(revision, at))| {
-            let was_known = || known?.get(id).filter(|it| it.revision == revision);
-            let time = match self.record.news.get(id) {
-                Some(noted) if noted.0 == revision => noted.1.min(self.time()),
-                None if was_known().is_some() => Timestamp::UNIX_EPOCH,
-                _ => self.time_at(at),
-            };
-            (id.clone(), (revision, time))
-        });
-        let news = news.collect();
-        if news != self.record.news {
-            self.note(Entry::News(news));
+        let news = self
+            .readings
+            .noticed
+            .iter()
+            .filter_map(|(id, &(revision, at))| {
+                let feeder = self.heard.as_ref()?.feeders.get(id)?.clone();
+                let was_known = || known?.get(id).filter(|it| it.revision == revision);
+                let time = match self.record.news.get(id) {
+                    Some(noted) if noted.0 == revision => noted.1.min(self.time()),
+                    None if was_known().is_some() => Timestamp::UNIX_EPOCH,
+                    _ => self.time_at(at),
+                };
+                Some((id.clone(), (revision, time, feeder)))
+            });
+        // A tie that has been removed matters for as long as the config has it.
+        let mut all = self.record.news.clone();
+        all.retain(|id, _| self.config.ties.iter().any(|it| it.tie == *id));
+        all.extend(news);
+        if all != self.record.news {
+            self.note(Entry::News(all));
             self.change();
         }
     }

@@ -7,6 +7,7 @@ use crate::agent::Setting;
 use crate::station::inputs::{AGEING, CHARGE, FORECAST, Inputs, METER};
 use crate::station::record::Model;
 use crate::station::search::{Case, Rest};
+use crate::station::telecontrol::PointKind;
 
 /// How many stores a warning names.
 const MOST_NAMED: usize = 5;
@@ -104,7 +105,7 @@ impl State {
         like: Option<&Case>,
     ) -> Result<Remarked, String> {
         let mut conditions = self.network(inputs, setting)?;
-        let amiss = self.charge(inputs, setting, &mut conditions);
+        let amiss = self.charge(inputs, setting, &mut conditions, like);
         let unknown = amiss.unknown.keys().copied().cloned().collect();
         let case = Case::new(&self.revision, model, conditions, unknown, like)?;
 
@@ -134,15 +135,45 @@ impl State {
         }
         let mut branches = inputs.branches.clone();
         for (tie, &row) in &inputs.ties {
-            let feeder = setting.feeders.get(tie);
-            let feeder = feeder.ok_or_else(|| format!("tie {tie} is not enrolled"))?;
-            branches.insert(row, *feeder == inputs.area.settings.id);
+            match setting.feeders.get(tie) {
+                Some(feeder) => _ = branches.insert(row, *feeder == inputs.area.settings.id),
+                None => self.check_unenrolled(inputs, tie, row)?,
+            }
         }
         Ok(Conditions {
             branches,
             out_of_service: inputs.outages.clone(),
             ..Conditions::new(setting.start, setting.periods)
         })
+    }
+
+    /// The branch of a tie that isn't enrolled is as the network has it, unless anything says otherwise.
+    fn check_unenrolled(&self, inputs: &Inputs, tie: &str, row: usize) -> Result<(), String> {
+        let own = &inputs.area.settings.id;
+        let last = self.record.news.get(tie).map(|it| it.2 == *own);
+        let points = self.record.points.states.iter();
+        let points = points.filter(|(id, _)| (id.kind, &*id.name) == (PointKind::Tie, tie));
+        let shown = points.map(|it| it.1.state.is_on).reduce(|a, b| a && b);
+        match shown.or(last) {
+            Some(is_closed) if is_closed != inputs.area.is_closed(row) => Err(format!(
+                "tie {tie} is not enrolled, and was last {}, unlike its branch in the network file",
+                if is_closed { "closed" } else { "open" }
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn remark_on_ties(&self) -> Option<String> {
+        let enrolled = &self.heard.as_ref()?.feeders;
+        let tie = &self
+            .config
+            .ties
+            .iter()
+            .find(|it| !enrolled.contains_key(&it.tie))?
+            .tie;
+        Some(format!(
+            "tie {tie} is not enrolled, so its branch must stand as the network file has it"
+        ))
     }
 
     /// A file that isn't there has no age.

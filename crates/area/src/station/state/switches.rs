@@ -72,6 +72,15 @@ impl State {
         self.queue_switches(rows.filter(|it| !before.contains(it) && !is_replaced(it)));
     }
 
+    /// A registry that has been restored may have lost them.
+    pub(super) fn repeat_switches(&mut self) {
+        self.switching.resume(&self.record);
+        if let Ok(inputs) = self.revision.value.clone() {
+            self.take_switches(&inputs);
+        }
+        self.change();
+    }
+
     pub(super) fn queue_switches(&mut self, switches: impl IntoIterator<Item = Switch>) {
         let (own, mut queue) = (&mut self.switching, self.record.switches.clone());
         for switch in switches {

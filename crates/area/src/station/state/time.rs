@@ -5,7 +5,7 @@ use std::time::Duration;
 use jiff::{SignedDuration, Timestamp};
 
 use super::{Job, State, TICK};
-use crate::station::clock::{Answers, Now};
+use crate::station::clock::{Answers, Moment};
 use crate::station::inputs::charge::LONGEST_PROJECTION;
 use crate::station::record::Entry;
 
@@ -22,9 +22,8 @@ pub struct Timing {
     pause: Option<Duration>,
     /// When outputs first changed after the time was last borne out.
     pub dated_since: Option<Timestamp>,
-    /// The machine's clocks then, and how far it was behind.
-    borne_out: Option<(Now, SignedDuration)>,
-    /// When it last looked at them.
+    borne_out: Option<Moment>,
+    /// When it last looked at the machine's clocks.
     looked: Option<Duration>,
 }
 
@@ -85,7 +84,7 @@ impl State {
         self.timing.pause = None;
         self.dating.take_time(answers, self.now);
         let dated = self.timing.dated_since.take();
-        let missed = self.missed_since(shift);
+        let missed = self.missed_since();
         if was_set && shift.abs() > WRONG && self.is_booking() {
             // To set the time back moves every booking against the readings that follow.
             let back = shift
@@ -107,14 +106,15 @@ impl State {
 
     /// From when on the machine may have missed time, if it has. A pause looks just like a return to a
     /// snapshot, since which the stores may have been told anything.
-    fn missed_since(&mut self, shift: SignedDuration) -> Option<Timestamp> {
-        let (now, correction) = (self.now, self.horizon.clock.correction);
-        let (then, was_behind) = self.timing.borne_out.replace((now, correction))?;
-        let counted = now.steady.saturating_sub(then.steady);
-        // Its own clock may have been put right already. A drill that skips time leaves this one alone.
-        let own = now.files.duration_since(then.files).unwrap_or_default();
-        let own = SignedDuration::try_from(own.saturating_sub(counted)).ok()?;
-        (shift.min(correction - was_behind + own) > WRONG).then(|| self.time() - shift - counted)
+    fn missed_since(&mut self) -> Option<Timestamp> {
+        let now = self.moment();
+        let then = self.timing.borne_out.replace(now)?;
+        (now.missed_since(then) > WRONG).then(|| then.time())
+    }
+
+    pub(super) fn moment(&self) -> Moment {
+        let (clock, now) = (self.horizon.clock, self.now);
+        Moment { clock, now }
     }
 
     pub(super) fn remark_on_clock(&self) -> Option<String> {

@@ -123,3 +123,90 @@ async fn a_passed_period_keeps_its_batteries_when_their_file_ages() {
     assert!(plant.rig.study(&plant.registry).study.is_err());
     assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0));
 }
+
+#[tokio::test]
+async fn a_passed_period_keeps_a_battery_whose_next_row_is_bad() {
+    for rows in ["", "NOW,a,", "NOW,a,1\nNOW,a,1", "2099-01-01T00:00:00Z,a,1"] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.go_to(0, 5.0);
+        let rows = rows.replace("NOW", &plant.now().to_string());
+        plant.rig.put("charge.csv", &format!("time,id,mwh\n{rows}"));
+        assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0), "{rows}");
+        assert_eq!(plant.believed("a"), None);
+    }
+}
+
+/// One whose machine has a memory for the seal, at minute 1.
+async fn sealed() -> Plant {
+    let mut plant = draining([1.0; 2]).await;
+    fs::create_dir(plant.rig.station.config.state.join("memory")).unwrap();
+    plant.kill_and_restart();
+    plant.go_to(0, 1.0);
+    plant
+}
+
+#[tokio::test]
+async fn a_stop_in_which_the_files_stood_is_booked_between_them_and_a_hold() {
+    for (holds, minute) in [(false, 6.0), (true, 6.0), (true, 15.0)] {
+        let mut plant = sealed().await;
+        let before = plant.mwh;
+        plant.run_unwatched(at(0, minute));
+        plant.mwh = if holds { before } else { plant.mwh };
+        for _ in 0..2 {
+            plant.registry.incarnation += 1;
+            plant.restart();
+            assert_bounds(&plant);
+            assert_eq!(plant.study().conditions.spreads["a"][0], 0.0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_seal_spares_no_stop_in_which_other_outputs_may_have_stood() {
+    for cause in [
+        "disk",
+        "journal",
+        "boot",
+        "memory",
+        "another ran",
+        "cut off",
+    ] {
+        let mut plant = sealed().await;
+        let files =
+            ["journal", "outputs/now.csv"].map(|it| plant.rig.station.config.state.join(it));
+        let snapshot = files.each_ref().map(|it| fs::read(it).unwrap());
+        if let "disk" | "journal" = cause {
+            for load in [3.5, 2.5] {
+                plant.load.insert(0, load);
+                plant.forecast(-1);
+                plant.rig.guard();
+                plant.go_to(0, 6.0);
+            }
+            let put_back = files
+                .iter()
+                .zip(snapshot)
+                .take(1 + usize::from(cause == "disk"));
+            put_back.for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+        } else {
+            plant.run_unwatched(at(0, 6.0));
+            plant.mwh[0] -= 0.1;
+        }
+        match cause {
+            "boot" => plant.rig.machine.boots += 1,
+            "memory" => {
+                *lock(&plant.rig.machine.paused) = Duration::from_mins(5);
+                plant.set_clock_ahead(-5.0);
+            }
+            "another ran" => plant.registry.incarnation += 1,
+            "cut off" => {
+                plant.start();
+                plant.wait(PATIENCE);
+            }
+            _ => {}
+        }
+        plant.registry.incarnation += 1;
+        plant.kill_and_restart();
+        assert!(plant.believed("a").is_some(), "{cause}");
+        assert_bounds(&plant);
+    }
+}

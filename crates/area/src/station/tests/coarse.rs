@@ -43,3 +43,10 @@ async fn it_makes_none_if_the_gate_is_far_off() {
     let far = PERIOD.unsigned_abs();
     assert_eq!(summaries(BUSY, Some(far), false).await, [Quality::Full]);
 }
+
+#[tokio::test]
+#[should_panic = "early-gate-falls-back"]
+async fn a_gate_that_closes_unannounced_while_it_queues_finds_a_summary() {
+    let made = summaries(BUSY, Some(PERIOD.unsigned_abs()), false).await;
+    assert_eq!(made[0], Quality::Coarse, "early-gate-falls-back");
+}

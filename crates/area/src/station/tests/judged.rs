@@ -99,3 +99,72 @@ async fn a_forecast_for_the_open_cycle_counts_before_the_last_schedule_is_verifi
     plant.rig.station.step(|_| ());
     assert_eq!(plant.receive(schedule).await, Verdict::Failed);
 }
+
+#[tokio::test]
+async fn a_tie_that_is_not_enrolled_stands_as_the_network_has_it_unless_it_last_stood_otherwise() {
+    for last_feeder in [None, Some("a"), Some("b")] {
+        let mut plant = draining([1.0; 2]).await;
+        let without = plant.registry.clone();
+        plant.add_tie();
+        if let Some(feeder) = last_feeder {
+            plant.registry.feeders.insert("k".into(), feeder.into());
+            plant.restart();
+        }
+        for _ in 0..2 {
+            let is_certified = plant.rig.study(&without).study.is_ok();
+            plant.rig.guard();
+            assert_eq!(
+                [is_certified, plant.is_scheduled(0)],
+                [last_feeder != Some("b"); 2]
+            );
+            assert!(plant.rig.status().warnings["ties"].contains("not enrolled"));
+            plant.start();
+        }
+    }
+}
+
+#[test]
+fn a_registry_that_has_gone_back_is_told_the_last_switch_again() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.add_tie();
+    plant.study();
+    let switch = format!("time,tie,feeder\n{},k,a", plant.now());
+    plant.rig.put("ties.csv", &switch);
+    for revision in [9, 1] {
+        let station = &plant.rig.station;
+        plant.registry.ties_revision = revision;
+        station.note_view(&plant.registry);
+        assert_eq!(station.step(|it| it.record().switches.len()), 1);
+        plant.registry.ties_revision += 1;
+        station.post.send(Event::Switched(Ok(revision + 1)));
+        plant.study();
+    }
+}
+
+#[tokio::test]
+async fn a_schedule_is_verified_though_its_row_was_dropped_and_a_load_restated() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.load.insert(0, 2.5);
+    plant.forecast(-1);
+    plant.rig.guard();
+    let schedule = plant.fallback(1.5);
+    plant.edit_devices("load,1,", "load,4,");
+    plant.load = (1..30).map(|it| (it, 0.251)).collect();
+    plant.study();
+    plant.forecast(1);
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+    plant.kill_and_restart();
+    assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0));
+}
+
+#[tokio::test]
+#[should_panic = "restated-row-unverifiable"]
+async fn a_schedule_is_verified_though_a_load_changes_after_its_row_was_dropped() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.fallback(1.0);
+    plant.study();
+    plant.forecast(1);
+    plant.edit_devices("load,1,", "load,1.001,");
+    let verdict = plant.receive(schedule).await;
+    assert_ne!(verdict, Verdict::Unverifiable, "restated-row-unverifiable");
+}

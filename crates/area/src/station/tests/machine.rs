@@ -40,6 +40,8 @@ impl Machine {
             clocks: Arc::new(clocks),
             other: self.other.clone(),
             boot: self.boots.to_string(),
+            // It keeps nothing unless a test makes that folder.
+            memory: Some(config.state.join("memory")),
             ..Surroundings::real(config).unwrap()
         };
         let open = |reader| Inbox::open(&config.folder, &config.state, reader);
