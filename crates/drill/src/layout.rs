@@ -257,6 +257,7 @@ fn replica(index: usize, listen: SocketAddr, replicas: Vec<String>) -> registry:
         state: STATE.into(),
         metrics: None,
         reserve_mb: None,
+        payloads_given_up: None,
         history: None,
         identity: Credentials(KEYS.into()),
         replicas: peers

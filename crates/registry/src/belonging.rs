@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use disk::{Disk, offload};
@@ -17,6 +17,7 @@ use crate::landmark::Landmark;
 use crate::memory::MachineMemory;
 use crate::peers::{Peers, call};
 use crate::rule::{Answer, Card, Census, ClusterId, ReplicaId, Unsure, Verdict};
+use crate::store::lock;
 
 const RETRY: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -33,6 +34,8 @@ pub struct Belonging {
     pub clock: Arc<WallClock>,
     pub memory: Arc<MachineMemory>,
     pub disk: Arc<dyn Disk>,
+    /// See [`Answer::founded`]. It goes with the log, when that is replaced.
+    pub founded: Mutex<Option<jiff::Timestamp>>,
 }
 
 impl Belonging {
@@ -61,6 +64,7 @@ impl Belonging {
         let time = u64::try_from((self.clock)().as_second()).unwrap_or(0);
         let entered = self.peers.cluster().unwrap_or_default();
         let starts = self.memory.starts(&self.peers.life());
+        let founded = *lock(&self.founded);
         move |image| {
             let addresses = image.membership().map(addresses_of).unwrap_or_default();
             let answer = Answer {
@@ -70,6 +74,7 @@ impl Belonging {
                 starts,
                 ballot: image.ballot,
                 last: image.last(),
+                founded,
                 is_of_earlier_release: image.old_version.is_some_and(|it| it < 5),
                 is_restored: image.restored_at.is_some() && image.restored_at == image.last(),
                 voters: image.voters(),
@@ -165,6 +170,7 @@ impl Belonging {
             );
             offload(&self.disk, move |disk| image.save_as(disk, &file)).await?;
         }
+        *lock(&self.founded) = None;
         self.node.log.adopt(empty).await
     }
 

@@ -30,6 +30,8 @@ pub struct Config {
     pub metrics: Option<SocketAddr>,
     /// Summaries are refused once the disk has less than this free. The default is 512.
     pub reserve_mb: Option<u64>,
+    /// How many payloads the administrator knows to be lost for good. Any more fail `/health`.
+    pub payloads_given_up: Option<u64>,
     /// The folder with this replica's key and certificate.
     pub identity: Credentials,
     /// The other replicas. These addresses take precedence over those that the cluster holds.

@@ -14,6 +14,7 @@ mod clock;
 mod config;
 mod consensus;
 mod containment;
+mod founding;
 mod health;
 mod horizon;
 mod landmark;

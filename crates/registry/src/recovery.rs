@@ -25,7 +25,7 @@ use crate::peers::{Peers, call};
 use crate::rule::{
     Answer, Census, Choice, ClusterId, ReplicaId, Round, Unsure, Verdict, is_majority,
 };
-use crate::store::Purpose;
+use crate::store::{Purpose, lock};
 
 const RETRY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -252,6 +252,7 @@ impl Recovery {
                 tracing::info!(source, index, %cluster, "recovered");
                 self.peers.set_era(image.ballot.era(), false);
                 self.log.adopt(Image { cluster, ..image }).await?;
+                *lock(&self.belonging.founded) = round.founded(choice);
                 let life = self.peers.life();
                 return (self.belonging.memory).update(|it| it.starts.settle(&life, round));
             }
@@ -280,7 +281,8 @@ impl Recovery {
             // The history that it replaces may have begun an era since `restore` was run.
             Some(choice) if choice.is_restored() => choice,
             None if forced => {
-                let best = round.best_so_far()?;
+                // An override says to stop waiting, but not which of two clusters is meant.
+                let best = (round.best_so_far()).filter(|&it| round.rival(it).is_none())?;
                 tracing::warn!(
                     "joining on an administrator's override: whatever only the silent replicas hold is lost"
                 );

@@ -123,6 +123,10 @@ impl Replica {
         if let Some(cycle) = replayed.state.ledger.cycle() {
             clock.last_logged.get_or_init(|| cycle.opened_at);
         }
+        let founded = match log.look(|it| it.cluster.is_minted()) {
+            true => None,
+            false => crate::founding::founded(&replayed, &store).await,
+        };
         // Another replica's snapshot may link to these, and hold the only copy of one, damaged.
         for page in replayed.into_new_pages(tuning.page_bytes)? {
             store.keep_page(page);
@@ -152,6 +156,7 @@ impl Replica {
             peers: peers.clone(),
             landmark: landmark.clone(),
             clock: clock.own.clone(),
+            founded: founded.into(),
             memory,
             disk,
         };

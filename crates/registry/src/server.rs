@@ -88,7 +88,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     .await?;
     clock.get_or_init(|| replica.clock.clone());
     if let Some(address) = config.metrics {
-        replica.vitals.serve_metrics(address).await?;
+        let given_up = config.payloads_given_up.unwrap_or(0);
+        replica.vitals.serve_metrics(address, given_up).await?;
     }
     let clients = crate::api::Service::new(replica.clone()).renewing_with(config.identity.clone());
     let front = Arc::new(Front::new(replica.clone(), clients));

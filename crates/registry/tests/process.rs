@@ -33,6 +33,7 @@ fn replica(authority: &Authority, folder: &Path, id: u64) -> Config {
         state: folder.join(format!("state-{id}")),
         metrics: Some(metrics),
         reserve_mb: Some(1),
+        payloads_given_up: None,
         history: None,
         identity: identity.unwrap(),
         replicas: Vec::new(),

@@ -4,12 +4,17 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
+use anyhow::Context;
 use protocol::Error;
 use summary::Basis;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Agent, RETRY, Site, persist};
+
+/// An old schedule may be in a store that is down, and must not keep later proofs out.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 impl<S: Site> Agent<'_, S> {
     /// Raises `done_before` past each cycle that has ended, once the archive has what it named.
@@ -46,7 +51,9 @@ impl<S: Site> Agent<'_, S> {
     }
 
     async fn archive(&self, cycle: u64) -> anyhow::Result<()> {
-        let basis = match persist(|| self.client.receive(self.area, cycle)).await {
+        let delivery = timeout(PATIENCE, persist(|| self.client.receive(self.area, cycle))).await;
+        let unread = || format!("the schedule of cycle {cycle} can't be read");
+        let basis = match delivery.ok().with_context(unread)? {
             // It was skipped, or has no part for this area.
             Err(Error::NotFound(_)) => return Ok(()),
             delivery => delivery?.part.basis,

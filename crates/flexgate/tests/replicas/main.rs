@@ -97,6 +97,7 @@ impl Cluster {
             state: self.state(index),
             metrics: None,
             reserve_mb: Some(reserve_mb),
+            payloads_given_up: None,
             history: None,
             identity: self.keys(&format!("replica:{id}")),
             replicas: peers

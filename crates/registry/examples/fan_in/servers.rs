@@ -99,6 +99,7 @@ impl Site {
             state: self.state(id),
             metrics: None,
             reserve_mb: None,
+            payloads_given_up: None,
             history: self.history.clone(),
             identity: self.issue(Role::Replica, &format!("registry-{id}"))?,
             replicas: peers.map(|(id, address)| Peer { id, address }).collect(),

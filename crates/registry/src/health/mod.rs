@@ -187,7 +187,11 @@ impl Vitals {
     }
 
     /// Serves `/metrics`, and a `/health` that passes only if the cluster can count on this replica.
-    pub async fn serve_metrics(&self, address: SocketAddr) -> anyhow::Result<SocketAddr> {
+    pub async fn serve_metrics(
+        &self,
+        address: SocketAddr,
+        payloads_given_up: u64,
+    ) -> anyhow::Result<SocketAddr> {
         let mut registry = Registry::with_prefix("flexgate_registry");
         let gauges = GAUGES.map(|(name, help, reading)| {
             let gauge = Gauge::<i64>::default();
@@ -201,7 +205,7 @@ impl Vitals {
                 gauge.set(reading(&replica, &health) as i64);
             }
             replica
-                .complaint(&health)
+                .complaint(&health, payloads_given_up)
                 .map_or(Ok(()), |cause| Err(cause.into()))
         };
         protocol::metrics::serve(address, registry, check).await
@@ -213,7 +217,7 @@ impl Vitals {
         areas.filter(|it| counts(it)).count() as u64
     }
 
-    fn complaint(&self, health: &Health) -> Option<&'static str> {
+    fn complaint(&self, health: &Health, payloads_given_up: u64) -> Option<&'static str> {
         if !self.node.has_joined() {
             Some(
                 "recovering: waiting for other replicas or their payloads, or for the cluster to be formed",
@@ -227,6 +231,10 @@ impl Vitals {
         } else if self.landmark.is_unwritable() {
             Some(
                 "it can't write `landmark` in its identity folder, so a rollback could go unnoticed",
+            )
+        } else if health.payloads_lost > payloads_given_up {
+            Some(
+                "acknowledged payloads are on no replica: if they are lost for good, set `payloads_given_up` to their number",
             )
         } else {
             None

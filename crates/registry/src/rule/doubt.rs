@@ -17,6 +17,10 @@ pub enum Doubt {
         "replica {0} has a history from a restore or an override that most replicas never saw (stop it, empty its state folder, and delete `landmark` in its identity folder, if that was a rehearsal)"
     )]
     LaterEra(ReplicaId),
+    #[error(
+        "replicas {0} and {1} hold the histories of two clusters that were formed at the same addresses (stop any that is from a test cluster, empty its state folder, and delete `landmark` in its identity folder)"
+    )]
+    TwoFoundings(ReplicaId, ReplicaId),
 }
 
 impl Answer {
@@ -42,6 +46,9 @@ impl Round {
     pub fn doubt(&self, choice: Choice) -> Option<Doubt> {
         let source = &self.answers[&choice.source];
         let voters = &source.voters;
+        if let Some(rival) = self.rival(choice) {
+            return Some(Doubt::TwoFoundings(choice.source, rival));
+        }
         if let Some(id) = self.outdated_by(choice) {
             return Some(Doubt::Outdated(id));
         }
@@ -67,6 +74,18 @@ impl Round {
         // A newly formed cluster has one entry, which only one replica holds at first.
         let is_seed = choice.last.index == 0 || source.is_restored;
         (most_are_blank && !is_seed).then_some(Doubt::MostAreBlank)
+    }
+
+    /// A replica whose history began otherwise than the chosen one, and whose voters are not mostly of that.
+    pub fn rival(&self, choice: Choice) -> Option<ReplicaId> {
+        let chosen = self.founded(choice)?;
+        let agrees = |id| self.says(id, |it| it.founded == Some(chosen));
+        let is_rival = |it: &Answer| {
+            it.founded.is_some_and(|at| at != chosen)
+                && it.members.contains(&self.me)
+                && !is_majority(&it.voters, agrees)
+        };
+        (self.answers.iter()).find_map(|(&id, it)| is_rival(it).then_some(id))
     }
 
     /// A replica whose landmark is of a history that may go on beyond the chosen log.

@@ -131,6 +131,8 @@ pub struct Answer {
     pub last: Option<Position>,
     /// Whether a release from before eras, 0.2.0 at the latest, wrote its log.
     pub is_of_earlier_release: bool,
+    /// The time of its history's first event, if that has no minted identity and the event can be read.
+    pub founded: Option<jiff::Timestamp>,
     /// Whether its log is as a restore left it.
     pub is_restored: bool,
     /// The voters according to its log: one set, or two while they are being changed.
@@ -243,6 +245,10 @@ impl Round {
             || self.answers[&self.me].last.is_none()
             || others.is_empty()
             || is_majority(&[others], |id| members.contains(&id))
+    }
+
+    pub fn founded(&self, choice: Choice) -> Option<jiff::Timestamp> {
+        self.answers[&choice.source].founded
     }
 
     pub fn has_heard(&self, replica: ReplicaId) -> bool {

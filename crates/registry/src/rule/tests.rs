@@ -243,3 +243,22 @@ fn an_empty_replica_waits_for_word_of_its_start_to_be_saved_but_a_restart_does_n
         assert_eq!(round.safe_choice().is_some(), joins);
     }
 }
+
+#[test]
+fn a_log_replaces_one_of_another_founding_only_with_a_majority_behind_it() {
+    let founded_at = |second, index| {
+        let mut answer = served(0, &[1, 2, 3], false);
+        answer.founded = jiff::Timestamp::from_second(second).ok();
+        answer.last.as_mut().unwrap().index = index;
+        answer
+    };
+    let (short, long) = (founded_at(200, 9), founded_at(100, 50));
+    for me in 1..=3 {
+        for second in [short.clone(), Answer::default()] {
+            let round = round(me, &[short.clone(), second, long.clone()]);
+            assert_eq!(round.safe_choice(), None);
+        }
+        let round = round(me, &[short.clone(), long.clone(), long.clone()]);
+        assert_eq!(round.safe_choice().unwrap().last.index, 50);
+    }
+}

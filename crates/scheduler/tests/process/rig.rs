@@ -43,6 +43,7 @@ impl Rig {
             state: rig.path("replica"),
             metrics: None,
             reserve_mb: Some(0),
+            payloads_given_up: None,
             history: None,
             identity: rig.connection("replica:1").identity,
             replicas: Vec::new(),

@@ -221,3 +221,31 @@ fn a_backup_keeps_what_the_stores_have_lost_until_they_have_it_again() {
     back_up(&world, &backup).unwrap();
     assert!(!Packs::list(&backup).unwrap().contains(&summary));
 }
+
+#[test]
+fn stores_go_back_during_moves_and_backups_and_are_replaced_whenever_the_alarms_allow() {
+    (0..4_usize).into_par_iter().for_each(|seed| {
+        let (mut world, old) = unaudited(40 + seed as u64);
+        let backup = backup_of(&mut world);
+        for round in 0..3_usize {
+            let (harmed, other) = (round % 2, 1 - round % 2);
+            let before = world.store(harmed).objects().clone();
+            world.store(harmed).set_condition(Condition::Hung);
+            run_cycles(&mut world, 1);
+            world.store(harmed).set_condition(Condition::Well);
+            // A move writes a bundle, a node of the index, a manifest and a marker, at least.
+            let written = before.len() + 1 + (seed + round) % 4;
+            let is_due = |it: &World| (it.store(harmed).objects().len() >= written).then_some(());
+            world.run_until(10 * LONG, is_due).unwrap();
+            *world.harm_store(harmed).objects() = before;
+            back_up(&world, &backup).unwrap();
+            await_leave_to_remove_a_store(&mut world);
+            world.harm_store(other).objects().clear();
+            back_up(&world, &backup).unwrap();
+            await_leave_to_remove_a_store(&mut world);
+            age(&mut world, 1);
+        }
+        fetch(&mut world, old).unwrap();
+        assert_clean(world);
+    });
+}
