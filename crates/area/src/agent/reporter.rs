@@ -18,7 +18,7 @@ use super::{Agent, Pass, RETRY, Rejection, Setting, Site, persist, survive};
 /// How long a result waits for the ties to stand still.
 const SWITCHING: Duration = Duration::from_secs(5);
 
-/// How long a start waits for an earlier schedule whose result it owes.
+/// How long a start waits for an earlier schedule, which may be in a store that is down.
 const OLD_SCHEDULE: Duration = Duration::from_secs(5);
 
 const PASSED: Verification = Verification {
@@ -141,31 +141,22 @@ impl<S: Site> Agent<'_, S> {
 
     /// A gate closes ahead of its period, so schedules from before `cycle` may still be in force. A start
     /// with no record of them takes them from the registry.
-    async fn resume_earlier(&self, cycle: u64, setting: &Setting) -> Result<(), Error> {
+    async fn resume_earlier(&self, last: u64, setting: &Setting) -> Result<(), Error> {
         let (mut earlier, mut next) = (Vec::new(), setting.start);
-        for cycle in (1..cycle).rev() {
+        for cycle in (1..last).rev() {
             if !self.site.lacks_orders(setting, next - PERIOD).await {
                 break;
             }
-            if self.view().owed.contains(&cycle) {
-                // The last process may have saved a result that it never sent.
-                let report = async { self.report_expired(&self.receive(cycle).await?).await };
-                if let Ok(reported) = timeout(OLD_SCHEDULE, report).await {
-                    survive(reported)?;
-                }
+            let look = || timeout(OLD_SCHEDULE, self.judged_schedule(cycle));
+            let mut found = look().await;
+            if found.is_err() {
+                // Only an object store is given up on, so first wait for the registry itself.
+                persist(|| self.client.receive(self.area, last)).await.ok();
+                found = look().await;
             }
-            let span = Span {
-                first_cycle: cycle,
-                last_cycle: Some(cycle),
-                ..Span::newest(1)
-            };
-            let reports = persist(|| self.client.reports(Some(self.area), span)).await?;
+            let Ok(found) = found else { break };
+            earlier.extend(found?);
             next -= PERIOD;
-            let verdict = reports.first().map(|it| it.verification.verdict);
-            if let Some(verdict @ (Verdict::Passed | Verdict::Failed)) = verdict {
-                let delivery = persist(|| self.client.receive(self.area, cycle)).await?;
-                earlier.push((verdict, delivery));
-            }
         }
         for (verdict, delivery) in earlier.into_iter().rev() {
             let (cycle, start) = (delivery.header.cycle, delivery.header.start);
@@ -184,6 +175,26 @@ impl<S: Site> Agent<'_, S> {
             }
         }
         Ok(())
+    }
+
+    /// An earlier schedule, if it passed or failed.
+    async fn judged_schedule(&self, cycle: u64) -> Result<Option<(Verdict, Delivery)>, Error> {
+        if self.view().owed.contains(&cycle) {
+            // The last process may have saved a result that it never sent.
+            survive(async { self.report_expired(&self.receive(cycle).await?).await }.await)?;
+        }
+        let span = Span {
+            first_cycle: cycle,
+            last_cycle: Some(cycle),
+            ..Span::newest(1)
+        };
+        let reports = persist(|| self.client.reports(Some(self.area), span)).await?;
+        let verdict = reports.first().map(|it| it.verification.verdict);
+        let Some(verdict @ (Verdict::Passed | Verdict::Failed)) = verdict else {
+            return Ok(None);
+        };
+        let delivery = persist(|| self.client.receive(self.area, cycle)).await?;
+        Ok(Some((verdict, delivery)))
     }
 
     async fn verify(

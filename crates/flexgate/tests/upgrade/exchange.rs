@@ -350,12 +350,18 @@ pub fn restore_all(stored: &Stored) {
     }
 }
 
+#[rstest]
+#[case(THIRD, "backup/backup-1.log")]
+#[case(FOURTH, "backup/backup-v6-1.log")]
 #[tokio::test]
-async fn a_backup_with_two_old_logs_restores_and_takes_a_later_one() {
-    let stored = Stored::unpack(THIRD);
+async fn a_backup_with_two_old_logs_restores_and_takes_a_later_one(
+    #[case] release: Release,
+    #[case] old_log: &str,
+) {
+    let stored = Stored::unpack(release);
     restore_all(&stored);
     let mut exchange = carry_on(stored).await;
-    let way_back = || fs::read(exchange.stored.path("backup/backup-1.log")).unwrap();
+    let way_back = || fs::read(exchange.stored.path(old_log)).unwrap();
     let before = way_back();
     (exchange.stored).succeed("admin back-up registry-1/state backup --after-restore");
     assert!(way_back() == before);

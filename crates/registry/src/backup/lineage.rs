@@ -44,7 +44,7 @@ pub fn follows(later: Folder, earlier: Folder, vault: &Vault) -> Result<bool> {
     (committed.entries).retain(|it| Some(position_of(it.log_id)) <= end);
     ensure!(
         !lacks_last_event(later, (earlier.0, &committed), vault)?,
-        "the backup holds a history that this replica doesn't continue: use a new folder, or move backup-v6-1.log and backup-v6-2.log away to give that history up"
+        "the backup holds a history that this replica doesn't continue: use a new folder, or move every backup-*.log away to give that history up"
     );
     Ok(false)
 }

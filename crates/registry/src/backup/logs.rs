@@ -9,53 +9,45 @@ use std::cmp::max_by_key;
 use anyhow::Result;
 use disk::{Disk, Format};
 
-use crate::consensus::{Image, LOG_FILE};
+use crate::consensus::{Image, LOG_FILE, LOG_FORMAT};
 use crate::rule::Position;
 
 /// The files that one version of the log has in a backup.
-struct Names {
-    copies: [&'static str; 2],
-    /// Where the earlier releases' log ended when the copies were written.
-    outdone: &'static str,
-    /// Where the copies end, and how far they were known to be committed.
-    sure: &'static str,
-}
+#[derive(Clone, Copy)]
+struct Names(u32);
 
-const OWN: Names = Names {
-    copies: ["backup-v6-1.log", "backup-v6-2.log"],
-    outdone: "outdone-v6",
-    sure: "sure-v6",
-};
-/// Earlier versions have only [`LOG_FILE`].
-const V5: Names = Names {
-    copies: ["backup-1.log", "backup-2.log"],
-    outdone: "outdone",
-    sure: "sure",
-};
+const OWN: Names = Names(LOG_FORMAT.version);
+/// Its names have no number. Earlier versions have only [`LOG_FILE`].
+const FIRST_WITH_COPIES: u32 = 5;
+/// Where the earlier releases' log ended when the copies were written.
 const OUTDONE: Format = Format {
     name: "outdone log",
     version: 1,
 };
+/// Where the copies end, and how far they were known to be committed.
 const SURE: Format = Format {
     name: "committed part of a backup",
     version: 1,
 };
 
-pub fn every_log() -> impl Iterator<Item = &'static str> {
-    [LOG_FILE].into_iter().chain(V5.copies).chain(OWN.copies)
+pub fn every_log() -> impl Iterator<Item = String> {
+    every_copy().chain([LOG_FILE.into()])
+}
+
+fn every_copy() -> impl Iterator<Item = String> {
+    (FIRST_WITH_COPIES..=OWN.0).flat_map(|it| Names(it).copies())
 }
 
 /// The logs of earlier releases, and those that were set aside.
 pub fn other_logs(disk: &dyn Disk) -> Result<Vec<String>> {
     let mut names = disk.list("")?;
-    names.retain(|it| it.ends_with(".log") && !OWN.copies.contains(&it.as_str()));
+    names.retain(|it| it.ends_with(".log") && !OWN.copies().contains(it));
     Ok(names)
 }
 
 /// Whether the folder has copies of a log. Any `raft.log` there is then out of date.
 pub fn is_backup(disk: &dyn Disk) -> Result<bool> {
-    let mut copies = V5.copies.into_iter().chain(OWN.copies);
-    copies.try_fold(false, |any, copy| Ok(any || disk.exists(copy)?))
+    every_copy().try_fold(false, |any, copy| Ok(any || disk.exists(&copy)?))
 }
 
 /// The folder's latest log. `None` if none can be read.
@@ -66,20 +58,21 @@ pub fn best_log(disk: &dyn Disk) -> Result<Option<Image>> {
 
 /// What the release before this one would restore.
 fn earlier_log(disk: &dyn Disk) -> Result<Image> {
-    V5.best(disk, Image::load_from(disk, LOG_FILE)?)
+    let oldest = Image::load_from(disk, LOG_FILE)?;
+    (FIRST_WITH_COPIES..OWN.0).try_fold(oldest, |earlier, it| Names(it).best(disk, earlier))
 }
 
 /// Makes this the backup's log.
 pub fn save_log(disk: &dyn Disk, image: &Image) -> Result<()> {
     if let Some(earlier) = earlier_log(disk)?.last() {
         if OWN.is_resumed(disk, Some(earlier)) {
-            (OWN.copies.into_iter()).try_for_each(|log| disk.remove(log))?;
+            (OWN.copies().iter()).try_for_each(|log| disk.remove(log))?;
         }
         // Damage shortens a log, and a repair must not pass for a new backup.
         let furthest = OWN.outdone(disk).unwrap_or(earlier).max(earlier);
-        OUTDONE.save(disk, OWN.outdone, &furthest)?;
+        OUTDONE.save(disk, &OWN.file("outdone"), &furthest)?;
     }
-    for log in OWN.copies {
+    for log in &OWN.copies() {
         image.clone().save_as(disk, log)?;
     }
     Ok(())
@@ -97,24 +90,35 @@ pub fn set_aside(disk: &dyn Disk, image: Image) -> Result<()> {
 }
 
 pub fn save_sure(disk: &dyn Disk, image: &Image, committed: Option<Position>) -> Result<()> {
-    Ok(SURE.save(disk, OWN.sure, &(image.last(), committed))?)
+    Ok(SURE.save(disk, &OWN.file("sure"), &(image.last(), committed))?)
 }
 
 /// How far the backup's log counts as committed. Without a note, all of it does.
 pub fn sure_until(disk: &dyn Disk, image: &Image) -> Option<Position> {
-    let names = if image.old_version.is_some() { V5 } else { OWN };
-    match SURE.load::<(Option<Position>, Option<Position>)>(disk, names.sure) {
+    let names = image.old_version.map_or(OWN, Names);
+    match SURE.load::<(Option<Position>, Option<Position>)>(disk, &names.file("sure")) {
         Ok(Some((end, Some(committed)))) if end == image.last() => Some(committed).min(end),
         _ => image.last(),
     }
 }
 
 impl Names {
+    fn file(&self, stem: &str) -> String {
+        match self.0 {
+            ..=FIRST_WITH_COPIES => stem.into(),
+            version => format!("{stem}-v{version}"),
+        }
+    }
+
+    fn copies(&self) -> [String; 2] {
+        [1, 2].map(|copy| format!("{}-{copy}.log", self.file("backup")))
+    }
+
     fn best(&self, disk: &dyn Disk, earlier: Image) -> Result<Image> {
         if self.is_resumed(disk, earlier.last()) {
             return Ok(earlier);
         }
-        self.copies.into_iter().try_fold(earlier, |best, log| {
+        self.copies().iter().try_fold(earlier, |best, log| {
             Ok(max_by_key(best, Image::load_from(disk, log)?, Image::last))
         })
     }
@@ -124,6 +128,6 @@ impl Names {
     }
 
     fn outdone(&self, disk: &dyn Disk) -> Option<Position> {
-        OUTDONE.load(disk, self.outdone).ok().flatten()
+        OUTDONE.load(disk, &self.file("outdone")).ok().flatten()
     }
 }

@@ -180,7 +180,7 @@ fn restore_as(
 ) -> Result<Backup> {
     for log in every_log() {
         ensure!(
-            !target.exists(log)?,
+            !target.exists(&log)?,
             "the second folder holds a log: move the folder away"
         );
     }

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use changes::{Change, change_members, finish_changes};
 pub use committed::{keep_noting_commits, read_committed};
 pub use compaction::compact_by_cycles;
-pub use image::{Image, Replayed, Snapshot};
+pub use image::{FORMAT as LOG_FORMAT, Image, Replayed, Snapshot};
 pub use log_store::{LOG_FILE, LogStore};
 pub use machine::{Machine, State};
 pub use network::{Append, Ask, Beat, HandOver, Install, Sound};

@@ -238,7 +238,10 @@ fn stores_go_back_during_moves_and_backups_and_are_replaced_whenever_the_alarms_
             let is_due = |it: &World| (it.store(harmed).objects().len() >= written).then_some(());
             world.run_until(10 * LONG, is_due).unwrap();
             *world.harm_store(harmed).objects() = before;
-            back_up(&world, &backup).unwrap();
+            // Time stands still during a backup, so a payload that is on its way can't arrive.
+            if let Err(refusal) = back_up(&world, &backup) {
+                assert!(refusal.contains("back up another replica"), "{refusal}");
+            }
             await_leave_to_remove_a_store(&mut world);
             world.harm_store(other).objects().clear();
             back_up(&world, &backup).unwrap();
