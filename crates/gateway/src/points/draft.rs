@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
+use grid::Kind;
 use grid::table::{Cell, Writer};
-use grid::{Kind, Reference};
 
 use super::{COLUMNS, Input, Names, Order, Output, Point, Points, SIGNALS, Signal};
 use crate::wire::asdu::{EVERY_STATION, MOST_ADDRESS};
@@ -54,7 +54,7 @@ fn missing(points: &[Point], area: &str, names: &Names, extras: &[Extra]) -> Vec
     let meaning = |signal: Signal, name: &str| {
         let name = if signal.needs_name() { name } else { "" };
         let row = (signal == Signal::In(Input::Breaker))
-            .then(|| names.branches.row(&Reference::from(name)).ok());
+            .then(|| names.branches.row(&names.branches.reference_of(name)).ok());
         (signal, row.flatten().ok_or_else(|| name.to_owned()))
     };
     let own = points.iter().filter(|it| it.area == area);

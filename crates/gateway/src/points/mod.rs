@@ -136,6 +136,12 @@ fn point(row: Row) -> Result<Point> {
         ("", _) if signal.needs_name() => {
             return Err(row.bad_cell("name", "but must say which device, branch or tie"));
         }
+        // Only the network shows whether that is a name.
+        (text, Signal::In(Input::Breaker))
+            if text.starts_with('0') && text.parse::<usize>().is_ok() =>
+        {
+            text.to_owned()
+        }
         (_, Signal::In(Input::Breaker)) => Reference::in_cell(row, "name")?.to_string(),
         (name, _) if name.is_empty() || signal.needs_name() || signal.is_input() => name.into(),
         _ => return Err(row.bad_cell("name", "but that signal is the whole area's")),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use grid::{Area, Elements, Kind, Reference};
+use grid::{Area, Elements, Kind};
 
 use super::{Input, Point, Signal};
 
@@ -37,12 +37,20 @@ impl Names {
             let (name, kind) = (&point.name, kinds.get(&point.name));
             let (fits, noun) = match point.signal {
                 signal if !signal.needs_name() => return None,
-                Signal::In(Input::Breaker) => match self.branches.row(&Reference::from(&**name)) {
-                    Ok(row) if self.is_tie(row) => {
-                        return Some("that branch is a tie's, so use the signal tie".into());
+                Signal::In(Input::Breaker) => {
+                    match self.branches.row(&self.branches.reference_of(name)) {
+                        Ok(row) if self.is_tie(row) => {
+                            return Some("that branch is a tie's, so use the signal tie".into());
+                        }
+                        Ok(_) => {
+                            let cause = self
+                                .branches
+                                .check_unmistakable(&self.branches.reference_of(name));
+                            return Some(format!("name is {name}, {}", cause.err()?));
+                        }
+                        Err(cause) => return Some(cause),
                     }
-                    found => return found.err(),
-                },
+                }
                 Signal::In(Input::Tie) => (self.ties.contains_key(name), "tie"),
                 Signal::In(Input::Charge) => (kind.is_some_and(|it| it.is_store()), "store"),
                 Signal::In(_) => (kind.is_some(), "device"),

@@ -32,25 +32,40 @@ impl Elements {
     /// What a cell calls one of these. It refuses a number that is one's row and another's name.
     pub fn reference_in(&self, row: Row, column: impl Column) -> Result<Reference> {
         let (reference, text) = (Reference::in_cell(row, column)?, row.text(column));
-        let Reference::Row(number) = reference else {
-            return Ok(reference);
+        if let Some(name) = self.padded_name(text) {
+            return Ok(name);
+        }
+        (self.check_unmistakable(&reference)).map_err(|it| row.bad_cell(column, it))?;
+        Ok(reference)
+    }
+
+    /// The same for a text that is kept apart from the network, as a gateway's point is.
+    pub fn reference_of(&self, text: &str) -> Reference {
+        self.padded_name(text).unwrap_or_else(|| text.into())
+    }
+
+    /// A number with a leading zero is the name, if one of these has it.
+    fn padded_name(&self, text: &str) -> Option<Reference> {
+        let is_name = text.starts_with('0')
+            && any_number(text).is_some()
+            && !self.listed(&name_key(text)).is_empty();
+        is_name.then(|| Reference::Name(name_key(text)))
+    }
+
+    /// Refuses a row number that is also another's name. The cause follows that number.
+    pub fn check_unmistakable(&self, reference: &Reference) -> std::result::Result<(), String> {
+        let (Reference::Row(_), Ok(number)) = (reference, self.row(reference)) else {
+            return Ok(());
         };
-        if text.starts_with('0') && !self.listed(&name_key(text)).is_empty() {
-            return Ok(Reference::Name(name_key(text)));
-        }
         let mut namesakes = self.listed(&number_key(number)).iter();
-        match namesakes.find(|&&at| at + 1 != number) {
-            Some(&at) if self.row(&reference).is_ok() => {
-                let cause = format!(
-                    "which is the name of one {} and the row of another: write {} for the first, or {} for the second",
-                    self.noun,
-                    name_key(&self.all[at].label.name),
-                    self.stable_name(number - 1)
-                );
-                Err(row.bad_cell(column, cause))
-            }
-            _ => Ok(reference),
-        }
+        namesakes.find(|&&at| at + 1 != number).map_or(Ok(()), |&at| {
+            Err(format!(
+                "which is the name of one {} and the row of another: write {} for the first, or {} for the second",
+                self.noun,
+                name_key(&self.all[at].label.name),
+                self.stable_name(number - 1)
+            ))
+        })
     }
 }
 

@@ -362,6 +362,7 @@ impl State {
         let row = match id.kind {
             PointKind::Breaker => {
                 let branches = area.branches();
+                let reference = branches.reference_of(name);
                 let row = branches.row(&reference)?;
                 meant.map_or(Ok(()), |it| branches.check(&reference, it).map(drop))?;
                 if inputs.ties.values().any(|it| *it == row) {
