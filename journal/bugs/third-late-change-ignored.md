@@ -7,6 +7,6 @@ State: fixed. Rank 1.
 - **Cause:** A cycle was frozen again twice at most.
 - **Fix:** A lost summary always refreezes. That puts its area on fallback, so each area can do it once. Only switches between areas that
   are already on fallback are still bounded.
-- **Cost:** Log version 7. Many areas that withdraw one solve apart can delay a schedule up to its deadline, and the cycle is then skipped.
+- **Cost:** Log version 7. It caused [trickle-of-inputs-skips-cycle](trickle-of-inputs-skips-cycle.md).
 - **Test:** `crates/ledger/tests/rules/transcripts/refreezing.txt`, and the model in `model.rs`, which no longer excuses a third withdrawal.
   That was written after the fix, and not seen to fail. The tester's script fails on `7cef2689`, and holds now.

@@ -3,18 +3,20 @@
 //! Safety needs no lease between schedulers, because the first accepted schedule wins. Being on
 //! standby only saves work.
 
+mod amend;
+
 use std::convert::Infallible;
-use std::future::pending;
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use jiff::Timestamp;
-use ledger::{Cycle, Overview, Rule};
+use ledger::{Cycle, Frozen, Overview, Rule};
 use protocol::Client;
 use summary::{Schedule, ScheduleId};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::alarms::{Alarm, Alarms, some_of};
 use crate::clock::SOLVES_IN_TIME;
@@ -34,6 +36,12 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(3);
 /// How long one skip is offered to a registry that doesn't answer.
 const SKIP_PATIENCE: Duration = Duration::from_secs(3);
+/// After this many solves that late changes overtook, the last is amended instead.
+const MOST_SOLVES: u32 = 5;
+/// It is also once only this share of the time is left.
+const LEFT_TO_AMEND: f64 = 1.0 / 3.0;
+/// With only this share left, it is offered without the grid's own schedule.
+const LEFT_TO_LIGHTEN: f64 = 1.0 / 6.0;
 
 /// Topics of alarms.
 const UNUSABLE: &str = "unusable";
@@ -50,6 +58,52 @@ pub struct Gate {
     pub alarms: Alarms,
     /// Tells the outputs which schedule to hold.
     pub latest: watch::Sender<Latest>,
+}
+
+/// A solved schedule, and what it was made from.
+struct Draft {
+    schedule: Arc<Schedule>,
+    solved: Solved,
+    frozen: Arc<Frozen>,
+    /// Of the inputs.
+    version: u64,
+}
+
+#[derive(Default)]
+struct Drafts {
+    count: u32,
+    /// Unless it was refused for more than a refreeze.
+    last: Option<Draft>,
+}
+
+/// From when a gate was seen closed to its deadline, if a clock sets one.
+#[derive(Clone, Copy)]
+struct Window {
+    seen: Instant,
+    ends: Option<Instant>,
+}
+
+impl Window {
+    fn solve_time(self) -> Duration {
+        let share = |ends| (ends - Instant::now()) / SOLVES_IN_TIME;
+        self.ends.map_or(Clock::solve_time(None), share)
+    }
+
+    fn when_left(self, share: f64) -> Option<Instant> {
+        self.ends
+            .map(|ends| ends - (ends - self.seen).mul_f64(share))
+    }
+
+    fn has_only(self, share: f64) -> bool {
+        self.when_left(share).is_some_and(|it| it <= Instant::now())
+    }
+
+    async fn until_left(self, share: f64) {
+        match self.when_left(share) {
+            Some(then) => sleep_until(then).await,
+            None => pending().await,
+        }
+    }
 }
 
 impl Gate {
@@ -106,20 +160,19 @@ impl Gate {
     async fn end_cycle(&self, overview: &Overview, closed_at: Timestamp) -> anyhow::Result<()> {
         let (cycle, seen) = (&overview.cycle, Instant::now());
         let Some(clock) = &self.clock else {
-            self.keep_trying(overview, seen, || Clock::solve_time(None))
+            self.keep_trying(overview, Window { seen, ends: None })
                 .await;
             return Ok(());
         };
         let deadline = |closed_at| clock.deadline(cycle, closed_at);
         let left = deadline(self.time.correct(closed_at, seen).await)
             .duration_since(self.time.now().await);
-        let ends = Instant::now() + Duration::try_from(left).unwrap_or_default();
-        let solve_time = || (ends - Instant::now()) / SOLVES_IN_TIME;
+        let ends = Some(Instant::now() + Duration::try_from(left).unwrap_or_default());
         let deadline = tokio::select! {
             // After a pause both may be ready, and the deadline must win.
             biased;
             deadline = self.time.sleep_until_after((closed_at, seen), deadline) => deadline,
-            () = self.keep_trying(overview, seen, solve_time) => return Ok(()),
+            () = self.keep_trying(overview, Window { seen, ends }) => return Ok(()),
         };
         let cause = format!("no schedule was published by its deadline, {deadline:.0}");
         tracing::error!(cycle = cycle.number, cause, "skipping the cycle");
@@ -150,14 +203,14 @@ impl Gate {
         clock.deadline(cycle, closed_at).checked_add(ahead).ok()
     }
 
-    async fn keep_trying(
-        &self,
-        overview: &Overview,
-        seen: Instant,
-        solve_time: impl Fn() -> Duration,
-    ) {
-        while let Err(error) = self.publish(overview, seen, solve_time()).await {
-            match error.downcast_ref().and_then(protocol::Error::rule) {
+    async fn keep_trying(&self, overview: &Overview, window: Window) {
+        let mut drafts = Drafts::default();
+        while let Err(error) = self.publish(overview, window, &mut drafts).await {
+            let rule = error.downcast_ref().and_then(protocol::Error::rule);
+            if rule.is_some_and(|it| it != Rule::Refrozen) {
+                drafts.last = None;
+            }
+            match rule {
                 Some(Rule::Cycle) => return,
                 Some(Rule::Refrozen | Rule::Inputs) => tracing::info!("{error}"),
                 _ => {
@@ -176,39 +229,68 @@ impl Gate {
         }
     }
 
+    async fn draft(&self, cycle: u64, window: Window) -> anyhow::Result<Draft> {
+        let solve_time = window.solve_time();
+        stand_by(
+            &self.is_eager,
+            window.seen + STANDBY_PATIENCE.min(solve_time),
+        )
+        .await;
+        let (frozen, shared) =
+            tokio::join!(self.client.frozen(cycle), self.solver.deliveries.newest());
+        let (frozen, shared) = (Arc::new(frozen?), shared?);
+        let solved = self.solver.solve(shared.inputs()?, &frozen, solve_time);
+        let solved = solved.await?;
+        stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
+        let Plan { parts, outcome, .. } = &solved.plan;
+        Ok(Draft {
+            schedule: plan::schedule(&solved.inputs, &frozen, parts.clone(), outcome).into(),
+            solved,
+            frozen,
+            version: shared.version.version,
+        })
+    }
+
     async fn publish(
         &self,
         overview: &Overview,
-        seen: Instant,
-        solve_time: Duration,
+        window: Window,
+        drafts: &mut Drafts,
     ) -> anyhow::Result<()> {
-        let make = async {
-            stand_by(&self.is_eager, seen + STANDBY_PATIENCE.min(solve_time)).await;
-            let frozen = self.client.frozen(overview.cycle.number);
-            let (frozen, shared) = tokio::join!(frozen, self.solver.deliveries.newest());
-            let (frozen, shared) = (Arc::new(frozen?), shared?);
-            let solved = self.solver.solve(shared.inputs()?, &frozen, solve_time);
-            let solved = solved.await?;
-            stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
-            anyhow::Ok((solved, frozen, shared.version.version))
-        };
-        let (solved, frozen, version) = tokio::select! {
-            made = make => made?,
+        let (cycle, seen) = (overview.cycle.number, window.seen);
+        let has_draft = drafts.last.is_some();
+        let is_done_solving = drafts.count >= MOST_SOLVES || window.has_only(LEFT_TO_AMEND);
+        let fresh = tokio::select! {
+            biased;
+            () = ready(()), if has_draft && is_done_solving => None,
+            () = window.until_left(LEFT_TO_AMEND), if has_draft => None,
+            made = self.draft(cycle, window) => Some(made?),
             ended = self.client.watch_gate(overview) => return ended.map(drop).map_err(Into::into),
         };
-        let Solved {
-            inputs,
-            plan:
-                Plan {
-                    parts,
-                    outcome,
-                    unusable,
-                },
-            began_ahead,
-        } = solved;
-        let schedule = plan::schedule(&inputs, &frozen, parts, &outcome);
+        let (draft, frozen, schedule) = match fresh {
+            Some(fresh) => {
+                drafts.count += 1;
+                let draft = &*drafts.last.insert(fresh);
+                (draft, draft.frozen.clone(), draft.schedule.clone())
+            }
+            None => {
+                let draft = drafts.last.as_ref().expect("it has one");
+                let now = self.client.frozen(cycle).await?;
+                let schedule =
+                    amend::amended(&draft.solved.inputs, &draft.schedule, &draft.frozen, &now)?;
+                (draft, now.into(), schedule.into())
+            }
+        };
+        let (version, began_ahead) = (draft.version, draft.solved.began_ahead);
+        let Plan {
+            outcome, unusable, ..
+        } = &draft.solved.plan;
         let made_s = seen.elapsed().as_secs_f64();
-        let lightened = plan::lightened(&schedule);
+        // A smaller offer is less likely to be overtaken by the next change.
+        let lightened = match has_draft && window.has_only(LEFT_TO_LIGHTEN) {
+            true => Some(schedule.withholding_grid()),
+            false => plan::lightened(&schedule),
+        };
         let offered = lightened.as_ref().unwrap_or(&schedule);
         let deadline = self.deadline_for_registry(&overview.cycle, seen).await;
         if let Err(error) = self
@@ -222,7 +304,7 @@ impl Gate {
             return Err(error.into());
         }
         let published_s = seen.elapsed().as_secs_f64();
-        self.metrics.record(&schedule, &outcome, published_s);
+        self.metrics.record(&schedule, outcome, published_s);
         self.metrics.solved_ahead.inc_by(began_ahead.into());
         let (cycle, id) = (frozen.cycle.number, schedule.id());
         tracing::info!(cycle, %id, made_s, published_s, began_ahead, ?outcome.ending, outcome.steps, outcome.stored_energy_spent, ?outcome.costs, "published");
@@ -230,7 +312,7 @@ impl Gate {
         for alarm in schedule.alarms() {
             tracing::warn!(cycle, "the schedule falls short: it {alarm}");
         }
-        self.note_end(cycle, Some(id), Some(schedule.into()));
+        self.note_end(cycle, Some(id), Some(schedule));
         if let Some(areas) = some_of(unusable.iter()) {
             let text = format!("cycle {cycle} could not use the summary of {areas}");
             self.alarms.raise(Alarm::notice(UNUSABLE, text));

@@ -129,6 +129,10 @@ pub fn encode(
             .map(element)
             .collect()
     });
+    join(&lists, violations, security)
+}
+
+pub fn join(lists: &Lists, violations: &[Violation], security: &Security) -> Vec<u8> {
     postcard::to_stdvec(&(lists, violations, security)).expect("numbers always encode")
 }
 
