@@ -42,12 +42,13 @@ pub fn changes(day: &Day, evidence: &Evidence) -> Vec<Change> {
     (0..day.periods).map(of_period).collect()
 }
 
-/// And the same devices at the same buses, whatever their ratings.
+/// Or narrower ones on the exchange, with the same devices at the same buses, whatever their ratings.
 fn has_same_limits(one: &Day, other: &Day) -> bool {
     let [own, others] = [one, other].map(|day| day.devices.iter().map(|it| (&it.id, it.bus)));
+    let mut ranges = one.exchange.ranges.iter().zip(&other.exchange.ranges);
     own.eq(others)
         && (one.band, one.forecast_error) == (other.band, other.forecast_error)
-        && one.exchange.ranges == other.exchange.ranges
+        && ranges.all(|(own, other)| other[0] <= own[0] && own[1] <= other[1])
         && one.network == other.network
 }
 

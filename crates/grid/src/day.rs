@@ -361,14 +361,25 @@ impl Day {
             return regulated.collect();
         }
         let fixed = (self.loads.iter()).filter_map(|it| Some((it.bus, it.swing(profiles, error)?)));
-        let plants = self.devices.iter().filter(|it| it.kind.is_weather());
-        // One that falls short was asked for more than its firm power, and still has that.
-        let flexible = plants.filter_map(|plant| {
-            let (curve, most) = (plant.curve.as_ref()?, plant.range(profiles).1);
-            let [low, high] = curve.span([self.firm_part(most), most], 0.0);
-            Some((plant.bus, high - low))
-        });
+        let plants = self
+            .devices
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.kind.is_weather() && it.1.curve.is_some());
+        let flexible = plants.map(|(index, plant)| (plant.bus, self.curve_swing(period, index)));
         regulated.chain(fixed).chain(flexible).collect()
+    }
+
+    /// How far a flexible plant's curve may move its Q, as it falls short.
+    pub(crate) fn curve_swing(&self, period: usize, device: usize) -> f64 {
+        let plant = &self.devices[device];
+        let Some(curve) = plant.curve.as_ref().filter(|_| plant.kind.is_weather()) else {
+            return 0.0;
+        };
+        // One that falls short was asked for more than its firm power, and still has that.
+        let most = plant.range(&self.profiles[period]).1;
+        let [low, high] = curve.span([self.firm_part(most), most], 0.0);
+        high - low
     }
 
     /// [`Self::period`] in half the time, as if the area stated no forecast error.

@@ -43,6 +43,8 @@ pub(crate) struct Meaning {
     pub controls: bool,
     /// Ratings that only a fuse, a relay, a standard type or an emergency rating gives, and self-discharge.
     pub indirect_limits: bool,
+    /// That a column such as `p_max_percent` is refused as a slip.
+    pub percent_slips: bool,
     /// That no curve, compensation or switched shunt is dropped, and that each counts over its whole range.
     pub whole_ranges: bool,
 }
@@ -62,6 +64,7 @@ impl Edition {
             supply_range: fourth,
             controls: fourth,
             indirect_limits: fourth,
+            percent_slips: fourth,
             whole_ranges: now,
         }
     }
@@ -120,6 +123,16 @@ impl AreaFiles {
         }
     }
 
+    /// Whether `area.toml` uses a key that an edition refused, and so has been edited since.
+    fn are_newer_than(&self, edition: Edition) -> bool {
+        crate::Settings::parse(&self.settings).is_ok_and(|it| {
+            let since_second = it.regulated_substation.is_some() || it.exchange != [None; 2];
+            let since_fourth =
+                it.voltage_margin != 0.0 || !it.locked.is_empty() || !it.regulators.is_empty();
+            since_second && edition < Edition::Second || since_fourth && edition < Edition::Fourth
+        })
+    }
+
     /// Runs `prove` on the day that a proof was made for, which alone decides whether it holds. If the
     /// files mean another day now, that one decides its validity.
     pub fn prove_stored<T, E: From<crate::Error>>(
@@ -134,15 +147,29 @@ impl AreaFiles {
         if basis == Edition::Current.into() {
             return Ok((proved, Validity::Current));
         }
+        let read_as = |edition: Edition| {
+            // An archived file's spare columns can't be renamed.
+            let meaning = Meaning {
+                percent_slips: false,
+                ..edition.meaning()
+            };
+            let mut day = Area::parse_as(self, meaning)?.day(conditions)?;
+            // Which stretch of a curve to offer is the prover's choice, and no part of the files' meaning.
+            if day.devices == then.devices {
+                day.caps.clone_from(&then.caps);
+            }
+            crate::Result::Ok(day)
+        };
         let was_meant = || {
-            self.day_as(Edition::Fourth, conditions)
+            read_as(Edition::Fourth)
                 .is_ok_and(|it| it.asks_no_more_than(&then) || prove(&it).is_ok())
         };
         let lapsed = || match basis {
+            Basis::Reading(edition) if self.are_newer_than(edition) => Validity::Untied,
             Basis::Day(_) if !was_meant() => Validity::Untied,
             _ => Validity::Outdated,
         };
-        let Ok(now) = self.day_as(Edition::Current, conditions) else {
+        let Ok(now) = read_as(Edition::Current) else {
             return Ok((proved, lapsed()));
         };
         if basis == Edition::First.into() && now.has_firm_power_below_a_least() {

@@ -36,7 +36,12 @@ const WITH_FINDINGS: Envelope = Envelope {
     version: 4,
     ..SCHEDULE
 };
-/// The same, with only the leaf of its findings.
+/// The same, with only the digest of its findings.
+const FINDINGS_DIGESTED: Envelope = Envelope {
+    version: 6,
+    ..SCHEDULE
+};
+/// The same with their leaf, as 0.4.0 gave it.
 const FINDINGS_WITHHELD: Envelope = Envelope {
     version: 5,
     ..SCHEDULE
@@ -207,14 +212,16 @@ impl fmt::Display for FallbackReason {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum GridPart {
     Whole(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Its leaf.
+    /// Its leaf, as releases up to 0.4.0 gave it. Nothing shows that it is no inner node.
     Withheld(Digest),
+    Digested(Digest),
 }
 
 impl GridPart {
     fn leaf(&self) -> Digest {
         match self {
-            Self::Whole(bytes) => named_leaf("grid", bytes),
+            Self::Whole(bytes) => named_leaf("grid", Digest::of(bytes)),
+            Self::Digested(digest) => named_leaf("grid", *digest),
             Self::Withheld(leaf) => *leaf,
         }
     }
@@ -224,14 +231,27 @@ impl GridPart {
 enum FindingsPart {
     /// With the JSON that they were read from.
     Whole(Box<Findings>, String),
-    /// Their leaf.
+    /// Their leaf, as in [`GridPart::Withheld`].
     Withheld(Digest),
+    /// With their [`Stamped::edition`].
+    Digested(Digest, u8),
+}
+
+/// That of the schedules which this release makes.
+const EDITION: u8 = 5;
+
+#[derive(Serialize, Deserialize)]
+struct Stamped<T> {
+    edition: u8,
+    #[serde(flatten)]
+    findings: T,
 }
 
 impl FindingsPart {
     fn leaf(&self) -> Digest {
         match self {
-            Self::Whole(_, json) => named_leaf("findings", json.as_bytes()),
+            Self::Whole(_, json) => named_leaf("findings", Digest::of(json.as_bytes())),
+            Self::Digested(digest, _) => named_leaf("findings", *digest),
             Self::Withheld(leaf) => *leaf,
         }
     }
@@ -256,7 +276,11 @@ impl Schedule {
 
     /// The same, with the grid's own schedule and what the scheduler found.
     pub fn with_grid(header: Header, parts: Vec<Part>, grid: Vec<u8>, findings: Findings) -> Self {
-        let json = serde_json::to_string(&findings).expect("findings always encode");
+        let stamped = Stamped {
+            edition: EDITION,
+            findings: &findings,
+        };
+        let json = serde_json::to_string(&stamped).expect("findings always encode");
         Self::of(
             header,
             parts,
@@ -276,7 +300,7 @@ impl Schedule {
         leaves.extend(parts.iter().map(|part| leaf(&part.as_delivered())));
         let bases: Vec<_> = parts.iter().map(|part| part.basis).collect();
         if bases.iter().any(|it| *it != it.as_delivered()) {
-            leaves.push(named_leaf("bases", &to_bytes(&bases)));
+            leaves.push(named_leaf("bases", Digest::of(&to_bytes(&bases))));
         }
         leaves.extend(findings.as_ref().map(FindingsPart::leaf));
         leaves.extend(grid.as_ref().map(GridPart::leaf));
@@ -307,7 +331,32 @@ impl Schedule {
     }
 
     pub fn withholds_findings(&self) -> bool {
-        matches!(self.findings, Some(FindingsPart::Withheld(_)))
+        matches!(
+            self.findings,
+            Some(FindingsPart::Withheld(_) | FindingsPart::Digested(..))
+        )
+    }
+
+    /// Which reading of areas' files its scheduler's release had: 3 up to 0.3.0, 4 in 0.4.0, and so on.
+    pub fn edition(&self) -> u8 {
+        match &self.findings {
+            None => 3,
+            Some(FindingsPart::Withheld(_)) => 4,
+            Some(FindingsPart::Digested(_, edition)) => *edition,
+            Some(FindingsPart::Whole(_, json)) => {
+                serde_json::from_str(json).map_or(4, |it: Stamped<()>| it.edition)
+            }
+        }
+    }
+
+    /// Whether a bare hash follows its last area, at a place where an inner node gives the same ID.
+    pub fn may_hide_areas(&self) -> bool {
+        let is_bare = match &self.findings {
+            Some(findings) => matches!(findings, FindingsPart::Withheld(_)),
+            None => matches!(self.grid, Some(GridPart::Withheld(_))),
+        };
+        // After the header and an even number of areas, it is the sibling of a leaf.
+        is_bare && self.parts.len() % 2 == 1
     }
 
     /// Each kind of limit that it breaks, however slightly, and whether that may be avoidable.
@@ -347,7 +396,10 @@ impl Schedule {
         Self {
             header: self.header.clone(),
             parts: self.parts.clone(),
-            grid: self.grid.as_ref().map(|it| GridPart::Withheld(it.leaf())),
+            grid: self.grid.as_ref().map(|it| match it {
+                GridPart::Whole(bytes) => GridPart::Digested(Digest::of(bytes)),
+                withheld => withheld.clone(),
+            }),
             findings: self.findings.clone(),
             tree: self.tree.clone(),
         }
@@ -355,9 +407,14 @@ impl Schedule {
 
     /// As areas and operators get it: with the same ID, and neither [`Self::grid`] nor [`Self::findings`].
     pub fn for_parties(&self) -> Self {
-        let leaf = self.findings.as_ref().map(FindingsPart::leaf);
+        let findings = self.findings.as_ref().map(|it| match it {
+            FindingsPart::Whole(_, json) => {
+                FindingsPart::Digested(Digest::of(json.as_bytes()), self.edition())
+            }
+            withheld => withheld.clone(),
+        });
         Self {
-            findings: leaf.map(FindingsPart::Withheld),
+            findings,
             ..self.withholding_grid()
         }
     }
@@ -367,6 +424,9 @@ impl Schedule {
         match (&self.grid, &self.findings) {
             (Some(grid), Some(FindingsPart::Withheld(leaf))) => {
                 FINDINGS_WITHHELD.seal(&(&self.header, parts, grid, leaf))
+            }
+            (Some(grid), Some(FindingsPart::Digested(digest, edition))) => {
+                FINDINGS_DIGESTED.seal(&(&self.header, parts, grid, digest, edition))
             }
             (Some(grid), Some(FindingsPart::Whole(_, json))) => {
                 WITH_FINDINGS.seal(&(&self.header, parts, grid, json))
@@ -407,6 +467,12 @@ impl Schedule {
             let (parts, findings) = (StoredPart::unpack_all(parts)?, FindingsPart::Withheld(leaf));
             return Ok(Self::of(header, parts, Some(grid), Some(findings)));
         }
+        if FINDINGS_DIGESTED.contents(bytes).is_ok() {
+            let (header, parts, grid, digest, edition) = FINDINGS_DIGESTED.open(bytes)?;
+            let findings = FindingsPart::Digested(digest, edition);
+            let parts = StoredPart::unpack_all(parts)?;
+            return Ok(Self::of(header, parts, Some(grid), Some(findings)));
+        }
         let (header, parts) = SCHEDULE.open(bytes)?;
         Ok(Self::new(header, StoredPart::unpack_all(parts)?))
     }
@@ -444,8 +510,8 @@ fn identify(header: &Header, root: Digest) -> ScheduleId {
     merkle::node(leaf(header), root)
 }
 
-fn named_leaf(name: &str, bytes: &[u8]) -> Digest {
-    merkle::leaf(&[name.as_bytes(), &Digest::of(bytes).0[..]].concat())
+fn named_leaf(name: &str, contents: Digest) -> Digest {
+    merkle::leaf(&[name.as_bytes(), &contents.0[..]].concat())
 }
 
 fn leaf(value: &impl Serialize) -> Digest {

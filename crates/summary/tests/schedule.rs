@@ -226,3 +226,18 @@ fn a_larger_imbalance_hides_no_overload() {
         ]
     );
 }
+
+#[test]
+fn only_a_bare_hash_can_stand_for_further_areas() {
+    let whole = schedule(3);
+    let delivery = whole.delivery(&whole.parts()[0].area).unwrap().encode();
+    let others = delivery.last_chunk::<32>().unwrap();
+    let cut = Schedule::new(whole.header().clone(), whole.parts()[..1].to_vec()).encode();
+    let forged =
+        |form: u8| Schedule::decode(&[b"FGSC\x03", &cut[5..], &[form], others].concat()).unwrap();
+    assert!(forged(1).id() == whole.id() && forged(1).may_hide_areas());
+    assert_ne!(forged(2).id(), whole.id());
+    let given = with_findings(Ending::Optimal, &[], FallbackReason::Missing).for_parties();
+    let given = Schedule::decode(&given.encode()).unwrap();
+    assert_eq!((given.may_hide_areas(), given.edition()), (false, 5));
+}

@@ -81,14 +81,14 @@ impl<'a> Verifier<'a> {
         })
     }
 
-    /// Confirms one period of the day.
-    pub fn period(&self, period: usize, cells: &Cells) -> Result<(), Refused> {
+    /// Confirms one period of the day. Gives the most that dead bands move its exchange by, in MVA.
+    pub fn period(&self, period: usize, cells: &Cells) -> Result<f64, Refused> {
         (self.confirm(period, cells)).map_err(|cause| Refused::Period { period, cause })
     }
 
     /// Shorter edges have tighter bounds, so each try halves those that the last one blamed. Where it
     /// blamed a witness, and a knee may lie between the ends of the band, it halves that.
-    fn confirm(&self, index: usize, cells: &Cells) -> Result<(), Cause> {
+    fn confirm(&self, index: usize, cells: &Cells) -> Result<f64, Cause> {
         let (day, mut skeleton) = (self.claim.day, Skeleton::new(cells)?);
         let period = (index, &day.period(index));
         let witnesses = self.fit(period, cells, &skeleton)?;
@@ -102,10 +102,15 @@ impl<'a> Verifier<'a> {
                         .confirm(needs_drift, effort, &mut tubes[effort as usize])
                 });
             let exchange = Exchanges(each.collect::<Result<_, _>>()?);
-            self.set(index, (cells, skeleton), &exchange)
+            self.set(index, (cells, skeleton), &exchange)?;
+            Ok(exchange.play_mva())
         };
         let (mut effort, mut parts, mut halvings, mut spent) = (Effort::Usual, 1, 0, 0);
-        while let Err(Setback { cause, edges }) = attempt(&skeleton, parts, effort) {
+        loop {
+            let Setback { cause, edges } = match attempt(&skeleton, parts, effort) {
+                Ok(play_mva) => return Ok(play_mva),
+                Err(setback) => setback,
+            };
             spent += parts;
             let is_stuck = edges.is_empty() || halvings >= PATIENCE;
             match (effort, period.1.has_ramps()) {
@@ -118,7 +123,6 @@ impl<'a> Verifier<'a> {
                 }
             }
         }
-        Ok(())
     }
 
     /// The witnesses, once they keep their devices' limits exactly.
@@ -180,7 +184,12 @@ impl<'a> Verifier<'a> {
         for (axis, limit) in limits.sides() {
             let reach = Interval::of(facets::reach(&facets, axis));
             if !is_kept(reach + tolerance + exchange.drift(axis), limit) {
-                return Err(Cause::Limit(limits.describe(axis)).into());
+                // The drift takes its gains over whole stars, which shorter edges shrink. With knees, the band is halved instead.
+                let may_help =
+                    is_kept(reach + tolerance, limit) && !self.claim.day.period(index).has_ramps();
+                let edges = may_help
+                    .then(|| exchange.drifting(axis, skeleton, limit - (reach + tolerance).high));
+                return Err(Cause::Limit(limits.describe(axis)).at(edges.unwrap_or_default()));
             }
         }
         Ok(())

@@ -133,7 +133,8 @@ fn verdict(change: impl FnOnce(&mut Draft)) -> Result<(), String> {
         play: vec![draft.play],
         covers_drift: draft.covers_drift,
     };
-    (Verifier::new(&claim).and_then(|it| it.period(1, &draft.cells))).map_err(|it| it.to_string())
+    (Verifier::new(&claim).and_then(|it| it.period(1, &draft.cells).map(drop)))
+        .map_err(|it| it.to_string())
 }
 
 /// Each change is refused with these words.

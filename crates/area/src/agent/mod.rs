@@ -3,6 +3,7 @@
 
 mod archiver;
 mod claims;
+mod confine;
 mod meter_log;
 mod metering;
 mod publisher;
@@ -20,6 +21,7 @@ use protocol::{Client, Error, Session};
 use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
+pub use confine::Confine;
 pub use meter_log::{MeterLog, MeterRows, Outlet};
 pub(crate) use site::next_gate;
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};

@@ -8,13 +8,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::maybe_done;
-use ledger::{AreaView, Rule};
+use ledger::{AreaView, Limits, Rule};
 use protocol::{Error, Submission};
 use summary::{Basis, Digest, FallbackReason, Quality};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use super::{Agent, Files, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive};
+use super::{
+    Agent, Confine, Files, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive,
+};
 use crate::Saved;
 
 /// How long a summary that was refused for what it is waits before it is offered again.
@@ -30,6 +32,8 @@ struct Task {
     /// By revision, since a tie that switches and switches back has still made the summary stale.
     ties: u64,
     input: Result<Digest, String>,
+    /// What its set is cut to.
+    limits: Option<Limits>,
 }
 
 /// What outlives one task.
@@ -44,6 +48,17 @@ struct Sent {
     has_given_up: AtomicBool,
     /// The last attempt at a summary failed, and so may the next. An input that can't be used is no attempt.
     is_failing: AtomicBool,
+    /// Whether a summary has been refused for its limits. Most areas are far within their enrolment, and a cut costs work.
+    is_confined: watch::Sender<bool>,
+}
+
+impl Sent {
+    fn limits(&self, view: &AreaView) -> Option<Limits> {
+        view.status
+            .terms
+            .limits
+            .filter(|_| *self.is_confined.borrow())
+    }
 }
 
 impl<S: Site> Agent<'_, S> {
@@ -58,6 +73,7 @@ impl<S: Site> Agent<'_, S> {
             archived_before: 0.into(),
             has_given_up: (status.basis.reason() == Some(FallbackReason::Uncertified)).into(),
             is_failing: false.into(),
+            is_confined: watch::Sender::new(false),
         };
         tokio::select! {
             biased;
@@ -80,6 +96,7 @@ impl<S: Site> Agent<'_, S> {
                 cycle: view.cycle.number,
                 ties: view.ties_revision,
                 input: digest(&input),
+                limits: sent.limits(&view),
             };
             let inherited = inherited.filter(|it| task.input == Ok(it.0));
             let is_kept = inherited.is_some() && view.status.basis.reason().is_none();
@@ -168,6 +185,7 @@ impl<S: Site> Work<'_, S> {
             };
             view.cycle.number != self.task.cycle
                 || view.ties_revision != self.task.ties
+                || self.sent.limits(view) != self.task.limits
                 || (is_own || self.is_kept) && is_undone
         });
         let changed = async {
@@ -181,9 +199,11 @@ impl<S: Site> Work<'_, S> {
                 changes.changed().await.ok();
             }
         };
+        let mut confined = self.sent.is_confined.subscribe();
         tokio::select! {
             biased;
             _ = moved_on => {}
+            _ = confined.changed() => {}
             () = changed => {}
         }
     }
@@ -219,7 +239,9 @@ impl<S: Site> Work<'_, S> {
     async fn summarise(&self, study: &Study<S::Day>) -> Result<String, Error> {
         let (sender, coarse) = oneshot::channel();
         let sender = self.agent.coarse.then_some(sender);
-        let mut full = pin!(maybe_done(self.agent.site.summarise(&study.day, sender)));
+        let confined = self.task.limits.map(|it| study.day.within(it));
+        let day = confined.as_ref().unwrap_or(&study.day);
+        let mut full = pin!(maybe_done(self.agent.site.summarise(day, sender)));
         // The work starts while the withdrawal is on its way.
         _ = futures::poll!(&mut full);
         if self.may_be_current() {
@@ -337,6 +359,10 @@ impl<S: Site> Work<'_, S> {
                 Err(error) if will_stand(&error) => {
                     let is_spent = |at, own| (at, own) == (cycle, summary) && !may_be_named;
                     store.remove_proofs(is_spent).await;
+                    if error.rule() == Some(Rule::Limits) && !*self.sent.is_confined.borrow() {
+                        self.sent.is_confined.send_replace(true);
+                        return pending().await;
+                    }
                     self.await_leave(error.to_string()).await?;
                 }
                 outcome => drop(survive(outcome)?),

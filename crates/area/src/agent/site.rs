@@ -159,7 +159,7 @@ pub enum Progress {
 
 /// Dropping one of these futures abandons its work.
 pub trait Site: Send + Sync {
-    type Day: Clone + Send + Sync;
+    type Day: super::Confine;
     /// What a pass leaves for [`Site::follow`].
     type Checked: Send;
 

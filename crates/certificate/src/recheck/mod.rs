@@ -41,13 +41,13 @@ pub fn check_by(
     progress: &(dyn Fn(usize) + Sync),
 ) -> Result<Certified, Rejected> {
     let record = Record::new(day, &summary, &evidence)?;
-    record.check_plans()?;
+    let most_chosen = record.check_plans()?;
     let count = AtomicUsize::new(0);
     let advance = || progress(count.fetch_add(1, Relaxed) + 1);
     let doubted = (method == Method::Quickest).then(|| quick::doubted(&record, &advance));
     let doubted = (doubted.flatten()).unwrap_or_else(|| Vec::from_iter(0..day.periods));
     count.store(day.periods - doubted.len(), Relaxed);
-    plain::confirm(&record, &doubted, &advance)?;
+    plain::confirm(&record, &doubted, most_chosen, &advance)?;
     // Last, so that a claim which is false is refused for that.
     let encoded = Encoded::new(&summary);
     if evidence.summary != encoded.digest() {

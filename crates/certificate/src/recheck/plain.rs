@@ -5,17 +5,21 @@ use num_complex::Complex32;
 use rayon::prelude::*;
 use verifier::{Cause, Cells, Claim, Refused, Verifier};
 
-use super::record::{CHANGED, Record, Sheet};
+use super::record::{CHANGED, Record, Sheet, TOO_TOLERANT};
 use crate::physics::{CENTRE, Unproven};
 use crate::{Decoder, Flows, LANES, Rejected};
 
 /// How far a power flow may be from its exact solution, in MVA.
 const FLOW_ERROR_MVA: f64 = 1e-5;
 
-/// Confirms some periods, with the links.
+/// A prover's tolerance for the dead bands may be this many times the verifier's bound on them. It doubles a small one.
+const LOOSEST_PLAY: f64 = 3.0;
+
+/// Confirms some periods, with the links. Each may have the `most_chosen` tolerance, besides that for its dead bands.
 pub fn confirm(
     record: &Record,
     periods: &[usize],
+    most_chosen: f64,
     advance: &(dyn Fn() + Sync),
 ) -> Result<(), Rejected> {
     if periods.is_empty() {
@@ -32,7 +36,11 @@ pub fn confirm(
     let claim = claim(record);
     let verifier = Verifier::new(&claim)?;
     each(periods, |period| {
-        verifier.period(period, &cells(record, period, &record.sheet(period)?))?;
+        let play = verifier.period(period, &cells(record, period, &record.sheet(period)?))?;
+        let claimed = record.summary.periods[period].tolerance_mva;
+        if claimed.is_some_and(|it| it > most_chosen + LOOSEST_PLAY * play) {
+            return Err(Rejected::period(period, TOO_TOLERANT));
+        }
         advance();
         Ok(())
     })

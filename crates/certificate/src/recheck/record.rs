@@ -6,7 +6,7 @@ use grid::{Day, Period};
 use num_complex::Complex32;
 use summary::Summary;
 
-use crate::checker::{firm, hinted_outputs, most_nudge_mva, plans, proved_powers};
+use crate::checker::{firm, hinted_outputs, most_nudge_mva, plans, proved_powers, rows};
 use crate::energy::{self, Accounts, Offer, upgraded};
 use crate::outer::{Hint, offered};
 use crate::polygon::Polygon;
@@ -17,6 +17,7 @@ use crate::{
 /// Processors round the plan's power flow differently, by less than this.
 const SLACK_MVA: f64 = 1e-4;
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
+pub(super) const TOO_TOLERANT: &str = "its tolerance is too large";
 pub(super) const CHANGED: &str = "its witnesses no longer have the power flows on record, so the area's files or the evidence have changed";
 
 /// A summary and its evidence, which fit a day. Nothing in it is proved.
@@ -80,8 +81,8 @@ impl<'a> Record<'a> {
         &self.day
     }
 
-    /// The plans, and the tolerances that they allow.
-    pub(super) fn check_plans(&self) -> Result<(), Rejected> {
+    /// Gives the largest tolerance that the plans allow a summariser to choose.
+    pub(super) fn check_plans(&self) -> Result<f64, Rejected> {
         let plans = plans(&self.day);
         let most_tolerance = most_nudge_mva(&plans) - FREE_NUDGE_MVA + SLACK_MVA;
         for (index, (claimed, plan)) in self.summary.periods.iter().zip(plans).enumerate() {
@@ -92,13 +93,16 @@ impl<'a> Record<'a> {
                     "its plan is not the area's, so the area's files or the summary have changed";
                 return Err(Rejected::period(index, cause));
             }
-            // What dead bands add isn't the summariser's choice.
-            let is_chosen = !self.day.network.has_play();
-            if is_chosen && claimed.tolerance_mva.is_some_and(|it| it > most_tolerance) {
-                return Err(Rejected::period(index, "its tolerance is too large"));
+            // What dead bands add is known only once the period is proved.
+            let chosen = match self.day.network.has_play() {
+                true => self.sheet(index)?.draft.nudge_mva() - FREE_NUDGE_MVA,
+                false => claimed.tolerance_mva.unwrap_or(0.0),
+            };
+            if chosen > most_tolerance {
+                return Err(Rejected::period(index, TOO_TOLERANT));
             }
         }
-        Ok(())
+        Ok(most_tolerance)
     }
 
     pub(super) fn sheet(&self, period: usize) -> Result<Sheet, Rejected> {
@@ -166,11 +170,21 @@ impl<'a> Record<'a> {
     /// series is found within the set.
     pub fn errors_mva(&self) -> Option<Vec<f64>> {
         let accounts = Accounts::read(&self.summary)?;
+        let layout = accounts.layout();
         let of_period = |period: &summary::Period| {
-            let rows = period.facets.iter();
-            Vec::from_iter(rows.filter_map(|row| Facet::from_row(row, accounts.layout().poles)))
+            let read = period
+                .facets
+                .iter()
+                .filter_map(|row| Facet::from_row(row, layout.poles));
+            // Any further row or coefficient may cut the set, unseen.
+            Some(Vec::from_iter(read)).filter(|it| rows(it, layout) == period.facets)
         };
-        let facets = Vec::from_iter(self.summary.periods.iter().map(of_period));
+        let facets: Vec<_> = self
+            .summary
+            .periods
+            .iter()
+            .map(of_period)
+            .collect::<Option<_>>()?;
         let offer = |(index, period): (usize, &summary::Period)| {
             let triangulation = self.evidence.page_in(index, &mut Vec::new())?.triangulation;
             Some(Offer {

@@ -59,6 +59,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(file) = &args.save {
         protocol::pki::write_private(file, &EVIDENCE.encode(&evidence)?)?;
     }
+    if args.evidence.is_some() {
+        evidence.check_is_whole()?;
+    }
     let schedule = evidence.check(id)?;
     for proof in &args.proof {
         let area = prove_again(&schedule, proof, &args.proving)?;
@@ -87,6 +90,17 @@ async fn gather(client: &Client, id: ScheduleId) -> Result<Evidence> {
 }
 
 impl Evidence {
+    /// A file may have been cut down since it was saved.
+    fn check_is_whole(&self) -> Result<()> {
+        if Schedule::decode(&self.schedule)?.may_hide_areas() {
+            let doubt = "a withheld hash may stand for further areas: save the evidence again";
+            // Earlier releases gave operators no other form, and those check only their own areas.
+            ensure!(self.frozen.is_none(), doubt);
+            println!("--  {doubt}");
+        }
+        Ok(())
+    }
+
     /// Prints each finding, and stops at the first fault.
     fn check(&self, id: ScheduleId) -> Result<Schedule> {
         let schedule = Schedule::decode(&self.schedule)?;
@@ -149,9 +163,12 @@ impl Evidence {
 fn prove_again(schedule: &Schedule, proof: &Path, proving: &Proving) -> Result<String> {
     let (verdict, digest) = proving.run(|options| area::reprove_with(proof, options))?;
     // Only its own label says that an earlier release made a proof. The schedule's ID vouches for its age.
-    let is_of_earlier_release = schedule.findings().is_none() && !schedule.withholds_findings();
+    let labelled = match verdict.certified.evidence().basis()? {
+        grid::Basis::Reading(_) => 3,
+        grid::Basis::Day(_) => 4,
+    };
     ensure!(
-        verdict.validity != grid::Validity::Outdated || is_of_earlier_release,
+        verdict.validity != grid::Validity::Outdated || schedule.edition() <= labelled,
         "its set holds only for the files as a release before this schedule's read them, and not as they are read today"
     );
     conclude(&verdict)?;

@@ -167,7 +167,8 @@ fn check_spelling(table: &Table, meaning: Meaning) -> Result<()> {
 /// Whether a name is one slip from a column's, or has its words in any order, with any unit or none.
 fn resembles(name: &str, column: &str, meaning: Meaning) -> bool {
     const UNITS: [&str; 6] = ["mw", "kw", "mvar", "kvar", "mwh", "kwh"];
-    let is_unit = |word: &str| UNITS.contains(&word) || (meaning.controls && word == "percent");
+    let counts_percent = meaning.percent_slips || CONTROL_COLUMNS.contains(&column);
+    let is_unit = |word: &str| UNITS.contains(&word) || (counts_percent && word == "percent");
     let words = |name: &str| {
         let words = name.split(|it: char| !it.is_alphanumeric());
         let words = words.filter(|it| !it.is_empty() && !is_unit(it));

@@ -238,7 +238,7 @@ fn per_unit<'a>(
         // One that has less than its least gives just that.
         let lowest = least.min(flexible.power.re).min(0.0);
         [flexible.q_min, flexible.q_max] = curve.span([lowest, most.max(0.0)], 0.0);
-        (flexible.p_min, flexible.p_max, flexible.s_max) = (least.min(most), most, f64::INFINITY);
+        (flexible.p_min, flexible.p_max, flexible.s_max) = (least, most, f64::INFINITY);
     }
     if has_ranges {
         let most = flexible.most_active();

@@ -273,11 +273,13 @@ fn read(columns: &mut Columns) -> Option<Day> {
                 &[it.profile, it.limit_profile, it.q_profile.unwrap_or(0)],
             )
         });
-    (is_whole
-        && devices
-            .iter()
-            .all(|it| it.q_min <= it.q_max && it.p_min <= it.p_max))
-    .then_some(())?;
+    let has_ranges = |it: &Flexible| {
+        // 0.4.0 could leave the least of a plant with a curve above its most. Each period's range allows for that.
+        let is_crossed =
+            it.p_min > it.p_max && it.curve.is_some() && !it.kind.is_store() && it.store.is_none();
+        it.q_min <= it.q_max && (it.p_min <= it.p_max || is_crossed)
+    };
+    (is_whole && devices.iter().all(has_ranges)).then_some(())?;
     let exchange = ExchangeLimits::take(columns, "exchange")?.pop()?;
     let day = Day {
         area: columns.take_one("area")?,

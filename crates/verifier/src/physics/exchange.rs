@@ -7,6 +7,7 @@ use grid::Complex;
 use super::ByTerm;
 use crate::numbers::{Disc, Interval, Region, max, most};
 use crate::quadratic::peak;
+use crate::skeleton::{Edges, Skeleton};
 
 /// What the busbars draw in one part of the band. Lists are by busbar, and hold its F.
 #[derive(Clone)]
@@ -43,9 +44,29 @@ impl Exchanges {
 
     /// The most that forecast error adds to n · S.
     pub fn drift(&self, normal: Complex) -> f64 {
-        let added =
-            |k: usize| self.worst(|it, busbar| -it.against(normal, it.drifts[k][busbar]).low);
-        most((0..self.0[0].drifts.len()).map(|k| added(k).high))
+        most((0..self.0[0].drifts.len()).map(|place| self.drift_at(place, normal)))
+    }
+
+    /// The edges at the witness whose drift is furthest beyond some `room`.
+    pub fn drifting(&self, normal: Complex, skeleton: &Skeleton, room: f64) -> Edges {
+        let each = skeleton
+            .vertices
+            .keys()
+            .take(self.0[0].drifts.len())
+            .enumerate();
+        let each = each.map(|(place, k)| (self.drift_at(place, normal), k));
+        let worst = each
+            .filter(|it| it.0 > room)
+            .max_by(|a, b| a.0.total_cmp(&b.0));
+        let edges = skeleton.edges.keys().copied();
+        edges
+            .filter(|edge| worst.is_some_and(|it| edge.contains(it.1)))
+            .collect()
+    }
+
+    fn drift_at(&self, place: usize, normal: Complex) -> f64 {
+        self.worst(|it, busbar| -it.against(normal, it.drifts[place][busbar]).low)
+            .high
     }
 
     pub fn play_mva(&self) -> f64 {

@@ -1,5 +1,6 @@
 //! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
 
+mod confine;
 mod cover;
 mod effort;
 mod pace;
