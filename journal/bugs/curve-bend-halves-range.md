@@ -8,4 +8,4 @@ State: open. Rank 3.
 - **Fix:** None. Taking the bend as an error at every witness would, by our estimate, take 1 MVA off each side of the worst set, and so leave out its plan.
   It needs a gap for each edge, as Q(U) has. The tracer, the stored witnesses, `dispatch` and the outputs across the band must then all follow a bent curve. That was not built.
 - **Cost:** None. The set is safe, and `outer` holds the whole curve.
-- **Test:** None.
+- **Test:** Its script in `tests/bugs` is an expected failure.

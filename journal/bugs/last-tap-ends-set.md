@@ -9,3 +9,4 @@ State: open. Rank 3.
 - **Cost:** Such a day has a larger tolerance. Any other set still stops where the taps run out. A day with regulators takes two more power flows a period.
 - **Test:** `taps_that_run_out_whatever_the_devices_do_leave_a_set` in `crates/summariser/tests/summaries/regulators.rs`.
 - **Reopened:** The fix left the case that this account admits. No test shows it yet.
+- **Left:** Its script in `tests/bugs` is an expected failure: a set has 1.3 MW of a battery's 4.

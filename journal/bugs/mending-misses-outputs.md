@@ -8,4 +8,4 @@ State: open. Rank 2.
 - **Fix:** Where a series fails, it is tried again with the blends read at the efficiencies that the evidence holds. The stores are judged at their new ones.
 - **Cost:** A failure takes twice as long after such a change. Evidence from before version 7 holds no efficiencies, and gets no such try. Mending is still a local search, period by period. The tester's 7,216 series were not run again.
 - **Test:** `tests/bugs/certify/mending-misses-outputs.py`, seen to fail without the fix.
-- **Reopened:** The fix left the case that this account admits. No test shows it yet.
+- **Reopened:** The fix left the case that this account admits. `tests/bugs/certify/mending-misses-preparation.py` shows it, as an expected failure.
