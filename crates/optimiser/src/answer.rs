@@ -58,6 +58,7 @@ impl Answer {
         }
         // Each bound holds for a schedule with no more violation, unless it was for another valley.
         let mut bound = strict.bound;
+        bound.floor = own.bound.floor;
         bound.cost = best.cost - unproven;
         if own.bound.cost < bound.cost || own.bound.cost > best.cost {
             own.bound = bound;
@@ -139,6 +140,7 @@ impl Answer {
             setpoints,
             periods,
             costs: costs.with(violations),
+            cost_floor: found.bound.floor * to_money,
             penalty: penalty * to_money,
             stored_energy_spent: spent * to_money,
             stored_energy_prices,

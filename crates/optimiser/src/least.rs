@@ -16,7 +16,9 @@ use crate::incumbent::Incumbent;
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
 use crate::ramp::Warm;
 use crate::search::search;
-use crate::secure::{Losses, audit, concede, forget_concessions, mend, set_watches};
+use crate::secure::{
+    Losses, audit, concede, forget_concessions, mend, set_watches, with_fresh_limits,
+};
 use crate::starts::Starts;
 use crate::straight;
 
@@ -59,6 +61,21 @@ pub fn optimise(
 
 /// The same within these rules. A period that breaks a limit also starts from where earlier solves' searches ended.
 pub fn optimise_from(
+    leads: &Leads,
+    grid: &Transmission,
+    rules: &Rules,
+    outlooks: &[Outlook],
+    areas: &[Area],
+    most_threads: usize,
+    haste: Hurry,
+) -> Outcome {
+    with_fresh_limits(grid, rules, haste, |rules| {
+        optimise_as_taught(leads, grid, rules, outlooks, areas, most_threads, haste)
+    })
+}
+
+/// It trusts all that the rules carry from the last cycle.
+fn optimise_as_taught(
     leads: &Leads,
     grid: &Transmission,
     rules: &Rules,
@@ -148,7 +165,7 @@ pub fn optimise_from(
     })
 }
 
-fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
+pub fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
     let periods = |it: &Outcome| {
         (
             it.security
@@ -158,8 +175,12 @@ fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
             it.security.unsecured().count(),
         )
     };
-    let is_as_lawful = weighed(&own.violations) <= (1.0 + CLEAR_SHARE) * weighed(&other.violations);
-    own.ending != Ending::Failed && is_as_lawful && periods(own) < periods(other)
+    is_as_lawful(own, other) && periods(own) < periods(other)
+}
+
+pub fn is_as_lawful(own: &Outcome, other: &Outcome) -> bool {
+    own.ending != Ending::Failed
+        && weighed(&own.violations) <= (1.0 + CLEAR_SHARE) * weighed(&other.violations)
 }
 
 fn lessen_violation(

@@ -42,4 +42,4 @@ pub use network::{Breach, GridState};
 pub use problem::{Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Ramp, Rules};
 pub use secure::{Harm, ReactiveBreach, reactive_study};
 pub use summary::Violations;
-pub use transmission::{Bus, Outlook, Transmission};
+pub use transmission::{Bus, Outlook, Role, Transmission};

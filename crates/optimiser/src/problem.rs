@@ -21,7 +21,7 @@ pub struct Rules {
     pub carried: Option<(Vec<u8>, usize)>,
 }
 
-/// A generator that is out counts as being at its `Pmin`.
+/// A generator that is out counts as being [at rest](crate::Role::resting_mw).
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Ramp {
     pub generator: usize,
@@ -113,6 +113,8 @@ pub struct Outcome {
     pub setpoints: Vec<Vec<Vec<f64>>>,
     pub periods: Vec<GridState>,
     pub costs: Costs,
+    /// A weak lower bound that no limit of the grid enters.
+    pub cost_floor: f64,
     /// The part of the cost that is for violations.
     pub penalty: f64,
     /// The part of the cost that is the worth of stored energy: what the plans would have left after

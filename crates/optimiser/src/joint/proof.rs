@@ -18,6 +18,8 @@ const HARMLESS_SHARE: f64 = 0.2;
 
 /// A lower bound on the cost of an hour of each period.
 pub struct Bound {
+    /// The bound with every price at zero.
+    pub floor: f64,
     pub cost: f64,
     /// What it would be if each area whose own part won't tighten were taken at its word,
     /// and losses were linear. No further steps would mend either.
@@ -30,6 +32,7 @@ pub struct Bound {
 
 impl Bound {
     pub const NONE: Self = Self {
+        floor: f64::NEG_INFINITY,
         cost: f64::NEG_INFINITY,
         trusting: f64::NEG_INFINITY,
         on_plan: None,
@@ -157,6 +160,7 @@ impl Joint<'_> {
             return floor;
         }
         Bound {
+            floor: floor.cost,
             cost: floor.cost.max(trusting - gain),
             trusting,
             on_plan: None,
@@ -176,6 +180,7 @@ impl Joint<'_> {
         Bound {
             cost,
             trusting: cost,
+            floor: cost,
             on_plan: None,
             voltages,
         }

@@ -4,7 +4,7 @@ use grid::Complex;
 
 use super::jacobian::{Equations, Powers};
 use super::{Outage, Topology};
-use crate::{GridState, Outlook, Transmission};
+use crate::{GridState, Outlook, Role, Transmission};
 
 /// Stands in for a limit that is infinite.
 const MOST_OUTPUT: f64 = 1e6;
@@ -62,12 +62,13 @@ impl<'a> Point<'a> {
             let bus = grid.numbers[unit.bus].filter(|bus| runs && topology.is_live[*bus])?;
             let range = outlook.output_range(case, row);
             let range = range.map(|mw| mw.clamp(-MOST_OUTPUT, MOST_OUTPUT));
+            let role = Role::of(case, row, outlook);
             Some(Unit {
                 bus,
                 output: state.generation[row],
                 range,
-                weights: [*responses.get(row).unwrap_or(&0.0), range[1] - range[0]],
-                holds_voltage: unit.q_max > unit.q_min,
+                weights: role.weights(*responses.get(row).unwrap_or(&0.0), range),
+                holds_voltage: role.holds_voltage(unit),
             })
         };
         let mut units: Vec<_> = case.generators.iter().enumerate().map(unit).collect();

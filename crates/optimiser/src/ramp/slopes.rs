@@ -6,7 +6,7 @@ use summary::{Element, Kind};
 
 use crate::network::{Dispatch, Model};
 use crate::transmission::Conditions;
-use crate::{GridState, Ramp};
+use crate::{GridState, Ramp, Role};
 
 /// A ramp that output limits force open is opened this much further, in MW.
 const LEAST_ROOM: f64 = 1e-4;
@@ -46,7 +46,7 @@ impl<'a> Slopes<'a> {
             for (period, outlook) in outlooks.iter().enumerate() {
                 let (level, range) = match is_on && !outlook.generators_out.contains(&row) {
                     true => (0.0, outlook.finite_output_range(grid.case(), row)),
-                    false => (generator.p_min, [0.0; 2]),
+                    false => (Role::resting_mw(generator), [0.0; 2]),
                 };
                 let jump = level_before.map(|before| level - before);
                 let stated = match jump.filter(|it| it.is_finite()) {

@@ -1,6 +1,8 @@
 //! The guards that one cycle's schedule leaves to the next cycle's solve, in whichever scheduler.
 //!
-//! They are only a start: each is checked and fitted again, so a stale one costs steps and nothing else.
+//! Those of flows and needs are only a start, since each check fits them again. No check does that for a limit on
+//! a transfer, or for a concession. So those are carried only to the same equipment, and a limit that binds is
+//! [found afresh](super::afresh).
 
 use std::collections::BTreeSet;
 
@@ -12,10 +14,10 @@ use super::check::{AIMED, Checked, NOTED, rating};
 use super::guard::{Fit, Guard, Key, Source, Subject};
 use super::watch::Learnt;
 use crate::outage::Point;
-use crate::{Rules, Transmission};
+use crate::{Outlook, Role, Rules, Transmission};
 
-/// A limit on a transfer is eased by this factor each cycle, since no check shows it to be too low.
-const LOOSENING: f64 = 1.005;
+/// A limit on a transfer binds from this share of it.
+const BINDING: f64 = 0.98;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Legacy {
@@ -33,6 +35,9 @@ pub struct Hindsight {
 
 #[derive(Serialize, Deserialize)]
 pub struct Carried {
+    equipment: Digest,
+    /// Whether a limit on a transfer binds, or is broken.
+    is_limited: bool,
     suspects: Vec<usize>,
     fits: Vec<Packed>,
 }
@@ -55,7 +60,40 @@ fn fingerprint(grid: &Transmission, rules: &Rules) -> Digest {
     let contingencies =
         Vec::from_iter(contingencies.map(|it| (&it.branches, &it.generators, &it.dc_lines)));
     let counts = [grid.case().generators.len(), grid.case().dc_lines.len()];
-    Digest::of(&to_bytes(&("guards 2", branches, contingencies, counts)))
+    Digest::of(&to_bytes(&("guards 3", branches, contingencies, counts)))
+}
+
+/// Of the whole case, the responses, and what is out or idle in a period.
+pub fn equipment(grid: &Transmission, rules: &Rules, outlook: &Outlook) -> Digest {
+    let out = [
+        &outlook.branches_out,
+        &outlook.generators_out,
+        &outlook.dc_lines_out,
+    ];
+    let is_idle = |row: &usize| Role::of(grid.case(), *row, outlook) == Role::Idle;
+    let idle = Vec::from_iter((0..grid.case().generators.len()).filter(is_idle));
+    Digest::of(&to_bytes(&(
+        grid.digest(),
+        &rules.responses,
+        out.map(BTreeSet::from_iter),
+        idle,
+    )))
+}
+
+impl Legacy {
+    pub fn is_limited(&self) -> bool {
+        self.periods.iter().flatten().any(|it| it.is_limited)
+    }
+
+    /// Returns whether it had any.
+    pub fn forget_transfers(&mut self) -> bool {
+        let is_transfer = |it: &mut Packed| matches!(it.key.1, Subject::Transfer(_));
+        let islands = self.periods.iter_mut().flatten();
+        islands
+            .map(|it| it.fits.extract_if(.., is_transfer).count())
+            .sum::<usize>()
+            > 0
+    }
 }
 
 fn to_bytes(value: &impl Serialize) -> Vec<u8> {
@@ -92,7 +130,13 @@ pub fn forget_concessions(grid: &Transmission, rules: &Rules, bytes: &mut Vec<u8
 
 impl Carried {
     /// Guards that are far from binding are dropped, so that they don't gather from cycle to cycle.
-    pub fn new(learnt: &Learnt, point: &Point, checked: &Checked, keeps_concessions: bool) -> Self {
+    pub fn new(
+        learnt: &Learnt,
+        point: &Point,
+        checked: &Checked,
+        equipment: Digest,
+        keeps_concessions: bool,
+    ) -> Self {
         let is_lost = |it: &Guard| {
             it.share(point) > 1.0
                 || checked
@@ -127,12 +171,18 @@ impl Carried {
                 weight: (keeps_concessions && it.is_conceded() && is_lost(it)).then_some(it.weight),
             });
         Self {
+            equipment,
+            is_limited: learnt
+                .fitted
+                .values()
+                .any(|it| matches!(it.key.1, Subject::Transfer(_)) && it.share(point) > BINDING),
             suspects: learnt.suspects.iter().copied().collect(),
             fits: fits.collect(),
         }
     }
 
-    pub fn teach(&self, learnt: &mut Learnt, point: &Point) {
+    pub fn teach(&self, learnt: &mut Learnt, point: &Point, equipment: Digest) {
+        let is_same = self.equipment == equipment;
         let grid = point.grid;
         let is_studied = |it: &usize| point.topology.studied.binary_search(it).is_ok();
         let exists = |source: Source| match source {
@@ -160,7 +210,7 @@ impl Carried {
                 Subject::Flow(place, end) if exists(Source::End(place, end)) => {
                     Some(AIMED * rating(grid, place))
                 }
-                Subject::Transfer(_) => radius.map(|it| LOOSENING * f64::from(it)),
+                Subject::Transfer(_) if is_same => radius.map(f64::from),
                 Subject::Need(_) => None,
                 _ => continue,
             };
@@ -171,9 +221,11 @@ impl Carried {
             let is_whole = is_studied(&key.0) && terms.iter().all(|it| exists(it.0));
             if is_whole && radius.is_none_or(f64::is_finite) && fit.at(point).is_finite() {
                 let mut guard = Guard::new(*key, fit, radius);
-                guard.least_share = f64::from(*least_share);
+                if is_same {
+                    guard.least_share = f64::from(*least_share);
+                }
                 guard.weight = weight
-                    .filter(|it| *it > 0.0)
+                    .filter(|it| is_same && *it > 0.0)
                     .unwrap_or(1.0)
                     .min(guard.weight);
                 learnt.fitted.insert(*key, guard);

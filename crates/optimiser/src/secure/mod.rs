@@ -6,6 +6,7 @@
 //! again as the dispatch moves. The [`report`] rests only on a check of the schedule itself.
 
 mod abandon;
+mod afresh;
 mod carry;
 mod check;
 mod concede;
@@ -20,6 +21,7 @@ mod rounds;
 mod watch;
 
 pub use abandon::Losses;
+pub use afresh::with_fresh_limits;
 pub use carry::forget_concessions;
 pub use check::Checked;
 pub use concede::concede;

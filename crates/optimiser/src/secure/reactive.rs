@@ -12,7 +12,7 @@ use super::set_watches;
 use crate::crew::Crew;
 use crate::outage::{Point, Sweep, TRIALS, Trial};
 use crate::transmission::Conditions;
-use crate::{GridState, Haste, Hurry, Outlook, Rules, Transmission};
+use crate::{GridState, Haste, Hurry, Outlook, Role, Rules, Transmission};
 
 /// Less than this past a limit is within it.
 const ROUNDING_MVAR: f64 = 0.5;
@@ -78,26 +78,25 @@ type Limited = BTreeMap<usize, usize>;
 struct Study<'a> {
     point: &'a Point<'a>,
     sweep: Sweep<'a>,
-    /// The buses that generators hold, and how far their Q can fall and rise.
+    /// The buses that generators hold, and those generators' rows.
     held: Vec<usize>,
-    rooms: Vec<[f64; 2]>,
+    holders: Vec<Vec<usize>>,
     /// Each branch's loading from which it is overloaded.
     marks: Vec<f32>,
     /// Each bus's voltage, and its range, which takes that in.
     voltages: Vec<(f64, [f64; 2])>,
 }
 
-fn room(point: &Point, row: usize) -> [f64; 2] {
+fn room(point: &Point, row: usize, mw: f64) -> [f64; 2] {
     let unit = &point.grid.case().generators[row];
-    [unit.q_min, unit.q_max].map(|limit| limit.clamp(-1e9, 1e9) - point.state.generation[row].im)
+    Role::q_range(unit, mw).map(|limit| limit.clamp(-1e9, 1e9) - point.state.generation[row].im)
 }
 
 impl<'a> Study<'a> {
     fn new(point: &'a Point<'a>) -> Self {
-        let mut rooms = BTreeMap::<_, [f64; 2]>::new();
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
         for (row, unit) in point.running().filter(|it| it.1.holds_voltage) {
-            let sums = rooms.entry(unit.bus).or_default();
-            *sums = [0, 1].map(|side| sums[side] + room(point, row)[side]);
+            holders.entry(unit.bus).or_default().push(row);
         }
         let marks =
             (0..point.grid.branches.len()).map(|it| (SECURE * rating(point.grid, it)) as f32);
@@ -113,8 +112,8 @@ impl<'a> Study<'a> {
         Self {
             point,
             sweep: Sweep::new(point),
-            held: rooms.keys().copied().collect(),
-            rooms: rooms.into_values().collect(),
+            held: holders.keys().copied().collect(),
+            holders: holders.into_values().collect(),
             marks: marks.collect(),
             voltages: voltages.collect(),
         }
@@ -123,7 +122,7 @@ impl<'a> Study<'a> {
     fn run(mut self, period: u32, haste: Hurry) -> Option<Vec<ReactiveBreach>> {
         let all = self.point.topology.studied.iter().copied();
         let (mut open, mut breaches) = (
-            Vec::from_iter(all.map(|it| (it, Limited::new()))),
+            Vec::from_iter(all.map(|it| (it, Limited::new(), 0.0))),
             Vec::new(),
         );
         let mut round = 0;
@@ -143,11 +142,12 @@ impl<'a> Study<'a> {
                 self.sweep.solve(&trials);
                 let (rises, mut ended) =
                     (self.sweep.reactive_rises(&trials, &self.held), Vec::new());
-                for (lane, ((contingency, limited), trial)) in batch.iter().zip(&trials).enumerate()
+                for (lane, ((contingency, limited, _), trial)) in
+                    batch.iter().zip(&trials).enumerate()
                 {
                     let rises = rises.iter().map(|it| it.0[lane].into());
                     match self.next(lane, trial, limited, rises, round <= REVERSIBLE_ROUNDS) {
-                        Some(next) => open.push((*contingency, next)),
+                        Some(next) => open.push((*contingency, next, self.sweep.response(lane))),
                         None => ended.push(lane),
                     }
                 }
@@ -170,20 +170,24 @@ impl<'a> Study<'a> {
         Some(breaches)
     }
 
-    /// How far the Q of the generators that are left at a held bus can fall and rise.
-    fn room_left(&self, trial: &Trial, at: usize) -> [f64; 2] {
-        let is_here =
-            |row: &&usize| self.point.units[**row].is_some_and(|it| it.bus == self.held[at]);
-        let lost = trial.outage.generators.iter().filter(is_here);
-        lost.fold(self.rooms[at], |sums, row| {
-            [0, 1].map(|side| sums[side] - room(self.point, *row)[side])
+    /// How far the Q of the generators that are left at a held bus can fall and rise, after this response.
+    fn room_left(&self, trial: &Trial, at: usize, response: f64) -> [f64; 2] {
+        let left = self.holders[at]
+            .iter()
+            .filter(|row| !trial.outage.generators.contains(row));
+        left.fold([0.0; 2], |sums, &row| {
+            let unit = self.point.units[row].expect("a holder runs");
+            let mw = unit.output.re + unit.weights[trial.weighting] * response;
+            let own = room(self.point, row, mw.max(unit.range[0]).min(unit.range[1]));
+            [0, 1].map(|side| sums[side] + own[side])
         })
     }
 
-    fn trial(&self, (contingency, limited): &(usize, Limited)) -> Trial<'a> {
+    fn trial(&self, (contingency, limited, response): &(usize, Limited, f64)) -> Trial<'a> {
         let mut trial = self.point.trial(*contingency);
         for (&bus, &side) in limited {
-            let rise = self.room_left(&trial, self.held.partition_point(|it| *it < bus))[side];
+            let rise =
+                self.room_left(&trial, self.held.partition_point(|it| *it < bus), *response)[side];
             trial.released.push(bus);
             trial.drawn.push((bus, -rise * Complex::I));
         }
@@ -207,7 +211,7 @@ impl<'a> Study<'a> {
             !is_reversible || [-rise, rise][side] < 0.1 * ROUNDING_PU
         });
         for (at, (rise, &bus)) in rises.zip(&self.held).enumerate() {
-            let [least, most] = self.room_left(trial, at);
+            let [least, most] = self.room_left(trial, at, self.sweep.response(lane));
             let is_past = (least - rise).max(rise - most) > ROUNDING_MVAR;
             if is_past && !trial.released.contains(&bus) && !trial.outage.loses(bus) {
                 next.insert(bus, usize::from(rise > most));

@@ -56,6 +56,7 @@ pub fn report(day: &Day, schedule: &Candidate) -> Security {
                     learnt,
                     point,
                     &checked[rank],
+                    carry::equipment(model.grid, model.rules, outlook),
                     model.grid.is_large() && period != RETRIED_PERIOD,
                 ),
             )

@@ -66,8 +66,11 @@ pub fn set_watches(
     crew.map(outlooks.iter_mut().enumerate(), |(period, outlook)| {
         let watch = Watch::new(islands[kinds.partition_point(|it| **it < states[period])].clone());
         if let Some(carried) = carried.get(period.saturating_add(later)).or(carried.last()) {
+            let equipment = carry::equipment(grid, rules, outlook);
             watch.each((grid, rules), outlook, &idle, |rank, point, learnt| {
-                carried.get(rank).inspect(|it| it.teach(learnt, point));
+                carried
+                    .get(rank)
+                    .inspect(|it| it.teach(learnt, point, equipment));
             });
         }
         outlook.watch = Some(watch.into());

@@ -5,17 +5,21 @@
 mod branch;
 mod cost;
 mod outlook;
+mod role;
 mod supply;
 mod unloaded;
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::OnceLock;
 
 use grid::matpower::{self, BusKind, Case};
 use grid::{Complex, Error, Problem};
+use summary::Digest;
 
 pub(crate) use branch::{AngleLimits, Branch, Branches};
 pub(crate) use outlook::Conditions;
 pub use outlook::Outlook;
+pub use role::Role;
 pub(crate) use supply::{Owner, Supply, Way};
 
 use crate::lanes::LANES;
@@ -31,6 +35,7 @@ const LARGE: usize = 500;
 
 pub struct Transmission {
     case: Case,
+    digest: OnceLock<Digest>,
     /// In elimination order. Isolated buses are left out, with all that touches them. Those of
     /// that kind here stand for capability curves.
     pub(crate) buses: Vec<matpower::Bus>,
@@ -53,6 +58,13 @@ pub struct Transmission {
 pub(crate) type Islands = [Option<usize>];
 
 impl Transmission {
+    /// Of all that the case says. Another release may give another.
+    pub(crate) fn digest(&self) -> Digest {
+        *self
+            .digest
+            .get_or_init(|| Digest::of(format!("{:?}", self.case).as_bytes()))
+    }
+
     /// `file` names the case in messages.
     pub fn new(file: &str, case: Case) -> grid::Result<Self> {
         let is_on = |bus: usize| case.buses[bus].kind != BusKind::Isolated;
@@ -134,6 +146,7 @@ impl Transmission {
             idle: Supply::idle(spare),
             numbers,
             case,
+            digest: OnceLock::new(),
             buses,
             branches,
             supplies,

@@ -243,7 +243,7 @@ fn is_free(cost: &Cost) -> bool {
 
 /// To MATPOWER, a generator that can only draw is a dispatchable load, and keeps this ratio of Q to
 /// P. One whose Q can go both ways has no such ratio, and stays a generator.
-fn load_ratio(p: [f64; 2], q: [f64; 2]) -> Option<f64> {
+pub fn load_ratio(p: [f64; 2], q: [f64; 2]) -> Option<f64> {
     match q {
         [0.0, limit] | [limit, 0.0] if p[0] < 0.0 && p[1] == 0.0 => Some(limit / p[0]),
         _ => None,

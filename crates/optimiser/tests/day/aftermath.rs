@@ -122,13 +122,29 @@ pub fn with_q_limits(
         !is_out && is_live[case.generators[*row].bus]
     };
     let running = Vec::from_iter((0..case.generators.len()).filter(runs));
-    let stated = |row: usize| fleet.rules.responses.get(row).copied().unwrap_or(0.0);
+    // From the manual, and MATPOWER's: a load only draws, at one power factor, and keeps its power.
+    let is_load = |row: usize| {
+        let unit = &case.generators[row];
+        unit.p_min < 0.0 && unit.p_max == 0.0 && unit.q_min * unit.q_max == 0.0
+    };
+    let is_idle = |row: usize| {
+        case.generators[row].p_max > 0.0 && outlook.output_range(&case, row) == [0.0; 2]
+    };
+    let stated = |row: usize| {
+        fleet
+            .rules
+            .responses
+            .get(row)
+            .filter(|_| !is_idle(row))
+            .map_or(0.0, |it| *it)
+    };
     let island = |row: usize| islands[case.generators[row].bus];
     let weight = |row: usize| match running
         .iter()
         .any(|it| island(*it) == island(row) && stated(*it) > 0.0)
     {
         true => stated(row),
+        false if is_load(row) => 0.0,
         false => outlook.output_range(&case, row)[1] - outlook.output_range(&case, row)[0],
     };
     let (mut given, mut is_held) = (vec![Complex::ZERO; size], vec![false; size]);
@@ -137,9 +153,13 @@ pub fn with_q_limits(
         let unit = &case.generators[row];
         given[unit.bus] += state.generation[row];
         weights[unit.bus] += weight(row);
-        is_held[unit.bus] |= unit.q_max > unit.q_min;
-        q_ranges[unit.bus][0] += unit.q_min;
-        q_ranges[unit.bus][1] += unit.q_max;
+        let [least, most] = match is_load(row) || is_idle(row) {
+            true => [state.generation[row].im; 2],
+            false => [unit.q_min, unit.q_max],
+        };
+        is_held[unit.bus] |= most > least;
+        q_ranges[unit.bus][0] += least;
+        q_ranges[unit.bus][1] += most;
     }
     for &(bus, side) in limited.unwrap_or_default().0 {
         (given[bus].im, is_held[bus]) = (q_ranges[bus][side], false);

@@ -18,7 +18,7 @@ use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, assert_near};
 use crate::is_proven;
 
-fn tripping(branches: &[usize], generators: &[usize], dc_lines: &[usize]) -> Contingency {
+pub fn tripping(branches: &[usize], generators: &[usize], dc_lines: &[usize]) -> Contingency {
     Contingency {
         name: format!("{branches:?}{generators:?}{dc_lines:?}"),
         branches: branches.to_vec(),
@@ -28,7 +28,7 @@ fn tripping(branches: &[usize], generators: &[usize], dc_lines: &[usize]) -> Con
 }
 
 /// Whether all that is reported is true, and all that is true is reported.
-fn check_report(fleet: &Fleet, outcome: &Outcome) -> Result<(), String> {
+pub fn check_report(fleet: &Fleet, outcome: &Outcome) -> Result<(), String> {
     let security = &outcome.security;
     for (index, trips) in (0..).zip(&fleet.rules.contingencies) {
         let (name, mut surely, mut maybe, mut lost) = (&trips.name, 0, 0, 0);
@@ -165,7 +165,7 @@ pub fn meshed(seed: u64) -> Fleet {
     fleet
 }
 
-fn judge_all(seeds: Range<u64>, judge: impl Fn(u64) -> Result<(), String> + Sync) {
+pub fn judge_all(seeds: Range<u64>, judge: impl Fn(u64) -> Result<(), String> + Sync) {
     let fault = |seed| Some(format!("seed {seed}: {}", judge(seed).err()?));
     let faults: Vec<_> = seeds.into_par_iter().filter_map(fault).collect();
     assert!(faults.is_empty(), "{}", faults.join("\n"));
@@ -352,7 +352,7 @@ fn so_it_is_on_hundreds_more() {
 }
 
 /// Two lines of 100 MVA, or `emergency_mva`, carry a load of 60 MW and an area of 10 to 50.
-fn double_line(emergency_mva: f64) -> Fleet {
+pub fn double_line(emergency_mva: f64) -> Fleet {
     let mut fleet = pair(100.0, &[1.0]);
     fleet.case.branches[0].rate_c_mva = Some(emergency_mva);
     fleet.case.branches.push(fleet.case.branches[0].clone());

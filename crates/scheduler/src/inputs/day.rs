@@ -3,7 +3,7 @@
 use grid::PERIOD;
 use grid::matpower::Part;
 use jiff::Timestamp;
-use optimiser::{Outlook, Ramp, Rules};
+use optimiser::{Outlook, Ramp, Role, Rules};
 
 use super::Inputs;
 use super::profiles::LOAD;
@@ -62,7 +62,7 @@ impl Inputs {
             let published = earlier.outputs_mw.get(row).copied().flatten();
             // Only one that was out is published under its least, and that outage may be unlisted by now.
             let published = published.map(|mw| match (mw, &unit.profiles) {
-                (0.0, [None, None]) => generator.p_min.max(0.0),
+                (0.0, [None, None]) => Role::resting_mw(generator),
                 _ => mw,
             });
             let was_out = !generator.in_service || out.contains(&row);
@@ -70,7 +70,7 @@ impl Inputs {
                 generator: row,
                 mw: unit.ramp_mw?,
                 before_mw: was_out
-                    .then_some(generator.p_min)
+                    .then_some(Role::resting_mw(generator))
                     .or(metered[row])
                     .or(published),
             })
