@@ -1,5 +1,7 @@
 //! What the inputs say of one cycle's periods.
 
+use std::ops::Range;
+
 use grid::PERIOD;
 use grid::matpower::Part;
 use jiff::Timestamp;
@@ -54,25 +56,15 @@ impl Inputs {
             .iter()
             .filter(|it| (before..start).contains(&it.time))
         {
-            metered[reading.named.row] = Some(reading.p_mw);
+            metered[reading.named.row] = Some((reading.time, reading.p_mw));
         }
-        let out = Vec::from_iter(self.out(Part::Generators, before));
         let ramp = |unit: &Unit| {
-            let (row, generator) = (unit.named.row, &generators[unit.named.row]);
+            let row = unit.named.row;
             let published = earlier.outputs_mw.get(row).copied().flatten();
-            // Only one that was out is published under its least, and that outage may be unlisted by now.
-            let published = published.map(|mw| match (mw, &unit.profiles) {
-                (0.0, [None, None]) => Role::resting_mw(generator),
-                _ => mw,
-            });
-            let was_out = !generator.in_service || out.contains(&row);
             Some(Ramp {
                 generator: row,
                 mw: unit.ramp_mw?,
-                before_mw: was_out
-                    .then_some(Role::resting_mw(generator))
-                    .or(metered[row])
-                    .or(published),
+                before_mw: self.standing_mw(unit, start, metered[row], published),
             })
         };
         let mut responses = vec![0.0; generators.len()];
@@ -85,6 +77,38 @@ impl Inputs {
             contingencies: self.contingencies.all.clone(),
             carried: earlier.carried.clone(),
         }
+    }
+
+    /// Where a unit's ramp into the cycle starts, by the latest that is known of it.
+    fn standing_mw(
+        &self,
+        unit: &Unit,
+        start: Timestamp,
+        metered: Option<(Timestamp, f64)>,
+        published: Option<f64>,
+    ) -> Option<f64> {
+        let (row, before) = (unit.named.row, start - PERIOD);
+        let generator = &self.grid.case().generators[row];
+        let resting = Role::resting_mw(generator);
+        let is_out = |span: Range<Timestamp>| {
+            let mut own = (self.outages.iter())
+                .filter(|it| it.named.part == Part::Generators && it.named.row == row);
+            !generator.in_service || own.any(|it| it.overlaps(&span))
+        };
+        if let Some((_, mw)) = metered.filter(|it| !is_out(it.0..start)) {
+            // No ramp limits the way between standstill and `Pmin`.
+            let is_on_that_way = resting > 0.0 && mw < resting && is_out(before..start + PERIOD);
+            return Some(if is_on_that_way { resting } else { mw });
+        }
+        // Only one that was out is published under its least, and that outage may be unlisted by now.
+        let shares = unit.profiles.each_ref().map(|name| {
+            let at = |time| Some(self.series(name.as_ref()?, time, 1).ok()??[0]);
+            at(before).or_else(|| at(start))
+        });
+        let was_off = published == Some(0.0) && output_range(generator, shares)[0] > 0.0;
+        (was_off || is_out(before..start))
+            .then_some(resting)
+            .or(published)
     }
 
     /// Whether a schedule depends on the one before.

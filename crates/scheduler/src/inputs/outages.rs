@@ -17,7 +17,11 @@ pub struct Outage {
 impl Outage {
     /// Takes the start of a period.
     pub fn touches(&self, from: Timestamp) -> bool {
-        self.during.start < from + PERIOD && from < self.during.end
+        self.overlaps(&(from..from + PERIOD))
+    }
+
+    pub fn overlaps(&self, span: &Range<Timestamp>) -> bool {
+        self.during.start < span.end && span.start < self.during.end
     }
 
     pub fn mention(&self) -> Mention<'_> {
