@@ -23,6 +23,7 @@ mod reactive;
 mod sets;
 mod solver;
 pub mod study;
+mod supplies;
 mod time;
 
 use std::sync::Arc;

@@ -1,7 +1,5 @@
 //! From what the gate froze to a schedule.
 
-use std::collections::BTreeMap;
-
 use ledger::{Frozen, FrozenArea};
 use optimiser::{
     Area, AreaSet, Ending, Haste, Hurry, Leads, Offer, Outcome, Prices, Violations, optimise_from,
@@ -11,11 +9,11 @@ use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Sche
 
 use crate::congestion::{binding, congested};
 use crate::sets::Sets;
+use crate::supplies::{self, Supplies};
 use crate::{Earlier, Inputs, listings};
 
 /// With more of the grid's own schedule than this, the areas' might not fit in a message.
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
-const ROUNDING_PU: f64 = 1e-4;
 
 /// What is left of a solve that found no balanced schedule.
 #[derive(Debug, thiserror::Error)]
@@ -83,12 +81,6 @@ fn plan_by(
         if inputs.bus(id).is_none() && area.basis.version().is_some() {
             part.basis = Basis::Fallback(FallbackReason::Unlisted);
         }
-        if part.basis.version().is_some() && forbidden_supply(inputs, id, area).is_some() {
-            drop_summary(
-                &mut part,
-                "the supply voltage that it is proved for is outside its bus's limits",
-            );
-        }
         let set = usable_set(part.basis, sets, periods);
         usable.push(
             set.inspect_err(|cause| drop_summary(&mut part, cause))
@@ -98,8 +90,15 @@ fn plan_by(
         parts.push(part);
     }
     let frozen_areas: Vec<_> = frozen.areas.values().collect();
+    let mut supplies = Supplies::new(inputs, frozen);
+    let mut spoilers = supplies.settle_each_bus(|index| usable[index].is_some());
     loop {
-        let (connected, areas) = connect(inputs, frozen, &parts, &usable);
+        for (index, cause) in spoilers {
+            if usable[index].take().is_some() {
+                drop_summary(&mut parts[index], cause);
+            }
+        }
+        let (connected, areas) = connect(inputs, frozen, &parts, &usable, &supplies);
         let mut outcome = solve(&areas);
         let setpoints = std::mem::take(&mut outcome.setpoints);
         let found = || connected.iter().copied().zip(&setpoints);
@@ -107,7 +106,7 @@ fn plan_by(
         let false_set = |(index, setpoints): (usize, &Vec<_>)| {
             Some((index, fault(frozen_areas[index], setpoints)?))
         };
-        let mut spoilers: Vec<_> = flexible().filter_map(false_set).collect();
+        spoilers = flexible().filter_map(false_set).collect();
         if spoilers.is_empty() && outcome.ending == Ending::Failed {
             let doubtful = outcome.doubtful_areas.iter();
             spoilers.extend(doubtful.map(|&at| (connected[at], "the solve failed on its set")));
@@ -122,8 +121,7 @@ fn plan_by(
             );
         }
         if spoilers.is_empty() {
-            let unsupplied = unsupplied(inputs, &areas, &outcome).into_iter();
-            spoilers.extend(unsupplied.map(|(at, cause)| (connected[at], cause)));
+            spoilers = supplies.give_up_missed(&outcome, |index| usable[index].is_some());
         }
         if spoilers.is_empty() {
             for (index, setpoints) in connected.into_iter().zip(setpoints) {
@@ -134,10 +132,6 @@ fn plan_by(
                 outcome,
                 unusable,
             });
-        }
-        for (index, cause) in spoilers {
-            drop_summary(&mut parts[index], cause);
-            usable[index] = None;
         }
     }
 }
@@ -150,70 +144,6 @@ fn fault(area: &FrozenArea, setpoints: &[Vec<f64>]) -> Option<&'static str> {
     AreaSet::is_endless(setpoints).then_some("one of its columns has no end")
 }
 
-/// The flexible areas whose bus is dead or outside their supply in the first period. Later periods are
-/// scheduled again before anyone follows them, and may need these areas' help.
-fn unsupplied(inputs: &Inputs, areas: &[Area], outcome: &Outcome) -> Vec<(usize, &'static str)> {
-    if outcome.violations.is_none() {
-        return Vec::new();
-    }
-    let buses = inputs
-        .grid
-        .case()
-        .buses
-        .iter()
-        .zip(&outcome.periods[0].voltages);
-    let voltages = buses.filter_map(|(bus, it)| Some((inputs.grid.bus(bus.id)?, it.norm())));
-    let voltages = BTreeMap::from_iter(voltages);
-    let cause = |area: &Area| {
-        let voltage = voltages[&area.bus];
-        let excess =
-            (area.supply_pu).map_or(0.0, |[low, high]| (low - voltage).max(voltage - high));
-        if voltage == 0.0 {
-            return Some("no generator reaches its bus");
-        }
-        (excess > ROUNDING_PU)
-            .then_some("the grid can't keep the supply voltage that it is proved for")
-    };
-    (0..areas.len())
-        .filter(|&at| matches!(areas[at].offer, Offer::Flexible { .. }))
-        .filter_map(|at| Some((at, cause(&areas[at])?)))
-        .collect()
-}
-
-/// An area's supply and its bus's row, if that bus's own limits allow none of it. The solve isn't
-/// given such a supply, since it would break other buses' limits to get nearer.
-fn forbidden_supply(inputs: &Inputs, id: &str, area: &FrozenArea) -> Option<([f64; 2], usize)> {
-    let [low, high] = area.terms.supply_voltage_pu?;
-    let row = inputs.grid.row(inputs.bus(id)?);
-    let bus = &inputs.grid.case().buses[row];
-    ((low - bus.v_max).max(bus.v_min - high) > ROUNDING_PU).then_some(([low, high], row))
-}
-
-/// How far each area is from a supply that the solve wasn't given.
-fn missed_supplies(inputs: &Inputs, frozen: &Frozen, outcome: &Outcome) -> Vec<Violation> {
-    let mut all = Vec::new();
-    for (id, area) in &frozen.areas {
-        let Some(([low, high], row)) = forbidden_supply(inputs, id, area) else {
-            continue;
-        };
-        for (period, state) in (0..).zip(&outcome.periods) {
-            let voltage = state.voltages[row].norm();
-            let sides = [
-                (Kind::LowVoltage, low - voltage),
-                (Kind::HighVoltage, voltage - high),
-            ];
-            let missed = sides.into_iter().filter(|it| it.1 > 0.0);
-            all.extend(missed.map(|(kind, excess)| Violation {
-                kind,
-                element: Element::Area(id.clone()),
-                period,
-                excess,
-            }));
-        }
-    }
-    all
-}
-
 /// The schedule as the registry can take it, if it can't as it is.
 pub fn lightened(schedule: &Schedule) -> Option<Schedule> {
     let is_large = schedule.grid().is_some_and(|it| it.len() > MOST_GRID_BYTES);
@@ -224,7 +154,7 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
     let violations: Vec<_> = outcome
         .each_violation()
         .chain(unplaced(inputs, &parts))
-        .chain(missed_supplies(inputs, frozen, outcome))
+        .chain(supplies::missed(inputs, frozen, outcome))
         .collect();
     let ending = match outcome.ending {
         Ending::Optimal => summary::Ending::Optimal,
@@ -292,6 +222,7 @@ fn connect<'a>(
     frozen: &Frozen,
     parts: &'a [Part],
     sets: &[Option<&'a AreaSet>],
+    supplies: &Supplies,
 ) -> (Vec<usize>, Vec<Area<'a>>) {
     let members = parts
         .iter()
@@ -305,8 +236,7 @@ fn connect<'a>(
             set,
             prices,
         });
-        let is_allowed = forbidden_supply(inputs, &part.area, area).is_none();
-        let supply_pu = area.terms.supply_voltage_pu.filter(|_| is_allowed);
+        let supply_pu = supplies.kept(index);
         Some((
             index,
             Area {
@@ -327,6 +257,7 @@ mod tests {
     use summary::{Digest, Quality};
 
     use super::*;
+    use crate::supplies::ROUNDING_PU;
 
     fn first_plan(
         inputs: &Inputs,
@@ -427,6 +358,31 @@ mod tests {
             }
             let alarms = schedule(&inputs, &frozen, plan.parts, &plan.outcome).alarms();
             assert_eq!(alarms.is_empty(), is_kept, "{ranges:?}: {alarms:?}");
+        }
+    }
+
+    #[test]
+    fn of_two_supplies_that_clash_on_a_bus_or_across_a_short_line_one_is_kept() {
+        for other in ["c", "b"] {
+            for is_other_flexible in [true, false] {
+                let (inputs, mut frozen, sets) = congested_by(-100.0);
+                let mut area = frozen.areas["a"].clone();
+                if !is_other_flexible {
+                    area.basis = Basis::Fallback(FallbackReason::Unusable);
+                }
+                frozen.areas.insert(other.into(), area);
+                for (area, range) in frozen.areas.values_mut().zip([[0.96, 0.98], [1.02, 1.04]]) {
+                    area.terms.supply_voltage_pu = Some(range);
+                }
+                let (plan, violations) = scheduled(&inputs, &frozen, &sets);
+                let held = plan.parts.iter().filter(|it| it.basis.version().is_none());
+                let held = Vec::from_iter(held.map(|it| Element::Area(it.area.clone())));
+                assert_eq!(held.len(), 1, "{other}");
+                assert_eq!(
+                    Vec::from_iter(violations.into_iter().map(|it| it.element)),
+                    held
+                );
+            }
         }
     }
 
