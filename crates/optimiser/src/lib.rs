@@ -40,6 +40,6 @@ pub use leads::Leads;
 pub use least::{optimise, optimise_from};
 pub use network::{Breach, GridState};
 pub use problem::{Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Ramp, Rules};
-pub use secure::{Harm, ReactiveBreach, reactive_study};
+pub use secure::{Harm, ReactiveBreach, optimise_unguarded, reactive_study};
 pub use summary::Violations;
 pub use transmission::{Bus, Outlook, Role, Transmission};

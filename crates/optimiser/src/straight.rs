@@ -55,11 +55,11 @@ fn head_start<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>
                 day.exchanges(period, centres),
                 0.0,
             );
-            bold.approach(ALONE);
+            bold.approach(ALONE, haste);
             let prices = period.is_multiple_of(stride).then(|| {
                 let saved = bold.period.save();
                 bold.period.set_exchanges(exchanges);
-                bold.approach(PRICED.1);
+                bold.approach(PRICED.1, haste);
                 let prices = bold.period.site_prices();
                 bold.period.go_back(&saved);
                 prices

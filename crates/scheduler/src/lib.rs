@@ -19,6 +19,7 @@ mod memory;
 mod metrics;
 mod outputs;
 mod plan;
+mod punctual;
 mod reactive;
 mod sets;
 mod solver;

@@ -2,7 +2,8 @@
 
 use ledger::{Frozen, FrozenArea};
 use optimiser::{
-    Area, AreaSet, Ending, Haste, Hurry, Leads, Offer, Outcome, Prices, Violations, optimise_from,
+    Area, AreaSet, Ending, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Rules,
+    Transmission, Violations, optimise_from, optimise_unguarded,
 };
 use protocol::calls::MAX_MESSAGE_BYTES;
 use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Schedule, Violation};
@@ -33,6 +34,43 @@ pub fn plan(
     inputs: &Inputs,
     frozen: &Frozen,
     sets: &Sets,
+    past: (&Earlier, &Leads),
+    threads: usize,
+    haste: Hurry,
+) -> anyhow::Result<Plan> {
+    plan_with(optimise_from, inputs, frozen, sets, past, threads, haste)
+}
+
+/// The same with every contingency left unchecked, if there are any.
+pub fn stopgap(
+    inputs: &Inputs,
+    frozen: &Frozen,
+    sets: &Sets,
+    earlier: &Earlier,
+    threads: usize,
+    haste: Hurry,
+) -> Option<Plan> {
+    inputs.has_contingencies().then_some(())?;
+    let past = (earlier, &Leads::default());
+    plan_with(
+        optimise_unguarded,
+        inputs,
+        frozen,
+        sets,
+        past,
+        threads,
+        haste,
+    )
+    .ok()
+}
+
+type Optimise = fn(&Leads, &Transmission, &Rules, &[Outlook], &[Area], usize, Hurry) -> Outcome;
+
+fn plan_with(
+    optimise: Optimise,
+    inputs: &Inputs,
+    frozen: &Frozen,
+    sets: &Sets,
     (earlier, leads): (&Earlier, &Leads),
     threads: usize,
     haste: Hurry,
@@ -40,7 +78,7 @@ pub fn plan(
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
     let rules = inputs.rules(frozen.cycle.start, earlier);
     let solve = |areas: &[Area]| {
-        optimise_from(
+        optimise(
             leads,
             &inputs.grid,
             &rules,

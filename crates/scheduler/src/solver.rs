@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use crate::deliveries::Deliveries;
 use crate::earlier::Recall;
 use crate::plan::Plan;
+use crate::punctual::solve_in_time;
 use crate::sets::{Cache, Effort};
 use crate::{Inputs, plan};
 
@@ -162,7 +163,18 @@ impl Solver {
                         outcome.is_search_put_off || was_hurried && outcome.penalty > 0.0
                     })
                 };
-                solve_in_time(solve, is_unfinished, (began, time), sender, &is_latest);
+                let stopgap = |haste: Hurry| {
+                    let (sets, earlier) = given.as_ref().ok()?;
+                    plan::stopgap(&inputs, &frozen, sets, earlier, threads, haste).map(Ok)
+                };
+                solve_in_time(
+                    solve,
+                    stopgap,
+                    is_unfinished,
+                    (began, time),
+                    sender,
+                    &is_latest,
+                );
             });
         });
         job
@@ -176,34 +188,6 @@ impl Solver {
 
     fn ahead(&self) -> MutexGuard<'_, Ahead> {
         self.ahead.lock().expect("no holder panics")
-    }
-}
-
-/// The solve hurries after `time`. If that cut short a search for less violation, or a large grid put it off, the
-/// search goes on after the answer is sent, so that the next gate's solve has its leads.
-fn solve_in_time<T: Send>(
-    solve: impl Fn(Hurry) -> T,
-    is_unfinished: impl Fn(&T, bool) -> bool,
-    (began, time): (Instant, Duration),
-    sender: oneshot::Sender<T>,
-    is_latest: &Weak<()>,
-) {
-    let haste = || match sender.is_closed() {
-        true => Haste::Cancelled,
-        false => Haste::after(began.elapsed(), time),
-    };
-    if sender.is_closed() {
-        return;
-    }
-    let answer = solve(&haste);
-    let goes_on = is_unfinished(&answer, began.elapsed() >= time);
-    sender.send(answer).ok();
-    let until_next = || match is_latest.strong_count() {
-        0 => Haste::Cancelled,
-        _ => Haste::None,
-    };
-    if goes_on && until_next() == Haste::None {
-        solve(&until_next);
     }
 }
 
@@ -243,42 +227,5 @@ impl Job {
             plan,
             began_ahead,
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
-
-    use super::*;
-
-    /// Each solve's haste at its start, and once the next job has begun, which is during the second.
-    fn hastes(is_violating: bool, time: Duration) -> Vec<Haste> {
-        let (latest, seen) = (RefCell::new(Arc::new(())), RefCell::new(Vec::new()));
-        let (sender, result) = oneshot::channel();
-        let solve = |haste: Hurry| {
-            seen.borrow_mut().push(haste());
-            if !result.is_empty() {
-                latest.take();
-                seen.borrow_mut().push(haste());
-            }
-        };
-        let is_latest = Arc::downgrade(&latest.borrow());
-        solve_in_time(
-            solve,
-            |(), was_hurried| is_violating && was_hurried,
-            (Instant::now(), time),
-            sender,
-            &is_latest,
-        );
-        seen.into_inner()
-    }
-
-    #[test]
-    fn only_a_hurried_violation_is_searched_on_after_its_answer_and_until_the_next_solve() {
-        use Haste::{Cancelled, None, Overdue};
-        assert_eq!(hastes(true, Duration::ZERO), [Overdue, None, Cancelled]);
-        assert_eq!(hastes(false, Duration::ZERO), [Overdue]);
-        assert_eq!(hastes(true, Duration::from_secs(3600)), [None]);
     }
 }

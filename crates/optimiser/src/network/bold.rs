@@ -63,8 +63,8 @@ impl<'a, 'o> Bold<'a, 'o> {
     }
 
     /// Steps until it is solved, or the gap is within this share of the cost. Returns whether it got there.
-    pub fn approach(&mut self, share: f64) -> bool {
-        while self.steps < MOST_STEPS {
+    pub fn approach(&mut self, share: f64, haste: Hurry) -> bool {
+        while self.steps < MOST_STEPS && haste() < Haste::Cancelled {
             self.steps += 1;
             let period = &mut self.period;
             let wanted_gap = period.wanted_gap();
@@ -115,7 +115,7 @@ impl<'a, 'o> Bold<'a, 'o> {
             true => self.finish(),
             false => self.so_far(),
         };
-        match found.is_balanced {
+        match found.is_balanced || haste() == Haste::Cancelled {
             true => (found, warm),
             false => (model.dispatch(&outlook.owned(), &exchanges, 0.0).0, warm),
         }

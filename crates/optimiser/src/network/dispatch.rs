@@ -6,6 +6,7 @@ use grid::Complex;
 use summary::Kind;
 
 use super::{Bold, GridIterate, GridState, Model};
+use crate::Haste;
 use crate::secure::Checked;
 use crate::transmission::Conditions;
 
@@ -154,7 +155,7 @@ impl Model<'_> {
     /// Solves from a flat start. The iterate is from when the barrier fell to `warmth` MW.
     pub fn dispatch(&self, outlook: &Conditions, exchanges: &[Complex], warmth: f64) -> Solved<'_> {
         let mut bold = Bold::new(self, outlook, exchanges.to_vec(), warmth);
-        bold.approach(0.0);
+        bold.approach(0.0, &|| Haste::None);
         bold.finish()
     }
 

@@ -80,6 +80,17 @@ pub fn equipment(grid: &Transmission, rules: &Rules, outlook: &Outlook) -> Diges
     )))
 }
 
+/// What a cycle that learnt nothing leaves to the next.
+pub fn passed_on(grid: &Transmission, rules: &Rules) -> Vec<u8> {
+    let Some((bytes, later)) = &rules.carried else {
+        return Vec::new();
+    };
+    let mut legacy = decode(grid, rules, bytes);
+    let past = legacy.periods.len().saturating_sub(1).min(*later);
+    legacy.periods.drain(..past);
+    encode(grid, rules, &legacy)
+}
+
 impl Legacy {
     pub fn is_limited(&self) -> bool {
         self.periods.iter().flatten().any(|it| it.is_limited)

@@ -11,6 +11,7 @@ use super::check::value;
 use super::guard::{Fit, Guard, Key, Source, Subject, WHOLE};
 use crate::lanes::along;
 use crate::outage::{Point, Sweep, TRIALS, Trial};
+use crate::{Haste, Hurry};
 
 /// A cause is moved by this share of its size, and by at least these MVA.
 const NUDGE: [f64; 2] = [0.1, 2.0];
@@ -61,8 +62,13 @@ fn add_to(trial: &mut Trial, point: &Point, cause: Source, more: Complex) {
     (trial.drawn).extend(drawn.filter(|it| point.keeps(trial.outage, it.0)));
 }
 
-/// One for each of these whose contingency has a power flow.
-pub fn fits(point: &Point, sweep: &mut Sweep, keys: &BTreeSet<Key>) -> BTreeMap<Key, Fit> {
+/// One for each of these whose contingency has a power flow, while there is time.
+pub fn fits(
+    point: &Point,
+    sweep: &mut Sweep,
+    keys: &BTreeSet<Key>,
+    haste: Hurry,
+) -> BTreeMap<Key, Fit> {
     let keys = Vec::from_iter(keys.iter().copied());
     let (mut probes, mut trials) = (Vec::new(), Vec::new());
     for keys in keys.chunk_by(|a, b| a.0 == b.0) {
@@ -84,6 +90,9 @@ pub fn fits(point: &Point, sweep: &mut Sweep, keys: &BTreeSet<Key>) -> BTreeMap<
     }
     let mut found = BTreeMap::<_, (Complex, Fit)>::new();
     for (probes, trials) in probes.chunks(TRIALS).zip(trials.chunks(TRIALS)) {
+        if haste() >= Haste::Overdue {
+            break;
+        }
         sweep.solve(trials);
         for (lane, &(keys, nudge)) in probes.iter().enumerate() {
             for (key, value) in keys

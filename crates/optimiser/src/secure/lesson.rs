@@ -7,8 +7,8 @@ use super::fit::{fits, transfers};
 use super::guard::{Guard, Key, Side, Subject};
 use super::reserve::Room;
 use super::watch::{Learnt, News};
-use crate::Hurry;
 use crate::outage::{Point, Sweep};
+use crate::{Haste, Hurry};
 
 /// A loading gets a guard from this share of its rating.
 const GUARDED: f32 = 0.85;
@@ -51,7 +51,13 @@ pub fn suspects(
         .collect()
 }
 
-pub fn learn(learnt: &mut Learnt, point: &Point, sweep: &mut Sweep, found: &Checked) -> News {
+pub fn learn(
+    learnt: &mut Learnt,
+    point: &Point,
+    sweep: &mut Sweep,
+    found: &Checked,
+    haste: Hurry,
+) -> News {
     learnt.suspects.extend(found.hard.iter().take(MOST_HARD));
     let lost = learnt
         .fitted
@@ -70,8 +76,8 @@ pub fn learn(learnt: &mut Learnt, point: &Point, sweep: &mut Sweep, found: &Chec
     lesson.guard_flows(&found.hits);
     lesson.guard_reserve(found, Side::Up);
     lesson.guard_reserve(found, Side::Down);
-    lesson.guard_transfers(sweep, &found.unsolved);
-    lesson.finish(sweep)
+    lesson.guard_transfers(sweep, &found.unsolved, haste);
+    lesson.finish(sweep, haste)
 }
 
 struct Lesson<'a> {
@@ -214,7 +220,7 @@ impl Lesson<'_> {
         self.guard(&[subject], has, worst);
     }
 
-    fn guard_transfers(&mut self, sweep: &mut Sweep, unsolved: &[usize]) {
+    fn guard_transfers(&mut self, sweep: &mut Sweep, unsolved: &[usize], haste: Hurry) {
         // Where the last limit could not be kept, a lower one is no use.
         let hopeless = self.learnt.hopeless(self.point);
         let (point, fitted) = (self.point, &mut self.learnt.fitted);
@@ -222,6 +228,7 @@ impl Lesson<'_> {
             .iter()
             .filter(|it| !hopeless.contains(it))
             .take(MOST_TRANSFERS)
+            .take_while(|_| haste() < Haste::Overdue)
         {
             for guard in transfers(point, sweep, contingency) {
                 if let Some(deferred) = &mut self.learnt.deferred {
@@ -234,8 +241,8 @@ impl Lesson<'_> {
         }
     }
 
-    fn finish(self, sweep: &mut Sweep) -> News {
-        for (key, fit) in fits(self.point, sweep, &self.wanted) {
+    fn finish(self, sweep: &mut Sweep, haste: Hurry) -> News {
+        for (key, fit) in fits(self.point, sweep, &self.wanted, haste) {
             let radius = match key.1 {
                 Subject::Flow(place, _) => Some(AIMED * rating(self.point.grid, place)),
                 _ => None,

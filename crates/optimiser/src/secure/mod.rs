@@ -18,6 +18,7 @@ mod reactive;
 mod report;
 mod reserve;
 mod rounds;
+mod unguarded;
 mod watch;
 
 pub use abandon::Losses;
@@ -30,4 +31,5 @@ pub use mend::{mend, mend_apart};
 pub use reactive::{Harm, ReactiveBreach, reactive_study};
 pub use report::report;
 pub use rounds::{audit, dispatch_securely, dispatch_somehow, scout_plans, set_watches};
+pub use unguarded::optimise_unguarded;
 pub use watch::{News, Review, Watch};

@@ -88,7 +88,7 @@ pub fn dispatch_securely<'a>(day: &'a Day, warmth: f64, haste: Hurry) -> Vec<Sol
     }
     crew.map(scout_plans(day, warmth, haste), |mut bold| {
         let mut left = 0..MOST_REVIEWS;
-        while bold.approach(0.0)
+        while bold.approach(0.0, haste)
             && left.next().is_some_and(|_| haste() < Haste::Utmost)
             && bold.period.review(bold.outlook, &[], haste).is_changed
         {}
@@ -104,7 +104,7 @@ pub fn dispatch_somehow(
     haste: Hurry,
 ) -> Dispatch {
     let mut bold = Bold::new(model, outlook, exchanges.to_vec(), 0.0);
-    bold.approach(0.0);
+    bold.approach(0.0, haste);
     bold.finish_somehow(haste).0
 }
 
@@ -131,28 +131,27 @@ fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
     let (model, count) = (&day.model, day.model.rules.contingencies.len());
     let scouts = count * model.grid.branches.len() / SLIGHT_WORK;
     let scouts = scouts.min(periods.len()).clamp(1, MOST_SCOUTS);
-    let found =
-        day.crew
-            .map(periods.iter_mut().enumerate(), |(index, bold)| {
-                let watch =
-                    bold.outlook.watch.as_ref().filter(|_| {
-                        haste() < Haste::Utmost && bold.approach(SCOUTING_GAPS[round])
-                    })?;
-                let is_own = |it: &usize| it / TRIALS % scouts == (index + 3 * round) % scouts;
-                let found = watch.each(
-                    (model.grid, model.rules),
-                    bold.outlook,
-                    &bold.period.state(),
-                    |_, point, _| {
-                        suspects(
-                            point,
-                            point.topology.studied.iter().copied().filter(is_own),
-                            haste,
-                        )
-                    },
-                );
-                Some(Vec::from_iter(found.into_iter().flatten()))
-            });
+    let found = day
+        .crew
+        .map(periods.iter_mut().enumerate(), |(index, bold)| {
+            let watch = bold.outlook.watch.as_ref().filter(|_| {
+                haste() < Haste::Utmost && bold.approach(SCOUTING_GAPS[round], haste)
+            })?;
+            let is_own = |it: &usize| it / TRIALS % scouts == (index + 3 * round) % scouts;
+            let found = watch.each(
+                (model.grid, model.rules),
+                bold.outlook,
+                &bold.period.state(),
+                |_, point, _| {
+                    suspects(
+                        point,
+                        point.topology.studied.iter().copied().filter(is_own),
+                        haste,
+                    )
+                },
+            );
+            Some(Vec::from_iter(found.into_iter().flatten()))
+        });
     let arrived = periods
         .iter_mut()
         .enumerate()

@@ -183,7 +183,7 @@ impl Learnt {
             all = &all - &self.hopeless(point);
         }
         let mut found = check(point, &mut sweep, all.into_iter(), &keys, haste);
-        let mut news = learn(self, point, &mut sweep, &found);
+        let mut news = learn(self, point, &mut sweep, &found, haste);
         found.responses = found
             .responses
             .extract_if(.., |it| it.excess.is_some())

@@ -113,7 +113,11 @@ impl Inputs {
 
     /// Whether a schedule depends on the one before.
     pub(crate) fn looks_back(&self) -> bool {
-        self.has_ramps() || !self.contingencies.all.is_empty()
+        self.has_ramps() || self.has_contingencies()
+    }
+
+    pub(crate) fn has_contingencies(&self) -> bool {
+        !self.contingencies.all.is_empty()
     }
 
     pub(crate) fn has_ramps(&self) -> bool {

@@ -1,0 +1,131 @@
+//! Gets an answer out by the deadline, even if its solve can't be hurried enough.
+
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{RwLock, Weak};
+use std::time::{Duration, Instant};
+
+use optimiser::{Haste, Hurry};
+use tokio::sync::oneshot;
+
+/// In quarters of the time to the deadline: when the stopgap's solve begins, how long that has
+/// before it hurries, and when its answer is sent.
+const STOPGAP_START: f64 = 2.0;
+const STOPGAP_TIME: f64 = 0.4;
+const LAST_CALL: f64 = 3.75;
+
+/// The solve hurries after `time`, a quarter of all that it has. If it takes long, a `stopgap` is made ready beside it.
+///
+/// If haste cut short a search for less violation, or a large grid put it off, the
+/// search goes on after the answer is sent, so that the next gate's solve has its leads.
+pub fn solve_in_time<T: Send>(
+    solve: impl Fn(Hurry) -> T,
+    stopgap: impl FnOnce(Hurry) -> Option<T> + Send,
+    is_unfinished: impl Fn(&T, bool) -> bool,
+    (began, time): (Instant, Duration),
+    sender: oneshot::Sender<T>,
+    is_latest: &Weak<()>,
+) {
+    if sender.is_closed() {
+        return;
+    }
+    let sender = RwLock::new(Some(sender));
+    let haste = &|since: Instant, time| match &*sender.read().expect("no holder panics") {
+        Some(it) if !it.is_closed() => Haste::after(since.elapsed(), time),
+        _ => Haste::Cancelled,
+    };
+    let send = &|answer| {
+        let first = sender.write().expect("no holder panics").take();
+        first.map(|it| it.send(answer)).is_some()
+    };
+    let goes_on = std::thread::scope(|scope| {
+        let (_running, ended) = channel::<()>();
+        scope.spawn(move || {
+            let lasts_until = |quarters| {
+                let left = time.mul_f64(quarters).saturating_sub(began.elapsed());
+                ended.recv_timeout(left) == Err(RecvTimeoutError::Timeout)
+            };
+            let own_haste = || {
+                haste(
+                    began + time.mul_f64(STOPGAP_START),
+                    time.mul_f64(STOPGAP_TIME),
+                )
+            };
+            if lasts_until(STOPGAP_START)
+                && let Some(answer) = stopgap(&own_haste)
+                && lasts_until(LAST_CALL)
+            {
+                send(answer);
+            }
+        });
+        let answer = solve(&|| haste(began, time));
+        let goes_on = is_unfinished(&answer, began.elapsed() >= time);
+        send(answer) && goes_on
+    });
+    let until_next = || match is_latest.strong_count() {
+        0 => Haste::Cancelled,
+        _ => Haste::None,
+    };
+    if goes_on && until_next() == Haste::None {
+        solve(&until_next);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// Each solve's haste at its start, and once the next job has begun, which is during the second.
+    fn hastes(is_violating: bool, time: Duration) -> Vec<Haste> {
+        let (latest, seen) = (RefCell::new(Arc::new(())), RefCell::new(Vec::new()));
+        let (sender, result) = oneshot::channel();
+        let solve = |haste: Hurry| {
+            seen.borrow_mut().push(haste());
+            if !result.is_empty() {
+                latest.take();
+                seen.borrow_mut().push(haste());
+            }
+        };
+        let is_latest = Arc::downgrade(&latest.borrow());
+        solve_in_time(
+            solve,
+            |_| None,
+            |(), was_hurried| is_violating && was_hurried,
+            (Instant::now(), time),
+            sender,
+            &is_latest,
+        );
+        seen.into_inner()
+    }
+
+    #[test]
+    fn only_a_hurried_violation_is_searched_on_after_its_answer_and_until_the_next_solve() {
+        use Haste::{Cancelled, None, Overdue};
+        assert_eq!(hastes(true, Duration::ZERO), [Overdue, None, Cancelled]);
+        assert_eq!(hastes(false, Duration::ZERO), [Overdue]);
+        assert_eq!(hastes(true, Duration::from_secs(3600)), [None]);
+    }
+
+    #[test]
+    fn a_solve_that_would_be_late_gives_way_to_the_stopgap_and_is_cancelled() {
+        let (sender, mut result) = oneshot::channel();
+        let endless = |haste: Hurry| {
+            while haste() < Haste::Cancelled {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            "late"
+        };
+        let (began, time) = (Instant::now(), Duration::from_millis(20));
+        solve_in_time(
+            endless,
+            |_| Some("stopgap"),
+            |_, _| false,
+            (began, time),
+            sender,
+            &Weak::new(),
+        );
+        assert_eq!(result.try_recv(), Ok("stopgap"));
+        assert!(began.elapsed() >= time.mul_f64(LAST_CALL));
+    }
+}
