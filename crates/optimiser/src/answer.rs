@@ -100,18 +100,17 @@ impl Answer {
             _ => Ending::Stopped,
         };
         let security = report(day, &best);
-        let insecurity = best.periods.iter().map(|it| it.insecurity);
-        let insecurity = security
-            .unsecured()
-            .next()
-            .map_or(0.0, |_| insecurity.sum());
-        let (cost, spent, penalty) = (best.cost, best.spent, best.penalty() + insecurity);
+        let guards: f64 = best.periods.iter().map(|it| it.insecurity).sum();
+        let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
+        // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
+        let aids = guards - insecurity;
+        let (cost, spent, penalty) = (best.cost - aids, best.spent, best.penalty() + insecurity);
         // The plans' violations are charged at least what their relief costs. If no area can leave
         // its plan, a cheaper schedule is only a better solve of the plan.
         let cost_on_plan = if day.flexible.is_empty() {
             cost
         } else {
-            self.cost_on_plan.max(cost)
+            (self.cost_on_plan - aids).max(cost)
         };
         let setpoints = day.setpoints(areas, &best.moved);
         let mut periods = Vec::from_iter(best.periods.into_iter().map(|it| it.state));
@@ -128,7 +127,7 @@ impl Answer {
         let costs = Costs {
             cost: cost * to_money,
             cost_on_plan: cost_on_plan * to_money,
-            cost_lower_bound: found.bound.cost.min(cost) * to_money,
+            cost_lower_bound: (found.bound.cost - aids).min(cost) * to_money,
             ..Costs::default()
         };
         let mut stored_energy_prices = vec![0.0; areas.len()];
