@@ -245,6 +245,15 @@ impl<'a> Day<'a> {
                 }
             }
         }
+        // No dispatch serves what is held on a dead bus, and its penalty would hide smaller ones.
+        crew.map(outlooks.iter().zip(&mut fixed), |(outlook, sums)| {
+            let islands = grid.islands(outlook);
+            let dead = sums
+                .iter_mut()
+                .zip(&sites)
+                .filter(|it| islands[it.1.bus].is_none());
+            dead.for_each(|it| *it.0 = Complex::ZERO);
+        });
         let model = Model::new(grid, rules, sites, area_prices(areas).median, strictness);
         for area in &mut flexible {
             area.tariff.off_plan = area.tariff.off_plan.map(|price| price / model.money);

@@ -1,7 +1,7 @@
 //! Buses that no generator reaches.
 //!
 //! No dispatch changes what such a bus lacks, so the solve leaves its load and voltage out, and only
-//! draws its areas towards exchanging nothing. This adds them to the answer.
+//! draws its flexible areas towards exchanging nothing. This adds them to the answer.
 
 use std::collections::BTreeMap;
 
