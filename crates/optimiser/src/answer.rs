@@ -85,6 +85,17 @@ impl Answer {
         self.cost_on_plan = self.cost_on_plan.max(strict_plans.cost);
     }
 
+    /// States its costs at the guards' ordinary penalty, if it was solved at this multiple of that.
+    pub fn unweight_guards(&mut self, weight: f64) {
+        let Found { best, bound, .. } = &mut self.found;
+        for period in &mut best.periods {
+            let more = period.insecurity * (weight.recip() - 1.0);
+            period.charge_insecurity(more);
+            best.cost += more;
+            bound.cost += more.min(0.0);
+        }
+    }
+
     pub fn into_outcome(self, day: &Day, areas: &[Area]) -> Outcome {
         let is_solved = self.is_solved();
         let is_search_put_off = self.is_search_put_off && !self.found.best.is_lawful();

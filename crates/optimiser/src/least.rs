@@ -17,7 +17,8 @@ use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed}
 use crate::ramp::Warm;
 use crate::search::search;
 use crate::secure::{
-    Losses, audit, concede, forget_concessions, mend, set_watches, with_fresh_limits,
+    Losses, audit, concede, forget_concessions, in_order_of_rank, mend, set_watches,
+    with_fresh_limits,
 };
 use crate::starts::Starts;
 use crate::straight;
@@ -87,8 +88,9 @@ fn optimise_as_taught(
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
         let last = set_watches(crew, grid, rules, &mut outlooks);
-        let once = |outlooks: &[Conditions]| {
-            let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
+        let weighted = |outlooks: &[Conditions], weight: f64, haste: Hurry| {
+            let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
+            day.model.penalties.insecure_per_mva *= weight;
             day.set_restless(false);
             let (mut on_plan, mut saved) = (None, Vec::new());
             let (first, prices) = straight::solve(&day, haste).unwrap_or_else(|| {
@@ -118,8 +120,10 @@ fn optimise_as_taught(
 
             let has_conceded = concede(&day, answer.schedule());
             let losses = Losses::of(answer.schedule());
+            answer.unweight_guards(weight);
             (answer.into_outcome(&day, areas), losses, has_conceded)
         };
+        let once = |outlooks: &[Conditions]| weighted(outlooks, 1.0, haste);
         let solve = |outlooks: &[Conditions]| {
             let (mut best, mut losses, mut has_conceded) = once(outlooks);
             // A large grid leaves that to the next cycle, unless the last one secured more.
@@ -150,7 +154,9 @@ fn optimise_as_taught(
                     best = next;
                 }
             }
-            best
+            in_order_of_rank(grid, rules, best, haste, |weight, haste| {
+                weighted(outlooks, weight, haste).0
+            })
         };
 
         let either_way = solve(&outlooks);
@@ -202,7 +208,7 @@ fn lessen_violation(
     let prices = area_prices(areas);
     let spread = prices.dearest / reference_prices(ordinary.grid, prices.median).1;
     let strictness = STRICTNESS.max(STRICTNESS_FOR_DEAREST * spread);
-    let strict = Day::new(
+    let mut strict = Day::new(
         day.crew,
         ordinary.grid,
         ordinary.rules,
@@ -210,6 +216,8 @@ fn lessen_violation(
         areas,
         strictness,
     );
+    strict.model.penalties.insecure_per_mva =
+        ordinary.penalties.insecure_per_mva * (ordinary.money / strict.model.money);
     let raised = |it: &Candidate| it.clone().repriced(ordinary, &strict.model);
     let Some(mut starts) = Starts::new(day, &strict, raised(answer.schedule()), saved, haste)
     else {
