@@ -7,15 +7,19 @@ A review by a model found that the optimiser never reads the figure. The largest
 
 ## The options
 
-None was built, so this is an argument, not a measurement.
+At first none was built, so this is an argument, not a measurement.
 
 | option | verdict |
 | --- | --- |
 | Take each area's tolerance, times its share in a flow, off that branch's rating | It would promise something false. The grid's own loads and plants are forecasts with no stated error, and 1% of a 100 MW load already passes the largest tolerance. A full branch would still be overloaded about half the time, and users would think that it can't be |
 | The same, as a hard limit | One area's claim could then make a lawful day a violation, and start a strict solve. A tolerance costs its owner nothing, and its neighbours would pay for the room |
 | Shrink each area's set by it | That is the wrong limit. The set is already safe for the area, and its own exchange limits are already cut by the tolerance |
-| **Keep limits at the setpoints, and say so** | Chosen. An operator has one margin for all that a schedule can't know, and states it in `rateA` and `rateC` |
+| Keep limits at the setpoints, and say so | Chosen at first. An operator has one margin for all that a schedule can't know, and states it in `rateA` and `rateC` |
 
-## When to think again
+## What changed that
 
-If the scheduler is ever given its forecasts' errors. A margin for each branch then means something, and the tolerances belong in that sum.
+A model tester showed 108.8% on a line, with exact forecasts and an area that kept every promise ([the bug](bugs/no-margin.md)). So the first option is now built, in `crates/optimiser/src/margin.rs`.
+
+- The shares come from the idle grid's Jacobian, once for each run of periods with the same equipment, plus a tenth. Taking them from the schedule would need a second solve.
+- The room is a soft limit, and violations are still measured from the true rating. Lowering the case's ratings would have published false overloads, and changed the digest under which guards are carried.
+- No claim takes more than half of a rating.

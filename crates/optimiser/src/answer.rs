@@ -114,7 +114,12 @@ impl Answer {
         let guards: f64 = best.periods.iter().map(|it| it.insecurity).sum();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
-        let aids = guards - insecurity;
+        let with_margins = best
+            .periods
+            .iter()
+            .zip(day.outlooks)
+            .filter(|it| it.1.margins.exist());
+        let aids = guards - insecurity + with_margins.map(|it| it.0.rest()).sum::<f64>();
         let (cost, spent, penalty) = (best.cost - aids, best.spent, best.penalty() + insecurity);
         // The plans' violations are charged at least what their relief costs. If no area can leave
         // its plan, a cheaper schedule is only a better solve of the plan.

@@ -13,6 +13,7 @@ use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
+use crate::margin::set_margins;
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
 use crate::ramp::Warm;
 use crate::search::search;
@@ -87,6 +88,7 @@ fn optimise_as_taught(
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
+        set_margins(crew, grid, rules, areas, &mut outlooks);
         let last = set_watches(crew, grid, rules, &mut outlooks);
         let weighted = |outlooks: &[Conditions], weight: f64, haste: Hurry| {
             let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);

@@ -22,6 +22,7 @@ mod lanes;
 mod leads;
 mod least;
 mod limit;
+mod margin;
 mod network;
 mod outage;
 mod problem;

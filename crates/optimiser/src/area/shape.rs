@@ -21,6 +21,8 @@ pub struct Shape {
     /// How many columns each period has.
     pub(super) widths: Vec<usize>,
     pub(super) plans: Vec<Complex>,
+    /// How far the area may miss each period's setpoint.
+    pub(crate) tolerances_mva: Vec<f64>,
     pub(crate) facets: Facets,
     /// For each of the layout's slots, the link's coefficients in the joined columns.
     pub(super) slots: Table<f64>,
@@ -90,6 +92,9 @@ impl Shape {
             size: plans.iter().map(|plan| plan.norm()).fold(1.0, f64::max),
             extents: Table::from_fn(periods.len(), width, extent),
             facets: Facets::new(periods, joined),
+            tolerances_mva: Vec::from_iter(
+                periods.iter().map(|it| it.tolerance_mva.unwrap_or(0.0)),
+            ),
             slots: dense,
             terms: Table::from_fn(1, terms.len(), |_, term| terms[term].1),
             link_bounds: links.iter().map(|link| link.max + MARGIN).collect(),

@@ -50,6 +50,11 @@ impl Dispatch {
         self.is_balanced && self.state.violations.is_none()
     }
 
+    /// The part of its cost that is for rounding, and for margins that it enters with no violation.
+    pub fn rest(&self) -> f64 {
+        self.cost - self.generation_cost - self.insecurity - self.penalty
+    }
+
     pub fn charge_insecurity(&mut self, more: f64) {
         self.insecurity += more;
         self.cost += more;
@@ -58,7 +63,7 @@ impl Dispatch {
     /// In another model's money, and at its penalties. Its bound doesn't carry over.
     pub fn repriced(mut self, from: &Model, to: &Model) -> Self {
         let (unit, rise) = (from.money / to.money, to.penalties.over(from.penalties));
-        let rounding = self.cost - self.generation_cost - self.insecurity - self.penalty;
+        let rounding = self.rest();
         self.generation_cost *= unit;
         self.insecurity *= unit;
         self.penalty *= rise;

@@ -8,6 +8,7 @@ use super::flow::Flows;
 use super::node::Nodes;
 use super::output::Outputs;
 use crate::lanes::*;
+use crate::margin::usable_mva;
 use crate::transmission::Conditions;
 use crate::transmission::{Islands, Supply};
 
@@ -60,12 +61,24 @@ impl Model<'_> {
             .groups
             .iter()
             .zip(self.grid.branches.chunks(LANES));
-        let flows = groups.map(|(group, branches)| {
+        let flows = groups.enumerate().map(|(index, (group, branches))| {
+            let usable = by_lane(|lane| {
+                let rating = branches.get(lane).and_then(|it| it.rating);
+                rating.map_or(1.0, |mva| {
+                    usable_mva(mva, outlook.margins.of(index * LANES + lane)) / mva
+                })
+            });
             let live = by_lane(|lane| {
                 let branch = branches.get(lane).filter(|b| islands[b.buses[0]].is_some());
                 f64::from(branch.is_some_and(|b| !outlook.branches_out.contains(&b.row)))
             });
-            Flows::new(group, live, self.penalties.overload_per_mva, barrier)
+            Flows::new(
+                group,
+                live,
+                usable,
+                self.penalties.overload_per_mva,
+                barrier,
+            )
         });
         flows.collect()
     }

@@ -28,6 +28,8 @@ pub struct Flows<'a> {
     pub power: [C64s; 2],
     pub limits: [Soft; 2],
     pub turns: Vec<Turns>,
+    /// What `|S|² / (2 · rating)` may reach.
+    most: F64s,
     /// The part of `power` that the far bus takes part in.
     across: [C64s; 2],
     /// The reciprocal of each end's voltage.
@@ -37,13 +39,22 @@ pub struct Flows<'a> {
 }
 
 impl<'a> Flows<'a> {
-    pub fn new(branches: &'a Branches, live: F64s, penalty: f64, barrier: f64) -> Self {
-        let unloaded = F64s(branches.half_rating.0.map(|half| -half));
+    /// Each branch is held to the `usable` share of its rating.
+    pub fn new(
+        branches: &'a Branches,
+        live: F64s,
+        usable: F64s,
+        penalty: f64,
+        barrier: f64,
+    ) -> Self {
+        let most = by_lane(|lane| branches.half_rating.0[lane] * usable.0[lane].powi(2));
+        let unloaded = F64s(most.0.map(|it| -it));
         let turns = |limits| Turns::new(limits, live, penalty, barrier);
         Self {
             turns: branches.angle_limits.iter().map(turns).collect(),
             branches,
             live,
+            most,
             power: [C64s::ZERO; 2],
             limits: [Soft::new(unloaded, 0.0, penalty, barrier); 2],
             across: [C64s::ZERO; 2],
@@ -109,7 +120,7 @@ impl<'a> Flows<'a> {
             let loading = power.norm_sqr() * branches.per_rating.load(simd);
             self.limits[end]
                 .value
-                .store(loading.mul_sub(0.5, branches.half_rating.load(simd)));
+                .store(loading.mul_sub(0.5, self.most.load(simd)));
             for (lane, &bus) in buses[end].iter().enumerate() {
                 drawn[bus as usize] += self.power[end].lane(lane);
             }

@@ -13,6 +13,7 @@ mod jacobian;
 mod newton;
 mod point;
 mod progress;
+mod shares;
 mod sweep;
 mod topology;
 

@@ -3,6 +3,7 @@
 use grid::Complex;
 use serde::{Deserialize, Serialize};
 
+use crate::margin::{Margins, stretch, usable_mva};
 use crate::outage::{Pair, Point, apply};
 
 /// A limit on a transfer is rough, and often can't be kept, so it has this share of the penalty.
@@ -115,6 +116,18 @@ impl Guard {
         match subject {
             Subject::Transfer(_) => TRANSFER_WEIGHT,
             _ => 1.0,
+        }
+    }
+
+    /// The same, with room for what the areas' tolerances may add to the flows in its sum.
+    pub fn within(&self, margins: &Margins) -> Self {
+        let each = self.fit.terms.iter().map(|(source, shares)| match source {
+            Source::End(place, _) => stretch(*shares) * margins.of(*place),
+            _ => 0.0,
+        });
+        Self {
+            radius: self.radius.map(|mva| usable_mva(mva, each.sum())),
+            ..self.clone()
         }
     }
 

@@ -64,7 +64,10 @@ pub fn set_watches(
         GridState::idle(grid.case()),
     );
     crew.map(outlooks.iter_mut().enumerate(), |(period, outlook)| {
-        let watch = Watch::new(islands[kinds.partition_point(|it| **it < states[period])].clone());
+        let watch = Watch::new(
+            islands[kinds.partition_point(|it| **it < states[period])].clone(),
+            &outlook.margins,
+        );
         if let Some(carried) = carried.get(period.saturating_add(later)).or(carried.last()) {
             let equipment = carry::equipment(grid, rules, outlook);
             watch.each((grid, rules), outlook, &idle, |rank, point, learnt| {
@@ -201,7 +204,7 @@ pub fn audit_one(
 
 impl GridState {
     /// With no power anywhere.
-    fn idle(case: &grid::matpower::Case) -> Self {
+    pub(crate) fn idle(case: &grid::matpower::Case) -> Self {
         Self {
             voltages: vec![Complex::ONE; case.buses.len()],
             generation: vec![Complex::ZERO; case.generators.len()],

@@ -7,6 +7,7 @@ use super::check::{Checked, SECURE, check};
 use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::{NEED_SHARE, Room};
+use crate::margin::Margins;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
 use crate::{GridState, Hurry, Outlook, Rules, Transmission};
@@ -34,6 +35,7 @@ pub(super) struct Learnt {
     pub deferred: Option<BTreeMap<Key, Guard>>,
     /// In order of their keys.
     pub guards: Arc<[Guard]>,
+    margins: Margins,
 }
 
 impl Learnt {
@@ -52,7 +54,12 @@ impl Learnt {
     pub fn post_guards(&mut self, point: &Point) {
         let fitted = self.fitted.values();
         let is_need = |it: &&Guard| matches!(it.key.1, Subject::Need(_));
-        let mut guards = Vec::from_iter(fitted.clone().filter(|it| !is_need(it)).cloned());
+        let mut guards = Vec::from_iter(
+            fitted
+                .clone()
+                .filter(|it| !is_need(it))
+                .map(|it| it.within(&self.margins)),
+        );
         for side in [Side::Up, Side::Down] {
             let needs = fitted.clone().filter(|it| it.key.1 == Subject::Need(side));
             guards.extend(Room::new(point).guards(side, &Vec::from_iter(needs)));
@@ -82,8 +89,12 @@ pub struct News {
 }
 
 impl Watch {
-    pub(super) fn new(islands: Arc<[Topology]>) -> Self {
-        let learnt = Mutex::new(islands.iter().map(|_| Learnt::default()).collect());
+    pub(super) fn new(islands: Arc<[Topology]>, margins: &Margins) -> Self {
+        let nothing = |_| Learnt {
+            margins: margins.clone(),
+            ..Learnt::default()
+        };
+        let learnt = Mutex::new(islands.iter().map(nothing).collect());
         Self { islands, learnt }
     }
 

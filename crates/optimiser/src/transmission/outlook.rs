@@ -6,6 +6,7 @@ use std::sync::Arc;
 use grid::matpower::Case;
 
 use super::supply::{Way, range};
+use crate::margin::Margins;
 use crate::secure::Watch;
 
 /// Rows count from 0. A list by row may stop short.
@@ -64,6 +65,7 @@ pub struct Conditions<'a> {
     pub dc_ways_closed: Vec<Way>,
     /// If there are contingencies.
     pub watch: Option<Arc<Watch>>,
+    pub margins: Margins,
 }
 
 impl Conditions<'_> {
@@ -110,6 +112,7 @@ impl Conditions<'_> {
             outlook: Cow::Owned(Outlook::clone(self)),
             level: self.level,
             dc_ways_closed: self.dc_ways_closed.clone(),
+            margins: self.margins.clone(),
             watch: None,
         }
     }
@@ -122,6 +125,7 @@ impl<'a> From<&'a Outlook> for Conditions<'a> {
             outlook: Cow::Borrowed(outlook),
             level: (0..rows).map(|row| outlook.load_scale(row)).sum::<f64>() / rows as f64,
             dc_ways_closed: Vec::new(),
+            margins: Margins::default(),
             watch: None,
         }
     }

@@ -1,0 +1,36 @@
+//! How a small change in what a bus draws spreads over the intact grid's branches.
+
+use grid::Complex;
+
+use super::jacobian::Factor;
+use super::{Pair, Point, apply};
+
+impl Point<'_> {
+    /// Gives for a bus what one more MW, and one more Mvar, adds to each end of each branch.
+    pub fn shares(&self) -> impl FnMut(usize) -> Vec<[Pair; 2]> {
+        let (grid, equations) = (self.grid, &self.equations);
+        let factor = Factor::new(grid, equations, &self.powers);
+        move |bus| {
+            // The bus's own generators may be at a limit, so the others give it all.
+            let others = 1.0 - equations.weights[bus];
+            let mw = if others > 1e-6 { others.recip() } else { 1.0 };
+            let mvar = f64::from(!equations.is_held[bus]);
+            let falls = [Complex::new(mw, 0.0), Complex::new(0.0, mvar)].map(|drawn| {
+                let mut x = vec![Complex::ZERO; self.voltages.len()];
+                x[bus] = drawn;
+                factor.solve(grid, &mut x);
+                x[factor.root].re = 0.0;
+                x
+            });
+            let branches = grid.branches.iter().zip(&self.powers.ends);
+            let each = branches.map(|(branch, ends)| {
+                [0, 1].map(|end| {
+                    let ([near, far], buses) = (ends[end].slopes(), branch.buses);
+                    (falls.each_ref())
+                        .map(|x| -apply(&near, x[buses[end]]) - apply(&far, x[buses[1 - end]]))
+                })
+            });
+            each.collect()
+        }
+    }
+}
