@@ -128,12 +128,10 @@ fn optimise_as_taught(
         let once = |outlooks: &[Conditions]| weighted(outlooks, 1.0, haste);
         let solve = |outlooks: &[Conditions]| {
             let (mut best, mut losses, mut has_conceded) = once(outlooks);
-            // A large grid leaves that to the next cycle, unless the last one secured more.
-            has_conceded &= !grid.is_large()
-                || best
-                    .security
-                    .unsecured()
-                    .any(|it| !last.unsecured.contains(&it.contingency));
+            // A large grid isn't solved again for security, unless the last cycle secured more.
+            let is_new = |it: &summary::Verdict| !last.unsecured.contains(&it.contingency);
+            let may_secure_more = !grid.is_large() || best.security.unsecured().any(is_new);
+            has_conceded &= may_secure_more;
             for _ in 0..MOST_CONCESSIONS {
                 if !has_conceded || haste() > Haste::None {
                     break;
@@ -156,7 +154,7 @@ fn optimise_as_taught(
                     best = next;
                 }
             }
-            in_order_of_rank(grid, rules, best, haste, |weight, haste| {
+            in_order_of_rank(rules, best, may_secure_more, haste, |weight, haste| {
                 weighted(outlooks, weight, haste).0
             })
         };

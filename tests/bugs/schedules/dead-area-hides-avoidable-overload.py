@@ -2,7 +2,10 @@
 
 A 110 kV path runs beside two 400 kV circuits, and is overloaded unless some wind gives way to gas. Elsewhere, the
 only line to an area of 150 MW is out for works. The control lists no outage.
+With --stranded, the area's bus stays live, but its own plant is 140 MW short.
 """
+
+import sys
 
 import numpy as np
 from harness import CONTROL, Stuck, main, say
@@ -32,7 +35,9 @@ def check():
     ):
         raise Stuck("the script's own dispatch is not lawful")
     x.add_area("town", 150, 30)
-    x.begin({"transmission.m": case_text(CASE), "interfaces.csv": "area,bus\ntown,3\n",
+    plant = {"gen": [3, 0, 0, 50, -50, 1, 100, 1, 10, 0], "gencost": [2, 0, 0, 2, 80, 0]}
+    more = {table: [*CASE[table], row] for table, row in plant.items() if "--stranded" in sys.argv}
+    x.begin({"transmission.m": case_text(CASE | more), "interfaces.csv": "area,bus\ntown,3\n",
              "outages.csv": "element,row,from,until\n" + ("" if CONTROL else "branch,4,,\n")})  # fmt: skip
     files = [x.schedule() for _ in range(2)][-1]
     voltages, output = (it[0] for it in state(files))

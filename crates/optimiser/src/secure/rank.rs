@@ -4,7 +4,7 @@
 use summary::Trouble;
 
 use crate::least::{is_as_lawful, is_more_secure};
-use crate::{Ending, Haste, Hurry, Outcome, Rules, Transmission};
+use crate::{Ending, Haste, Hurry, Outcome, Rules};
 
 /// Multiples of the guards' penalty: at which hundreds together justify no violation, and at which
 /// relief is bought for a branch that takes a thousandth of a transfer.
@@ -13,9 +13,9 @@ const HEAVY: f64 = 100.0;
 
 /// Takes the ordinary schedule, and a way to solve at a weight.
 pub fn in_order_of_rank(
-    grid: &Transmission,
     rules: &Rules,
     first: Outcome,
+    may_secure_more: bool,
     haste: Hurry,
     solve: impl Fn(f64, Hurry) -> Outcome,
 ) -> Outcome {
@@ -38,7 +38,7 @@ pub fn in_order_of_rank(
         && (first.security.unsecured()).any(|it| matches!(it.trouble, Trouble::Loading { .. }));
     let better = if may_be_for_security {
         solve_before(Haste::Overdue, LIGHT).filter(|it| !is_as_lawful(&first, it))
-    } else if may_be_for_money && !grid.is_large() {
+    } else if may_be_for_money && may_secure_more {
         solve_before(Haste::Some, HEAVY).filter(|it| is_more_secure(it, &first))
     } else {
         None
