@@ -73,6 +73,7 @@ pub fn solve_in_time<T: Send>(
 #[cfg(test)]
 mod tests {
     use std::cell::RefCell;
+    use std::sync::Arc;
 
     use super::*;
 
