@@ -168,6 +168,9 @@ impl Search {
                     *best = plans;
                 }
             }
+            if haste() == Haste::Cancelled {
+                break;
+            }
             let allowance = self.incumbent.allowance(joint.cost);
             // There settling takes far longer than the bound, so it waits for one that will do.
             let bound = self.finishes_apart.then(|| joint.lower_bound(allowance));

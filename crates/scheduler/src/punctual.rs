@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 /// In quarters of the time to the deadline: when the stopgap's solve begins, how long that has
 /// before it hurries, and when its answer is sent.
-const STOPGAP_START: f64 = 2.0;
+const STOPGAP_START: f64 = 1.5;
 const STOPGAP_TIME: f64 = 0.4;
 const LAST_CALL: f64 = 3.75;
 
