@@ -8,6 +8,8 @@ use crate::transmission::Conditions;
 use crate::{Haste, Hurry};
 
 const MOST_STEPS: usize = 100;
+/// It looks this often whether it is still wanted.
+const STEPS_A_LOOK: usize = 10;
 /// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
 /// limits. One that can't has prices as high as the penalties, and jams unless the barrier is too.
 /// A strict solve is only asked for then, so it has the second alone, times its strictness.
@@ -64,7 +66,10 @@ impl<'a, 'o> Bold<'a, 'o> {
 
     /// Steps until it is solved, or the gap is within this share of the cost. Returns whether it got there.
     pub fn approach(&mut self, share: f64, haste: Hurry) -> bool {
-        while self.steps < MOST_STEPS && haste() < Haste::Cancelled {
+        while self.steps < MOST_STEPS {
+            if self.steps.is_multiple_of(STEPS_A_LOOK) && haste() == Haste::Cancelled {
+                break;
+            }
             self.steps += 1;
             let period = &mut self.period;
             let wanted_gap = period.wanted_gap();
