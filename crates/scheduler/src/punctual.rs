@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 /// before it hurries, and when its answer is sent.
 const STOPGAP_START: f64 = 1.5;
 const STOPGAP_TIME: f64 = 0.4;
-const LAST_CALL: f64 = 3.75;
+const LAST_CALL: f64 = 3.6;
 
 /// The solve hurries after `time`, a quarter of all that it has. If it takes long, a `stopgap` is made ready beside it.
 ///

@@ -6,11 +6,11 @@
 use grid::Complex;
 
 use super::{Period, Ramps};
-use crate::Hurry;
 use crate::day::{Candidate, Day};
 use crate::network::Dispatch;
 use crate::secure::dispatch_somehow;
 use crate::transmission::Conditions;
+use crate::{Haste, Hurry};
 
 /// Where a period breaks a limit in its corridors, they are opened by these shares of each ramp in turn.
 const OPENINGS: [f64; 2] = [0.05, 1.0];
@@ -102,7 +102,7 @@ impl<'a> Corridors<'a> {
         };
         let mut best = solve(0.0);
         for opening in OPENINGS {
-            match (!best.is_lawful()).then(|| solve(opening)) {
+            match (!best.is_lawful() && haste() < Haste::Cancelled).then(|| solve(opening)) {
                 Some(found) if rank(&found) < rank(&best) => best = found,
                 _ => break,
             }
