@@ -220,7 +220,8 @@ impl Status {
             .or(self.fault.clone())
             .or(self.uncertified.clone())
             .or(refused)
-            .or(self.warnings.get(STANDBY).cloned())
+            // Files that lack a limit are for the exchange to judge, and may stay so for good.
+            .or((self.alarms().into_iter()).find_map(|it| (it.0 != GENEROUS).then_some(it.1)))
             .or(waiting)
             .or(self.warnings.get(CUT_OFF).cloned())
     }

@@ -44,11 +44,12 @@ function route() {
 
 async function update(own) {
   try {
-    const { nodes, error } = await own.view(own.query, own.memory);
+    // A view that reads only once says when it did.
+    const { nodes, error, readAt } = await own.view(own.query, own.memory);
     if (own !== visit) return;
     merge(main, nodes);
     Object.assign(own, { error, isDrawn: true });
-    if (!error) Object.assign(own, { updated: Date.now(), wasOld: false });
+    if (!error) Object.assign(own, { updated: readAt === undefined ? Date.now() : readAt, isStill: readAt !== undefined, wasOld: false });
   } catch (error) {
     if (own !== visit) return;
     if (error instanceof LoggedOut) return login();
@@ -60,7 +61,7 @@ async function update(own) {
   own.timer = setTimeout(update, own.interval, own);
 }
 
-const isOld = () => visit.updated && (visit.error || visit.wasOld || Date.now() - visit.updated > visit.interval + GRACE_MS);
+const isOld = () => visit.updated && !visit.isStill && (visit.error || visit.wasOld || Date.now() - visit.updated > visit.interval + GRACE_MS);
 
 function showAge() {
   const { updated, error } = visit;

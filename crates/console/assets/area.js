@@ -52,7 +52,7 @@ async function meter({ area: id, metered_at, last_report, results_owed }, memory
   try {
     if (memory.meter?.key !== key) memory.meter = { key, drawn: await read(`area/meter?${new URLSearchParams({ id })}`) };
   } catch (error) {
-    if (!memory.meter) return nothing(`Its meter can't be drawn. ${explain(error)}`);
+    return nothing(`Its meter can't be drawn. ${explain(error)}`);
   }
   const image = (svg, axis) => el("section", {}, el("img", { src: picture(svg), alt: `Metered ${["MW", "Mvar"][axis]} against the setpoints and the plan` }));
   return memory.meter.drawn?.map(image);

@@ -40,6 +40,7 @@ export async function schedule(query, memory) {
     el("p", {}, security),
     figures([
       ["Cost (currency units)", number(cost)],
+      ...(findings ? [["Of which penalties", number(findings.penalty)]] : []),
       ["On plan (currency units)", number(cost_on_plan)],
       ["Saved (currency units)", number(cost_on_plan - cost)],
       ["Lower bound (currency units)", number(cost_lower_bound)],
@@ -47,7 +48,7 @@ export async function schedule(query, memory) {
       ["Version of the inputs", `${inputs ?? "not kept"}`],
     ]),
     ...(findings ? [proved(findings)] : []),
-    el("p", { class: "faint" }, `Costs are for all ${(periods ?? 0) / 4} hours, in the currency of the areas' prices and the generators' costs.`),
+    el("p", { class: "faint" }, `Costs are for all ${(periods ?? 0) / 4} hours, in the currency of the areas' prices and the generators' costs. Each includes penalties for any broken limit, which nobody pays, so Saved counts the penalties that were avoided.`),
     el("div", { class: "columns" }, reasons(fallbacks, cycle), congestion(header.congested)),
     el("div", { class: "columns" }, worst(outages, header.start), limits(binding)),
     named(parts, cycle),
@@ -77,8 +78,8 @@ function congestion(lines) {
   const row = (line) => [
     `${line.branch}`,
     `${line.from_bus} to ${line.to_bus}`,
-    line.rating_mva > 0 ? number(line.rating_mva) : "angle limit",
-    line.rating_mva > 0 ? number(line.peak_mva) : `${number(line.peak_mva)} over`,
+    line.rating_mva > 0 ? number(line.rating_mva, 1) : "angle limit",
+    line.rating_mva > 0 ? number(line.peak_mva, 1) : `${number(line.peak_mva)} over`,
     `${line.periods}`,
   ];
   const headings = ["Branch", "Buses", "Rating (MVA)", "Peak (MVA)", "Periods at limit"];

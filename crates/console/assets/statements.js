@@ -15,10 +15,12 @@ export async function statements(query, memory) {
   };
   const fields = [field("From", "from", "date"), field("Until the start of", "until", "date"), field("Time zone", "zone", "text", "UTC")];
   // It is read once, since it may be long.
-  if (query.has("from")) memory.answer ??= await read(`statement?${query}`, "json", PATIENCE_MS).catch(refusal);
+  if (query.has("from")) memory.answer ??= await read(`statement?${query}`, "json", PATIENCE_MS).then(dated, refusal);
   const nodes = [el("h1", {}, "Statements"), el("form", { onsubmit }, fields, el("button", {}, "Show"))];
-  return { nodes: memory.answer ? [...nodes, totals(query, memory)] : nodes };
+  return { nodes: memory.answer ? [...nodes, totals(query, memory)] : nodes, readAt: memory.answer?.readAt ?? null };
 }
+
+const dated = (answer) => ({ ...answer, readAt: Date.now() });
 
 function refusal(error) {
   if (error instanceof LoggedOut) throw error;
@@ -40,6 +42,7 @@ function totals(query, memory) {
   return section(
     `From ${covered[0]} until ${covered[1]}`,
     el("p", {}, button("statement"), " ", button("totals"), el("span", { id: "export", class: "bad", role: "status" }, memory.exportFailure ?? "")),
+    el("p", { class: "faint" }, "Late readings can change these figures. Show reads them again."),
     table(HEADINGS, rows.map(row)),
   );
 }

@@ -8,6 +8,7 @@ mod area;
 mod charts;
 mod errors;
 mod events;
+mod health;
 mod in_force;
 mod now;
 mod processes;
@@ -45,6 +46,8 @@ pub struct Config {
     pub state: PathBuf,
     /// Default: [`DEFAULT_ADDRESS`].
     pub listen: Option<SocketAddr>,
+    /// The address for Prometheus metrics and the health check.
+    pub metrics: Option<SocketAddr>,
     /// The schedulers' `[clock]` table, for the countdown.
     #[serde(default)]
     pub clock: Clock,
@@ -77,6 +80,9 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         now: Default::default(),
     };
     tokio::spawn(console.client.clone().keep_in_touch());
+    if let Some(address) = config.metrics {
+        health::serve(console.client.clone(), address).await?;
+    }
     let api = Router::new()
         .route("/api/now", get(now::show))
         .route("/api/area", get(area::show))

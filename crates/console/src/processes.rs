@@ -112,13 +112,13 @@ pub fn alarms(survey: &Survey, failure: Option<&Error>) -> Vec<String> {
     if !may_be_led && failure.is_some_and(Error::is_transient) {
         texts.push("The registry has no leader, so nothing can be saved or published".into());
     } else if survey.best().is_some() {
-        match survey.schedulers() {
+        match survey.schedulers().as_slice() {
             [] => texts.push("No scheduler is running".into()),
             [only] => texts.push(format!("Only {only} is running, so there is no standby")),
             _ => {}
         }
     }
-    texts.extend_from_slice(survey.scheduler_alarms());
+    texts.extend(survey.scheduler_alarms());
     for (address, answer) in &survey.0 {
         let fault = match answer {
             Ok(health) if survey.excludes(health.id) => "is not a member",

@@ -24,6 +24,9 @@ const NEAR: f64 = 0.02;
 /// A set that comes within this share of the area's width of its extreme isn't said to fall short.
 const CLOSE: f64 = 0.02;
 
+/// The slack within which a limit binds: 1% of a rating, or 0.001 pu.
+const AT_LIMIT: f64 = 0.02;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortfall {
     /// The area's extreme is past a limit on the exchange.
@@ -65,7 +68,8 @@ pub fn sides(day: &Day, summary: Option<&Summary>, index: usize) -> Vec<Side> {
     let side = |(lane, witness): (usize, &Witness)| {
         let (name, direction) = SIDES[lane];
         let priced = tracer.prices(lane).limits.into_iter();
-        let limits = priced.map(|multiplier| day.network.describe(multiplier.limit));
+        let reached = priced.filter(|it| it.slack < AT_LIMIT);
+        let limits = reached.map(|multiplier| day.network.describe(multiplier.limit));
         let (stores, devices) = saturated(day, &period, &store_power, witness, direction);
         let in_mw = |witness: &Witness| witness.exchange.map(|x| x * day.network.base_mva);
         let possible = (witness.status != Status::Infeasible).then(|| in_mw(witness));

@@ -11,6 +11,8 @@ pub const HEIGHT: f64 = 420.0;
 /// The corners of the plotting area, in pixels: where each axis is least, and where it is most.
 const LEAST: Point = [60.0, 330.0];
 const MOST: Point = [620.0, 36.0];
+/// Stands for a point that isn't known. A line breaks there.
+pub const GAP: Point = [f64::NAN; 2];
 const INK: &str = "#1c2530";
 
 #[derive(Clone, Copy)]
@@ -47,7 +49,7 @@ pub struct Chart {
 
 impl Chart {
     pub fn add(&mut self, label: impl Into<String>, style: Style, points: Vec<Point>) {
-        if !points.is_empty() {
+        if points.iter().any(|it| !it[0].is_nan()) {
             let label = label.into();
             self.series.push(Series {
                 label,
@@ -171,7 +173,13 @@ impl Style {
         };
         let mut element = Element::new("g");
         if offsets.is_empty() {
-            element.append(shape(name, pixels, fill));
+            let runs = pixels
+                .split(|it| it[0].is_nan())
+                .filter(|it| !it.is_empty());
+            match self {
+                Self::Line { .. } => runs.for_each(|it| element.append(shape(name, it, fill))),
+                _ => element.append(shape(name, &Vec::from_iter(runs).concat(), fill)),
+            }
         } else {
             let size = if pixels.len() > 1 { 0.6 } else { 1.0 };
             for [x, y] in pixels {

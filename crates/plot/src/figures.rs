@@ -7,7 +7,7 @@ use summary::Summary;
 use svg::Document;
 use svg::node::element::Group;
 
-use crate::chart::{Chart, HEIGHT, Style, WIDTH};
+use crate::chart::{Chart, GAP, HEIGHT, Style, WIDTH};
 use crate::shape::{self, Point};
 
 const CERTIFIED: Style = Style::Area { fill: "#d6e8f8" };
@@ -159,11 +159,9 @@ fn over_periods(
 
 /// Each value holds for its whole period.
 fn steps(values: impl Iterator<Item = Option<f64>>) -> Vec<Point> {
-    let known = values
-        .enumerate()
-        .filter_map(|(index, value)| Some((index as f64, value?)));
-    known
-        .flat_map(|(at, value)| [[at, value], [at + 1.0, value]])
+    let step = |at: f64, value| [[at, value], [at + 1.0, value]];
+    (values.enumerate())
+        .flat_map(|(at, value)| value.map_or([GAP; 2], |it| step(at as f64, it)))
         .collect()
 }
 

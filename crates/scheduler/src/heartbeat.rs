@@ -155,7 +155,7 @@ impl Heartbeat {
     fn learn_role(&self, latest: &HashMap<String, (Health, Instant)>) {
         let latest = latest.iter().filter(|(_, it)| it.1.elapsed() < ANSWER_LIFE);
         let answers = latest.map(|(at, it)| (at.clone(), Ok(it.0.clone())));
-        if let Some(first) = Survey(answers.collect()).schedulers().first() {
+        if let Some(first) = Survey(answers.collect()).active_scheduler() {
             let active = *first == self.name;
             if *self.is_active.borrow() != active {
                 self.is_active.send_replace(active);

@@ -74,19 +74,25 @@ impl Tracer<'_> {
         keys[..count].sort_unstable();
         let multiplier = |&key: &u64| {
             let (index, worth) = (key as u32 as usize, f32::from_bits(!(key >> 32) as u32));
-            let (limit, price) = match voltages.get(index) {
-                Some(voltage) => (voltage.limit(model, lane), worth / VOLTAGE_SLACK),
+            let (limit, price, slack) = match voltages.get(index) {
+                Some(voltage) => (
+                    voltage.limit(model, lane),
+                    worth / VOLTAGE_SLACK,
+                    voltage.price.slack,
+                ),
                 None => {
                     let current = &currents[index - voltages.len()];
                     (
                         current.limit(lane),
                         worth * model.stretch(current.line.0[lane]),
+                        current.price.slack,
                     )
                 }
             };
             Multiplier {
                 limit,
                 price: price.into(),
+                slack: slack.0[lane].into(),
             }
         };
         let price = self.interface_price.lane(lane);

@@ -175,4 +175,6 @@ pub struct Multiplier {
     pub limit: Limit,
     /// What the goal gains for each unit of room in |v|², or in the square of a branch's loading.
     pub price: f64,
+    /// As [`Witness::slack`]. A barrier also prices a limit that is only near.
+    pub slack: f64,
 }

@@ -9,7 +9,7 @@ use grid::{Area, Conditions, Day};
 use ledger::{AreaView, Event, EventKind, Standing, Verdict};
 use protocol::{Client, Span};
 use summariser::{Settings, WarmStart};
-use summary::{Basis, Summary};
+use summary::{Basis, FallbackReason, Summary};
 
 use super::cluster::Cluster;
 use super::one_line;
@@ -121,10 +121,16 @@ async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
         println!("No gate put it on fallback {}.\n", cycles(span));
         return Ok(());
     };
-    println!(
-        "\nWhy it was on fallback in cycle {}: {}",
-        fell.cycle, fell.detail
-    );
+    let mut why = fell.detail.clone();
+    // The registry knows only that the scheduler passed the summary over. The schedule says why.
+    if why.ends_with(&FallbackReason::Unusable.to_string()) {
+        let schedule = client.schedule(fell.cycle).await?;
+        let part = schedule.parts().iter().find(|it| it.area == area);
+        if let Some(reason) = part.and_then(|it| it.basis.reason()) {
+            why = format!("on fallback, because {reason}");
+        }
+    }
+    println!("\nWhy it was on fallback in cycle {}: {why}", fell.cycle);
     let span = Span {
         last_cycle: Some(fell.cycle),
         before: Some(fell.revision + 1),

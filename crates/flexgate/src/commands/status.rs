@@ -33,9 +33,9 @@ struct Status<'a> {
     leader: Option<u64>,
     replicas: Vec<Replica<'a>>,
     /// The live ones.
-    schedulers: &'a [String],
-    active_scheduler: Option<&'a String>,
-    scheduler_alarms: &'a [String],
+    schedulers: Vec<String>,
+    active_scheduler: Option<String>,
+    scheduler_alarms: Vec<String>,
     /// The cycle before which history is in the object stores, or 0.
     horizon: u64,
     store_alarms: Vec<String>,
@@ -84,7 +84,7 @@ impl<'a> Status<'a> {
             leader: survey.leader(),
             replicas: replicas.collect(),
             schedulers: survey.schedulers(),
-            active_scheduler: survey.schedulers().first(),
+            active_scheduler: survey.schedulers().into_iter().next(),
             scheduler_alarms: survey.scheduler_alarms(),
             horizon: survey.best().map_or(0, |it| it.horizon),
             store_alarms: survey.store_alarms(),
@@ -99,7 +99,7 @@ impl Display for Status<'_> {
         if let Some(exchange) = self.exchange {
             write_cycle(f, exchange)?;
             write_areas(f, &exchange.areas)?;
-            match self.schedulers {
+            match self.schedulers.as_slice() {
                 [] => writeln!(f, "Schedulers: none is alive"),
                 [active] => writeln!(f, "Schedulers: {active} is active, with no standby"),
                 [active, rest @ ..] => {

@@ -43,6 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let config = console::Config {
             state: admin.with_file_name("console"),
             listen: Some(args.console),
+            metrics: None,
             clock: scheduler::Clock::shortened(args.every.into()),
             registry: protocol::Connection::read(admin)?,
         };

@@ -1,6 +1,6 @@
 //! Asks every replica how it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -48,13 +48,29 @@ impl Survey {
         (self.best()).is_some_and(|best| best.members.iter().all(|it| it.id != id))
     }
 
-    /// The live schedulers. The first is the active one.
-    pub fn schedulers(&self) -> &[String] {
-        self.best().map_or(&[], |health| &health.schedulers)
+    /// By one replica's word, so that all who ask agree.
+    pub fn active_scheduler(&self) -> Option<&String> {
+        self.best()?.schedulers.first()
     }
 
-    pub fn scheduler_alarms(&self) -> &[String] {
-        self.best().map_or(&[], |health| &health.scheduler_alarms)
+    /// The live schedulers. One that is cut off from the leader publishes through another replica.
+    pub fn schedulers(&self) -> Vec<String> {
+        self.joined(|it| &it.schedulers)
+    }
+
+    pub fn scheduler_alarms(&self) -> Vec<String> {
+        self.joined(|it| &it.scheduler_alarms)
+    }
+
+    /// What any serving member lists, with the best one's first.
+    fn joined(&self, list: impl Fn(&Health) -> &Vec<String>) -> Vec<String> {
+        let answers = self.0.iter().filter_map(|(_, health)| health.as_ref().ok());
+        let serving = answers.filter(|it| it.serving && !self.excludes(it.id));
+        let (all, mut seen) = (self.best().into_iter().chain(serving), BTreeSet::new());
+        all.flat_map(list)
+            .filter(|it| seen.insert(*it))
+            .cloned()
+            .collect()
     }
 
     /// What is wrong with the stores of history, each with the replicas that say so.
