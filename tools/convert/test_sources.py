@@ -119,6 +119,11 @@ def test_a_vsc_links_losses_do_not_depend_on_its_saved_power(mw):
     assert vsc(mw)["dcline"][0, 15:17] == pytest.approx([0.2, 0.2 / 320 + 387 / 320**2], rel=0.01)
 
 
+def test_a_raw_converter_that_is_out_of_service_carries_nothing():
+    case = from_raw(vsc=[f"'LINK',1,1.0,1,1\n10,1,1,320,1.02,{VSC_END}\n20,0,1,0,1.0,{VSC_END}"])
+    assert (case["dcline"][0, 2], case["gen"][:, 0].tolist()) == (0, [10, 10])
+
+
 def test_a_vsc_station_whose_other_end_is_off_still_gives_reactive_power():
     grid = town()
     for bus in "ab":
@@ -230,6 +235,13 @@ def test_a_fitted_curve_leaves_some_q_at_every_output(p):
     )
     row = from_xiidm(grid)["gen"][0]
     assert (np.minimum(row[3], row[[13, 15]]) >= np.maximum(row[4], row[[12, 14]])).all()
+
+
+def test_a_plant_that_loses_most_of_its_curve_is_named(capsys):
+    grid, q = town(), np.array([0, 0, 130, 130])
+    grid.net.create_curve_reactive_limits(id=4 * ["plant"], p=[0, 40, 80, 400], min_q=-q, max_q=q)
+    from_xiidm(grid)
+    assert re.search("under half.*plant", capsys.readouterr().out)
 
 
 def test_a_plant_may_be_larger_than_the_placeholder():

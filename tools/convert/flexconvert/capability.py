@@ -6,7 +6,7 @@ from itertools import combinations, product
 import numpy as np
 from numpy.typing import NDArray
 
-from . import Refusal
+from . import Refusal, notice
 from .case import Range
 from .source import Row, Source
 
@@ -40,11 +40,13 @@ class Curves:
         if not np.ptp(low) and not np.ptp(high):
             return (low[0], high[0]), (0,) * 6
         pairs = product(_below(p, -low), _below(p, high))
-        for (_, floor, under), (_, ceiling, over) in sorted(
+        for (below, floor, under), (above, ceiling, over) in sorted(
             pairs, key=lambda it: -it[0][0] - it[1][0]
         ):
             # Edges that cross would rule out the outputs beyond.
             if (np.minimum(over, ceiling) + np.minimum(under, floor) >= -1e-9).all():
+                if below + above < np.trapezoid(high - low, p) / 2:
+                    notice("Straight edges keep under half of this capability curve", [row["id"]])
                 ends = np.minimum(-under, over), over
                 return (-floor, ceiling), (p[0], p[-1], *(it[at] for at in (0, -1) for it in ends))
         raise Refusal(f"no straight edges fit inside the capability curve of {row['id']}")

@@ -2,7 +2,7 @@
 
 import math
 
-from . import Refusal
+from . import Refusal, notice
 from .records import Line, Record
 from .source import Source
 
@@ -18,6 +18,8 @@ def read_vsc(record: Record, key: str, buses: dict[float, Line], source: Source)
     for side, end in zip("12", ends, strict=True):
         station, at = link[f"converter_station{side}_id"], end.number
         network.update_vsc_converter_stations(id=station, loss_factor=100 * at("BLOSS") / kv)
+        if not at("TYPE") or buses[at("IBUS")].number("IDE") == 4:
+            network.update_vsc_converter_stations(id=station, connected=False)
         by_current = math.sqrt(3) * buses[at("IBUS")].number("BASKV") * at("IMAX") / 1000
         if stated := [it for it in (at("SMAX"), by_current) if it]:
             room = min(stated) * math.sqrt(1 - LEAST_POWER_FACTOR**2)
@@ -26,6 +28,10 @@ def read_vsc(record: Record, key: str, buses: dict[float, Line], source: Source)
             most.append(math.sqrt(min(stated) ** 2 - max(-low, high) ** 2))
     if most:
         network.update_hvdc_lines(id=key, max_p=min(most))
+    else:
+        notice(
+            f"This link states no rating, and gets {link['max_p']:g} MW from its saved flow", [key]
+        )
     idle_kw = sum(max(it.number("ALOSS"), it.number("MINLOSS")) for it in ends)
     source.idle_losses_mw[key] = idle_kw / 1000
 
