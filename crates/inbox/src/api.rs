@@ -106,12 +106,11 @@ async fn deliver<R: Reader>(
     // A sender that gave up may since have sent newer files. The server drops this call once it sees
     // that, and the file is then not placed.
     let ((ask, asked), (answer, answered)) = (oneshot::channel(), oneshot::channel());
-    let sent = SystemTime::now();
     let delivery = tokio::task::spawn_blocking(move || {
         // Readings and events carry their own times.
         let is_dated = inbox.reader().absence(&name).is_harmless();
         let is_awaited = || is_dated || ask.send(()).is_ok() && answered.blocking_recv().is_ok();
-        inbox.deliver_if(&name, &body, sent, is_awaited)?;
+        inbox.deliver_if(&name, &body, is_awaited)?;
         Ok::<_, String>(inbox.reader().confirm(&name, &body))
     });
     if asked.await.is_ok() {

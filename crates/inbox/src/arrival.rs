@@ -27,6 +27,8 @@ pub struct Arrival {
     pub placed: SystemTime,
     /// When it came, at the earliest and the latest. `None` if that was before this process looked.
     pub between: Option<[SystemTime; 2]>,
+    /// Whether others may have come and gone before it, while the process was down or paused.
+    pub follows_gap: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +58,7 @@ impl Arrival {
         stamp: UNIX_EPOCH,
         placed: UNIX_EPOCH,
         between: None,
+        follows_gap: false,
     };
 
     /// One that took no time.
@@ -66,6 +69,7 @@ impl Arrival {
             stamp: time,
             placed: time,
             between: Some([time; 2]),
+            follows_gap: false,
         }
     }
 }
@@ -107,10 +111,10 @@ impl Gap {
                 false => [now - length, now],
             }
         });
-        let was_watched = self.is_same_folder && length.is_some_and(|it| it.0 < LONGEST_GAP);
+        let follows_gap = length.is_none_or(|it| it.0 >= LONGEST_GAP);
         Arrival {
             content,
-            way: if was_watched {
+            way: if self.is_same_folder && !follows_gap {
                 Way::Watched
             } else {
                 Way::Found
@@ -118,6 +122,7 @@ impl Gap {
             stamp: stamp.max(UNIX_EPOCH),
             placed,
             between,
+            follows_gap,
         }
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use crate::arrival::Gap;
 use crate::bell::has_writer;
 use crate::cut::{self, Cut};
+use crate::writes::Writes;
 use crate::{Arrival, Content, File, Reader, Way};
 
 /// How long a file that was written in place must stand, if it looks whole.
@@ -126,6 +127,7 @@ impl Entry {
         in_force: Option<&File>,
         saved_at: Option<SystemTime>,
         gap: Gap,
+        writes: &mut Writes,
     ) -> Result<Option<&Version>, String> {
         let path = &folder.join(name);
         self.likeness = likeness(path);
@@ -206,7 +208,8 @@ impl Entry {
         // To rename a file in gives its folder the same date.
         let is_after_folder = || folder.metadata().is_ok_and(|it| changed(&it) < stamp.2);
         let is_in_place = || self.held == Some(stamp.0) || is_plain_child && is_after_folder();
-        let cut = cut.filter(|_| is_rewritten || is_open || is_in_place());
+        let was_written = is_rewritten || is_open || writes.last(name).is_some();
+        let cut = cut.filter(|_| was_written || is_in_place());
         let is_unended =
             (self.taken.as_ref()).is_some_and(|it| cut::is_unended(&file.bytes, &it.file.bytes));
         let is_moving = is_rewritten && (is_unended || now - since < STANDING);

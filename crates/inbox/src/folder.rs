@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::time::{Instant, SystemTime};
 
 use crate::arrival::Gap;
-use crate::entry::{Entry, FINISHING, Identity, Likeness, Version, changed, identity};
+use crate::entry::{Entry, FINISHING, Identity, Likeness, STANDING, Version, changed, identity};
+use crate::writes::Writes;
 use crate::{Absence, Arrival, Arrivals, Content, File, Files, Reader};
 
 /// What a folder says.
@@ -29,6 +30,7 @@ pub struct Folder {
     was_listed: bool,
     replaced_at: Option<Instant>,
     entries: BTreeMap<String, Entry>,
+    writes: Writes,
 }
 
 impl Folder {
@@ -41,6 +43,7 @@ impl Folder {
             was_listed: false,
             replaced_at: None,
             entries: BTreeMap::new(),
+            writes: Writes::default(),
         }
     }
 
@@ -72,6 +75,9 @@ impl Folder {
         self.looked = listing.is_ok().then_some(now).or(since);
         let is_first = self.identity.is_none();
         let is_same = (listing.as_ref()).is_ok_and(|it| self.identity.replace(it.0) == Some(it.0));
+        if !is_same {
+            self.writes = Writes::to(&self.path);
+        }
         if !is_same && !is_first {
             self.replaced_at = Some(Instant::now());
         }
@@ -80,6 +86,7 @@ impl Folder {
             since,
             is_same_folder: is_same && was_listed && !is_filling,
         };
+        let is_copied_over = self.is_copied_over(reader);
         let (mut found, mut missing) = (Found::default(), Vec::new());
         let (mut names, needed) = (BTreeSet::new(), self.needed(reader));
         // One file may name another.
@@ -95,9 +102,20 @@ impl Folder {
                 let entry = self.entries.entry(name.clone()).or_default();
                 let listed = listing.as_ref().map_err(String::clone);
                 let (place, before) = ((&*self.path, &*name), in_force.get(&name));
-                match listed.and_then(|_| entry.read(reader, place, before, self.saved_at, gap)) {
+                let (mut gap, writes) = (gap, &mut self.writes);
+                gap.is_same_folder &= !is_copied_over || writes.last(&name).is_none();
+                match listed
+                    .and_then(|_| entry.read(reader, place, before, self.saved_at, gap, writes))
+                {
                     Ok(Some(version)) => found.take(name, version, in_force),
-                    Ok(None) => missing.push(name),
+                    Ok(None) => {
+                        // The one in force stands, and may name another.
+                        let kept = before.filter(|_| reader.absence(&name) == Absence::Mistaken);
+                        found
+                            .files
+                            .extend(kept.map(|it| (name.clone(), it.clone())));
+                        missing.push(name);
+                    }
                     Err(cause) => {
                         entry.fail(&self.path.join(&name), gap);
                         found.distrust(&name, in_force, cause);
@@ -105,6 +123,7 @@ impl Folder {
                 }
             }
         }
+        self.writes.retain(&names);
         (self.entries).retain(|name, _| names.contains(name) || sent.is_some());
         if let Ok((_, others)) = listing {
             let others = Vec::from_iter(others.iter().filter(|it| !names.contains(*it)));
@@ -159,6 +178,23 @@ impl Folder {
                 .insert(name, arrival.unwrap_or(Arrival::MISSING));
         }
         found
+    }
+
+    /// Whether all the files that must be there have just been written in place, as when an old folder is
+    /// copied over this one. Such a copy gets a moment to show itself.
+    fn is_copied_over(&mut self, reader: &impl Reader) -> bool {
+        let (names, writes) = (self.entries.keys(), &mut self.writes);
+        let mut is_within =
+            |name: &String, time| writes.last(name).is_some_and(|it| it.elapsed() < time);
+        let mut lasting = names.clone().filter(|it| !reader.absence(it).is_harmless());
+        if lasting.any(|it| is_within(it, STANDING)) {
+            std::thread::sleep(STANDING);
+        }
+        let needed = names.filter(|it| reader.absence(it) == Absence::Mistaken);
+        let mut needed = needed
+            .filter(|it| self.entries[*it].taken.is_some())
+            .peekable();
+        needed.peek().is_some() && needed.all(|it| is_within(it, FINISHING))
     }
 
     /// The files that must be there, and when each last changed.

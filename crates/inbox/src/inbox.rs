@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::watch;
 
@@ -13,6 +13,7 @@ use crate::bell::Bell;
 use crate::draft::Draft;
 use crate::entry::{STANDING, likeness};
 use crate::folder::{Folder, Found};
+use crate::pulse::Pulse;
 use crate::saved::Saved;
 use crate::{Arrival, Content, File, Files, Reader, Snapshot, Way, judge};
 
@@ -36,6 +37,7 @@ pub struct Inbox<R: Reader> {
     /// Held for a whole delivery.
     delivering: Mutex<()>,
     scans: AtomicU64,
+    pulse: Mutex<Pulse>,
     /// Whether refused files are to be judged again, though they have not changed.
     is_in_doubt: AtomicBool,
     snapshots: watch::Sender<Arc<Snapshot<R::Value>>>,
@@ -63,6 +65,13 @@ impl<R: Reader> Inbox<R> {
         ];
         thread::spawn(move || Self::guard(&guarding, &workers));
         inbox.scan();
+        inbox
+    }
+
+    /// The same, but it looks and saves only when it is told to.
+    pub fn unwatched(folder: &Path, state: &Path, reader: R) -> Arc<Self> {
+        let (inbox, _) = Self::new(folder, Some(state), reader);
+        inbox.take_in(&mut lock(&inbox.scanned));
         inbox
     }
 
@@ -94,6 +103,7 @@ impl<R: Reader> Inbox<R> {
             )),
             delivering: Mutex::default(),
             scans: 0.into(),
+            pulse: Mutex::default(),
             is_in_doubt: false.into(),
             snapshots: watch::Sender::new(first),
             saved: saved.into(),
@@ -129,6 +139,7 @@ impl<R: Reader> Inbox<R> {
     fn guard(inbox: &Weak<Self>, workers: &[thread::JoinHandle<()>]) {
         let (mut seen, mut polls) = (0, 0);
         while let Some(inbox) = inbox.upgrade() {
+            lock(&inbox.pulse).beat(Instant::now());
             let scans = inbox.scans.load(SeqCst);
             (seen, polls) = (scans, if scans == seen { polls + 1 } else { 0 });
             let (folder, waited) = (inbox.path.display(), (POLL * polls).as_secs());
@@ -136,14 +147,9 @@ impl<R: Reader> Inbox<R> {
             if polls == STUCK_AFTER {
                 tracing::error!("{}", stuck());
                 inbox.snapshots.send_modify(|snapshot| {
-                    let mut refused = snapshot.refused.clone();
-                    refused.insert(WHOLE_FOLDER.into(), stuck());
-                    *snapshot = Arc::new(Snapshot {
-                        files: snapshot.files.clone(),
-                        value: snapshot.value.clone(),
-                        refused,
-                        arrivals: snapshot.arrivals.clone(),
-                    });
+                    Arc::make_mut(snapshot)
+                        .refused
+                        .insert(WHOLE_FOLDER.into(), stuck());
                     inbox.reader.take(snapshot);
                 });
             } else if polls == LOST_AFTER {
@@ -202,20 +208,20 @@ impl<R: Reader> Inbox<R> {
     /// Returns once a file is valid, in the folder and in force. After an error nothing has
     /// changed, unless it says so. It blocks.
     pub fn deliver(&self, name: &str, bytes: &[u8]) -> Result<(), String> {
-        self.deliver_if(name, bytes, SystemTime::now(), || true)
+        self.deliver_if(name, bytes, || true)
     }
 
-    /// The same for one that was `sent` then, provided that its sender still waits once it has been judged.
+    /// The same, provided that its sender still waits once it has been judged.
     pub(crate) fn deliver_if(
         &self,
         name: &str,
         bytes: &[u8],
-        sent: SystemTime,
         is_awaited: impl FnOnce() -> bool,
     ) -> Result<(), String> {
         if let Some(cause) = self.snapshot().refused.get(WHOLE_FOLDER) {
             return Err(cause.clone());
         }
+        let sent = lock(&self.pulse).earliest(Instant::now(), SystemTime::now());
         let delivering = lock(&self.delivering);
         let draft = Draft::write(&self.path, bytes);
         let mut scanned = lock(&self.scanned);

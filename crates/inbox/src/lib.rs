@@ -14,7 +14,10 @@ mod folder;
 mod inbox;
 mod judge;
 mod order;
+mod pulse;
 mod saved;
+pub mod sender;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -156,7 +159,6 @@ pub fn accept<R: Reader>(
 }
 
 /// The inputs in force.
-#[derive(Clone)]
 pub struct Snapshot<T> {
     /// Until some set has been valid, whatever the folder holds.
     pub files: Files,
@@ -166,6 +168,17 @@ pub struct Snapshot<T> {
     pub refused: BTreeMap<String, String>,
     /// How each came to that state, or to the one that is in force.
     pub arrivals: Arrivals,
+}
+
+impl<T> Clone for Snapshot<T> {
+    fn clone(&self) -> Self {
+        Self {
+            files: self.files.clone(),
+            value: self.value.clone(),
+            refused: self.refused.clone(),
+            arrivals: self.arrivals.clone(),
+        }
+    }
 }
 
 impl<T> Snapshot<T> {

@@ -156,3 +156,22 @@ async fn nor_does_it_if_the_file_in_force_came_with_an_old_date() {
     rig.start(&["id"]);
     assert_eq!(rig.outcome(half).await.0, WHOLE);
 }
+
+#[test]
+fn a_new_file_whose_writer_died_unseen_loses_nothing() {
+    let rig = Rig(tempfile::tempdir().unwrap(), None);
+    let (folder, cut) = (rig.0.path(), "id,mw\na,1\n");
+    rig.rename_in(WHOLE);
+    let inbox = Inbox::unwatched(folder, &folder.join("state"), Text(&["id"]));
+    let in_force = || {
+        inbox.scan();
+        inbox.snapshot().value.clone().unwrap()
+    };
+    fs::remove_file(rig.path()).unwrap();
+    fs::write(rig.path(), cut).unwrap();
+    // The folder's date then says nothing of it.
+    fs::write(folder.join("other"), "").unwrap();
+    assert_eq!(*in_force(), WHOLE);
+    rig.rename_in(cut);
+    assert_eq!(*in_force(), cut);
+}

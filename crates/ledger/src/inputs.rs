@@ -14,6 +14,8 @@ use crate::{EventKind, Ledger, MAX_REFREEZES, Outcome, Record, Refusal, Reply};
 
 /// Removed ones count too, since they are remembered.
 pub const MAX_INPUT_FILES: usize = 32;
+/// How [`InputFile::by`] begins if no scheduler has judged the file.
+pub const BY_ADMIN: &str = "admin:";
 /// Three weeks of a file that comes every cycle.
 const FORMER_KEPT: usize = 2048;
 

@@ -46,7 +46,7 @@ pub use command::*;
 pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES};
 pub use horizon::{Audit, Extent, Horizon, Mark, Move};
-pub use inputs::{Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
+pub use inputs::{BY_ADMIN, Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
 pub use lineage::{Certify, Descendant};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
@@ -147,7 +147,7 @@ impl Ledger {
         command.check_size()?;
         match command {
             Command::Begin(begin) => self.begin(begin, step),
-            Command::Enrol(enrol, seen) => self.order(self.sparing_reading(enrol)?, seen, step),
+            Command::Enrol(enrol, seen) => self.order_enrolment(enrol, seen, step),
             Command::AddTie(add, seen) => self.order(add, seen, step),
             Command::RemoveTie(remove, seen) => self.order(remove, seen, step),
             Command::SetStanding(change, seen) => self.change_standing(change, seen, step),

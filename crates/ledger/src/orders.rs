@@ -58,6 +58,17 @@ impl Ledger {
         Ok(reply)
     }
 
+    pub(crate) fn order_enrolment(&mut self, enrol: Enrol, seen: u64, step: &mut Step) -> Outcome {
+        let id = enrol.area.clone();
+        let is_sold = (self.areas.get(&id)).is_some_and(|it| it.operator != enrol.operator);
+        let reply = self.order(self.sparing_reading(enrol)?, seen, step)?;
+        // The buyer's files don't follow from the seller's.
+        if is_sold && reply == Reply::Done {
+            self.noted_inputs.remove(&id);
+        }
+        Ok(reply)
+    }
+
     pub(crate) fn change_standing(
         &mut self,
         change: SetStanding,

@@ -202,6 +202,7 @@ impl Station {
         let ((sender, events), (jobs, ordered)) = (mpsc::channel(), unbounded_channel());
         let (post, horizon) = (Post(sender, Arc::default()), watch::Sender::new(horizon));
         let meter_log = Arc::new(MeterLog::open(around.disk.clone()));
+        let has_saved = inbox::has_saved(&config.state);
         let folder = open(Reader {
             meter_log: meter_log.clone(),
             area: area.into(),
@@ -217,7 +218,11 @@ impl Station {
         let seal = (around.memory.as_ref()).map(|it| Seal::new(it, &outputs, &around.boot));
         let boot = around.other.as_ref().map(|_| around.boot.clone());
         let journal = Journal::in_folder(&config.state, &outputs, boot);
-        let (record, is_behind) = journal.load(&*around.disk);
+        let (mut record, is_behind) = journal.load(&*around.disk);
+        if !has_saved && record.deliveries.is_empty() && record.writer == 0 {
+            let awaited = record::awaited_lists(&*around.disk, config);
+            record.refusals.extend(awaited.unwrap_or_default());
+        }
         let solver = Solver::new(config, around.has_threads);
         lock(&solver.ration).resume(record.quota);
         let revisions = events.try_iter().filter_map(|event| match event {

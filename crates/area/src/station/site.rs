@@ -220,6 +220,8 @@ impl Site for Arc<Station> {
                 let has_missed = self.ask(State::has_missed_input).await;
                 (pair.confer(previous, tokens, self.has_inputs(), has_missed)).await
             }
+            // A copy of a state folder has its original's tokens too.
+            None if self.ask(State::is_foreign).await => Ok(Vec::new()),
             None => Ok(tokens),
         }
     }

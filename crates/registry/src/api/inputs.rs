@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use ledger::{Command, Deliver, Delivered, Inputs, Record, Reply, Shelf};
 use protocol::calls::{DeliverInputs, Done, FileChange, ReadInputs};
-use protocol::{Error, Span};
+use protocol::{Error, Role, Span};
 use summary::Digest;
 
 use super::Visit;
@@ -12,10 +12,13 @@ use crate::payloads::Purpose;
 
 impl Visit<'_> {
     pub async fn deliver_inputs(self, call: DeliverInputs) -> Result<Done, Error> {
-        let changes = call.changes.iter();
+        let (changes, sender) = (call.changes.iter(), &self.caller.identity);
         let deliver = Deliver {
             previous: call.previous,
-            by: self.caller.identity.name.clone(),
+            by: match sender.role {
+                Role::Admin => format!("{}{}", ledger::BY_ADMIN, sender.name),
+                _ => sender.name.clone(),
+            },
             changes: (changes.map(|(name, it)| (name.clone(), describe(it)))).collect(),
         };
         let command = Command::Deliver(deliver.clone());

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use inbox::{Absence, Arrival, Arrivals, Content, Effect, File, Files, Reader, Snapshot};
+use inbox::{Absence, Arrival, Arrivals, Content, Effect, File, Files, Order, Reader, Snapshot};
 use jiff::Timestamp;
 use ledger::InputFile;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 use tokio::sync::watch;
 
-use super::receipt::{Now, Precedence, Receipt, Sighting};
+use super::receipt::{Now, Receipt, Sighting};
 use crate::Inputs;
 use crate::inputs::InputReader;
 use crate::time::Time;
@@ -129,20 +129,16 @@ impl Desk {
 }
 
 impl State {
-    pub fn having(
-        &self,
-        precedence: Precedence,
-        now: Now,
-    ) -> impl Iterator<Item = (&String, &Receipt)> {
+    pub fn having(&self, order: Order, now: Now) -> impl Iterator<Item = (&String, &Receipt)> {
         let receipts = self.receipts.own.iter().filter(|_| self.files.is_some());
         let version = &self.shared.version;
-        receipts.filter(move |(name, it)| it.precedence(name, version, now) == precedence)
+        receipts.filter(move |(name, it)| it.order(name, version, now) == order)
     }
 
     /// The registry's set with as many of the due files as fit, and the dates of all that are due.
     pub fn proposal(&self, now: Now) -> (Snapshot<Inputs>, BTreeMap<String, Timestamp>) {
         let (mut files, mut dates) = (self.shared.set.files.clone(), BTreeMap::new());
-        for (name, receipt) in self.having(Precedence::Due, now) {
+        for (name, receipt) in self.having(Order::Later, now) {
             match self.files.as_ref().and_then(|it| it.get(name)) {
                 Some(file) => files.insert(name.clone(), undated(&file.bytes)),
                 None => files.remove(name),
@@ -155,7 +151,7 @@ impl State {
     fn effect(&self, name: &str, sent: Option<Digest>, now: Now) -> Effect {
         let version = &self.shared.version;
         let receipt = self.receipts.own.get(name).filter(|it| it.digest == sent);
-        if receipt.is_some_and(|it| it.precedence(name, version, now) == Precedence::Due) {
+        if receipt.is_some_and(|it| it.order(name, version, now) == Order::Later) {
             Effect::Pending("accepted, but only this scheduler has it until the registry takes it")
         } else if receipt.is_some_and(Receipt::was_saved)
             || version.files.get(name).is_some_and(|it| it.digest == sent)
@@ -264,7 +260,7 @@ impl Reader for Desk {
 
     fn replaced(&self, name: &str) -> Option<Arc<[u8]>> {
         let state = self.state();
-        let is_due = (state.having(Precedence::Due, self.now())).any(|it| it.0 == name);
+        let is_due = (state.having(Order::Later, self.now())).any(|it| it.0 == name);
         let file = state.shared.set.files.get(name).filter(|_| !is_due);
         file.map(|it| it.bytes.clone())
     }
@@ -293,5 +289,7 @@ impl Reader for Desk {
     }
 }
 
+#[cfg(test)]
+mod histories;
 #[cfg(test)]
 mod tests;

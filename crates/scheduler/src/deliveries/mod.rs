@@ -3,6 +3,7 @@
 //! A schedule is made only from a version that the registry holds, so both schedulers have the same.
 
 mod desk;
+mod direct;
 mod receipt;
 
 use std::collections::BTreeMap;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use disk::{Format, RealDisk};
-use inbox::{Files, Inbox, Snapshot};
+use inbox::{Files, Inbox, Order, Snapshot};
 use jiff::Timestamp;
 use ledger::Rule;
 use protocol::Client;
@@ -30,7 +31,7 @@ use crate::inputs::{CASE, InputReader, LISTS};
 use crate::time::Time;
 use desk::Receipts;
 pub use desk::{Desk, Shared, undated};
-use receipt::{Precedence, Receipt};
+use receipt::Receipt;
 
 const RECEIPTS: &str = "receipts";
 const FORMAT: Format = Format {
@@ -54,6 +55,7 @@ pub struct Deliveries {
     time: Time,
     /// Held while settling. It says whether the time has been waited for.
     turn: Mutex<bool>,
+    direct: direct::Direct,
 }
 
 impl Deliveries {
@@ -86,6 +88,7 @@ impl Deliveries {
             client,
             time,
             turn: Mutex::default(),
+            direct: direct::Direct::default(),
         };
         // Files that make no set by themselves can be judged only beside the registry's.
         let (own, now) = (deliveries.desk().state().clone(), deliveries.desk().now());
@@ -144,6 +147,7 @@ impl Deliveries {
         };
         tokio::select! {
             never = carry => never,
+            never = self.keep_finding_undone() => never,
             never = self.keep_receipts(alarms) => never,
         }
     }
@@ -181,9 +185,12 @@ impl Deliveries {
             if !std::mem::replace(&mut *has_waited, true) {
                 _ = timeout(TIME_PATIENCE, self.time.now()).await;
             }
-            self.find_replaced(&shared.version).await?;
-            self.desk().settle();
-            let changes = self.due().await?;
+            let mut changes = self.undoing(&shared).await;
+            if changes.is_empty() {
+                self.find_replaced(&shared.version).await?;
+                self.desk().settle();
+                changes = self.due().await?;
+            }
             if changes.is_empty() {
                 return Ok(shared);
             }
@@ -203,7 +210,7 @@ impl Deliveries {
     /// history tells a restore from a sender whose clock is slow.
     async fn find_replaced(&self, version: &ledger::Inputs) -> anyhow::Result<()> {
         let (state, now) = (self.desk().state().clone(), self.desk().now());
-        for (name, receipt) in Vec::from_iter(state.having(Precedence::Due, now)) {
+        for (name, receipt) in Vec::from_iter(state.having(Order::Later, now)) {
             let mut file = version.files.get(name).cloned();
             file.take_if(|it| !receipt.was_saved() || it.digest == receipt.digest);
             for _ in 0..MOST_LOOKED_BACK {
@@ -340,8 +347,9 @@ impl Deliveries {
     pub fn refusals(&self) -> Vec<Alarm> {
         let snapshot = self.inbox.snapshot();
         let state = self.desk().state();
-        let mut causes = state.misfits.clone();
-        for (name, receipt) in state.having(Precedence::Doubtful, self.desk().now()) {
+        let mut causes = self.direct.refusals(&state.shared.version);
+        causes.extend(state.misfits.clone());
+        for (name, receipt) in state.having(Order::Conflict, self.desk().now()) {
             let saved = &state.shared.version.files[name];
             let what = match receipt.digest {
                 Some(_) => "the one here may be an old copy",

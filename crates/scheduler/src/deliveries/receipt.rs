@@ -60,16 +60,6 @@ enum Origin {
     Replaced,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Precedence {
-    InForce,
-    /// The registry should have it.
-    Due,
-    Superseded,
-    /// It may be a delivery, or part of an old folder.
-    Doubtful,
-}
-
 /// The date of a delivery in the registry, and when this machine learnt of it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sighting {
@@ -101,11 +91,16 @@ impl Receipt {
         let was_watched = arrival.way == Way::Watched;
         let at = arrival.between.map_or(arrival.placed, |it| it[0]);
         let same = last.filter(|it| it.digest == digest);
-        // A copy of a delivery that the registry has yet to take is still that delivery.
-        let is_no_news =
-            |it: &&Self| it.modified == arrival.stamp || !was_watched && !it.was_saved();
-        if let Some(same) = same.filter(is_no_news) {
-            return same.clone();
+        match same.cloned() {
+            Some(same) if same.modified == arrival.stamp => return same,
+            // A copy of a delivery that the registry has yet to take is still that delivery. But it may
+            // also have come again.
+            Some(mut same) if !was_watched && !same.was_saved() && !same.is_inherited() => {
+                same.unseen.retain(|it| !it.is_empty());
+                same.unseen.insert(0, at..at);
+                return same;
+            }
+            _ => {}
         }
         let seen = seen.filter(|it| it.at <= at);
         let gap = last
@@ -147,10 +142,10 @@ impl Receipt {
         };
         // What came to the registry since has no say in whether the file counted when it went.
         let knew = seen.filter(|it| it.at <= from);
-        let origin = match self.precedence(name, known, now) {
-            Precedence::InForce | Precedence::Due if was_seen => origin,
-            Precedence::Doubtful => return None,
-            Precedence::Superseded if matches!(self.origin, Origin::Inherited { .. }) => {
+        let origin = match self.order(name, known, now) {
+            Order::Same | Order::Later if was_seen => origin,
+            Order::Conflict => return None,
+            Order::Earlier if self.is_inherited() => {
                 return None;
             }
             _ => Origin::Found,
@@ -203,7 +198,9 @@ impl Receipt {
     /// Notes that the registry has it, if so. It is due again if a restore takes the registry back.
     pub fn settle(&mut self, name: &str, version: &Version, now: Now) {
         if let Some(saved) = version.files.get(name)
-            && self.precedence(name, version, now) == Precedence::InForce
+            && self.order(name, version, now) == Order::Same
+            // It may have come again, after another that is still on its way.
+            && (self.origin != Origin::Found || self.date(now) <= saved.dated)
         {
             (self.origin, self.dated) = (Origin::Saved, Some(saved.dated.min(self.date(now))));
         }
@@ -252,6 +249,17 @@ impl Receipt {
         (self.digest).is_some_and(|it| self.earlier.contains(&it) || version.had(name, it))
     }
 
+    fn is_inherited(&self) -> bool {
+        matches!(self.origin, Origin::Inherited { .. })
+    }
+
+    /// The last time that it may have come.
+    fn latest(&self, now: Now) -> Timestamp {
+        let again = self.unseen.first().filter(|_| !self.was_saved());
+        let later = again.and_then(|it| it.end.duration_since(self.came_at).ok());
+        (self.date(now).saturating_add(later.unwrap_or_default())).unwrap_or(Timestamp::MAX)
+    }
+
     pub fn was_saved(&self) -> bool {
         matches!(self.origin, Origin::Saved | Origin::Replaced)
     }
@@ -267,7 +275,7 @@ impl Receipt {
 
     /// Whether it is a delivery on its way to the registry, which `next` couldn't undo once it is there.
     pub fn outranks(&self, next: &Self, name: &str, version: &Version, now: Now) -> bool {
-        let is_due = |it: &Self, version| it.precedence(name, version, now) == Precedence::Due;
+        let is_due = |it: &Self, version| it.order(name, version, now) == Order::Later;
         let mut delivered = version.clone();
         let file = delivered.files.entry(name.into()).or_default();
         (file.digest, file.dated) = (self.digest, self.date(now));
@@ -277,50 +285,54 @@ impl Receipt {
             && !(is_due(next, version) && is_due(next, &delivered))
     }
 
-    pub fn precedence(&self, name: &str, version: &Version, now: Now) -> Precedence {
-        use {Origin::*, Precedence::*};
+    /// How it stands to the registry's delivery. One that is later is due there.
+    pub fn order(&self, name: &str, version: &Version, now: Now) -> Order {
         let Some(saved) = version.files.get(name) else {
-            return self.digest.map_or(InForce, |_| Due);
+            return Delivery::at(self.digest, self.date(now)).order(&Delivery::default());
         };
-        let dated = self.date(now);
-        let predates =
-            |own| Now(dated, self.came_at).convert(own) < saved.dated.min(now.0).min(dated);
-        let is_older = predates(self.modified);
-        if saved.digest == self.digest {
-            // To deliver it again is to overrule what another scheduler may have been given since.
-            let is_delivery = self.origin == Saved || self.origin == Watched && !is_older;
-            let is_news = dated > saved.dated && is_delivery;
-            return if is_news { Due } else { InForce };
-        }
-        let is_former = self.digest.is_none() && self.origin != Untimed
+        let is_former = self.digest.is_none() && self.origin != Origin::Untimed
             || self.is_former(name, version)
             || self.unseen.iter().any(|it| it.contains(&self.modified));
-        let may_be_old = match self.origin {
-            Replaced => return Superseded,
-            Saved => false,
-            Watched => is_former && is_older,
-            Copied => true,
-            Found | Untimed => is_former || is_older,
-            // It came by itself, so it may be a delivery whose receipt was lost.
-            Inherited { since } if is_former && !is_older && predates(since) => true,
-            Inherited { .. } if is_former || is_older => return Superseded,
-            // The whole folder was copied from somewhere, so its dates say nothing.
-            Inherited { since } => !predates(since),
-        };
-        let mut own = Delivery::at(self.digest, dated);
         let mut theirs = Delivery::at(saved.digest, saved.dated);
+        theirs.former.extend(self.digest.filter(|_| is_former));
+        let own = self.delivery(&theirs, is_former, now);
+        if self.origin == Origin::Replaced || self.was_saved() && own.until <= saved.dated {
+            theirs.follow(&own);
+        }
         theirs.has_come_by(now.0 + FAR_AHEAD);
-        if may_be_old || self.origin == Untimed {
-            own.from = Timestamp::MIN;
-        }
-        let knew = self.after == Some(saved.dated) || self.sure_after(now) > Some(saved.dated);
-        if knew && !may_be_old {
-            own.follow(&theirs);
-        }
+        // To deliver it again is to overrule what another scheduler may have been given since.
+        let is_repeated =
+            matches!(self.origin, Origin::Saved | Origin::Watched) && own.from > saved.dated;
         match own.order(&theirs) {
-            Order::Later => Due,
-            Order::Conflict if self.origin != Saved && dated != saved.dated => Doubtful,
-            _ => Superseded,
+            Order::Same if is_repeated => Order::Later,
+            order => order,
+        }
+    }
+
+    /// What is sure of it, beside the `saved` one. If it may be an old file, it may have been sent at any time.
+    fn delivery(&self, saved: &Delivery, is_former: bool, now: Now) -> Delivery {
+        use Origin::*;
+        let dated = self.date(now);
+        let convert = |own| Now(dated, self.came_at).convert(own);
+        let predates = |own| convert(own) < saved.until.min(now.0).min(dated);
+        let is_older = predates(self.modified);
+        // A new state's file that came by itself may be a delivery whose receipt was lost.
+        let is_copy = matches!(self.origin, Inherited { since } if is_older || !predates(since));
+        let is_sure = match self.origin {
+            Saved => true,
+            Watched => !(is_former && is_older),
+            Found | Inherited { .. } => !(is_former || is_older || is_copy),
+            Copied | Untimed | Replaced => false,
+        };
+        let is_new = is_sure || self.origin == Untimed && !is_former && !is_older;
+        let knew = self.after == Some(saved.until) || self.sure_after(now) > Some(saved.until);
+        Delivery {
+            id: !saved.id,
+            from: if is_sure { dated } else { Timestamp::MIN },
+            until: self.latest(now),
+            knew: Vec::from_iter((knew && is_new).then_some(saved.id)),
+            copied: is_copy.then(|| convert(self.modified)),
+            ..Delivery::at(self.digest, dated)
         }
     }
 }

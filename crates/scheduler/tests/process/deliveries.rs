@@ -189,3 +189,45 @@ async fn with_an_empty_registry_a_case_that_moves_an_outage_is_judged_by_the_sav
     deliver(&right);
     eventually(async || says(" 200 ").await).await;
 }
+
+#[tokio::test]
+async fn what_an_administrator_delivers_is_judged_as_if_it_had_been_put() {
+    let rig = with_one_scheduler().await;
+    let admin = rig.client("admin:admin");
+    let first = admin.inputs().await.unwrap();
+    let interfaces = fs::read_to_string(rig.path("interfaces.csv")).unwrap();
+    let short = Vec::from_iter(interfaces.lines().take(2)).join("\n");
+    let files = [
+        (OUTAGES, outage(99)),
+        ("interfaces.csv", short),
+        ("Units.csv", String::new()),
+    ];
+    let changes = files.clone().map(|(name, text)| {
+        let (content, dated) = (Some(text.into()), jiff::Timestamp::now());
+        (
+            name.to_owned(),
+            protocol::calls::FileChange { content, dated },
+        )
+    });
+    admin
+        .deliver_inputs(first.version, changes.into())
+        .await
+        .unwrap();
+    admin.close(1).await.unwrap();
+    let version = rig.ended(1).await.schedule.unwrap().inputs.unwrap();
+    let used = admin.inputs_at(version).await.unwrap();
+    assert!(
+        first
+            .digests()
+            .all(|(name, it)| used.files[name].digest == Some(it))
+    );
+
+    // It tells from the registry's history.
+    start_apart(&rig);
+    eventually(async || {
+        let alarms = admin.call(Ping {}).await.unwrap().scheduler_alarms;
+        let is_named = |name| alarms.iter().any(|it| it.contains(&format!("two: {name}")));
+        files.iter().all(|it| is_named(it.0)).then_some(())
+    })
+    .await;
+}

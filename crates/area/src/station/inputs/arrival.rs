@@ -95,7 +95,9 @@ impl Arrivals {
         let next = (now + PERIOD / 2).round(next).unwrap_or(start);
         let fits_clock = |first| start + PERIOD < now && new.rows(first, periods).is_ok();
         let spans_old = new.rows(old.start, old.periods).is_ok();
-        if spans_old || fits_clock(next) || fits_clock(next + PERIOD) {
+        // Until a start knows the cycle, the next period may be one that only the old forecast has.
+        let may_skip = cycle.is_some() || old.rows(next, 1).is_err();
+        if spans_old || fits_clock(next) || may_skip && fits_clock(next + PERIOD) {
             return Ok(());
         }
         if cycle.is_none() {

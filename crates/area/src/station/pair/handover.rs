@@ -16,7 +16,7 @@ use summary::Basis;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Pair;
-use super::messages::{RECORD, Remote, Request, Role};
+use super::messages::{Remote, Request, Role};
 use crate::agent::next_gate;
 use crate::station::state::{State, TICK};
 use crate::station::{Station, lock};
@@ -152,8 +152,7 @@ impl Station {
 impl Pair {
     async fn give_way(&self, token: u64) -> Result<()> {
         let other = self.other.ask().await?;
-        let lags = (lock(&self.lags).get(RECORD)).is_some_and(|it| it.0.elapsed() > TICK);
-        ensure!(other.is_candidate && other.trouble.is_none() && !lags);
+        ensure!(other.is_candidate && other.trouble.is_none() && !self.lacks_update());
         self.other.call(Request::GiveWay(vec![token], None)).await
     }
 }

@@ -13,7 +13,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 use crate::station::record::Entry;
-use crate::station::state::Deliveries;
+use crate::station::state::{Deliveries, Held};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -95,10 +95,10 @@ pub struct Update {
 pub struct Receipt {
     /// Whether the standby reaches the registry.
     pub is_in_touch: bool,
-    /// A network, forecast, list or switch that it has otherwise than the sender.
+    /// A network, forecast, list, switch or charge that it has otherwise than the sender.
     pub other_file: Option<String>,
     /// The id and the digest of each of those deliveries that it has in force.
-    pub held: BTreeMap<String, (u64, Option<Digest>)>,
+    pub held: Held,
 }
 
 /// When a file came, by the standby's clock, and its bytes unless they are the same as before.

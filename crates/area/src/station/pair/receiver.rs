@@ -173,14 +173,12 @@ impl Station {
             self.step(|it| (it.revision(), it.deliveries(), it.has_own_switches()));
         self.check_updates(pair);
         let differences = Vec::from_iter(mirror.differences(&own.files));
-        if !differences
-            .iter()
-            .any(|it| is_witnessed(it) || *it == CHARGE)
-        {
-            self.post.send(Event::CaughtUp(own.clone()));
-        }
-        let other_file =
-            (differences.into_iter()).find(|it| is_witnessed(it) && !mirror.files.is_empty());
+        let names = differences.iter().copied().map(String::from).collect();
+        self.post.send(Event::Compared(own.clone(), names));
+        let other_file = (differences.into_iter()).find(|it| {
+            (is_witnessed(it) || *it == CHARGE && own.files.contains_key(CHARGE))
+                && !mirror.files.is_empty()
+        });
         let held = deliveries.into_iter().filter(|it| is_witnessed(&it.0));
         Ok(Receipt {
             is_in_touch: pair.has_answer_within(ALARM_AFTER),

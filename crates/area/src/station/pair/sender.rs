@@ -38,6 +38,11 @@ impl Pair {
         ))
     }
 
+    /// Whether an update has failed, or is slow.
+    pub(super) fn lacks_update(&self) -> bool {
+        (lock(&self.lags).get(RECORD)).is_some_and(|it| it.0.elapsed() > TICK)
+    }
+
     /// Why the two have been out of step for some time.
     fn trouble(&self) -> Option<String> {
         let address = &self.other.address;
@@ -98,6 +103,9 @@ impl Station {
                 loop {
                     *lock(&pair.updated_at) = Some(self.now().steady);
                     self.warn(STANDBY, pair.trouble());
+                    if pair.lacks_update() {
+                        self.post.send(Event::Received(None));
+                    }
                     sleep(TICK).await;
                 }
             };
@@ -140,7 +148,7 @@ impl Station {
     }
 
     /// Takes the revision that the standby is known to have, and gives the one that it then has.
-    async fn update(
+    pub(in crate::station) async fn update(
         self: &Arc<Self>,
         pair: &Pair,
         number: (u64, u64),
@@ -200,7 +208,7 @@ impl Station {
         };
         let receipt: Receipt = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
-        self.post.send(Event::Received(receipt.held));
+        self.post.send(Event::Received(Some(receipt.held)));
         let mut ahead = lock(&pair.ahead);
         let since = ahead.take().map_or_else(Instant::now, |it| it.0);
         *ahead = receipt.other_file.map(|it| (since, it));

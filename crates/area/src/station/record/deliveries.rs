@@ -57,7 +57,15 @@ pub fn is_part_of_copy(log: &Log, arrivals: &Arrivals, name: &str) -> bool {
         (log.get(name)).is_some_and(|logged| logged.arrival.placed == it.placed)
     };
     let is_near = |it: SystemTime| it < own.placed + TOGETHER && own.placed < it + TOGETHER;
+    // A copy that keeps dates has none from after its making.
+    let was_there = |(name, it): (&String, &Arrival)| {
+        it.placed < own.stamp
+            && log
+                .get(name)
+                .is_some_and(|logged| logged.arrival.stamp == it.stamp)
+    };
     own.way == Way::Found
+        && !needed.clone().all(was_there)
         && !needed.clone().any(has_stayed)
         && needed.clone().any(|it| is_near(it.1.placed))
 }
@@ -87,7 +95,10 @@ impl Logged {
         let (is_found, is_first) = (arrival.way == Way::Found, self.last == Delivery::default());
         let is_former = self.last.has_had(new.digest) || self.in_force.has_had(new.digest);
         // A file that was prepared beforehand looks like a sender's late retry, or one that was put back.
-        let is_early = arrival.stamp < self.arrival.placed;
+        let sent = arrival
+            .between
+            .map_or(arrival.stamp, |it| it[0].min(arrival.stamp));
+        let is_early = sent < self.arrival.placed;
         let is_prepared = is_early && known.rules && !is_former;
         let is_put_back = known.is_copy && (is_first || is_former || is_early)
             || is_found && is_former && is_early && !known.rules;

@@ -1,8 +1,9 @@
 //! The record on disk: one log of entries, which is written afresh at a start and once it has grown.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use disk::{Disk, Format, Log};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ const FORMAT: Format = Format {
 };
 /// It is written afresh once it has doubled, and grown by this much.
 const GROWTH_BYTES: u64 = 1 << 20;
+/// A file that changed this long after its last line was made may have been put back.
+const WRITING: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 enum Line {
@@ -28,6 +31,8 @@ enum Line {
     Made(Option<SystemTime>),
     /// The boot in which one of two copies made it. Nothing else tells an image of a whole disk from its original.
     Boot(String),
+    /// When that one last wrote to it, by the clock that stamps files.
+    Written(SystemTime),
 }
 
 pub struct Journal {
@@ -57,6 +62,21 @@ impl Journal {
         self.folder.join(name).metadata().ok()?.created().ok()
     }
 
+    /// The last line of each write.
+    fn seal(&self) -> Option<Line> {
+        let is_needed = self.boot.is_some() && self.folder.join(FILE).exists();
+        is_needed.then(|| Line::Written(SystemTime::now()))
+    }
+
+    /// An old journal that is copied over this one keeps the file's date of making. But it is either dated
+    /// after its last line, or has had its date set.
+    fn was_touched(&self, name: &str, written: SystemTime) -> bool {
+        self.folder.join(name).metadata().is_ok_and(|it| {
+            (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec())
+                || it.modified().is_ok_and(|it| it > written + WRITING)
+        })
+    }
+
     /// The record, and whether anything shows that there has been a newer one.
     pub fn load(&self, disk: &dyn Disk) -> (Record, bool) {
         let (mut record, is_behind) = self.read(disk);
@@ -71,7 +91,7 @@ impl Journal {
 
     fn read(&self, disk: &dyn Disk) -> (Record, bool) {
         let (mut record, mut is_copy) = (Record::default(), false);
-        let mut has_booted = false;
+        let (mut has_booted, mut written) = (false, None);
         let exists = |name: &&str| disk.exists(name).unwrap_or(true);
         let (entries, is_behind, is_damaged) = match [FILE, BEHIND].into_iter().find(exists) {
             None => (
@@ -87,6 +107,7 @@ impl Journal {
                     match line {
                         Line::Entry(entry) => entries.push(entry),
                         Line::Made(made) => is_copy |= made != self.made(name),
+                        Line::Written(time) => written = Some((name, time)),
                         Line::Boot(boot) => has_booted = self.boot.iter().any(|it| *it != boot),
                     }
                 }
@@ -98,7 +119,7 @@ impl Journal {
             tracing::warn!("the journal is damaged, and only the part before that is used");
             record.gauges = record.gauges.after_loss().into();
         }
-        if is_copy || has_booted {
+        if is_copy || has_booted || written.is_some_and(|it| self.was_touched(it.0, it.1)) {
             record.apply(Entry::Foreign(true));
         }
         (record, is_behind)
@@ -118,9 +139,10 @@ impl Journal {
             Entry::Delivered(name, _) => !is_witnessed(name),
             _ => false,
         });
+        let added = Vec::from_iter(lines(entries).into_iter().chain(self.seal()));
         if let Some((mut log, first)) = self.log.take()
             && log.length() < 2 * first + GROWTH_BYTES
-            && log.append_unsynced(disk, &lines(entries)).is_ok()
+            && log.append_unsynced(disk, &added).is_ok()
             && (is_heartbeat || disk.sync(FILE).is_ok())
         {
             self.log = Some((log, first));
@@ -130,7 +152,8 @@ impl Journal {
         all.extend(lines(record.entries()));
         let mut log = Log::create(disk, FILE, FORMAT, &all, 0)
             .inspect_err(|_| drop(disk.rename(FILE, BEHIND)))?;
-        log.append_unsynced(disk, &[Line::Made(self.made(FILE))])?;
+        let last = [Line::Made(self.made(FILE))].into_iter().chain(self.seal());
+        log.append_unsynced(disk, &Vec::from_iter(last))?;
         for name in earlier::FILES.into_iter().chain([BEHIND]) {
             disk.remove(name).ok();
         }

@@ -9,6 +9,7 @@ mod earlier;
 pub mod gain;
 mod gauges;
 mod journal;
+mod lists;
 mod orders;
 mod recall;
 
@@ -27,6 +28,7 @@ pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy};
 use gain::Gains;
 pub use gauges::{CLOCK_ERROR, Gauges};
 pub use journal::Journal;
+pub use lists::awaited_lists;
 pub use orders::{Duty, Orders, Schedule};
 pub use recall::{Figures, Model, Recall};
 

@@ -3,10 +3,12 @@
 //! A forecast's dropped rows, a reading, a pin and a switch all outlast their file. So a successor goes
 //! through those deliveries in order, as if it had been the only copy.
 
-use super::State;
+use std::sync::Arc;
+
+use super::{State, is_witnessed};
 use crate::agent::Setting;
 use crate::station::inputs::{
-    CHARGE, Inputs, METER, Revision, SAVED_SWITCHES, Switch, TIE_SWITCHES,
+    CHARGE, FORECAST, Inputs, METER, Revision, SAVED_SWITCHES, Switch, TIE_SWITCHES,
 };
 use crate::station::record::Entry;
 
@@ -18,6 +20,8 @@ pub struct Backlog {
     revisions: Vec<Revision>,
     /// Whether a forecast may have had to be left out.
     has_gap: bool,
+    /// The first of them whose forecast may be newer than the record.
+    rows_from: usize,
 }
 
 fn are_alike(one: &Revision, other: &Revision, but: &[&str]) -> bool {
@@ -37,17 +41,36 @@ impl State {
         ) {
             return;
         }
-        let Backlog { revisions, has_gap } = &mut self.backlog;
+        let Backlog {
+            revisions,
+            has_gap,
+            rows_from,
+        } = &mut self.backlog;
         revisions.push(self.revision.clone());
         if revisions.len() > MOST_REVISIONS {
             let is_reading = |it: &[Revision]| are_alike(&it[0], &it[1], &[METER, CHARGE]);
             let spare = revisions.windows(2).position(is_reading);
-            *has_gap |= spare.is_none();
+            *has_gap |= spare.is_none() && *rows_from == 0;
+            *rows_from -= usize::from(spare.unwrap_or(0) < *rows_from);
             revisions.remove(spare.unwrap_or(0));
         }
     }
 
-    /// The active copy has shipped its record, and has every file that this one has.
+    pub(super) fn trim_backlog(&mut self, compared: &Revision, differences: &[String]) {
+        if !Arc::ptr_eq(compared, &self.revision) {
+            return;
+        }
+        if !differences
+            .iter()
+            .any(|it| is_witnessed(it) || it == CHARGE)
+        {
+            self.clear_backlog();
+        } else if !differences.iter().any(|it| it == FORECAST) {
+            let backlog = &mut self.backlog;
+            (backlog.rows_from, backlog.has_gap) = (backlog.revisions.len(), false);
+        }
+    }
+
     pub(super) fn clear_backlog(&mut self) {
         self.backlog = Backlog::default();
     }
@@ -57,9 +80,13 @@ impl State {
         if backlog.has_gap {
             self.forget_rows();
         }
-        for revision in backlog.revisions {
+        let rows = Vec::from_iter(self.record.recall.entries());
+        for (place, revision) in backlog.revisions.into_iter().enumerate() {
             self.revision = revision;
             self.act_on_inputs(None);
+            if place + 1 == backlog.rows_from {
+                rows.iter().for_each(|it| self.note(it.clone()));
+            }
         }
         self.revision = newest;
     }

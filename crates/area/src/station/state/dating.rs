@@ -20,6 +20,9 @@ const CONFLICT: &str =
 /// By file.
 pub type Deliveries = BTreeMap<String, Delivery>;
 
+/// The id and the digest of each.
+pub type Held = BTreeMap<String, (u64, Option<Digest>)>;
+
 #[derive(Default)]
 pub struct Dating {
     log: Log,
@@ -34,6 +37,8 @@ pub struct Dating {
     shipped: Deliveries,
     /// Whether the last process ran the area on this record, and this one hasn't had to wait.
     has_ruled: bool,
+    /// Whether the standby took the last update.
+    is_heard: bool,
     pub witnessed: Witnessed,
     /// Each file that may be older than the one that the registry has witnessed, with what to say of it.
     pub missed: BTreeMap<String, String>,
@@ -87,8 +92,10 @@ impl Dating {
         (self.shipped, self.is_due) = (shipped, true);
     }
 
-    /// The standby has these in force.
-    pub fn take_receipt(&mut self, held: BTreeMap<String, (u64, Option<Digest>)>) {
+    /// The standby has these in force, if it has answered.
+    pub fn take_receipt(&mut self, held: Option<Held>) {
+        self.is_due |= std::mem::replace(&mut self.is_heard, held.is_some()) && held.is_none();
+        let Some(held) = held else { return };
         for (name, own) in &mut self.log {
             let twin = held.get(name).filter(|it| it.1 == own.in_force.digest);
             own.twin = twin.map(|it| it.0);
@@ -187,6 +194,18 @@ impl State {
         all.any(|it| own.digest != Some(*it) && !own.has_had(Some(*it)))
     }
 
+    /// Whether the forecast came unwatched. Others may then have come and gone, and changed a row that it has dropped.
+    pub(super) fn has_found_forecast(&self, inputs: &Inputs) -> bool {
+        let is_found = |it: &Logged| {
+            it.arrival.content == Content::File(inputs.forecast) && it.arrival.follows_gap
+        };
+        self.record
+            .recall
+            .forecast()
+            .is_some_and(|it| it != inputs.forecast)
+            && self.dating.log.get(FORECAST).is_some_and(is_found)
+    }
+
     /// Logs whatever the revision is the first to show. One copy alone does too, since it may get another.
     pub(super) fn log_deliveries(&mut self) {
         let (revision, is_paired) = (self.revision.clone(), self.role.is_paired);
@@ -213,7 +232,7 @@ impl State {
         self.dating.is_due = true;
     }
 
-    fn log_arrival(&mut self, name: &str, arrival: Arrival, is_copy: bool, is_first: bool) {
+    fn log_arrival(&mut self, name: &str, mut arrival: Arrival, is_copy: bool, is_first: bool) {
         let (now, own) = (self.now, &mut self.dating);
         let logged = own.log.entry(name.into()).or_default();
         let is_gone = matches!(arrival.content, Content::Removed | Content::Missing);
@@ -267,8 +286,11 @@ impl State {
             // It answers the call for another delivery.
             if rules && arrival.way == Way::Watched && own.missed.contains_key(name) {
                 let seen = own.witnessed.of(name, &logged.last, &Delivery::default());
-                seen.iter().for_each(|it| logged.last.follow(it));
+                let others = seen.iter().chain(own.shipped.get(name));
+                others.for_each(|it| logged.last.follow(it));
             }
+        } else {
+            arrival.follows_gap = logged.arrival.follows_gap;
         }
         logged.arrival = arrival;
     }
@@ -328,6 +350,13 @@ impl State {
         let (own, mut missed) = (&mut self.dating, BTreeMap::new());
         let network = own.in_force(&inputs.network_file);
         for (name, logged) in own.log.iter_mut().filter(|it| inputs.reads(it.0)) {
+            let shipped = own.shipped.get(name).filter(|_| is_witnessed(name));
+            if shipped.is_some_and(|it| {
+                logged.in_force.order(it) == Order::Conflict
+                    && logged.last.order(it) == Order::Conflict
+            }) {
+                missed.insert(name.clone(), format!("{name}: {CONFLICT}"));
+            }
             let Some(mut seen) = own.witnessed.of(name, &logged.in_force, &network) else {
                 continue;
             };
@@ -357,10 +386,12 @@ impl State {
         let (time, own) = (self.time(), &mut self.dating);
         let network = own.in_force(&inputs.network_file);
         own.witnessed.retain(|name| inputs.reads(name));
+        own.shipped.clear();
         for (name, logged) in own.log.iter_mut().filter(|it| inputs.reads(it.0)) {
             (logged.last.copied, logged.in_force.copied) = (None, None);
             if is_witnessed(name) && logged.in_force != Delivery::default() {
-                own.witnessed.vouch(name, &logged.in_force, &network, time);
+                own.witnessed
+                    .vouch(name, &logged.in_force, &network, time, own.is_heard);
             }
         }
     }

@@ -1,11 +1,9 @@
 //! What goes into the state machine, and what comes out.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use jiff::Timestamp;
-use summary::Digest;
 
 use super::{Deliveries, Report, Witnessed};
 use crate::Alarm;
@@ -38,10 +36,10 @@ pub enum Event {
     Mirrored(Vec<Entry>),
     /// It has these in force, and its files are about to follow.
     Shipped(Deliveries),
-    /// Its record is for the files that this copy had then.
-    CaughtUp(Revision),
+    /// The active copy has shipped its record, and its files differ from these only under those names.
+    Compared(Revision, Vec<String>),
     /// The id and the digest of each that the standby has in force.
-    Received(BTreeMap<String, (u64, Option<Digest>)>),
+    Received(Option<super::Held>),
     /// What the registry knows of the inputs.
     Witnessed(Witnessed),
     Proved(Arc<Proved>),

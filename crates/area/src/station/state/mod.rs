@@ -29,16 +29,17 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use grid::PERIOD;
+use inbox::Absence;
 use jiff::Timestamp;
 
 pub use course::PATIENCE;
-pub use dating::Deliveries;
+pub use dating::{Deliveries, Held};
 pub use messages::{Command, Event, Job};
 pub use report::Report;
 pub use witness::{Witnessed, is_witnessed};
 
 use super::clock::{Moment, Now};
-use super::inputs::{AGEING, FORECAST, Horizon, Revision};
+use super::inputs::{AGEING, FORECAST, Horizon, Revision, absence};
 use super::outputs::{Output, Told};
 use super::record::{Entry, Recall, Record};
 use super::search::Checked;
@@ -249,10 +250,7 @@ impl State {
             Event::StandBy(cause) => self.stand_by(cause),
             Event::Mirrored(entries) => self.mirror(entries),
             Event::Shipped(shipped) => self.dating.take_shipment(shipped, self.now),
-            Event::CaughtUp(revision) if Arc::ptr_eq(&revision, &self.revision) => {
-                self.clear_backlog()
-            }
-            Event::CaughtUp(_) => {}
+            Event::Compared(revision, differences) => self.trim_backlog(&revision, &differences),
             Event::Received(held) => self.dating.take_receipt(held),
             Event::Sent(sender) => {
                 self.date_inputs();
@@ -288,6 +286,14 @@ impl State {
         let revision = self.lay_points(revision);
         let before = std::mem::replace(&mut self.revision, revision);
         self.log_deliveries();
+        let is_removed = |it: &String| {
+            absence(it) == Absence::Meaningful && !self.revision.files.contains_key(it)
+        };
+        if !is_at_start && before.files.keys().any(is_removed) {
+            // The inbox has waited for another to take its place, and the outputs were wrong meanwhile.
+            let went = self.now.steady.saturating_sub(inbox::FINISHING);
+            self.changed_at = Some(self.changed_at.map_or(went, |it| it.min(went)));
+        }
         let inputs = self.revision.value.clone();
         if self.role.is_paired && !self.role.is_confirmed {
             inputs.iter().for_each(|it| self.keep_switches(it, &before));
@@ -308,6 +314,9 @@ impl State {
             let before = before.and_then(|it| it.value.as_deref().ok());
             if before.is_none_or(|it| it.figures.digest != inputs.figures.digest) {
                 self.restated_at = self.now.steady;
+            }
+            if !is_at_start && self.has_found_forecast(&inputs) {
+                self.forget_rows();
             }
             if before.is_none_or(|it| it.files != inputs.files) {
                 self.keep_rows();

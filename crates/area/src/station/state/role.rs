@@ -63,6 +63,11 @@ impl State {
         self.is_waiting() && self.role.was_mirrored
     }
 
+    /// As [`Record::is_foreign`].
+    pub fn is_foreign(&self) -> bool {
+        self.record.is_foreign
+    }
+
     pub fn record(&self) -> Record {
         self.record.clone()
     }

@@ -122,11 +122,19 @@ impl Witnessed {
         self.files.retain(|name, _| is_read(name));
     }
 
-    /// To deliver the same bytes again costs the registry nothing.
-    pub fn vouch(&mut self, name: &str, own: &Delivery, network: &Delivery, time: Timestamp) {
+    /// To deliver the same bytes again costs the registry nothing, while the standby hears of that.
+    pub fn vouch(
+        &mut self,
+        name: &str,
+        own: &Delivery,
+        network: &Delivery,
+        time: Timestamp,
+        is_heard: bool,
+    ) {
         let (tag, last) = (|it| tag(name, network.digest, it), self.files.get(name));
         let digest = Some(tag(own.digest));
-        if last.is_some_and(|it| it.1.digest == digest && it.1.until <= own.until) {
+        let stands = |it: &Delivery| it.until <= own.until && (is_heard || it.id == own.id);
+        if last.is_some_and(|it| it.1.digest == digest && stands(&it.1)) {
             return;
         }
         let at = last.map_or(time, |it| time.max(it.0 + SignedDuration::from_micros(1)));

@@ -12,7 +12,9 @@ pub struct Machine {
     pub other: Option<Remote>,
     pub boots: u32,
     /// From then on its other clocks run too, as the one that stamps files always does.
-    pub runs_since: Option<std::time::Instant>,
+    pub runs_since: Option<SystemTime>,
+    /// Whether its inbox looks at the folder unasked.
+    pub watches: bool,
 }
 
 pub struct Process {
@@ -29,11 +31,13 @@ impl Machine {
         let runs_since = self.runs_since;
         let clocks = move || {
             let (time, error) = *lock(&time);
-            let time = time + runs_since.map_or(Duration::ZERO, |it| it.elapsed());
+            let files = SystemTime::now();
+            let run = runs_since.and_then(|it| files.duration_since(it).ok());
+            let time = time + run.unwrap_or_default();
             Now {
                 steady: time.as_duration().unsigned_abs() - *lock(&paused),
                 wall: time + error,
-                files: SystemTime::now(),
+                files,
             }
         };
         let around = Surroundings {
@@ -44,7 +48,12 @@ impl Machine {
             memory: Some(config.state.join("memory")),
             ..Surroundings::real(config).unwrap()
         };
-        let open = |reader| Inbox::open(&config.folder, &config.state, reader);
+        let open = if self.watches {
+            Inbox::open
+        } else {
+            Inbox::unwatched
+        };
+        let open = |reader| open(&config.folder, &config.state, reader);
         let (station, jobs, inbox) = Station::new("a", config, around, open);
         Process {
             station,

@@ -6,6 +6,7 @@ mod clocks;
 mod coarse;
 mod failed;
 mod following;
+mod histories;
 mod in_force;
 mod judged;
 mod live;
@@ -119,6 +120,7 @@ impl Rig {
             other: None,
             boots: 0,
             runs_since: None,
+            watches: true,
         };
         let process = machine.start(&config);
         let rig = Self {

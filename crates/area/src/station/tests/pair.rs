@@ -20,7 +20,7 @@ impl Copies {
         let wire = Wire::from(&mut active, DELAY);
         standby.machine.other = active.machine.other.clone();
         // Inputs are dated by the clocks, which must then keep up with the one that stamps files.
-        let since = std::time::Instant::now();
+        let since = SystemTime::now();
         let time = Timestamp::now();
         for rig in [&mut active, &mut standby] {
             lock(&rig.machine.time).0 = time;

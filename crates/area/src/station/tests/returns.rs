@@ -201,3 +201,17 @@ async fn a_reading_ends_the_doubt_that_a_process_with_a_fast_clock_has_left() {
     plant.wait(SECOND);
     assert!(plant.is_scheduled(0));
 }
+
+#[tokio::test]
+async fn a_journal_that_is_put_back_in_place_does_not_resume() {
+    let (mut plant, _) = active().await;
+    plant.start();
+    plant.wait(SECOND);
+    let journal = plant.rig.station.config.state.join("journal");
+    let journal = fs::File::open(journal).unwrap();
+    journal.set_modified(SystemTime::now() - SECOND).unwrap();
+    plant.start();
+    plant.wait(SECOND);
+    plant.wait(PATIENCE);
+    assert_eq!((named(&plant), plant.orders(0).len()), (None, 0));
+}

@@ -9,24 +9,29 @@ use tempfile::TempDir;
 use super::*;
 use crate::inputs::{CASE, OUTAGES};
 
-fn outage(row: u32) -> Vec<u8> {
+pub fn outage(row: u32) -> Vec<u8> {
     format!("element,row,from,until\ngenerator,{row},,\n").into()
 }
 
-/// The registry has what is in `live`, and `old` is a copy of that.
-fn settled() -> (TempDir, Arc<Inbox<Desk>>) {
-    let root = TempDir::new().unwrap();
+/// Makes a folder with a whole set of inputs.
+pub fn fill(folder: &std::path::Path) {
     let demands = ["a", "b", "c"].map(|area| Demand {
         area: area.into(),
         peak_mva: 20.0,
     });
     let made = generate(&demands, &[Timestamp::UNIX_EPOCH], 1);
-    for folder in ["live", "old"].map(|it| root.path().join(it)) {
-        fs::create_dir(&folder).unwrap();
-        fs::write(folder.join(CASE), &made.case).unwrap();
-        fs::write(folder.join("interfaces.csv"), &made.interfaces).unwrap();
-        fs::write(folder.join(OUTAGES), outage(1)).unwrap();
-    }
+    fs::create_dir(folder).unwrap();
+    fs::write(folder.join(CASE), &made.case).unwrap();
+    fs::write(folder.join("interfaces.csv"), &made.interfaces).unwrap();
+    fs::write(folder.join(OUTAGES), outage(1)).unwrap();
+}
+
+/// The registry has what is in `live`, and `old` is a copy of that.
+fn settled() -> (TempDir, Arc<Inbox<Desk>>) {
+    let root = TempDir::new().unwrap();
+    ["live", "old"]
+        .iter()
+        .for_each(|it| fill(&root.path().join(it)));
     let desk = Desk::new(Receipts::default(), Time::default());
     let inbox = Inbox::open(&root.path().join("live"), root.path(), desk);
     save(inbox.reader());
@@ -62,8 +67,8 @@ fn an_old_folder_undoes_no_delivery_that_is_on_its_way() {
 
     inbox.judge_again();
     let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
-    assert_eq!(state.having(Precedence::Due, now).count(), 0);
-    assert_eq!(state.having(Precedence::Doubtful, now).count(), 1);
+    assert_eq!(state.having(Order::Later, now).count(), 0);
+    assert_eq!(state.having(Order::Conflict, now).count(), 1);
 }
 
 #[test]
@@ -100,7 +105,7 @@ fn a_file_that_the_registry_never_had_is_doubted_in_an_old_folder_with_new_dates
             *state.shared.set.files[CASE].bytes != *case.as_bytes(),
             is_old
         );
-        let mut doubted = state.having(Precedence::Doubtful, now);
+        let mut doubted = state.having(Order::Conflict, now);
         assert_eq!(doubted.any(|it| it.0 == CASE), is_old);
     }
 }
@@ -129,7 +134,7 @@ fn an_unknown_file_is_a_delivery_only_if_the_stopped_folder_kept_its_other_dates
             let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
             let is_delivery = redated.is_empty() && !is_rest_removed;
             let is_in_force = *state.shared.set.files[CASE].bytes == *case.as_bytes();
-            let is_doubted = (state.having(Precedence::Doubtful, now)).any(|it| it.0 == CASE);
+            let is_doubted = (state.having(Order::Conflict, now)).any(|it| it.0 == CASE);
             let found = (is_in_force, is_doubted);
             assert_eq!(
                 found,

@@ -54,7 +54,7 @@ impl Scheduler {
         self.file = Some((content, made));
     }
 
-    fn sync(&mut self, registry: &mut Version, second: u64) -> Option<Precedence> {
+    fn sync(&mut self, registry: &mut Version, second: u64) -> Option<Order> {
         let now = self.now(second);
         self.seen = (registry.files.get(NAME)).map(|it| Sighting {
             dated: it.dated,
@@ -62,14 +62,14 @@ impl Scheduler {
         });
         let receipt = self.receipt.as_mut()?;
         receipt.fix_date(now);
-        if receipt.precedence(NAME, registry, now) == Precedence::Due {
+        if receipt.order(NAME, registry, now) == Order::Later {
             let saved = registry.files.entry(NAME.into()).or_default();
             let prefix = |it: Digest| u64::from_be_bytes(*it.0.first_chunk().unwrap());
             saved.former.extend(saved.digest.map(prefix));
             (saved.digest, saved.dated) = (receipt.digest, receipt.date(now));
         }
         receipt.settle(NAME, registry, now);
-        Some(receipt.precedence(NAME, registry, now))
+        Some(receipt.order(NAME, registry, now))
     }
 }
 
@@ -132,23 +132,23 @@ fn settled() -> (Scheduler, Version) {
 
 #[test]
 fn what_may_be_an_old_copy_is_neither_taken_nor_passed_over() {
-    use Precedence::*;
-    for (file, was_watched, is_new, precedence) in [
-        ((1, 30), true, false, InForce),
-        ((3, 15), true, false, InForce),
-        ((1, 10), true, false, Doubtful),
-        ((3, 30), false, false, InForce),
-        ((1, 30), false, false, Doubtful),
-        ((3, 15), false, false, Doubtful),
-        ((3, 30), false, true, Doubtful),
-        ((3, 15), false, true, Superseded),
-        ((1, 30), false, true, Superseded),
+    use Order::*;
+    for (file, was_watched, is_new, order) in [
+        ((1, 30), true, false, Same),
+        ((3, 15), true, false, Same),
+        ((1, 10), true, false, Conflict),
+        ((3, 30), false, false, Same),
+        ((1, 30), false, false, Conflict),
+        ((3, 15), false, false, Conflict),
+        ((3, 30), false, true, Conflict),
+        ((3, 15), false, true, Earlier),
+        ((1, 30), false, true, Earlier),
     ] {
         let (mut scheduler, mut registry) = settled();
         scheduler.receipt.take_if(|_| is_new);
         scheduler.get(file, 30, was_watched, is_new);
         let found = scheduler.sync(&mut registry, 31);
-        assert_eq!(found, Some(precedence), "{file:?} {was_watched} {is_new}");
+        assert_eq!(found, Some(order), "{file:?} {was_watched} {is_new}");
     }
 }
 
@@ -168,7 +168,7 @@ fn a_date_in_the_future_holds_up_no_delivery() {
     registry.files.get_mut(NAME).unwrap().dated = scheduler.now(1 << 20).0;
     scheduler.sync(&mut registry, 25);
     scheduler.get((1, 30), 30, true, false);
-    assert_eq!(scheduler.sync(&mut registry, 31), Some(Precedence::InForce));
+    assert_eq!(scheduler.sync(&mut registry, 31), Some(Order::Same));
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn a_file_that_came_in_a_pause_is_older_than_what_is_learnt_on_waking() {
     let ((_, mut registry), mut paused) = (settled(), Scheduler::default());
     paused.sync(&mut registry, 22);
     paused.get((3, 19), 19, true, false);
-    assert_eq!(paused.sync(&mut registry, 22), Some(Precedence::Superseded));
+    assert_eq!(paused.sync(&mut registry, 22), Some(Order::Earlier));
 }
 
 #[test]
@@ -185,11 +185,11 @@ fn a_file_that_was_overtaken_before_the_registry_had_it_does_not_come_back_with_
     one.get((1, 1), 1, false, false);
     other.get((2, 2), 2, true, false);
     other.sync(&mut registry, 3);
-    assert_eq!(one.sync(&mut registry, 4), Some(Precedence::Superseded));
+    assert_eq!(one.sync(&mut registry, 4), Some(Order::Earlier));
     one.get((3, 5), 5, true, false);
     one.sync(&mut registry, 6);
     one.get((1, 7), 7, false, false);
-    assert_eq!(one.sync(&mut registry, 8), Some(Precedence::Doubtful));
+    assert_eq!(one.sync(&mut registry, 8), Some(Order::Conflict));
 }
 
 #[test]
@@ -204,21 +204,18 @@ fn a_return_to_a_former_file_whose_receipt_is_lost_raises_an_alarm() {
     let file = File::new(bytes, delivered);
     let arrival = arrival(&file, at, was_watched);
     scheduler.receipt = Some(Receipt::of_file(&file, arrival, None, None, since));
-    assert_eq!(scheduler.sync(&mut registry, 4), Some(Precedence::Doubtful));
+    assert_eq!(scheduler.sync(&mut registry, 4), Some(Order::Conflict));
 }
 
 #[test]
 fn a_file_that_was_replaced_unseen_does_not_come_back_with_a_backup() {
     let (mut scheduler, mut registry) = settled();
     scheduler.get((4, 40), 40, false, false);
-    assert_eq!(scheduler.sync(&mut registry, 41), Some(Precedence::InForce));
+    assert_eq!(scheduler.sync(&mut registry, 41), Some(Order::Same));
     scheduler.get((5, 50), 50, true, false);
     scheduler.sync(&mut registry, 51);
     scheduler.get((3, 30), 60, true, false);
-    assert_eq!(
-        scheduler.sync(&mut registry, 61),
-        Some(Precedence::Doubtful)
-    );
+    assert_eq!(scheduler.sync(&mut registry, 61), Some(Order::Conflict));
 }
 
 #[test]
