@@ -27,11 +27,12 @@ is refused, and never in `ties.csv`. The others wait 2 s, as before.
 | The same inode with other bytes | Truncating and appending |
 | It was made before the file in force was written | The same, over a restart, with no new stored format |
 | The kernel refuses a read lease | A new file whose writer still has it open. Only on a local disk, and for the file's owner |
-| It is newer than its folder | Dropped: `mv` and then `touch` looks the same |
+| inotify heard a write under that name, and no rename after it | A new file whose writer has died, however fast. Only on a local disk, while the process runs, and within the user's limit on listeners |
+| It is newer than its folder | Most of the rest. It was dropped at first, since `mv` and then `touch` looks the same |
 
 A change time that differs from the time of modification shows a rename, or a sender that set the date as `cp -p` and `rsync` do last. That counts as finished.
 
 ## What is left
 
 A cut that leaves out only rows that nobody has seen yet is the same as a delivery that comes later. A writer that removes the file, makes a new one and dies
-between rows before the next look leaves no sign, and neither does one that pauses there as another user or on another machine.
+between rows leaves no sign if nothing listens and the folder's date is no older: while the process is down, or on another machine.

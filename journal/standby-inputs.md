@@ -1,5 +1,7 @@
 # Which copy has the newer inputs
 
+[The delivery log](deliveries.md) has since replaced these dates. The witness and the boot's ID remain.
+
 ## The problem
 
 [The standby](standby.md) treated a takeover as a restart, which is safe for the stores on a disk of any age. It is not safe for the inputs. Three bugs were left after the first fixes,

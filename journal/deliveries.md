@@ -1,0 +1,53 @@
+# A log of deliveries, and one order
+
+## The problem
+
+Model testers showed 41 ways to lose an input on `7cef2689`. Most had one cause: areas and schedulers worked out afterwards, from file dates, what had
+happened to a folder. [Each](standby-inputs.md) earlier [fix](shared-inputs.md) had added another guess, and each guess ended in one date, which then won or lost.
+
+## The decision
+
+The inbox reports only what it saw of each name (`arrival.rs`). An area journals that once, whether the file is taken, refused, unreadable or removed.
+A scheduler keeps it in its receipts. Both then ask one function, `Delivery::order`:
+
+1. The later is the one whose machine had the other before it was sent.
+2. Or else the one whose span, from sending to arrival, is wholly after the other's. Spans are in the registry's time.
+3. Or else the one that is no part of a copied folder, if the copy is plainly old.
+4. Otherwise they conflict. A successor holds, and a scheduler keeps the registry's file. Both raise an alarm, which one delivery ends.
+
+A file's date, a former content and a wrong clock can only widen a span. A shipment replaces only what is logged as earlier.
+A successor replays what it was given while it waited, since rows, readings, pins and switches outlast their files.
+
+| option | why not, or why |
+| --- | --- |
+| Date by the stamp | Loses a list that was prepared earlier |
+| [Date by arrival](alternatives/standby-dates-by-arrival.patch) | A late retry undoes a newer list |
+| Have senders number their files | Exact, but every feed would have to change |
+| Join the two lists in a conflict | Safe for a battery's outage, but not for a load's, a switch or a forecast |
+| **Spans, and a conflict where they overlap** | Chosen |
+
+The active copy obeys any file that it sees come, as one alone does. To doubt there would stop an area with no fault.
+
+## What it costs
+
+A sync for each forecast or list, a larger witness, and a new link, so a pair has none between its two upgrades. The witness begins with what 0.4.0 reads,
+so either copy may go first. While the standby is out of reach, a repeat of the same bytes is witnessed too, for one log entry each.
+
+## An administrator's files
+
+The registry reads no file. To let only schedulers deliver would break a documented call. To schedule from the last good set would make a schedule name a version
+that it didn't use. So a scheduler delivers the last good file again, with its old date, and the history then shows any scheduler that a delivery was undone.
+
+## What went wrong on the way
+
+Seeded histories drive the real inbox (`histories.rs`, in the area's and the scheduler's tests). Every script held before they were written, and they still found these:
+
+- A list that came again at a stopped scheduler passed for a copy of an overtaken delivery, and was dropped with no alarm. Its span now runs to the second arrival.
+- A list that came just after a restore passed for part of it, though the restore had kept its dates and this one's was new.
+
+By reading, a successor heeded only the witness, and not a shipment that it was in conflict with. A replay could also put an older forecast's rows over the shipped record's.
+
+## What can't be known
+
+- After a restore that gives new dates, a list that comes within 10 s and before the start is part of the copy, if the log or the registry has those bytes in force. The histories leave that out.
+- A delivery that only a lost disk had is lost.
