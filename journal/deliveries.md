@@ -44,6 +44,7 @@ Seeded histories drive the real inbox (`histories.rs`, in the area's and the sch
 
 - A list that came again at a stopped scheduler passed for a copy of an overtaken delivery, and was dropped with no alarm. Its span now runs to the second arrival.
 - A list that came just after a restore passed for part of it, though the restore had kept its dates and this one's was new.
+- In one run, and not in its repeat, a restore undid a saved list. By reading, the restored one had passed for cut short, and with its lost rows for a new one. Such a list now conflicts if it was found.
 
 By reading, a successor heeded only the witness, and not a shipment that it was in conflict with. A replay could also put an older forecast's rows over the shipped record's.
 

@@ -182,7 +182,10 @@ impl State {
             let mut arrival = arrival(name);
             // The saved one stands in for a file that is refused or missing.
             let digest = Digest::of(&file.bytes);
-            if arrival.content != Content::File(digest) && before.is_empty() {
+            if arrival.content != Content::File(digest)
+                && arrival.stamp != file.delivered
+                && before.is_empty()
+            {
                 if last.is_some_and(|it| it.digest == Some(digest)) {
                     continue;
                 }

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::{InputFile, Inputs as Version};
@@ -14,12 +13,9 @@ use protocol::calls::FileChange;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::{Deliveries, MOST_LOOKED_BACK, Shared};
+use super::{Deliveries, HISTORY_PATIENCE, MOST_LOOKED_BACK, Shared};
 use crate::gate::RETRY_PAUSE;
 use crate::inputs::FILES;
-
-/// Earlier versions may be in an object store, which must not hold up the schedule.
-const HISTORY_PATIENCE: Duration = Duration::from_secs(5);
 
 type Changes = BTreeMap<String, FileChange>;
 

@@ -46,6 +46,8 @@ const START_PATIENCE: Duration = Duration::from_secs(5);
 const TIME_PATIENCE: Duration = Duration::from_secs(1);
 /// How many of a file's last changes are searched for a delivery of this folder's.
 const MOST_LOOKED_BACK: usize = 64;
+/// Earlier versions may be in an object store, which must not hold up the schedule.
+const HISTORY_PATIENCE: Duration = Duration::from_secs(5);
 const CHECK_RECEIPTS_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Deliveries {
@@ -187,9 +189,10 @@ impl Deliveries {
             }
             let mut changes = self.undoing(&shared).await;
             if changes.is_empty() {
-                self.find_replaced(&shared.version).await?;
+                let search = timeout(HISTORY_PATIENCE, self.find_replaced(&shared.version));
+                let has_history = matches!(search.await, Ok(Ok(())));
                 self.desk().settle();
-                changes = self.due().await?;
+                changes = self.due(has_history).await?;
             }
             if changes.is_empty() {
                 return Ok(shared);
@@ -231,18 +234,32 @@ impl Deliveries {
         Ok(())
     }
 
-    async fn due(&self) -> anyhow::Result<BTreeMap<String, FileChange>> {
+    async fn due(&self, has_history: bool) -> anyhow::Result<BTreeMap<String, FileChange>> {
         let (state, now) = (self.desk().state().clone(), self.desk().now());
+        let receipts = state.receipts.own.clone();
         let (mut set, mut dates) = spawn_blocking(move || state.proposal(now)).await?;
+        let waits = |name: &str| {
+            format!("{name}: it can't be checked until the registry's history is in reach")
+        };
+        for name in dates
+            .keys()
+            .filter(|it| !has_history && receipts[*it].was_saved())
+        {
+            set.refused.insert(name.clone(), waits(name));
+        }
         if let Err(cause) = &set.value {
             set.refused = (dates.keys().map(|name| (name.clone(), cause.clone()))).collect();
         }
         for (name, _) in LISTS {
             if let (Some(&dated), None, Ok(inputs)) = (dates.get(name), dates.get(CASE), &set.value)
-                && let Some(then) = self.with_earlier_case(dated).await?
-                && let Err(cause) = inputs.check_meant_for(&then, name, &set.files)
             {
-                set.refused.insert(name.into(), cause);
+                let cause = match timeout(HISTORY_PATIENCE, self.with_earlier_case(dated)).await {
+                    Ok(Ok(then)) => {
+                        then.and_then(|it| inputs.check_meant_for(&it, name, &set.files).err())
+                    }
+                    _ => Some(waits(name)),
+                };
+                set.refused.extend(cause.map(|it| (name.into(), it)));
             }
         }
         dates.retain(|name, _| !set.refused.contains_key(name));

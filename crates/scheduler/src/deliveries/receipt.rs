@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use inbox::{Arrival, Delivery, File, Files, Order, Way};
+use inbox::{Arrival, Content, Delivery, File, Files, Order, Way};
 use jiff::{SignedDuration, Timestamp};
 use ledger::Inputs as Version;
 use serde::{Deserialize, Serialize};
@@ -115,6 +115,8 @@ impl Receipt {
             came_at: at,
             origin: match (was_watched, since) {
                 (true, _) => Origin::Watched,
+                // It has the rows that it lost, but perhaps from an older list than the registry's.
+                _ if digest.map(Content::File) != Some(arrival.content) => Origin::Copied,
                 (false, None) => Origin::Found,
                 (false, Some(since)) => Origin::Inherited { since },
             },

@@ -11,6 +11,9 @@ use crate::agent::{PROOFS, decode_proof, is_proof};
 use crate::archive::Private;
 use crate::station::inputs::{OUTAGES, SWITCHING};
 
+/// Folders that were made within this time were moved together.
+const TOGETHER: Duration = Duration::from_secs(5);
+
 /// Each list that such a state may have had. It stands refused for as long as the folder lacks it.
 pub fn awaited_lists(disk: &dyn Disk, config: &Config) -> Option<Refusals> {
     let names = disk
@@ -23,12 +26,18 @@ pub fn awaited_lists(disk: &dyn Disk, config: &Config) -> Option<Refusals> {
     let (file, path) = proofs.max_by_key(|it| (it.0.modified().ok(), it.1.clone()))?;
     let proof = Private::decode(&path, &decode_proof(&disk.read(&path).ok()??)?).ok()?;
     let had = match proof.origin.map(|it| it.conditions) {
-        Some(it) => [!it.out_of_service.is_empty(), !it.branches.is_empty()],
+        // Each tie's branch is among these.
+        Some(it) => [
+            !it.out_of_service.is_empty(),
+            it.branches.len() > config.ties.len(),
+        ],
         // With no archive it doesn't say, so a folder that has been replaced since may have lost either.
         None => {
             let proved =
                 UNIX_EPOCH + Duration::new(file.ctime().unsigned_abs(), file.ctime_nsec() as u32);
-            [config.folder.metadata().ok()?.created().ok()? > proved; 2]
+            let [folder, state] =
+                [&config.folder, &config.state].map(|it| it.metadata().ok()?.created().ok());
+            [folder? > proved.max(state? + TOGETHER); 2]
         }
     };
     let refusal = |(name, _): (&str, bool)| {
