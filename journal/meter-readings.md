@@ -7,24 +7,42 @@ Rows waited in memory, and the ledger kept one sum that only moved forwards. We 
 
 ## Who keeps the rows
 
-We weighed these on paper, for 380 areas with a reading every 10 s, and built only the last.
+We weighed these on paper, for 380 areas with a reading every 10 s, and at first built only the last.
 
 | option | why, or why not |
 | --- | --- |
 | The ledger keeps a week's rows | 23 million rows in every snapshot |
 | The archive keeps them, and a statement makes the means | The simplest rule, and it would join any two copies' rows. But a month's statement would read 98 million rows in place of 1.1 million means |
 | The area sends means | Neither copy of a pair need have all of a running period |
-| **The ledger keeps three periods' rows, and each copy 8 days'** | About 4 MB more in a snapshot, and as much in each area. A live reading costs the log no more than before |
+| The ledger keeps three periods' rows, and each copy 8 days' | About 4 MB more in a snapshot, and as much in each area. A live reading costs the log no more than before |
 
-To mend an older period, the area sends all of its rows, and one on either side. Plain replacement would let a wiped area spoil a good mean, so the mean of the most rows stands.
-A count alone was our first rule, and was wrong: a period's single row, closed by a later reading than the true next one, ties with the right mean. So a tie goes to the one that was closed sooner.
+To mend an older period, the area sent all of its rows, and the mean of the most rows stood. We guessed that some copy always has them all.
+Testers showed four ways in which none has: an upgrade, restarts in turn, a long cut and a batch's edge. Counting rows can only choose between parts, and the answer is their union.
+
+So we now combine the second option and the last. **The archive keeps every row, on a shelf of its own, and the ledger still files the means of the latest periods.**
+A row for an earlier period files a note that the period is reopened, and only for those does a statement read rows, with the same function.
+The area no longer gathers or thins whole periods. By our estimate a row takes about 90 bytes of archive, or twice that if both copies of a pair get it. A backlog goes 2,400 rows at a time, not 4,000. We haven't measured a statement after a backfill of the whole fleet.
+
+The alarm needs means in the ledger. So that keeps rows back to the last period that met its setpoint: three periods as a rule, and nine at most.
+
+Rows that no cycle covers yet could have waited in the ledger, but a day with no scheduler would put 3 million in each snapshot. They are filed under the present cycle, and the note says where to look.
+
+## Which row stands
+
+At first, whatever the active copy sent last. That took the order of sending for the order of delivery, so an old disk or a successor undid corrections.
+Now a row carries when its file was delivered, by the registry's clock as the area knows it. Sending is then harmless to repeat, and a standby can correct too.
+
+| other option | why not |
+| --- | --- |
+| A counter in each copy | It goes back with the disk, and two copies' can't be compared |
+| Each correction names the figure that it replaces | A copy that missed the wrong row can't correct it |
+
+One copy's corrections are ordered whatever its clock does. Two different rows for one date, each given to only one copy, are ordered only as well as those copies know the time.
 
 ## The standby
 
 Shipping its rows to the active copy fails just when they matter, which is when the link is down. So it sends them to the registry, with a call that has no incarnation.
-Nothing orders such calls, so they add rows and never replace one. The active copy uses the same call, with a stamp, for a backlog and while it has no usable fallback.
-
-What remains: if each copy has only part of a period, and one stays cut off for over half an hour, the parts are not joined. The operator can send the rows again.
+The active copy uses the same call for a backlog and while it has no usable fallback, and a retired area for its last periods.
 
 ## The area's files
 
@@ -32,4 +50,4 @@ One file for each hour is replaced whole. An appended log would write less, but 
 
 ## The upgrade
 
-Only sums are known of the periods that 0.4.0 metered. They keep its rule, the running one included, so an upgrade changes no mean.
+Only sums are known of the periods that 0.4.0 metered. They keep its rule, the running one included, so an upgrade changes no mean. Its gaps follow the new rule.

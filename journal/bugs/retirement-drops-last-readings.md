@@ -1,13 +1,13 @@
 # retirement-drops-last-readings
 
-State: open. Rank 1.
+State: fixed. Rank 1.
 
 - **Found by:** a model tester, on `7cef2689`.
-- **How it showed:** An area that was retired after its last period was never paid for it.
-- **Cause:** Unfinished means were filed only for frozen areas.
-- **Fix:** Each cycle's end files them for every area. A retired area still can't call, so one that is retired before a passed period ends
-  can't send the rest of its readings. The manual says to hold it first.
-- **Cost:** Log version 7.
-- **Test:** `a_retired_areas_last_readings_count` in `crates/ledger/tests/rules/accounts.rs`. That was written after the fix, and not seen
-  to fail. The tester's script fails on `7cef2689`, and holds now.
-- **Reopened:** An area that is retired in mid-period can't send that period's remaining readings. No test shows that case yet.
+- **How it showed:** An area that was retired after its last period was never paid for it. After the first fix, one that was retired in
+  mid-period still couldn't send the rest.
+- **Cause:** Unfinished means were filed only for frozen areas, and a retired area could make no call.
+- **Fix:** Each cycle's end files them for every area. A retired area may call `AddReadings` for its last periods, unless it was revoked or
+  has been sold. It does so before it exits, and at any later start.
+- **Cost:** Log version 7. A retired area's key can change its own readings for six weeks, unless it is revoked.
+- **Test:** `a_retired_area_may_send_its_last_readings_unless_it_was_revoked` in `crates/ledger/tests/rules/accounts/joins.rs`, which failed
+  without the fix. So did `retirement-drops-last-readings.py` and `retirement-in-mid-period.py` in `tests/bugs/payments`.

@@ -91,7 +91,8 @@ impl World {
     /// As a `PUT` that gets its 200.
     fn deliver(&self, copy: usize, rows: &[(i64, f64)]) {
         let rows = MeterRows::from_iter(rows.iter().map(|&(at, mw)| (time(at), [mw, 0.0])));
-        self.copies[copy].log.add(rows, time(self.now));
+        let now = time(self.now);
+        self.copies[copy].log.add(rows, now, now);
         self.copies[copy].log.save().unwrap();
     }
 
@@ -101,14 +102,13 @@ impl World {
             let outlet = Outlet {
                 start: view.cycle.start,
                 declared: view.status.metered_at,
-                is_active: copy == self.active,
             };
             let batch = self.copies[copy].log.next_batch(outlet);
             let Some((last, earlier)) = batch.split_last() else {
                 return;
             };
             self.stamp.counter += 1;
-            let stamp = outlet.is_active.then(|| self.stamp.clone());
+            let stamp = (copy == self.active).then(|| self.stamp.clone());
             self.apply(match stamp {
                 Some(stamp) if last.at == time(self.now) => {
                     let fallback = Fallback {
@@ -199,7 +199,7 @@ fn statements_show_the_integral_of_the_accepted_rows() {
         let (mut world, mut dice) = (World::new(), ChaCha8Rng::seed_from_u64(seed));
         let (mut rows, mut held_back, mut is_cut) = (Vec::new(), Vec::new(), [false; 3]);
         let (longest, corrects) = ([60, 300, 900][seed as usize % 3], seed % 2 == 0);
-        while rows.len() < 120 || world.now % 900 < 60 {
+        while rows.len() < 120 || world.now % 900 <= 60 {
             world.now += dice.random_range(1..=longest / 10) * 10;
             let row = (world.now, (world.now as f64 / 500.0).sin());
             let mut file = vec![row];
@@ -233,6 +233,35 @@ fn statements_show_the_integral_of_the_accepted_rows() {
             world.take_over(0);
         }
         (0..2).for_each(|copy| world.send(copy));
+        world.assert_integral(&rows, &format!("seed {seed}"));
+    }
+}
+
+/// Each row and each correction reaches only one copy, and the copies send whenever they can.
+#[test]
+fn no_old_disk_or_takeover_undoes_a_correction() {
+    for seed in 0..100 {
+        let (mut world, mut dice) = (World::new(), ChaCha8Rng::seed_from_u64(seed));
+        let (mut rows, mut old_disks) = (Vec::new(), Vec::new());
+        while rows.len() < 120 || world.now % 900 <= 60 {
+            world.now += dice.random_range(1..=30) * 10;
+            rows.push((world.now, dice.random()));
+            let (copy, index) = (dice.random_range(0..2), dice.random_range(0..rows.len()));
+            rows[index].1 = dice.random();
+            world.deliver(copy, &[rows[index], rows[rows.len() - 1]]);
+            match dice.random_range(0..16) {
+                0 => old_disks.push(world.copies[copy].disk.after_power_cut()),
+                1 => world.take_over(copy),
+                2 | 3 => world.send(copy),
+                4 => world.end_cycles(|| dice.random_range(1..=3)),
+                _ => {}
+            }
+        }
+        (0..2).for_each(|copy| world.send(copy));
+        for disk in old_disks {
+            world.copies[world.active] = Copy::on(disk);
+            world.send(world.active);
+        }
         world.assert_integral(&rows, &format!("seed {seed}"));
     }
 }

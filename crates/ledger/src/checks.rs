@@ -13,6 +13,20 @@ pub(crate) const MAX_TIES_PER_AREA: usize = 256;
 /// Far past any real exchange or price, and small enough that no sum overflows.
 pub(crate) const MAX_MAGNITUDE: f64 = 1e9;
 
+fn check_metering(earlier: usize, drift_mva: Option<f64>) -> Result<(), Refusal> {
+    require!(
+        earlier <= MAX_READINGS,
+        Malformed,
+        "a declaration may have {MAX_READINGS} earlier readings at most"
+    );
+    require!(
+        drift_mva.is_none_or(|it| it >= 0.0),
+        Malformed,
+        "drift_mva must be 0 or more"
+    );
+    Ok(())
+}
+
 impl Command {
     /// Refuses a write that is too large, which must happen before it reaches the log.
     pub fn check_size(&self) -> Result<(), Refusal> {
@@ -30,18 +44,11 @@ impl Command {
                 );
                 Ok(())
             }
-            Self::Declare(declare, _, metering) | Self::DeclareV6(declare, _, metering) => {
-                require!(
-                    metering.earlier.len() <= MAX_READINGS,
-                    Malformed,
-                    "a declaration may have {MAX_READINGS} earlier readings at most"
-                );
-                require!(
-                    metering.drift_mva.is_none_or(|it| it >= 0.0),
-                    Malformed,
-                    "drift_mva must be 0 or more"
-                );
-                declare.fallback.check()
+            Self::Declare(declare, _, it) => {
+                check_metering(it.earlier.len(), it.drift_mva).and(declare.fallback.check())
+            }
+            Self::DeclareV6(declare, _, it) => {
+                check_metering(it.earlier.len(), it.drift_mva).and(declare.fallback.check())
             }
             Self::DeclareV5(declare, _) | Self::DeclareV4(declare) => declare.fallback.check(),
             Self::Withdraw(withdraw) => check_text(&withdraw.cause),

@@ -6,6 +6,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::{Digest, Quality, ScheduleId};
 
+pub use crate::accounts::MeteringV6;
 use crate::{Limits, Terms};
 
 /// A command, and when the registry took it. Times explain history; no promise rests on them.
@@ -94,7 +95,7 @@ pub enum Command {
     NoteAudit(crate::Audit),
     /// From any replica that has mended an object in a store.
     DoubtStores,
-    DeclareV6(Declare, bool, crate::Metering),
+    DeclareV6(Declare, bool, MeteringV6),
     NoteInputs(crate::NoteInputs),
     /// With whether its base is the meter's own figure, sections and all.
     Declare(Declare, bool, crate::Metering),

@@ -53,6 +53,9 @@ impl Ledger {
         (area.refused_summary, area.refused_fallback) = (None, None);
         let detail = format!("enrolled under operator {}, for {limits}", area.operator);
         area.tell(&id, step, EventKind::Enrolled, detail);
+        if area.operator != before.operator {
+            self.note_sale(&id, step);
+        }
         Ok(Reply::Done)
     }
 
@@ -84,13 +87,14 @@ impl Ledger {
         if area.standing == change.standing {
             return Ok(Reply::Repeat);
         }
-        area.standing = change.standing;
+        let was = std::mem::replace(&mut area.standing, change.standing);
         if !change.standing.may_call() {
             // Whoever held its key may have written the summary, so reinstating doesn't revive it.
             area.stale = Some(FallbackReason::Revoked);
         }
         let detail = format!("{} by an administrator: {}", change.standing, change.note);
         area.tell(id, step, EventKind::Standing, detail);
+        self.note_leaving(id, was.may_call() && change.standing == Standing::Retired);
         Ok(Reply::Done)
     }
 

@@ -237,9 +237,20 @@ impl Ledger {
             self.fed_when_read(area, reading, tie) - reading.taken_out.get(id).unwrap_or(&0)
         });
         let gained = i32::from(tie.feeder == area) - held;
-        let declared = |area: &str| self.areas[area].fallback.sections.get(id);
-        let load = declared(area).or(declared(tie.other(area)))?;
-        (gained != 0).then_some((gained, *load))
+        (gained != 0).then_some((gained, self.section_load(area, id)?))
+    }
+
+    fn section_load(&self, area: &str, id: &str) -> Option<[f64; 2]> {
+        let declared = |area: &str| self.areas[area].fallback.sections.get(id).copied();
+        declared(area).or(declared(self.ties[id].other(area)))
+    }
+
+    /// What the meter showed in the declaration that has just been taken, whatever has switched since.
+    pub(crate) fn read_exchange(&self, area: &str) -> [f64; 2] {
+        let fed = self.readings[area].taken_out.iter();
+        let fed = fed.filter_map(|(id, times)| Some((*times, self.section_load(area, id)?)));
+        let base = self.areas[area].fallback.base;
+        fed.fold(base, |sum, (times, load)| add(sum, times, load))
     }
 
     /// What the area exchanges now, whatever its limits.

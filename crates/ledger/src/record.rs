@@ -4,6 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
+use crate::accounts::FiledRows;
 use crate::{Booked, Ended, Frozen, Inputs, Metered, MeteredV6, Report, Version};
 
 /// One row of the archive. Add new kinds at the end: the archive stores the position.
@@ -28,6 +29,7 @@ pub enum Record {
     Booked(Booked),
     MeteredV6(MeteredV6),
     Metered(Metered),
+    Rows(FiledRows),
 }
 
 /// Each kind of record is archived apart, so that a query reads only its own kind.
@@ -41,6 +43,7 @@ pub enum Shelf {
     Inputs,
     Booked,
     Metered,
+    Rows,
 }
 
 impl Record {
@@ -55,6 +58,7 @@ impl Record {
             Self::Seal(shelf, _) => *shelf,
             Self::Booked(_) => Shelf::Booked,
             Self::MeteredV6(_) | Self::Metered(_) => Shelf::Metered,
+            Self::Rows(_) => Shelf::Rows,
         }
     }
 
@@ -70,6 +74,7 @@ impl Record {
             Self::Booked(booked) => booked.cycle,
             Self::MeteredV6(metered) => metered.cycle,
             Self::Metered(metered) => metered.cycle,
+            Self::Rows(rows) => rows.cycle,
         }
     }
 

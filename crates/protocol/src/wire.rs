@@ -185,7 +185,7 @@ structs! {
     Limits = Limits { p_mw, q_mvar }
     ForecastError = ForecastError { load, solar }
     Fallback = Fallback { base, sections, metered_at }
-    MeterReading = MeterReading { at, exchange }
+    MeterReading = MeterReading { at, exchange, accepted }
     Metering = Metering { earlier, drift_mva }
     Line = Line {
         operator, area, start, cycle, course, plan, setpoint, metered, price_per_mwh,

@@ -4,13 +4,12 @@
 //! so a slow one holds up no fallback.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use disk::{Disk, Format};
-use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{MAX_READINGS, MeterReading, period_of};
+use ledger::MeterReading;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -19,12 +18,14 @@ const FORMAT: Format = Format {
     name: "meter readings",
     version: 1,
 };
-/// How long a reading is kept once the registry has it, so that a late one can mend its period.
+/// How long a reading is kept once the registry has it, which may yet be restored from a backup.
 const KEPT: SignedDuration = SignedDuration::from_hours(8 * 24);
-/// The registry still has the readings around one that is no further behind the newest.
-const RECENT: SignedDuration = SignedDuration::from_mins(5);
-/// One call must have room for two periods' readings, and those on either side.
-const MOST_IN_PERIOD: usize = MAX_READINGS / 2 - 2;
+/// Files that are dated closer than this are taken in the order in which they are seen.
+const DATING_ERROR: SignedDuration = SignedDuration::from_secs(1);
+/// How far ahead a meter's clock may be.
+const METER_AHEAD: SignedDuration = SignedDuration::from_mins(1);
+/// This many rows take a tenth of the area's allowance of writes.
+pub(super) const BATCH: usize = 2400;
 
 pub type MeterRows = BTreeMap<Timestamp, [f64; 2]>;
 
@@ -38,8 +39,8 @@ pub struct MeterLog {
 
 #[derive(Default)]
 struct Book {
-    rows: MeterRows,
-    unsent: BTreeMap<Timestamp, News>,
+    rows: BTreeMap<Timestamp, Row>,
+    unsent: BTreeSet<Timestamp>,
     /// The hours whose files are out of date.
     unsaved: BTreeSet<Timestamp>,
     /// The rows that were added last. A file that grows brings them again.
@@ -49,22 +50,23 @@ struct Book {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum News {
-    Reading,
-    Correction,
+struct Row {
+    exchange: [f64; 2],
+    /// It goes with the row, so that sending it again, from any copy or old disk, undoes no correction.
+    accepted: Timestamp,
+    /// The date of the registry's fallback once it had this row. A registry with no later one may lack it.
+    sent_under: Option<Timestamp>,
 }
 
-type Stored = Vec<(Timestamp, [f64; 2], Option<News>)>;
+type Stored = Vec<(Timestamp, Row)>;
 
-/// What decides the readings of the next call.
+/// How far the registry has got.
 #[derive(Clone, Copy)]
 pub struct Outlet {
-    /// Any period's start.
+    /// Its cycle's start.
     pub start: Timestamp,
     /// The date of the fallback that the registry has, or is about to get.
     pub declared: Timestamp,
-    /// Only the copy that runs the area can correct a reading.
-    pub is_active: bool,
 }
 
 impl MeterLog {
@@ -77,12 +79,10 @@ impl MeterLog {
                 && let Ok(Some(rows)) =
                     (FORMAT.load::<Stored>(&*disk, &format!("{FOLDER}/{name}"))).inspect_err(lost)
             {
-                for (at, exchange, news) in rows {
-                    book.rows.insert(at, exchange);
-                    book.unsent.extend(news.map(|it| (at, it)));
-                }
+                rows.into_iter().for_each(|(at, row)| book.put(at, row));
             }
         }
+        book.unsaved.clear();
         Self {
             disk,
             book: book.into(),
@@ -92,89 +92,73 @@ impl MeterLog {
     }
 
     /// Takes one delivery's rows. Known ones that are dated after both these and `now` were wrong.
-    pub fn add(&self, rows: MeterRows, now: Timestamp) {
+    pub fn add(&self, rows: MeterRows, delivered: Timestamp, now: Timestamp) {
+        let reached = now + METER_AHEAD;
         let book = &mut *lock(&self.book);
         let Some(&last) = rows.keys().next_back() else {
             return;
         };
-        let wrong = book.rows.range((Excluded(last.max(now)), Unbounded));
+        let wrong = book.rows.range((Excluded(last.max(reached)), Unbounded));
         for at in Vec::from_iter(wrong.map(|it| *it.0)) {
-            book.rows.remove(&at);
-            book.mark(at, None);
+            book.remove(at);
         }
         for (&at, &exchange) in &rows {
-            if book.last_added.get(&at) != Some(&exchange) {
-                match book.rows.insert(at, exchange) {
-                    None => book.mark(at, Some(News::Reading)),
-                    Some(known) if known != exchange => book.mark(at, Some(News::Correction)),
-                    Some(_) => {}
-                }
-            }
+            let accepted = match book.rows.get(&at) {
+                _ if book.last_added.get(&at) == Some(&exchange) => continue,
+                // A start reads the last file again.
+                Some(known) if book.reached.is_none() && known.exchange == exchange => continue,
+                // An old file has come back.
+                Some(known) if delivered + DATING_ERROR < known.accepted.min(now) => continue,
+                // A clock that has gone back must not put a correction before what it corrects.
+                Some(known) => delivered.max(known.accepted + SignedDuration::from_nanos(1)),
+                None => delivered,
+            };
+            book.put(
+                at,
+                Row {
+                    exchange,
+                    accepted,
+                    sent_under: None,
+                },
+            );
         }
-        (book.last_added, book.reached) = (rows, Some(now));
+        (book.last_added, book.reached) = (rows, Some(reached));
         if !book.unsaved.is_empty() {
             self.changed.notify_one();
         }
     }
 
-    /// The oldest readings that the registry lacks, with all that it needs to make their periods' means.
+    /// The oldest readings that the registry lacks.
     pub fn next_batch(&self, outlet: Outlet) -> Vec<MeterReading> {
         let book = lock(&self.book);
         let until = (book.reached).map_or(Timestamp::MAX, |it| it.max(outlet.declared));
-        let newest = book.rows.range(..=until).next_back();
-        let newest = newest.map_or(outlet.declared, |it| outlet.declared.max(*it.0));
-        let (mut batch, mut whole) = (MeterRows::new(), None);
-        for (&at, &news) in book.unsent.range(..=until) {
-            let start = period_of(at, outlet.start);
-            if start == whole || news == News::Correction && !outlet.is_active {
-                continue;
-            }
-            whole = start.filter(|_| newest.duration_since(at) > RECENT);
-            let mut more = match whole {
-                Some(start) => book.around(start, at),
-                None => vec![(at, book.rows[&at])],
-            };
-            more.retain(|it| it.0 <= until && !batch.contains_key(&it.0));
-            if batch.len() + more.len() > MAX_READINGS {
-                break;
-            }
-            batch.extend(more);
-        }
-        Vec::from_iter(
-            batch
-                .into_iter()
-                .map(|(at, exchange)| MeterReading { at, exchange }),
-        )
+        book.readings(book.unsent.range(..=until).take(BATCH))
+    }
+
+    /// The same for a declaration. Its own reading goes too, to say when that was accepted.
+    pub fn batch_ending(&self, last: Timestamp) -> Vec<MeterReading> {
+        let book = lock(&self.book);
+        let earlier = book.unsent.range(..last).take(BATCH - 1);
+        book.readings(earlier.chain([&last]))
     }
 
     /// The registry has acknowledged a batch.
     pub fn sent(&self, batch: &[MeterReading], outlet: Outlet) {
         let book = &mut *lock(&self.book);
-        let periods =
-            batch.chunk_by(|a, b| period_of(a.at, outlet.start) == period_of(b.at, outlet.start));
-        // These were thinned, and stand for the rows between them too.
-        for thinned in periods.filter(|it| it.len() == MOST_IN_PERIOD) {
-            let between = book
-                .unsent
-                .range(thinned[0].at..thinned[MOST_IN_PERIOD - 1].at);
-            Vec::from_iter(between.map(|it| *it.0))
-                .into_iter()
-                .for_each(|at| book.mark(at, None));
-        }
-        for MeterReading { at, exchange } in batch {
-            let is_taken = |news: &News| outlet.is_active || *news == News::Reading;
-            if book.rows.get(at) == Some(exchange) && book.unsent.get(at).is_some_and(is_taken) {
-                book.mark(*at, None);
+        for MeterReading { at, accepted, .. } in batch {
+            if let Some(&row) = book.rows.get(at)
+                && (Some(row.accepted), row.sent_under) == (*accepted, None)
+            {
+                let sent_under = Some(outlet.declared);
+                book.put(*at, Row { sent_under, ..row });
             }
         }
         // By the registry's dates, so that no jump of this machine's clock forgets any.
-        let is_old =
-            |at: &&Timestamp| outlet.declared.min(outlet.start).duration_since(**at) > KEPT;
-        for at in Vec::from_iter(book.rows.keys().take_while(is_old).copied()) {
-            if !book.unsent.contains_key(&at) {
-                book.rows.remove(&at);
-                book.mark(at, None);
-            }
+        let is_old = |at| outlet.declared.min(outlet.start).duration_since(at) > KEPT;
+        let old = book.rows.iter().take_while(|it| is_old(*it.0));
+        let old = old.filter(|it| it.1.sent_under.is_some_and(is_old));
+        for at in Vec::from_iter(old.map(|it| *it.0)) {
+            book.remove(at);
         }
         // To send one reading again does no harm, so that can wait for the next.
         if batch.len() > 1 {
@@ -182,12 +166,28 @@ impl MeterLog {
         }
     }
 
-    /// A registry that was restored lacks what it acknowledged after its backup.
+    /// A registry that has gone back to the fallback of this date may lack what it acknowledged since.
     pub fn send_again_after(&self, declared: Timestamp) {
-        let Book { rows, unsent, .. } = &mut *lock(&self.book);
-        for (at, _) in rows.range((Excluded(declared), Unbounded)) {
-            unsent.entry(*at).or_insert(News::Reading);
+        let book = &mut *lock(&self.book);
+        let lost = book
+            .rows
+            .iter()
+            .filter(|it| it.1.sent_under >= Some(declared));
+        for (at, row) in Vec::from_iter(lost.map(|it| (*it.0, *it.1))) {
+            book.put(
+                at,
+                Row {
+                    sent_under: None,
+                    ..row
+                },
+            );
+            self.changed.notify_one();
         }
+    }
+
+    /// Whether the registry has had a later fallback.
+    pub fn is_ahead_of(&self, declared: Timestamp) -> bool {
+        (lock(&self.book).rows.values()).any(|it| it.sent_under > Some(declared))
     }
 
     /// Returns once there may be something to save.
@@ -216,25 +216,25 @@ impl MeterLog {
 }
 
 impl Book {
-    fn mark(&mut self, at: Timestamp, news: Option<News>) {
+    fn put(&mut self, at: Timestamp, row: Row) {
+        self.remove(at);
+        self.rows.insert(at, row);
+        self.unsent.extend(row.sent_under.is_none().then_some(at));
+    }
+
+    fn remove(&mut self, at: Timestamp) {
+        self.rows.remove(&at);
         self.unsent.remove(&at);
-        self.unsent.extend(news.map(|it| (at, it)));
         self.unsaved.insert(hour_of(at));
     }
 
-    /// The rows of the period from `start`, and one on either side. If the row `at` is its first, that
-    /// closes the period before, whose rows are needed too.
-    fn around(&self, start: Timestamp, at: Timestamp) -> Vec<(Timestamp, [f64; 2])> {
-        let later = |periods| start.checked_add(PERIOD * periods).unwrap_or(start);
-        let of = |periods: i32| {
-            self.rows
-                .range((Excluded(later(periods)), Included(later(periods + 1))))
-        };
-        let first = -i32::from(of(0).next().is_some_and(|it| *it.0 == at));
-        let before = self.rows.range(..=later(first)).next_back();
-        let after = self.rows.range((Excluded(later(1)), Unbounded)).next();
-        let own = (first..=0).flat_map(|it| thinned(of(it).collect()));
-        Vec::from_iter(own.chain(before).chain(after).map(|(at, it)| (*at, *it)))
+    fn readings<'a>(&self, dates: impl Iterator<Item = &'a Timestamp>) -> Vec<MeterReading> {
+        let rows = dates.filter_map(|at| self.rows.get_key_value(at));
+        Vec::from_iter(rows.map(|(&at, row)| MeterReading {
+            at,
+            exchange: row.exchange,
+            accepted: Some(row.accepted),
+        }))
     }
 
     fn take_unsaved(&mut self) -> Option<(Timestamp, Stored)> {
@@ -243,17 +243,8 @@ impl Book {
             .rows
             .range(hour..)
             .take_while(|it| hour_of(*it.0) == hour);
-        let rows = rows.map(|(at, it)| (*at, *it, self.unsent.get(at).copied()));
+        let rows = rows.map(|(at, it)| (*at, *it));
         Some((hour, rows.collect()))
-    }
-}
-
-/// At most [`MOST_IN_PERIOD`], evenly spread from the first to the last.
-fn thinned<T: Copy>(rows: Vec<T>) -> Vec<T> {
-    let spread = |place| rows[place * (rows.len() - 1) / (MOST_IN_PERIOD - 1)];
-    match rows.len() > MOST_IN_PERIOD {
-        true => (0..MOST_IN_PERIOD).map(spread).collect(),
-        false => rows,
     }
 }
 

@@ -3,10 +3,12 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use ledger::{AddReadings, AreaView, Fallback, Limits, Metering};
+use jiff::Timestamp;
+use ledger::{AddReadings, AreaView, Fallback, Limits, MeterReading, Metering};
 use protocol::{Client, Error};
 use tokio::time::{sleep, timeout};
 
+use super::meter_log::BATCH;
 use super::{Agent, MeterLog, Outlet, Setting, Site, persist, survive};
 
 /// The pauses between the calls for a backlog grow from the first to the second, at which they
@@ -21,11 +23,10 @@ const WAITING_COPY_PAUSE: Duration = Duration::from_secs(30);
 pub(super) type Declared = (Fallback, Option<Limits>);
 
 impl Outlet {
-    fn of(view: &AreaView, is_active: bool) -> Self {
+    fn of(view: &AreaView) -> Self {
         Self {
             start: view.cycle.start,
             declared: view.status.metered_at,
-            is_active,
         }
     }
 }
@@ -57,11 +58,10 @@ impl<S: Site> Agent<'_, S> {
         if newest == *declared {
             return Ok(());
         }
-        let mut outlet = Outlet::of(&view, true);
+        let mut outlet = Outlet::of(&view);
         outlet.declared = outlet.declared.max(reading.metered_at);
-        let batch = log.map_or(Vec::new(), |it| it.next_batch(outlet));
-        let mut earlier = batch.clone();
-        earlier.retain(|it| it.at != reading.metered_at);
+        let batch = log.map_or(Vec::new(), |it| it.batch_ending(reading.metered_at));
+        let earlier = batch.clone();
         let drift_mva = self.site.drift_mva();
         let metering = Metering { earlier, drift_mva };
         let declare = || (self.session).declare_reading(reading.clone(), metering.clone());
@@ -95,7 +95,7 @@ impl<S: Site> Agent<'_, S> {
     /// Returns whether there was one.
     async fn send_batch(&self, log: &MeterLog) -> Result<bool, Error> {
         let _in_order = self.declared.lock().await;
-        let outlet = Outlet::of(&self.view(), true);
+        let outlet = Outlet::of(&self.view());
         let batch = log.next_batch(outlet);
         if !batch.is_empty()
             && let Ok(outcome) = timeout(PATIENCE, self.session.add_readings(batch.clone())).await
@@ -122,17 +122,44 @@ pub(super) async fn send_while_waiting(
         let Ok(view) = client.view(area).await else {
             continue;
         };
-        let outlet = Outlet::of(&view, false);
+        let outlet = Outlet::of(&view);
+        if log.is_ahead_of(outlet.declared) {
+            log.send_again_after(outlet.declared);
+        }
         let batch = log.next_batch(outlet);
-        let add = AddReadings {
-            area: area.into(),
-            stamp: None,
-            readings: batch.clone(),
-        };
-        if !batch.is_empty() && client.call(add).await.is_ok() {
+        if !batch.is_empty() && add_unstamped(area, client, &batch).await {
             log.sent(&batch, outlet);
             // Both copies draw on one allowance.
-            pause = pause.max(PAUSES[1] * batch.len() as u32 / ledger::MAX_READINGS as u32);
+            pause = pause.max(PAUSES[1] * batch.len() as u32 / BATCH as u32);
         }
     }
+}
+
+impl MeterLog {
+    /// A retired area can make no other call, but is still paid for its last periods.
+    pub async fn send_last(&self, area: &str, client: &Client) {
+        // It can't learn how far the registry has got.
+        let outlet = Outlet {
+            start: Timestamp::MIN,
+            declared: Timestamp::MIN,
+        };
+        loop {
+            let batch = self.next_batch(outlet);
+            let call = timeout(PATIENCE, add_unstamped(area, client, &batch));
+            if batch.is_empty() || call.await != Ok(true) {
+                return;
+            }
+            self.sent(&batch, outlet);
+        }
+    }
+}
+
+/// Returns whether they were taken.
+async fn add_unstamped(area: &str, client: &Client, batch: &[MeterReading]) -> bool {
+    let add = AddReadings {
+        area: area.into(),
+        stamp: None,
+        readings: batch.into(),
+    };
+    client.call(add).await.is_ok()
 }

@@ -12,7 +12,6 @@ use ledger::Fallback;
 
 use super::Station;
 use super::inputs::{self, Inputs, METER, Reader, Reading, Revision};
-use super::record::CLOCK_ERROR;
 use super::state::{Event, State, TICK};
 use crate::agent::{Setting, Site};
 use crate::turns::Urgency;
@@ -35,8 +34,13 @@ impl Reader {
             Ok(inputs) => inputs.meter.clone(),
             Err(_) => inputs::meter(&revision.files).unwrap_or_default(),
         };
-        let now = self.horizon.borrow().clock.latest((self.clocks)());
-        self.meter_log.add(rows, now + CLOCK_ERROR);
+        let Some(file) = revision.files.get(METER) else {
+            return;
+        };
+        let (clock, at) = (self.horizon.borrow().clock, (self.clocks)());
+        let now = clock.latest(at);
+        let age = clock.sighting(file.delivered, at).first_age();
+        self.meter_log.add(rows, now - age, now);
     }
 }
 

@@ -1,45 +1,70 @@
-//! Takes in meter readings, and files each period's mean.
+//! Takes in meter readings, and files them and each period's mean.
 //!
-//! The ledger keeps only an area's latest readings. To mend an earlier period, the area sends all of
-//! that period's readings again. A statement takes the mean that was made from the most, so an area
-//! that has lost some spoils nothing.
+//! The archive gets every reading, and the ledger keeps only an area's latest, to make their means.
+//! A reading for an earlier period reopens it: a statement then makes that mean from the archive.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use summary::PERIOD;
 
-use super::misses::Verdicts;
-use super::rows::{Mean, Rows, mean, period_of};
-use super::{CYCLES_OPEN_V6, MAX_READINGS, MeterReading, Metering};
+use super::meter::Meter;
+use super::rows::{Mean, Row, Rows, before, period_of};
+use super::{CYCLES_OPEN_V6, MeterReading, Metering};
 use crate::area::advance;
 use crate::fallback::CLOCK_TOLERANCE;
+use crate::outcome::require;
 use crate::record::Step;
 use crate::{Cycle, Declare, EventKind, Ledger, Limits, Outcome, Record, Reply, Rule, Stamp};
 
 /// A reading counts until this many cycles have ended after its own. It is six weeks, since a
 /// month's statement is where a gap is noticed.
 const CYCLES_OPEN: usize = 6 * 672;
-const MOST_KEPT: usize = 2 * MAX_READINGS;
 
 /// Readings for the accounts alone. They leave the fallback as it is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AddReadings {
     pub area: String,
-    /// `None` from a copy that doesn't run the area. Nothing orders its calls, so they correct nothing.
+    /// `None` from a copy that doesn't run the area.
     pub stamp: Option<Stamp>,
     pub readings: Vec<MeterReading>,
 }
 
-/// One period's mean. That of the most readings stands, and of those the last that `corrects`.
+/// What one call changed in the readings of one period.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FiledRows {
+    /// The one that covers them, or else the one that was under way.
+    pub cycle: u64,
+    pub area: String,
+    /// `None` withdraws a reading whose date was wrong.
+    pub(super) rows: Vec<(Timestamp, Option<Row>)>,
+}
+
+/// One period's mean. A later record of the same period replaces it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metered {
     pub cycle: u64,
     pub area: String,
     pub start: Timestamp,
-    pub mean: Mean,
-    pub corrects: bool,
+    pub(super) mean: Filed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Filed {
+    Made(Mean),
+    /// It must be made from the readings that are filed under these cycles.
+    Reopened(RangeInclusive<u64>),
+}
+
+impl Metered {
+    /// The cycles whose [`FiledRows`] a statement needs for it.
+    pub fn rests_on(&self) -> Option<RangeInclusive<u64>> {
+        match &self.mean {
+            Filed::Made(_) => None,
+            Filed::Reopened(cycles) => Some(cycles.clone()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,18 +72,9 @@ pub(crate) struct Meters {
     pub(super) areas: BTreeMap<String, Meter>,
     /// Of the cycles before those in [`super::Accounts`], oldest first.
     starts: VecDeque<Timestamp>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Meter {
-    /// The last period that had a reading under log version 6. Only sums are known of it and of
-    /// those before, so they keep that version's rule.
-    last_summed: Option<Timestamp>,
-    rows: Rows,
-    /// By start, the means of periods that are still running, or that no cycle covers yet. Each is
-    /// with whether it corrects.
-    unfiled: BTreeMap<Timestamp, (Mean, bool)>,
-    verdicts: Verdicts,
+    /// By start, the periods that had readings before any cycle covered them, and the first cycle
+    /// that those were filed under.
+    filed_early: BTreeMap<Timestamp, u64>,
 }
 
 impl Meters {
@@ -66,9 +82,18 @@ impl Meters {
         if !self.areas.is_empty() {
             self.starts.push_back(start);
         }
-        if self.starts.len() > CYCLES_OPEN - CYCLES_OPEN_V6 {
-            self.starts.pop_front();
+        if self.starts.len() > CYCLES_OPEN - CYCLES_OPEN_V6
+            && let Some(closed) = self.starts.pop_front()
+        {
+            self.filed_early = self.filed_early.split_off(&closed);
         }
+    }
+
+    /// A mean can rest on readings of the period before, and of the two after.
+    fn reopened(&self, cycle: u64, start: Timestamp) -> Filed {
+        let early = (self.filed_early).range(before(start, 1)..=before(start, -2));
+        let first = early.fold(cycle.saturating_sub(1), |first, it| first.min(*it.1));
+        Filed::Reopened(first..=cycle + 2)
     }
 }
 
@@ -84,7 +109,7 @@ impl Limits {
     }
 }
 
-/// How a call's readings bear on those that are known.
+/// How a call's readings bear on those that are known, unless they say when they were accepted.
 #[derive(Clone, Copy, PartialEq)]
 enum Force {
     Fills,
@@ -106,7 +131,7 @@ impl Ledger {
         let whole = is_whole.then_some(declare.fallback.base);
         let outcome = self.declare(declare, is_whole, step);
         let (newest, force) = match &outcome {
-            Ok(Reply::Done) => (whole.or(Some(self.true_exchange(id))), Force::EndsAt(at)),
+            Ok(Reply::Done) => (Some(self.read_exchange(id)), Force::EndsAt(at)),
             // What can't be a fallback was drawn all the same.
             Err(refusal) if is_fresh && refusal.rule == Rule::Limits => (whole, Force::Corrects),
             _ => return outcome,
@@ -114,19 +139,78 @@ impl Ledger {
         let account = self.account(id);
         account.drift_mva = metering.drift_mva.or(account.drift_mva);
         let mut readings = metering.earlier;
-        readings.extend(newest.map(|exchange| MeterReading { at, exchange }));
+        if !(readings.iter()).any(|it| it.at == at && it.accepted.is_some()) {
+            readings.extend(newest.map(|exchange| MeterReading::new(at, exchange)));
+        }
         self.take_readings(id, readings, force, step).and(outcome)
     }
 
-    pub(crate) fn add_readings(&mut self, add: AddReadings, step: &mut Step) -> Outcome {
-        self.caller(&add.area)?;
-        if let Some(stamp) = &add.stamp
-            && !advance(&mut self.writer(stamp)?.fallback_counter, stamp)?
-        {
-            return Ok(Reply::Repeat);
+    /// A reading with a date that can't be taken fails the call, but holds up no other.
+    pub(crate) fn add_readings(&mut self, mut add: AddReadings, step: &mut Step) -> Outcome {
+        let owed_until = self.owes_readings_until(&add.area);
+        if owed_until.is_none() {
+            self.caller(&add.area)?;
         }
+        let newest = add.readings.iter().map(|it| it.at).max();
+        let is_fresh = match &add.stamp {
+            Some(stamp) => advance(&mut self.writer(stamp)?.fallback_counter, stamp)?,
+            None => true,
+        };
+        let until = owed_until.unwrap_or(Timestamp::MAX);
+        add.readings.retain(|it| it.at <= until);
         let force = add.stamp.map_or(Force::Fills, |_| Force::Corrects);
-        self.take_readings(&add.area, add.readings, force, step)
+        let reply = match is_fresh {
+            true => self.take_readings(&add.area, add.readings, force, step)?,
+            false => Reply::Repeat,
+        };
+        if let Some(newest) = newest {
+            self.check_reached("a meter reading is dated", newest, step)?;
+            require!(
+                newest <= until,
+                Limits,
+                "the area is retired, so no reading after {until} counts"
+            );
+        }
+        Ok(reply)
+    }
+
+    /// The last date of the readings that a retired area may still add.
+    pub fn owes_readings_until(&self, id: &str) -> Option<Timestamp> {
+        self.v7.meters.areas.get(id)?.owed_until
+    }
+
+    /// Call it when an area's standing changes. A key that was revoked gains nothing by retirement.
+    pub(crate) fn note_leaving(&mut self, id: &str, retires_in_good_standing: bool) {
+        let until = self.cycle.as_ref().map(|it| before(it.start, -2));
+        if let Some(meter) = self.meter_since_v7(id) {
+            meter.owed_until = until.filter(|_| retires_in_good_standing);
+        }
+    }
+
+    pub(crate) fn note_sale(&mut self, id: &str, step: &Step) {
+        let unbooked = self.cycle.as_ref().map_or(step.at, |it| it.start);
+        // A trial's time is its cycle's.
+        let at = match self.settings.live {
+            true => step.at.min(unbooked),
+            false => before(unbooked, 1),
+        };
+        if let Some(meter) = self.meter_since_v7(id) {
+            meter.sales.push(at);
+            meter.owed_until = None;
+        }
+    }
+
+    /// For the commands that older logs have too.
+    fn meter_since_v7(&mut self, id: &str) -> Option<&mut Meter> {
+        (!self.v7.meters.areas.is_empty()).then(|| self.meter(id))
+    }
+
+    fn meter(&mut self, id: &str) -> &mut Meter {
+        let last_summed = self.account(id).tally.as_ref().map(|it| it.start);
+        self.v7.meters.areas.entry(id.into()).or_insert(Meter {
+            last_summed,
+            ..Meter::default()
+        })
     }
 
     fn take_readings(
@@ -138,36 +222,69 @@ impl Ledger {
     ) -> Outcome {
         let present = self.present(step.cycle)?.clone();
         (self.accounts.since).get_or_insert((present.number, present.start));
-        readings.retain(|it| it.at <= present.latest_time(step.at));
-        self.leave_out_old(id, &mut readings, &present, step);
-        let last_summed = self.account(id).tally.as_ref().map(|it| it.start);
-        let mut meter = self.v7.meters.areas.remove(id).unwrap_or(Meter {
-            last_summed,
-            ..Meter::default()
-        });
-        if force != Force::Fills {
-            self.finish_sums(id, meter.last_summed, &readings, &present, step);
-        }
-
-        // Neither a wrong date nor a wrong clock alone may end the running period. A trial's time is its cycle's.
-        let area = &self.areas[id];
-        let now = (area.fallback.metered_at).min(step.at.max(before(present.start, 2)));
-        let kept_from = before(period_of(now, present.start).unwrap_or(now), 2);
-        let limits = area.terms.limits();
-        let row = |it: &MeterReading| (it.at, Some(it.exchange).filter(|x| limits.could_meter(*x)));
-        let new = Rows::from_iter(readings.iter().map(row));
         let wrong_after = match force {
             Force::EndsAt(at) => at.max(step.at.checked_add(CLOCK_TOLERANCE).unwrap_or(at)),
             _ => Timestamp::MAX,
         };
-        let newest = meter.merge(new, force != Force::Fills, kept_from, wrong_after);
-        self.v7.meters.areas.insert(id.into(), meter);
+        readings.retain(|it| it.at <= present.latest_time(step.at).min(wrong_after));
+        self.leave_out_old(id, &mut readings, &present, step);
+        if force != Force::Fills {
+            let last_summed = self.meter(id).last_summed;
+            self.finish_sum(id, last_summed, &readings, &present, step);
+        }
+        let new = self.rows_of(id, &readings, force, step.at);
+
+        // Neither a wrong date nor a wrong clock alone may end the running period. A trial's time is its cycle's.
+        let now = (self.areas[id].fallback.metered_at).min(step.at.max(before(present.start, 2)));
+        let running = period_of(now, present.start).unwrap_or(now);
+        let meter = self.meter(id);
+        let wrong = meter.withdraw_after(wrong_after, present.start);
+        let new = meter.add(new, present.start);
+        let newest = meter.rows.keys().next_back().map_or(now, |it| *it);
+        meter.forget_before(meter.verdicts.open_from(running));
+
+        let mut wild = new.iter().filter(|it| it.1.figure.is_none());
+        if let Some((first, _)) = wild.next() {
+            let detail = format!(
+                "the meter reading of {first}, and {} more, lie far beyond its limits, and leave \
+                 their periods unpaid",
+                wild.count()
+            );
+            step.tell(id, EventKind::Refused, detail);
+        }
+        let changes = new.into_iter().map(|(at, row)| (at, Some(row)));
+        let changes = Vec::from_iter(changes.chain(wrong.into_iter().map(|at| (at, None))));
+        self.file_rows(id, &changes, &present, step);
         self.file_means(id, before(newest, 1).min(present.start), &present, step);
         Ok(Reply::Done)
     }
 
+    fn rows_of(
+        &mut self,
+        id: &str,
+        readings: &[MeterReading],
+        force: Force,
+        now: Timestamp,
+    ) -> Rows {
+        let limits = self.areas[id].terms.limits();
+        let meter = self.meter(id);
+        let unstated = (force != Force::Fills).then_some(now.max(meter.last_accepted));
+        let is_past = |it: &Timestamp| it.duration_since(now) <= CLOCK_TOLERANCE;
+        let rows = readings.iter().map(|it| {
+            let row = Row {
+                figure: Some(it.exchange).filter(|it| limits.could_meter(*it)),
+                accepted: it.accepted.filter(is_past).or(unstated),
+                tenure: meter.sales.len() as u32,
+            };
+            meter.last_accepted = meter.last_accepted.max(row.accepted.unwrap_or_default());
+            (it.at, row)
+        });
+        rows.collect()
+    }
+
+    /// Leaves out those of periods that are settled, and those from before a sale.
     fn leave_out_old(
-        &self,
+        &mut self,
         id: &str,
         readings: &mut Vec<MeterReading>,
         present: &Cycle,
@@ -175,21 +292,50 @@ impl Ledger {
     ) {
         let oldest = *self.starts(present).next().expect("the present one is");
         let first = self.accounts.since.map_or(oldest, |it| it.1);
-        let late = readings
-            .iter()
-            .filter(|it| first < it.at && it.at <= oldest);
+        let sale = self.meter(id).sales.iter().max().copied();
+        let (until, why) = match sale.filter(|it| *it > oldest) {
+            Some(sale) => (sale, "are of its former operator's time, and don't count"),
+            None => (oldest, "came too late to count"),
+        };
+        let late = (readings.iter()).filter(|it| first < it.at && it.at <= until);
         if let count @ 1.. = late.count() {
-            let detail =
-                format!("{count} meter readings from before {oldest} came too late to count");
+            let detail = format!("{count} meter readings from before {until} {why}");
             step.tell(id, EventKind::Refused, detail);
         }
-        readings.retain(|it| it.at >= before(oldest, 1));
+        readings.retain(|it| it.at >= before(oldest, 1) && Some(it.at) > sale);
     }
 
     /// Of the cycles that can take a reading, oldest first.
     fn starts<'a>(&'a self, present: &'a Cycle) -> impl DoubleEndedIterator<Item = &'a Timestamp> {
         let ended = self.v7.meters.starts.iter().chain(&self.accounts.starts);
         ended.chain([&present.start])
+    }
+
+    fn cycle_of(&self, start: Timestamp, present: &Cycle) -> Option<u64> {
+        let back = self.starts(present).rev().position(|it| *it <= start)?;
+        Some(present.number - back as u64)
+    }
+
+    fn file_rows(
+        &mut self,
+        id: &str,
+        changes: &[(Timestamp, Option<Row>)],
+        present: &Cycle,
+        step: &mut Step,
+    ) {
+        let period = |at| period_of(at, present.start).unwrap_or(at);
+        for rows in changes.chunk_by(|a, b| period(a.0) == period(b.0)) {
+            let start = period(rows[0].0);
+            if start > present.start {
+                (self.v7.meters.filed_early.entry(start)).or_insert(present.number);
+            }
+            let oldest = || present.number + 1 - self.starts(present).count() as u64;
+            step.records.push(Record::Rows(FiledRows {
+                cycle: self.cycle_of(start, present).unwrap_or_else(oldest),
+                area: id.into(),
+                rows: rows.into(),
+            }));
+        }
     }
 
     /// Adds to the history the means of the periods that start by `last`, which `present` or an
@@ -201,76 +347,24 @@ impl Ledger {
         present: &Cycle,
         step: &mut Step,
     ) {
-        let meter = self.v7.meters.areas.get_mut(id).expect("it has a meter");
-        let due = Vec::from_iter(meter.unfiled.extract_if(..=last, |_, _| true));
+        let due = Vec::from_iter(self.meter(id).unfiled.extract_if(..=last, |_, _| true));
         let (had_alarm, drift_mva) = (self.missed_setpoints(id).is_some(), self.drift_mva(id));
-        for (start, (mean, corrects)) in due {
-            let Some(back) = self.starts(present).rev().position(|it| *it <= start) else {
+        for (start, mean) in due {
+            let Some(cycle) = self.cycle_of(start, present) else {
                 continue;
             };
             step.records.push(Record::Metered(Metered {
-                cycle: present.number - back as u64,
+                cycle,
                 area: id.into(),
                 start,
-                mean,
-                corrects,
+                mean: mean.map_or_else(|| self.v7.meters.reopened(cycle, start), Filed::Made),
             }));
             let meter = self.v7.meters.areas.get_mut(id).expect("it has a meter");
-            let misses = &mut self.accounts.areas.entry(id.into()).or_default().misses;
-            misses.judge(&mut meter.verdicts, start, (mean, corrects), drift_mva);
+            if let Some(mean) = mean.filter(|_| Some(start) > meter.last_summed) {
+                let misses = &mut self.accounts.areas.entry(id.into()).or_default().misses;
+                misses.judge(&mut meter.verdicts, start, mean, drift_mva);
+            }
         }
         self.tell_of_misses(id, had_alarm, step);
     }
-}
-
-impl Meter {
-    /// Works out each mean that changes, and returns the date of the newest reading. The readings
-    /// of the periods from `kept_from` on are kept.
-    fn merge(
-        &mut self,
-        new: Rows,
-        corrects: bool,
-        kept_from: Timestamp,
-        wrong_after: Timestamp,
-    ) -> Timestamp {
-        let known = self.rows.clone();
-        let wrong = self.rows.extract_if(.., |at, _| *at > wrong_after);
-        let mut changed = Vec::from_iter(wrong.map(|it| it.0));
-        for (&at, &figure) in new.range(..=wrong_after) {
-            if known.get(&at).is_none_or(|it| corrects && *it != figure) {
-                self.rows.insert(at, figure);
-                changed.push(at);
-            }
-        }
-        let own = changed
-            .into_iter()
-            .filter_map(|at| period_of(at, kept_from));
-        let touched = own.flat_map(|start| [1, 0, -1].map(|periods| before(start, periods)));
-        for start in BTreeSet::from_iter(touched) {
-            let (made, is_kept) = (mean(&self.rows, start), start >= kept_from);
-            let waiting = self.unfiled.get(&start);
-            match made {
-                _ if Some(start) <= self.last_summed || made == mean(&known, start) => {}
-                Some(made)
-                    if is_kept || waiting.is_none_or(|it| made.displaces(&it.0, corrects)) =>
-                {
-                    self.unfiled.insert(start, (made, corrects || is_kept));
-                }
-                None if is_kept => _ = self.unfiled.remove(&start),
-                _ => {}
-            }
-        }
-        let newest = self.rows.keys().next_back().copied();
-        // The reading before a period says whether the one after it may close it.
-        let first = self.rows.range(..=kept_from).next_back().map(|it| *it.0);
-        self.rows = self.rows.split_off(&first.unwrap_or(kept_from));
-        while self.rows.len() > MOST_KEPT {
-            self.rows.pop_first();
-        }
-        newest.unwrap_or(Timestamp::MIN)
-    }
-}
-
-pub(super) fn before(time: Timestamp, periods: i32) -> Timestamp {
-    time.checked_sub(PERIOD * periods).unwrap_or(time)
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Mean, Target};
+use super::Target;
+use super::rows::{Mean, before};
 
 /// This many metered periods in a row raise the alarm. A tie's switch or a late start explains fewer.
 const LASTING: u32 = 3;
@@ -38,8 +39,20 @@ struct Run {
 pub(super) struct Verdicts {
     /// The run that the periods before those ended with.
     before: Option<Run>,
-    /// Each mean, and the run of that period alone if it missed.
-    periods: BTreeMap<Timestamp, (Mean, Option<Run>)>,
+    /// The run of that period alone, if it missed.
+    periods: BTreeMap<Timestamp, Option<Run>>,
+}
+
+impl Verdicts {
+    /// The first period whose readings the ledger needs. Those before the last that met its setpoint
+    /// have no bearing on the alarm.
+    pub fn open_from(&self, running: Timestamp) -> Timestamp {
+        let met = self.periods.iter().rfind(|it| it.1.is_none());
+        let first = met.map_or(Timestamp::MIN, |it| *it.0);
+        first
+            .min(before(running, 2))
+            .max(before(running, AWAITED as i32))
+    }
 }
 
 impl Run {
@@ -73,13 +86,7 @@ impl Misses {
     }
 
     /// A period with no setpoint, like one with no reading, neither ends a run nor adds to it.
-    pub fn judge(
-        &mut self,
-        verdicts: &mut Verdicts,
-        start: Timestamp,
-        (mean, corrects): (Mean, bool),
-        drift_mva: f64,
-    ) {
+    pub fn judge(&mut self, verdicts: &mut Verdicts, start: Timestamp, mean: Mean, drift_mva: f64) {
         let Some((_, target, drift_then)) = self.awaited.iter().find(|it| it.0 == start) else {
             return;
         };
@@ -87,17 +94,15 @@ impl Misses {
         if periods.is_empty() {
             *before = self.run;
         }
-        if periods
-            .get(&start)
-            .is_none_or(|it| mean.displaces(&it.0, corrects))
-        {
-            let exchange = mean.exchange.unwrap_or([f64::INFINITY; 2]);
-            let miss = Run::of(start, exchange, target, drift_mva.max(*drift_then));
-            periods.insert(start, (mean, miss));
-        }
+        let miss = |exchange| Run::of(start, exchange, target, drift_mva.max(*drift_then));
+        match mean {
+            Mean::Unread => periods.remove(&start),
+            Mean::Wild => periods.insert(start, miss([f64::INFINITY; 2])),
+            Mean::Of(exchange) => periods.insert(start, miss(exchange)),
+        };
         let settled = periods.extract_if(..self.awaited[0].0, |_, _| true);
-        *before = settled.map(|it| it.1.1).fold(*before, Run::join);
-        self.run = periods.values().map(|it| it.1).fold(*before, Run::join);
+        *before = settled.map(|it| it.1).fold(*before, Run::join);
+        self.run = periods.values().copied().fold(*before, Run::join);
     }
 
     /// Only the newest period could be judged again.

@@ -3,6 +3,7 @@
 //! Areas send readings, and the means are made here, so that no restart or takeover splits one.
 
 mod gaps;
+mod meter;
 mod meters;
 mod misses;
 mod rows;
@@ -20,11 +21,12 @@ use crate::record::Step;
 use crate::{EventKind, Frozen, Ledger, Record};
 use gaps::Gaps;
 pub(crate) use meters::Meters;
-use meters::before;
-pub use meters::{AddReadings, Metered};
+pub use meters::{AddReadings, FiledRows, Metered};
 use misses::Misses;
+use rows::before;
 pub use rows::{Mean, MeterReading, period_of};
 pub use statement::{Course, Line, statement};
+pub use sums::{MeteringV6, ReadingV6};
 pub use tally::MeteredV6;
 use tally::Tally;
 
@@ -35,7 +37,7 @@ const CYCLES_OPEN_V6: usize = 672;
 /// What a declaration brings besides its own reading.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Metering {
-    /// The readings since the last declaration, and all those of any earlier period that they mend.
+    /// Those that the registry lacks. One with the declaration's own date may say when that was accepted.
     pub earlier: Vec<MeterReading>,
     /// How far the stated forecast errors can now move the exchange.
     pub drift_mva: Option<f64>,

@@ -1,6 +1,5 @@
 //! The rule that makes a period's mean from meter readings.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
@@ -15,6 +14,18 @@ const GRACE: SignedDuration = SignedDuration::from_mins(1);
 pub struct MeterReading {
     pub at: Timestamp,
     pub exchange: [f64; 2],
+    /// When the area was given it. Of those with one date, the one that was accepted last stands.
+    pub accepted: Option<Timestamp>,
+}
+
+impl MeterReading {
+    pub fn new(at: Timestamp, exchange: [f64; 2]) -> Self {
+        Self {
+            at,
+            exchange,
+            accepted: None,
+        }
+    }
 }
 
 /// The start of a reading's period, given any other's. Meters date a mean by its end, so a reading
@@ -25,58 +36,74 @@ pub fn period_of(at: Timestamp, any_start: Timestamp) -> Option<Timestamp> {
     Timestamp::from_nanosecond(just_before - into).ok()
 }
 
-/// `None` stands for a wild figure, which no meter of that connection can have shown.
-pub(super) type Rows = BTreeMap<Timestamp, Option<[f64; 2]>>;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Mean {
-    /// `None` if a wild figure stands for any of the period.
-    pub exchange: Option<[f64; 2]>,
-    /// How many of the period's readings it was made from.
-    pub readings: u32,
-    /// The date of the reading that stands for the period's end, unless that was stretched forwards.
-    pub closed_at: Option<Timestamp>,
+pub(super) fn before(time: Timestamp, periods: i32) -> Timestamp {
+    time.checked_sub(PERIOD * periods).unwrap_or(time)
 }
 
-impl Mean {
-    /// One from only some of the readings never displaces one from all.
-    pub(super) fn displaces(&self, earlier: &Self, corrects: bool) -> bool {
-        let [own, other] = [self, earlier].map(|it| (it.readings, it.closed_at.map(Reverse)));
-        own > other || own == other && corrects
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Row {
+    /// `None` stands for a wild one, which no meter of that connection can have shown.
+    pub figure: Option<[f64; 2]>,
+    /// `None` if nothing orders it, so that it replaces no other.
+    pub accepted: Option<Timestamp>,
+    /// How often the area had been sold.
+    pub tenure: u32,
+}
+
+pub(super) type Rows = BTreeMap<Timestamp, Row>;
+
+/// Returns whether that changes anything.
+pub(super) fn join(rows: &mut Rows, at: Timestamp, row: Row) -> bool {
+    let replaces = |it: &Row| *it != row && row.accepted.is_some() && row.accepted >= it.accepted;
+    let is_news = rows.get(&at).is_none_or(replaces);
+    rows.extend(is_news.then_some((at, row)));
+    is_news
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mean {
+    Unread,
+    /// A wild figure stands for some of the period.
+    Wild,
+    Of([f64; 2]),
 }
 
 /// Each reading stands for the time since the one before. So the first one after the period closes
 /// it, if that comes within about a period. Otherwise its last one stands for the rest.
-pub(super) fn mean(rows: &Rows, start: Timestamp) -> Option<Mean> {
-    let end = start.checked_add(PERIOD).ok()?;
-    let (&last, &last_figure) = rows.range(..=end).next_back()?;
-    let closes = |at: Timestamp| {
+pub(super) fn mean(rows: &Rows, start: Timestamp) -> Mean {
+    let end = before(start, -1);
+    let counts = |it: &(&Timestamp, &Row)| !is_overwritten(rows, *it.0, it.1);
+    let Some((&last, last_row)) = rows.range(..=end).rfind(counts) else {
+        return Mean::Unread;
+    };
+    let closes = |&(at, row): &(&Timestamp, &Row)| {
         at.duration_since(last) <= PERIOD + GRACE
             && (last > start || at.duration_since(end) <= GRACE)
+            && row.tenure == last_row.tenure
     };
-    let next = rows.range((Excluded(end), Unbounded)).next();
-    let closing = next.filter(|it| last < end && closes(*it.0));
+    let next = rows.range((Excluded(end), Unbounded)).find(counts);
+    let closing = next.filter(|it| last < end && closes(it));
     // All that it has may be the mean of the period before.
-    if closing.is_none() && last.duration_since(start) < GRACE {
-        return None;
+    if closing.is_none() && last.duration_since(start) <= GRACE {
+        return Mean::Unread;
     }
-    let own = rows.range((Excluded(start), Included(end)));
-    let readings = own.clone().count() as u32;
-    let closed_at = closing.map(|it| *it.0).or((last == end).then_some(end));
-    let rest = closing.map_or(last_figure, |it| *it.1);
-    let mut spans = own.chain([(&end, &rest)]);
-    let sum = spans.try_fold((start, [0.0; 2]), |(since, sum), (&until, &figure)| {
-        let (share, figure) = (
-            until.duration_since(since).div_duration_f64(PERIOD),
-            figure?,
-        );
+    let own = rows.range((Excluded(start), Included(end))).filter(counts);
+    let mut spans = own.chain([(&end, closing.map_or(last_row, |it| it.1))]);
+    let sum = spans.try_fold((start, [0.0; 2]), |(since, sum), (&until, row)| {
+        let share = until.duration_since(since).div_duration_f64(PERIOD);
+        let figure = row.figure?;
         Some((until, [0, 1].map(|axis| sum[axis] + share * figure[axis])))
     });
-    let exchange = sum.map(|it| it.1);
-    Some(Mean {
-        exchange,
-        readings,
-        closed_at,
-    })
+    sum.map_or(Mean::Wild, |it| Mean::Of(it.1))
+}
+
+/// Whether a wild reading's time has since been delivered anew, with other dates. Nobody may know
+/// the very date of a gateway's sample.
+fn is_overwritten(rows: &Rows, at: Timestamp, row: &Row) -> bool {
+    if row.figure.is_some() {
+        return false;
+    }
+    let sides = [rows.range(..at).next_back(), rows.range(at..).nth(1)];
+    let [earlier, later] = sides.map(|it| it.and_then(|it| it.1.accepted));
+    row.accepted < earlier && earlier <= later
 }

@@ -7,7 +7,9 @@ use jiff::Timestamp;
 use serde::Serialize;
 use summary::PERIOD;
 
-use super::{Booking, Mean};
+use super::Booking;
+use super::meters::Filed;
+use super::rows::{Mean, Rows, join, mean};
 use crate::{Record, Verdict};
 
 /// One area in one period.
@@ -55,29 +57,27 @@ impl From<Course> for &str {
 }
 
 /// The lines of these periods, by time and then by area. `span` begins on a period's start, and
-/// `records` has their cycles' bookings, means and results, each kind in the order of the log.
+/// `records` has their cycles' bookings, means and results, and the readings that those means rest on,
+/// each kind in the order of the log.
 pub fn statement(
     records: &[Record],
     span: Range<Timestamp>,
     is_shown: impl Fn(&Booking) -> bool,
 ) -> Vec<Line> {
     let (mut cycles, mut means, mut verdicts) = (Vec::new(), HashMap::new(), HashMap::new());
+    let (mut sums, mut rows) = (HashMap::new(), HashMap::<_, Rows>::new());
     for record in records {
         match record {
             Record::Booked(it) => cycles.push(it),
-            Record::MeteredV6(it) => {
-                let mean = Mean {
-                    exchange: Some(it.mean),
-                    ..Mean::default()
-                };
-                means.insert((it.cycle, &it.area, it.start), mean);
-            }
-            Record::Metered(it) => {
-                let stands = means
-                    .entry((it.cycle, &it.area, it.start))
-                    .or_insert(it.mean);
-                if it.mean.displaces(stands, it.corrects) {
-                    *stands = it.mean;
+            Record::MeteredV6(it) => _ = sums.insert((it.cycle, &it.area, it.start), it.mean),
+            Record::Metered(it) => _ = means.insert((it.cycle, &it.area, it.start), &it.mean),
+            Record::Rows(it) => {
+                let rows = rows.entry(&it.area).or_default();
+                for &(at, row) in &it.rows {
+                    match row {
+                        Some(row) => _ = join(rows, at, row),
+                        None => _ = rows.remove(&at),
+                    }
                 }
             }
             Record::Report(it) => {
@@ -92,9 +92,14 @@ pub fn statement(
         while start < booked.until.min(span.end) {
             for it in booked.areas.iter().filter(|it| is_shown(it)) {
                 let verdict = verdicts.get(&(cycle, &it.area)).copied();
-                let mean = means
-                    .get(&(cycle, &it.area, start))
-                    .and_then(|it| it.exchange);
+                let key = (cycle, &it.area, start);
+                let mean = match (sums.get(&key), means.get(&key)) {
+                    // Its readings are unknown, so no others can be joined with them.
+                    (Some(sum), _) => Mean::Of(*sum),
+                    (_, Some(Filed::Made(mean))) => *mean,
+                    (_, Some(Filed::Reopened(_))) => mean(rows.entry(&it.area).or_default(), start),
+                    (None, None) => Mean::Unread,
+                };
                 lines.push(it.line(cycle, start, verdict, mean));
             }
             start += PERIOD;
@@ -104,18 +109,15 @@ pub fn statement(
 }
 
 impl Booking {
-    fn line(
-        &self,
-        cycle: u64,
-        start: Timestamp,
-        verdict: Option<Verdict>,
-        mean: Option<[f64; 2]>,
-    ) -> Line {
+    fn line(&self, cycle: u64, start: Timestamp, verdict: Option<Verdict>, mean: Mean) -> Line {
         // Rounded first, so that anyone can work out a payment from its line alone.
         let rounded = |pair: [f64; 2]| pair.map(|it| (it * 1e6).round() / 1e6);
         let plan = self.target.and_then(|it| it.plan).map(rounded);
         let setpoint = self.target.map(|it| rounded(it.setpoint));
-        let metered = mean.map(rounded);
+        let metered = match mean {
+            Mean::Of(exchange) => Some(rounded(exchange)),
+            Mean::Unread | Mean::Wild => None,
+        };
         let [price_per_mwh, price_per_mvarh] =
             rounded([self.prices.per_mwh, self.prices.per_mvarh]);
         let course = match (setpoint, plan, verdict) {

@@ -2,13 +2,32 @@
 //! replayed, so nothing that they come to may change.
 
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 use summary::PERIOD;
 
-use super::{Account, MeterReading, Metering, Tally, period_of};
+use super::{Account, MeterReading, Tally, period_of};
 use crate::record::Step;
 use crate::{Cycle, Declare, Ledger, Limits, Outcome, Reply};
 
-fn is_sound(reading: &MeterReading, limits: &Limits) -> bool {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadingV6 {
+    pub at: Timestamp,
+    pub exchange: [f64; 2],
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeteringV6 {
+    pub earlier: Vec<ReadingV6>,
+    pub drift_mva: Option<f64>,
+}
+
+impl From<&MeterReading> for ReadingV6 {
+    fn from(&MeterReading { at, exchange, .. }: &MeterReading) -> Self {
+        Self { at, exchange }
+    }
+}
+
+fn is_sound(reading: &ReadingV6, limits: &Limits) -> bool {
     limits.admit(&reading.exchange) && !reading.exchange.iter().any(|x| x.is_nan())
 }
 
@@ -17,7 +36,7 @@ impl Ledger {
         &mut self,
         declare: Declare,
         is_whole: bool,
-        metering: Metering,
+        metering: MeteringV6,
         step: &mut Step,
     ) -> Outcome {
         let id = &declare.stamp.area.clone();
@@ -35,13 +54,13 @@ impl Ledger {
         account.drift_mva = metering.drift_mva.or(account.drift_mva);
         let earlier = metering.earlier.into_iter();
         let earlier = earlier.filter(|it| it.at < at && is_sound(it, &limits));
-        let readings = earlier.chain([MeterReading { at, exchange }]);
+        let readings = earlier.chain([ReadingV6 { at, exchange }]);
         self.sum(id, readings.collect(), &present, step);
         Ok(Reply::Done)
     }
 
-    /// Takes those of a later version's readings that are of the periods up to `last`.
-    pub(super) fn finish_sums(
+    /// Takes those of a later version's readings that are of the `last` period that has a sum.
+    pub(super) fn finish_sum(
         &mut self,
         id: &str,
         last: Option<Timestamp>,
@@ -49,17 +68,19 @@ impl Ledger {
         present: &Cycle,
         step: &mut Step,
     ) {
-        let is_summed = |it: &&MeterReading| period_of(it.at, present.start) <= last;
-        let (mut summed, later): (Vec<MeterReading>, _) = readings.iter().partition(is_summed);
+        let period = |it: &MeterReading| period_of(it.at, present.start);
         let limits = self.areas[id].terms.limits();
-        summed.retain(|it| is_sound(it, &limits));
-        self.sum(id, summed, present, step);
-        self.file(id, |_| !later.is_empty(), step);
+        let summed = readings.iter().filter(|it| period(it) == last);
+        let summed = summed
+            .map(ReadingV6::from)
+            .filter(|it| is_sound(it, &limits));
+        self.sum(id, summed.collect(), present, step);
+        self.file(id, |_| readings.iter().any(|it| period(it) > last), step);
     }
 
-    fn sum(&mut self, id: &str, mut readings: Vec<MeterReading>, present: &Cycle, step: &mut Step) {
+    fn sum(&mut self, id: &str, mut readings: Vec<ReadingV6>, present: &Cycle, step: &mut Step) {
         readings.sort_by_key(|it| it.at);
-        let period = |it: &MeterReading| period_of(it.at, present.start);
+        let period = |it: &ReadingV6| period_of(it.at, present.start);
         for readings in readings.chunk_by(|a, b| period(a) == period(b)) {
             if let Some(start) = period(&readings[0])
                 && let Some(cycle) = self.cycle_at(start, present)
@@ -79,7 +100,7 @@ impl Ledger {
         &mut self,
         id: &str,
         (cycle, start): (u64, Timestamp),
-        readings: &[MeterReading],
+        readings: &[ReadingV6],
         step: &mut Step,
     ) {
         let mut new = Tally::new(cycle, start, readings[0]);

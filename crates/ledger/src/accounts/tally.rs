@@ -4,7 +4,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
 
-use crate::{MeterReading, Record};
+use super::ReadingV6;
+use crate::Record;
 
 /// One period's mean. A later record of the same period replaces it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,13 +24,13 @@ pub(super) struct Tally {
     /// The share of the period that the earlier readings stand for, and their part of the mean.
     share: f64,
     sum: [f64; 2],
-    pub last: MeterReading,
+    pub last: ReadingV6,
     /// Whether the history has its present mean.
     pub is_filed: bool,
 }
 
 impl Tally {
-    pub fn new(cycle: u64, start: Timestamp, last: MeterReading) -> Self {
+    pub fn new(cycle: u64, start: Timestamp, last: ReadingV6) -> Self {
         Self {
             cycle,
             start,
@@ -41,7 +42,7 @@ impl Tally {
     }
 
     /// One with the last one's date corrects it, and an older one is passed over.
-    pub fn extend(&mut self, readings: &[MeterReading]) {
+    pub fn extend(&mut self, readings: &[ReadingV6]) {
         let known = readings.partition_point(|it| it.at < self.last.at);
         readings[known..].iter().for_each(|it| self.add(*it));
     }
@@ -55,7 +56,7 @@ impl Tally {
         })
     }
 
-    fn add(&mut self, reading: MeterReading) {
+    fn add(&mut self, reading: ReadingV6) {
         if reading.at > self.last.at {
             let share = (self.last.at.duration_since(self.start)).div_duration_f64(PERIOD);
             (self.sum, self.share) = (self.sum_until(share), share);

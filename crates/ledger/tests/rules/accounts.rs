@@ -1,5 +1,7 @@
 //! Metered means, the alarm on a miss that lasts, and payments.
 
+mod joins;
+
 use flexgate_ledger::*;
 use jiff::SignedDuration;
 use proptest::prelude::*;
@@ -16,6 +18,10 @@ struct Story {
 
 fn row(seconds: i64, mw: f64) -> (i64, [f64; 2]) {
     (seconds, [mw, 0.0])
+}
+
+fn reading((seconds, exchange): (i64, [f64; 2])) -> MeterReading {
+    MeterReading::new(START + SignedDuration::from_secs(seconds), exchange)
 }
 
 fn terms() -> Terms {
@@ -108,15 +114,21 @@ impl Story {
         self.apply(declare);
     }
 
+    fn read_v6(&mut self, rows: &[(i64, [f64; 2])]) {
+        let declare = self.declaration(rows, |declare, is_whole, metering| {
+            let earlier = metering.earlier.iter().map(Into::into).collect();
+            let drift_mva = metering.drift_mva;
+            Command::DeclareV6(declare, is_whole, MeteringV6 { earlier, drift_mva })
+        });
+        self.apply(declare);
+    }
+
     fn declaration(
         &mut self,
         rows: &[(i64, [f64; 2])],
         command: fn(Declare, bool, Metering) -> Command,
     ) -> Command {
-        let mut earlier = Vec::from_iter(rows.iter().map(|&(seconds, exchange)| MeterReading {
-            at: START + SignedDuration::from_secs(seconds),
-            exchange,
-        }));
+        let mut earlier = Vec::from_iter(rows.iter().copied().map(reading));
         let last = earlier.pop().unwrap();
         let declare = Declare {
             stamp: self.stamp(),
@@ -293,7 +305,7 @@ fn a_wild_reading_is_left_out_and_costs_no_fallback() {
 }
 
 #[test]
-fn late_readings_mend_a_period_unless_they_are_only_some_of_its_own() {
+fn late_readings_mend_a_period_with_its_others() {
     let mut story = Story::new();
     (0..5).for_each(|_| story.cycle(None, [0.0; 2], None));
     story.read(&[row(1800, 2.0), row(4500, 5.0)]);
@@ -310,7 +322,7 @@ fn late_readings_mend_a_period_unless_they_are_only_some_of_its_own() {
     story.read(&[row(900, 9.0), row(6300, 7.0)]);
     assert_eq!(
         story.means()[..5],
-        [Some(2.0), Some(9.0), None, Some(4.0), Some(5.0)]
+        [Some(7.333333), Some(9.0), None, Some(4.0), Some(5.0)]
     );
 }
 
@@ -436,8 +448,7 @@ fn half_a_cent_is_rounded_up() {
 fn an_upgrade_changes_no_mean_and_splits_none() {
     let mut story = passed(3);
     let rows = [row(300, 3.0), row(900, 6.0), row(1200, 9.0), row(1500, 3.0)];
-    let old = story.declaration(&rows, Command::DeclareV6);
-    story.apply(old);
+    story.read_v6(&rows);
     story.read(&[rows[1], rows[3], row(1800, 0.0), row(2700, 1.0)]);
     assert_eq!(story.means(), [Some(5.0), Some(4.0), Some(1.0)]);
 }
@@ -521,7 +532,8 @@ proptest! {
                 let before = rows.range(..=last).next_back().map_or(0, |it| *it.0);
                 let reach = (before + 16).min(if before < first { last + 1 } else { i64::MAX });
                 let next = rows.range(minute..=reach.max(last)).next();
-                Some(next.or(rows.range(first..=last).next_back())?.1.0 / 15.0)
+                // A lone reading in the first minute may be the mean of the period before.
+                Some(next.or(rows.range(first + 1..=last).next_back())?.1.0 / 15.0)
             };
             let expected: Option<f64> = (first..=last).map(at).sum();
             prop_assert_eq!(expected.is_some(), line.metered.is_some());

@@ -51,6 +51,7 @@ impl Limits {
         let max_bytes = match method {
             Method::Submit => MAX_SUMMARY_BYTES + SMALL_REQUEST_BYTES,
             Method::Publish | Method::DeliverInputs => MAX_MESSAGE_BYTES,
+            Method::Declare | Method::AddReadings => 2 * SMALL_REQUEST_BYTES,
             _ => SMALL_REQUEST_BYTES,
         };
         let permit = self.with_allowance(identity, |allowance| {

@@ -183,7 +183,7 @@ impl Visit<'_> {
     }
 
     /// The same, where only these cycles can have any.
-    async fn list_among<T: Clone>(
+    pub async fn list_among<T: Clone>(
         self,
         shelf: Shelf,
         cycles: Vec<RangeInclusive<u64>>,

@@ -1,6 +1,6 @@
 //! Statements, a page at a time.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use jiff::Timestamp;
 use ledger::{Booking, Record, Shelf};
@@ -115,7 +115,33 @@ impl Visit<'_> {
             });
             records.extend(found.await?);
         }
+        let rows = self.rows_behind(&records).await?;
+        records.extend(rows);
         Ok(records)
+    }
+
+    /// The readings of the periods that late ones have reopened.
+    async fn rows_behind(self, records: &[Record]) -> Result<Vec<Record>, Error> {
+        let mut wanted = BTreeMap::<u64, HashSet<&String>>::new();
+        for record in records {
+            if let Record::Metered(it) = record {
+                for cycle in it.rests_on().into_iter().flatten() {
+                    wanted.entry(cycle).or_default().insert(&it.area);
+                }
+            }
+        }
+        let cycles = Vec::from_iter(wanted.keys().copied());
+        let runs = cycles.chunk_by(|a, b| a + 1 == *b);
+        let runs = Vec::from_iter(runs.map(|it| it[0]..=it[it.len() - 1]));
+        let span = Span {
+            limit: u32::MAX,
+            ..Span::cycles(0, u64::MAX)
+        };
+        let found = self.list_among(Shelf::Rows, runs, span, |record| match record {
+            Record::Rows(it) => wanted.get(&it.cycle)?.contains(&it.area).then_some(record),
+            _ => None,
+        });
+        found.await
     }
 }
 

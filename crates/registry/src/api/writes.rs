@@ -29,7 +29,16 @@ impl Visit<'_> {
         stored: impl IntoIterator<Item = Stored>,
     ) -> Result<Reply, Error> {
         let stored = Vec::from_iter(stored);
-        self.screen().await?;
+        let owes = |area| {
+            self.replica
+                .peek(|it| it.owes_readings_until(area).is_some())
+        };
+        match (self.screen().await, &command) {
+            (Err(Error::Denied(_)), Command::AddReadings(add)) if owes(&add.area) => {
+                self.check_certificate()?;
+            }
+            (screened, _) => screened?,
+        }
         command.check_size()?;
         let bytes = postcard::experimental::serialized_size(&command).map_err(Error::invalid)?;
         self.spend(Write::Entry(bytes))?;

@@ -61,6 +61,10 @@ impl Station {
             row.map(|(time, mwh)| [Cell::Time(time), Cell::Text(id), Cell::Number(mwh)])
         });
         inbox.deliver(CHARGE, &table(["time", "id", "mwh"], rows))?;
+        let taken = inbox.snapshot();
+        let sent = (taken.value.as_ref()?.charges.rows())
+            .filter(|(store, _)| readings.iter().any(|it| it.0 == store.id));
+        passed_over.extend(sent.filter_map(|(_, row)| row?.clone().err()));
         Ok(passed_over)
     }
 }
