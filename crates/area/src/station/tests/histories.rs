@@ -40,6 +40,13 @@ struct History {
     story: String,
 }
 
+/// Each station holds the other, and so would keep its folder's listener for ever.
+impl Drop for Copy {
+    fn drop(&mut self) {
+        self.wire.iter().for_each(|it| it.lead_to(None));
+    }
+}
+
 impl Copy {
     fn is_awake(&self) -> bool {
         self.is_running && !self.is_paused
