@@ -21,6 +21,8 @@ pub const MAX_REFREEZES: u32 = 2;
 /// No order moves a cycle back, so a skip may take it only this far past the clock. Areas take a cycle
 /// that is further off for a trial's.
 const MOST_AHEAD: SignedDuration = SignedDuration::from_hours(24);
+/// An exchange may be formed some weeks before it goes live.
+const MOST_AHEAD_AT_FIRST: SignedDuration = SignedDuration::from_hours(24 * 90);
 const MOST_AHEAD_IN_TRIAL: SignedDuration = SignedDuration::from_hours(24 * 3653);
 
 /// Freezes again what has gone stale, and returns whether anything had.
@@ -69,6 +71,24 @@ impl Cycle {
     /// Whether it is about the present, so that the plant's times can be compared with `now`.
     pub(crate) fn keeps_time(&self, now: Timestamp) -> bool {
         (-PERIOD..=PERIOD * 2).contains(&self.start.duration_since(now))
+    }
+}
+
+impl Begin {
+    /// No order moves a cycle back, so a mistyped year must not stand.
+    pub fn check_start(&self, now: Timestamp) -> Result<(), Refusal> {
+        let most = match self.settings.live {
+            true => MOST_AHEAD_AT_FIRST,
+            false => MOST_AHEAD_IN_TRIAL,
+        };
+        require!(
+            self.start.duration_since(now) < most,
+            Malformed,
+            "there would be no schedule until {}, and the first cycle must start within {} days",
+            self.start,
+            most.as_hours() / 24
+        );
+        Ok(())
     }
 }
 

@@ -128,6 +128,20 @@ impl Caller {
         crate::Error::Denied(format!("certificate {} is revoked", self.serial))
     }
 
+    pub fn denial_as_unrecorded(&self) -> crate::Error {
+        let serial = &self.serial;
+        crate::Error::Denied(format!(
+            "this renewal of certificate {serial} is not on record: have a new one signed"
+        ))
+    }
+
+    /// Whether it is one of those two.
+    pub(crate) fn is_denial(cause: &str) -> bool {
+        cause
+            .trim_start_matches("this renewal of ")
+            .starts_with("certificate ")
+    }
+
     /// Reads a certificate, without checking who signed it.
     pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
         let (_, certificate) = X509Certificate::from_der(der)?;
@@ -172,6 +186,21 @@ impl Credentials {
     /// The key that the authority certified, once a renewal has replaced it.
     pub(crate) fn first_identity(&self) -> PathBuf {
         self.0.join("first.pem")
+    }
+
+    /// The key that the last renewal replaced.
+    pub(crate) fn previous_identity(&self) -> PathBuf {
+        self.0.join("previous.pem")
+    }
+
+    /// The file of an earlier key of the same line, if that is still in force. 0.4.0 kept only an area's first.
+    pub(crate) fn forerunner(&self) -> Option<PathBuf> {
+        let own = self.holder().ok()?;
+        let stands = |it: Caller| {
+            it.serial == own.serial && (crate::clock::now()..own.expires).contains(&it.expires)
+        };
+        let mut files = [self.previous_identity(), self.first_identity()].into_iter();
+        files.find(|it| crate::pki::read_certificate(it).is_ok_and(stands))
     }
 
     /// Whose they are.

@@ -127,6 +127,7 @@ impl Leader {
             self.appender.run(raft),
             finish_changes(raft),
             vouching,
+            self.roll.keep_count(),
             calling
         );
     }

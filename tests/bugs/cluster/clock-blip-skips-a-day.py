@@ -1,8 +1,10 @@
 """R1 and R7: however many clocks jump, a fault may only delay a schedule or put an area on its fallback.
 
 The replicas' common time source is a day ahead for 3 s, and then right again. `--control` shifts one clock only.
+With `--restart` the schedulers start during the leap.
 """
 
+import sys
 import time
 
 from harness import CONTROL, PERIOD_S, Cluster, main, shims, unix, until
@@ -15,6 +17,10 @@ def check():
         for n in c.members[: 1 if CONTROL else 3]:
             shims.shift_clock(c, n, seconds)
         time.sleep(3)
+        if seconds and "--restart" in sys.argv:
+            c.stop(*c.schedulers)
+            c.start(*c.schedulers)
+            until(lambda: unix(c.cycle().start) > time.time() + seconds / 2, 20)
 
     ahead_s = lambda: unix(c.cycle().start) - time.time()
     if until(lambda: ahead_s() < 4 * PERIOD_S, 30):

@@ -3,13 +3,15 @@
 An exchange is upgraded, and its replicas' certificates rotated, as step 7 says. It then goes back to 0.3.0 by the changelog.
 Replica 3 is removed and revoked. Its key then signs an administrator's certificate, which holds an area.
 It needs $OLD_FLEXGATE. With `--control` the exchange stays on this release.
+With `--by-0.4` it is $FLEXGATE_0_4 that certifies the replicas.
 """
 
 import signal
+import sys
 
-from harness import CONTROL, TOP, Failed, calls, main, records
+from harness import CONTROL, FLEXGATE, TOP, Failed, calls, main, records
 from harness.api import Caller
-from harness.releases import Aged
+from harness.releases import Aged, release_0_4
 from harness.signing import rotate, sign
 
 
@@ -18,8 +20,10 @@ def check():
     x.go_live()
     x.play_cycle()
     x.upgrade_northmark()
+    x.use(release_0_4() if "--by-0.4" in sys.argv else FLEXGATE)
     for n in x.members:
         rotate(x, n, f"replica:{n}")
+    x.use(FLEXGATE)
     if not CONTROL:
         x.stop_all(signal.SIGTERM)
         x.use(x.old)

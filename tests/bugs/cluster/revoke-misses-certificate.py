@@ -1,12 +1,13 @@
 """`admin revoke` shuts out all of an identity's certificates at once.
 
 A scheduler's certificate is issued by a clock that is an hour fast, from another copy of the authority's folder. It publishes a
-schedule, and is then revoked. With `--control` that clock is right.
+schedule, and is then revoked. With `--control` that clock is right. With `--unused` it makes no call before it is revoked.
 """
 
 import os
 import shutil
 import subprocess
+import sys
 
 from harness import CONTROL, FLEXGATE, TOP, Failed, main, shims
 from harness.api import Caller
@@ -29,7 +30,8 @@ def check():
     ]
     subprocess.run(issue, cwd=TOP, env=os.environ | x.environment["laptop"], check=True)
     x.scheduler = Caller(x, "scheduler")
-    x.gate()
+    if "--unused" not in sys.argv:
+        x.gate()
     if x.run("admin", "revoke", "scheduler:scheduler-1", "--ca", "ca", "--note", "stolen")[0]:
         return True, "the command failed, so nobody takes the key to be revoked"
     try:

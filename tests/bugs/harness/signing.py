@@ -20,13 +20,13 @@ def rotate(x, who, identity, *life):
     return f"{who}.crt"
 
 
-def sign(keys, role, out):
+def sign(keys, role, out, ago_s=0):
     """Fills the folder `out`, as a renewal by the replica with these `keys` would. False if that has no right to."""
     if not (keys / "renewer.pem").exists():
         return False
     signer = x509.load_pem_x509_certificate((keys / "renewer.pem").read_bytes())
     own = serialization.load_pem_private_key((keys / "identity.pem").read_bytes(), None)
-    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC) - timedelta(seconds=ago_s)
     second = int(now.timestamp())
     parts = {
         NameOID.ORGANIZATIONAL_UNIT_NAME: role,

@@ -143,13 +143,7 @@ impl Cluster {
     }
 
     async fn save_summaries(&self, count: u64) -> Vec<Digest> {
-        let enrol = Enrol {
-            area: "a".into(),
-            operator: "operator".into(),
-            terms: Default::default(),
-            fallback: Default::default(),
-        };
-        self.client("admin:admin").call(enrol).await.unwrap();
+        self.enrol_a().await;
         let session = self.client("area:a").start("a").await.unwrap();
         let mut digests = Vec::new();
         for version in 1..=count {
@@ -166,6 +160,16 @@ impl Cluster {
             session.submit(submission).await.unwrap();
         }
         digests
+    }
+
+    async fn enrol_a(&self) {
+        let enrol = Enrol {
+            area: "a".into(),
+            operator: "operator".into(),
+            terms: Default::default(),
+            fallback: Default::default(),
+        };
+        self.client("admin:admin").call(enrol).await.unwrap();
     }
 
     async fn wait_for(&self, index: usize, holds: impl Fn(Health) -> bool) {

@@ -1,8 +1,8 @@
 //! Certificates that replicas renew, and what revokes those.
 
-use protocol::calls::Renew;
+use protocol::calls::{Call, Message, Renew};
 use protocol::pki::{self, Successor};
-use protocol::{Caller, Error};
+use protocol::{Caller, Error, Transport};
 
 use super::*;
 
@@ -11,14 +11,18 @@ const LIFE: Duration = Duration::from_secs(40);
 impl Cluster {
     /// Returns once it is due for renewal.
     async fn short_lived(&self, identity: &str) -> Credentials {
+        self.half_spent(identity, LIFE).await
+    }
+
+    async fn half_spent(&self, identity: &str, life: Duration) -> Credentials {
         let (keys, identity) = (
             Credentials(self.folder.path().join(identity)),
             identity.parse().unwrap(),
         );
         let request = pki::request(&keys, &identity).unwrap();
-        let signed = self.authority.sign(&request, &identity, LIFE).unwrap();
+        let signed = self.authority.sign(&request, &identity, life).unwrap();
         pki::accept(&keys, &signed).unwrap();
-        tokio::time::sleep(LIFE / 2).await;
+        tokio::time::sleep(life / 2).await;
         keys
     }
 
@@ -103,4 +107,35 @@ async fn a_revoked_replicas_renewals_stand_but_not_what_a_thief_signs_with_its_k
         assert!(!cluster.is_denied(&keys).await);
         (0..3).for_each(|index| cluster.start(index, 1));
     }
+}
+
+#[tokio::test]
+async fn an_operator_with_no_area_renews_and_is_denied_only_for_having_none() {
+    let cluster = Cluster::formed().await;
+    let keys = cluster.short_lived("operator:seller").await;
+    let (client, until) = (cluster.client_with(&keys), keys.holder().unwrap().expires);
+    while keys.holder().unwrap().renewal.is_none() {
+        assert!(Timestamp::now() < until, "it was never renewed");
+        client.overview().await.unwrap_err();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    let denial = client.overview().await.unwrap_err().to_string();
+    assert!(denial.contains("not enrolled"), "{denial}");
+}
+
+#[tokio::test]
+async fn an_area_of_0_4_gets_no_renewal_that_its_gateway_or_absent_standby_would_refuse() {
+    let cluster = Cluster::formed().await;
+    cluster.enrol_a().await;
+    // In its last minute it would get one.
+    let keys = cluster.half_spent("area:a", Duration::from_secs(150)).await;
+    let grpc = protocol::Grpc::new(&keys, LIMIT).unwrap();
+    let request = include_str!("request-of-0.4.csr").into();
+    let call = grpc.call(
+        &cluster.members[0].address,
+        Renew::METHOD,
+        Renew { request }.encode(),
+    );
+    let refusal = call.await.unwrap_err().to_string();
+    assert!(refusal.contains("upgrade"), "{refusal}");
 }

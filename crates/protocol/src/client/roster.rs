@@ -224,8 +224,10 @@ impl Roster {
         let route = self.routes.entry(id).or_default();
         let is_own = |at: &String| self.configured.get(at) == Some(&Some(id));
         let heard = answers.iter().filter(|it| it.1.id == id).map(|it| &it.0);
-        let heard = (heard.filter(|it| is_own(it) || named.contains(it)))
-            .max_by_key(|it| (is_own(it), *it == named[0]));
+        // A replica that has moved doesn't name its own new address, and may be the only one to answer.
+        let was_heard = |at: &String| route.heard_at.as_ref() == Some(at);
+        let heard = (heard.filter(|it| is_own(it) || named.contains(it) || was_heard(it)))
+            .max_by_key(|it| (is_own(it), *it == named[0], named.contains(it)));
         let own = self.configured.keys().find(|it| is_own(it));
         route.leads = named.iter().map(|&it| it.clone()).collect();
         if let Some(address) = heard {
@@ -237,7 +239,8 @@ impl Roster {
         } else if own.is_some_and(|it| !route.known_as.contains(it)) {
             route.leads.retain(|it| !route.known_as.contains(it));
         }
-        let last = (route.heard_at.as_ref()).filter(|it| is_own(it) || named.contains(it));
+        let last = (route.heard_at.as_ref())
+            .filter(|it| heard.is_some() || is_own(it) || named.contains(it));
         last.or(own).unwrap_or(named[0]).clone()
     }
 
@@ -295,6 +298,16 @@ mod tests {
         assert_eq!(roster.members, addresses("gate1 gate2 r4"));
         learn(&mut roster, &answers[..1]);
         assert_eq!(roster.addresses(), addresses("gate1 gate2 gate3 r4"));
+    }
+
+    #[test]
+    fn a_moved_replica_is_kept_while_it_alone_answers() {
+        let mut roster = roster("r1 r2 r3");
+        let mut answers = ["r1", "moved3"].map(|at| says(at, (1, 9), &[1, 2, 3]));
+        answers[0].1.members[2].address = "moved3".into();
+        learn(&mut roster, &answers);
+        learn(&mut roster, &answers[1..]);
+        assert_eq!(roster.members, addresses("moved3 r1 r2"));
     }
 
     #[test]

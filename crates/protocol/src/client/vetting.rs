@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::renewal::renew_if_due;
+use super::renewal::{renew_anew, renew_if_due};
 use super::roster::Roster;
 use super::{Connection, SILENCE};
 use crate::calls::{Call, Heartbeat, ListRevocations, Message, Ping, Revocations};
@@ -54,6 +54,8 @@ struct Enquirer {
     renews: bool,
     /// Why a renewal last failed, so that each cause is logged once.
     unrenewed: Mutex<String>,
+    /// When it last replaced a renewal that the registry had lost.
+    recovered_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 /// A replica that has told of its revocations.
@@ -80,6 +82,7 @@ impl Vetted {
             memo,
             renews,
             unrenewed: Mutex::default(),
+            recovered_at: Default::default(),
         };
         Ok(Self {
             enquirer: Arc::new(enquirer),
@@ -160,7 +163,11 @@ impl Transport for Vetted {
         Box::pin(async move {
             self.ask_if_due().await;
             let (grpc, seen) = (&self.enquirer.grpc, self.enquirer.roster().expected());
-            let reply = grpc.call_having_seen(seen, address, method, request).await;
+            let sent = Instant::now();
+            let reply = match grpc.call_having_seen(seen, address, method, request).await {
+                Err(Error::Denied(cause)) => Err(self.enquirer.appeal(address, cause, sent).await),
+                reply => reply,
+            };
             let (reply, _) = reply.inspect_err(|error| self.ask_if_turned_away(error))?;
             if matches!(method, Ping::METHOD | Heartbeat::METHOD) {
                 self.ask_if_changed(&Health::decode(reply.clone())?);
@@ -254,6 +261,23 @@ impl Enquirer {
                 tracing::warn!("its certificate has not been renewed: {cause}");
             }
         }
+    }
+
+    /// Turns the denial of a call into a cause to try again, if an earlier key can mend it.
+    async fn appeal(&self, address: &str, cause: String, sent: Instant) -> Error {
+        if !Caller::is_denial(&cause) || self.credentials.forerunner().is_none() {
+            return Error::Denied(cause);
+        }
+        let mut recovered_at = self.recovered_at.lock().await;
+        if *recovered_at < Some(sent) {
+            let (keys, seen) = (self.credentials.clone(), self.roster().expected());
+            match Box::pin(renew_anew(keys, self.revoked.clone(), seen, address)).await {
+                Ok(()) => *recovered_at = Some(Instant::now()),
+                Err(error) if error.downcast_ref().is_some_and(Error::is_transient) => {}
+                Err(_) => return Error::Denied(cause),
+            }
+        }
+        Error::Unavailable(cause)
     }
 
     async fn health_of(&self, contact: Contacting) -> Option<(String, Health)> {

@@ -218,6 +218,15 @@ impl Successor {
 
     /// A wrong answer must not cost the key that works.
     pub fn install(&self, answer: &str) -> Result<Caller> {
+        self.put(answer, true)
+    }
+
+    /// In place of a renewal that the registry has lost, which can vouch for no other.
+    pub(crate) fn install_anew(&self, answer: &str) -> Result<Caller> {
+        self.put(answer, false)
+    }
+
+    fn put(&self, answer: &str, keeps_old: bool) -> Result<Caller> {
         let [certificate, renewer] = blocks(answer)[..] else {
             anyhow::bail!("it should hold a certificate, followed by its signer's");
         };
@@ -239,10 +248,13 @@ impl Successor {
             self.credentials.holder()? == *old,
             "another certificate has been installed meanwhile"
         );
+        let replaced = read(&self.credentials.identity())?;
+        if keeps_old {
+            write(&self.credentials.previous_identity(), &replaced, PRIVATE)?;
+        }
         // An area's two copies know each other by it.
         if old.renewal.is_none() && old.identity.role == Role::Area {
-            let first = read(&self.credentials.identity())?;
-            write(&self.credentials.first_identity(), first, PRIVATE)?;
+            write(&self.credentials.first_identity(), replaced, PRIVATE)?;
         }
         let identity = format!("{}{certificate}\n{renewer}\n", self.key.serialize_pem());
         write(&self.credentials.identity(), identity, PRIVATE)?;

@@ -66,6 +66,10 @@ impl Visit<'_> {
     /// Keeps a locked-out caller's writes off the disks, without a round trip for everyone else.
     /// The ledger has the last word, in log order.
     pub async fn screen(self) -> Result<(), Error> {
+        // An operator writes only the record of its certificate, for which it needs no area.
+        if self.caller.identity.role == Role::Operator {
+            return self.check_certificate();
+        }
         match self.peek(|_| Ok(())) {
             Ok(()) => Ok(()),
             Err(_) => self.check_in().await,

@@ -150,7 +150,7 @@ impl<'a> Visit<'a> {
             Method::ListReports => run(body, move |call| self.list_reports(call)),
             Method::ListEvents => run(body, move |call| self.list_events(call)),
             Method::Form => run(body, move |call| self.form(call)),
-            Method::Begin => run(body, move |call| self.commit(call, Command::Begin)),
+            Method::Begin => run(body, move |call| self.begin(call)),
             Method::Enrol => run(body, move |call| self.order(call, Command::Enrol)),
             Method::AddTie => run(body, move |call| self.order(call, Command::AddTie)),
             Method::RemoveTie => run(body, move |call| self.order(call, Command::RemoveTie)),

@@ -1,21 +1,22 @@
 //! Renews a caller's certificate, and keeps the log's record of those in use.
 
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use ledger::{Certify, Command, Descendant, Ledger, Renewed};
 use protocol::calls::{Certified, Method, Renew};
 use protocol::pki::{self, Renewal};
 use protocol::{Caller, Error, Role};
 
 use super::Visit;
-use super::access::allow;
 
 /// A certificate that is dated less far ahead is soon within reach of a revocation by date.
 const EARLY: SignedDuration = SignedDuration::from_secs(10);
+/// The least time before its end at which a renewal that was put off is given. Clients ask every 25 s.
+const LAST_CALL: SignedDuration = SignedDuration::from_mins(1);
 
 impl Visit<'_> {
     /// The certificate is handed over only once the log has it, which puts it before any revocation.
     pub async fn renew(self, Renew { request }: Renew) -> Result<Certified, Error> {
-        self.check_in().await?;
+        self.check_holder().await?;
         let keys = self.service.keys.clone().ok_or_else(Error::unknown_call)?;
         let unsure = || Error::Unavailable("no other replica confirms this one's clock".into());
         let (now, caller) = (
@@ -26,11 +27,11 @@ impl Visit<'_> {
         let sign = tokio::task::spawn_blocking(move || pki::renew(&keys, &caller, &request, now));
         let signed = sign.await.map_err(Error::invalid)?;
         let (certificates, holder) = signed.map_err(|it| Error::Invalid(format!("{it:#}")))?;
-        if self.has_standby()
+        if self.may_lose_a_link(now)
             && !pki::can_asker_verify(&asked, &certificates).map_err(Error::invalid)?
         {
             return Err(Error::invalid(
-                "upgrade both copies of this area first, or a renewal would end their link",
+                "upgrade both copies of this area, or its only one, first: a renewal would end any link to a standby or gateway",
             ));
         }
         let renewal = holder.renewal.as_ref().expect("a replica signed it");
@@ -67,7 +68,7 @@ impl Visit<'_> {
 
     /// Any replica's key can sign a renewal, so only the log shows that the registry did.
     async fn note_use(self, renewal: &Renewal) -> Result<(), Error> {
-        self.check_in().await?;
+        self.check_holder().await?;
         let (serial, now) = (&self.caller.serial, self.replica.clock.agreed());
         if self.replica.peek(|it| it.is_in_use(serial, renewal.digest)) {
             return Ok(());
@@ -77,20 +78,31 @@ impl Visit<'_> {
             ledger.has_renewal(serial, renewal.digest)
                 || (now < renewal.signer.expires && ledger.may_have_lost(&used, now))
         };
-        allow(self.replica.peek(stands), || {
-            format!("this renewal of certificate {serial} is not on record: have a new one signed")
-        })?;
+        if !self.replica.peek(stands) {
+            return Err(self.caller.denial_as_unrecorded());
+        }
         self.commit(Certify::Use(used), Command::Certify)
             .await
             .map(drop)
     }
 
-    fn has_standby(self) -> bool {
+    /// An operator that has sold all its areas still needs a certificate, for its statements.
+    async fn check_holder(self) -> Result<(), Error> {
+        if self.caller.identity.role != Role::Operator {
+            return self.check_in().await;
+        }
+        self.replica.catch_up().await?;
+        self.check_certificate()
+    }
+
+    /// The registry knows of no gateway, nor of a standby that is down, so any area may have a link.
+    /// In its last hundredth, a certificate's end is the greater harm.
+    fn may_lose_a_link(self, now: Timestamp) -> bool {
         let own = &self.caller.identity;
-        own.role == Role::Area
-            && self
-                .replica
-                .peek(|it| it.view(&own.name).is_some_and(|it| it.status.has_standby))
+        let left = self.caller.expires.duration_since(now);
+        let can_wait = left > LAST_CALL && left.unsigned_abs() > self.caller.life() / 100;
+        let has_standby = |it: &Ledger| it.view(&own.name).is_some_and(|it| it.status.has_standby);
+        own.role == Role::Area && (can_wait || self.replica.peek(has_standby))
     }
 
     fn describe(self, holder: &Caller, renewal: &Renewal) -> Result<Descendant, Error> {

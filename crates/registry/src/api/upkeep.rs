@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{Command, MAX_TEXT_BYTES, Rule};
+use ledger::{Begin, Command, MAX_TEXT_BYTES, Rule};
 use protocol::Error;
 use protocol::calls::{AddReplica, Done, ForceJoin, Form, RemoveReplica, With};
 use tokio::time::{sleep, timeout};
@@ -21,6 +21,12 @@ impl Visit<'_> {
         let formed = self.replica.members.form_cluster(members).await;
         formed.map_err(explain)?;
         Ok(Done {})
+    }
+
+    pub async fn begin(self, begin: Begin) -> Result<Done, Error> {
+        // Not the ledger's own rule, since earlier releases' logs must replay.
+        begin.check_start(self.replica.clock.agreed())?;
+        self.commit(begin, Command::Begin).await
     }
 
     pub async fn add_replica(self, call: With<AddReplica, Option<u64>>) -> Result<Done, Error> {

@@ -18,7 +18,7 @@ const FORMAT: Format = Format {
 
 /// The folders that hold the files. One that fails stops no start.
 pub struct Former {
-    state: Arc<dyn Disk>,
+    pub(super) state: Arc<dyn Disk>,
     keys: Arc<dyn Disk>,
     /// What was last saved beside the key.
     own: Vec<Boot>,

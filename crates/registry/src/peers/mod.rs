@@ -107,6 +107,11 @@ impl Peers {
         }
     }
 
+    /// This replica's own `state`.
+    pub async fn state_folder(&self) -> Arc<dyn disk::Disk> {
+        self.former.lock().await.state.clone()
+    }
+
     /// Every other replica that there is an address for, member or not.
     pub fn others(&self) -> Vec<ReplicaId> {
         let known = self.known();

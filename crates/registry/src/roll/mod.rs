@@ -6,6 +6,7 @@
 
 mod notes;
 mod register;
+mod saved;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

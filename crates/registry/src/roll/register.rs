@@ -64,6 +64,13 @@ impl Register {
         }
     }
 
+    /// Goes on from the count before a restart, unless it has one of its own.
+    pub fn resume(&mut self, saved: Silences) {
+        if self.counted_at.is_none() && !saved.is_empty() {
+            *self = Self::following(saved);
+        }
+    }
+
     pub fn silences(&self) -> Silences {
         if !self.has_counted_within(COUNT_LASTS) {
             return Silences::new();
