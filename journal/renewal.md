@@ -48,3 +48,14 @@ A replica now catches up before it judges a renewal that it doesn't know, and lo
 
 0.3.0 takes any certificate from any intermediate. A critical extension or a name constraint would be refused by our own TLS library too.
 It does let a caller name the purpose that a whole chain must have, so signers have only one of our own.
+
+## A lost renewal
+
+A restore can lose a renewal whose signer has since been revoked. Only the chosen design was built.
+
+| option | why not, or why |
+| --- | --- |
+| Take it in though its signer is revoked | A stolen replica's key could make any client for 30 days |
+| Start the clients before repeating the revocations | Stolen keys work meanwhile, and a client that is down is still locked out |
+| Go back to the earlier key when denied | One false denial, as from a rehearsal, would end the true line |
+| **Show the earlier key, and renew again** | Chosen. A thief of a replica lacks that key, a revocation covers both, and a cluster that has the line refuses a second |

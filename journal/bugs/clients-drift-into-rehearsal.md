@@ -8,4 +8,4 @@ State: open. Rank 1.
 - **Fix:** [Each call names its cluster](../client-cluster.md), from Rust and Python, and a replica of another answers `unavailable`.
 - **Cost:** Clients of 0.4.0 name none until they are upgraded.
 - **Test:** The tester's script, which failed on `7cef2689`.
-- **Reopened:** A new client, or one that slept while most replicas were replaced, can take a rehearsal at its configured addresses for its cluster. No test shows that case yet.
+- **Reopened:** A new client, or one that slept while most replicas were replaced, can take a rehearsal at its configured addresses for its cluster. `tests/bugs/cluster/new-client-joins-rehearsal.py` is its expected failure.
