@@ -1,0 +1,9 @@
+# bad-sector-stops-standbys-archive
+
+State: open. Rank 2.
+
+- **Found by:** a model that tested the fixes of [last copies](../last-copies.md).
+- **How it showed:** One old proof in the standby's archive couldn't be read, and no new proof reached that archive. No release has it.
+- **Cause:** That read's error failed the comparison of the archives, which comes before every offer.
+- **Fix:** None yet.
+- **Test:** `tests/bugs/saved/bad-sector-stops-standbys-archive.py`.
