@@ -10,4 +10,4 @@ State: open. Rank 3.
 - **Fix:** The tracer sees the guard at the scale of its flows, and tethers move with the region: [cliffs](../cliffs.md). The first area's sets grew by 158%, and the second has its evening period back. The third gained only 2%: its evening sets are still thin, and we don't know how much of that is real.
 - **Cost:** None.
 - **Test:** `taps_that_run_out_before_their_transformer_is_full_stall_no_lane`.
-- **Reopened:** The fix left the case that this account admits. No test shows it yet.
+- **Reopened:** The fix left the case that this account admits. No test shows it. We did not find the third area's files. Twelve areas of `bench/other_grids.py OUT --kinds island --areas 12 --least 100 --most 600` didn't repeat it: every evening set that we sampled had at least 72% of the area of its `outer`.

@@ -7,4 +7,4 @@ State: open. Rank 3.
 - **Cause:** Not bisected. Much of the first figure is where that period's lanes happen to settle: it is 0.917, 0.951, 0.932 and 0.953 at tolerances of 0.002, 0.008, 0.0081 and 0.009. Over all 96 periods, the median share of `outer` fell from 0.936 to 0.932, and the least rose from 0.901 to 0.907.
 - **Fix:** None.
 - **Cost:** None.
-- **Test:** None for these areas. `worst-area-too-cautious` is the nearest.
+- **Test:** `tests/bugs/certify/coverage-fell.py`, an expected failure. It has only `city-mesh`, which is synthetic. On one thread 0.3.0 keeps 0.9728, so its control failed until the script rounded as the published figure does.

@@ -7,4 +7,4 @@ State: open. Rank 3.
 - **Cause:** The bounds on [the gaps](../../docs/internals/responses.md#the-gap). With those left out, the weak networks keep 92 to 100%. In a street grid, the feedback inside the mesh has no sign.
 - **Fix:** In part. Rings went from under 26% to over 91%, and weak networks about doubled. See [the journal](../curves-at-scale.md).
 - **Cost:** None.
-- **Test:** `many_curves_behind_loops_or_on_weak_feeders_leave_much_of_a_set` in `crates/summariser/tests/summaries/responses.rs` keeps what was gained.
+- **Test:** `many_curves_behind_loops_or_on_weak_feeders_leave_much_of_a_set` in `crates/summariser/tests/summaries/responses.rs` keeps what was gained. What is left is in `tests/bugs/certify/curves-shrink-weak-sets.py`, an expected failure. It asks the 88% that the Rust test asks of rings. Its area keeps 62%, and is the worst of three seeds tried: the others keep 87 and 90%. How much the curves truly cost there was not measured.

@@ -7,4 +7,4 @@ State: open. Rank 2.
 - **Cause:** The refusal was the order of elimination. The time goes on the prover's set-up, on factoring in each of the tracer's steps, and on the outer bound.
 - **Fix:** In part. An order of least fill now meets the limit at 3,000 buses, and saves a third of the tracer's products: [cliffs](../cliffs.md). A day at 682 loops went from 19 s to about 11. The prover now orders by least fill too. [What is left](../mesh-tail.md#what-is-left) still takes minutes.
 - **Cost:** A lattice that was refused at once now takes minutes.
-- **Test:** `a_lattice_that_defeats_minimum_degree_is_still_numbered`, and `work::lattice` for steps and proofs. `bench/other_grids.py OUT --kinds lattice --least 2000` writes such areas.
+- **Test:** `a_lattice_that_defeats_minimum_degree_is_still_numbered`, and `work::lattice` for steps and proofs. `bench/other_grids.py OUT --kinds lattice --least 2000` writes such areas. No test shows what is left, since only a timed one could from outside. A bound on counted work, as in `work.rs`, is untried.

@@ -7,4 +7,4 @@ State: open. Rank 2.
 - **Cause:** The gap falls slowly, and each review of the guards sets some periods back. Twelve periods alone converge in 30 steps. See [the journal](../corridors.md).
 - **Fix:** None yet. Such a schedule now [keeps its ramps](hurried-schedule-passes-ramps.md).
 - **Cost:** None.
-- **Test:** None.
+- **Test:** None, and it was not run again. It needs a public grid, 10 GB and a race with the clock, so only the benchmark shows it.

@@ -7,4 +7,4 @@ State: open. Rank 3.
 - **Cause:** A sweep lets each error point the worst way for every branch in turn. Over that bus's 42 branches, Σ|z| in place of |Σz| alone takes about 0.00022 pu. The bounds on the losses presumably take the rest.
 - **Fix:** None. Both the prover and the verifier would need a sweep from the bus outwards, for each tight limit.
 - **Cost:** None. Such an area gets its fallback, and the message names the limit.
-- **Test:** None.
+- **Test:** `tests/bugs/certify/narrow-room-refused.py`, an expected failure. Its feeder is made for the purpose, with the same room and number of branches.

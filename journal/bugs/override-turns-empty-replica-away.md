@@ -10,4 +10,4 @@ State: open. Rank 2.
 - **Rejected:** to overlook the sleeper beside any better log that names it. An empty replica could then enter a test cluster that runs on spares. Also rejected: to start if the configs list just the best log's members. Configs can be rolled out before a replacement that was only rehearsed, and the twin then has the same bytes there too.
 - **Wrong guess:** that the order went to 1, which couldn't follow. Replica 1 is in no cluster of 4's, so it is never sent the order.
 - **Test:** `an_upgrade_outlasts_a_lost_disk_beside_one_that_slept_through_a_replacement` and `a_sleeper_and_a_lost_disk_follow_no_rehearsal_of_a_replacement` in `crates/simulation/tests/scenarios/unnamed.rs`, and `an_empty_replica_turns_to_no_sleeper_when_the_best_log_takes_its_name` in `crates/registry/src/rule/census_tests.rs`.
-- **Reopened:** The fix left the case that this account admits. No test shows it yet.
+- **Reopened:** The fix left the case that this account admits. See `tests/bugs/cluster/override-turns-empty-replica-away.py`, an expected failure. It needs 0.2.0's program, and is skipped without it. By the argument above, no rule that reads only these disks may pass it.

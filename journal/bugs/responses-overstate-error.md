@@ -7,4 +7,4 @@ State: open. Rank 3.
 - **Cause:** For `outer`, [each response is free](../../docs/internals/responses.md#the-search-and-the-outer-bound) to give whatever it would at any lawful voltage.
 - **Fix:** None. The bound could price a response together with its bus's squared voltage, but its search would need each slope too.
 - **Cost:** None. `error_mva` is true as a bound.
-- **Test:** None.
+- **Test:** `tests/bugs/certify/responses-overstate-error.py`, an expected failure. A set that spans 0.81 of its battery's 0.85 MVA states an error of 0.29.
