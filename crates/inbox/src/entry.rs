@@ -161,9 +161,14 @@ impl Entry {
         let arrival = gap.arrival(Content::of(&bytes), modified, stamp.2);
         let mut file = File::new(bytes.into(), modified.min(stamp.2).min(SystemTime::now()));
         let unfinished = self.unfinished.take();
+        // A start can't tell a new link or owner from a seal, on a file that was edited while it was in force.
+        let was_edited = |(made, it): (SystemTime, &File)| {
+            made + STANDING < modified && (made..=modified + 2 * FINISHING).contains(&it.delivered)
+        };
+        let is_unsure = gap.since.is_none() && stamp.0.1.zip(in_force).is_some_and(was_edited);
         let same = self.taken.as_mut().filter(|it| it.stamp.0 == stamp.0);
         // To rename a file, or to set its date, is to say that it is finished.
-        let is_sealed = modified != stamp.2;
+        let is_sealed = modified != stamp.2 && !is_unsure;
         if let Some(touched) = same.filter(|it| it.file.bytes == file.bytes) {
             touched.stamp = stamp;
             // A new link, owner or mode is not its sender's doing.

@@ -95,8 +95,10 @@ impl Delivery {
 
     /// Notes that it was sent after its machine had the `other`.
     pub fn follow(&mut self, other: &Self) {
-        let ids = [&[other.id], &self.knew[..], &other.knew].concat();
-        self.knew = first_few(ids.into_iter().filter(|it| *it != self.id));
+        // Only so many are kept, so the two lists take turns.
+        let both = (0..KEPT).flat_map(|at| [self.knew.get(at), other.knew.get(at)]);
+        let ids = [other.id].into_iter().chain(both.flatten().copied());
+        self.knew = first_few(ids.filter(|it| *it != self.id));
     }
 
     /// Notes what the file has held, by the `other`.

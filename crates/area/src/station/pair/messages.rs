@@ -13,7 +13,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 use crate::station::record::Entry;
-use crate::station::state::{Deliveries, Held};
+use crate::station::state::Deliveries;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -97,8 +97,8 @@ pub struct Receipt {
     pub is_in_touch: bool,
     /// A network, forecast, list, switch or charge that it has otherwise than the sender.
     pub other_file: Option<String>,
-    /// The id and the digest of each of those deliveries that it has in force.
-    pub held: Held,
+    /// Each of those deliveries that it has in force.
+    pub held: Deliveries,
 }
 
 /// When a file came, by the standby's clock, and its bytes unless they are the same as before.

@@ -185,7 +185,7 @@ impl Station {
             other_file: other_file
                 .or(has_switches.then_some(TIE_SWITCHES))
                 .map(Into::into),
-            held: held.map(|(name, it)| (name, (it.id, it.digest))).collect(),
+            held: held.collect(),
         })
     }
 }

@@ -86,6 +86,7 @@ impl State {
             self.act_on_inputs(None);
             if place + 1 == backlog.rows_from {
                 rows.iter().for_each(|it| self.note(it.clone()));
+                self.begin_forecasts();
             }
         }
         self.revision = newest;

@@ -20,9 +20,6 @@ const CONFLICT: &str =
 /// By file.
 pub type Deliveries = BTreeMap<String, Delivery>;
 
-/// The id and the digest of each.
-pub type Held = BTreeMap<String, (u64, Option<Digest>)>;
-
 #[derive(Default)]
 pub struct Dating {
     log: Log,
@@ -93,12 +90,20 @@ impl Dating {
     }
 
     /// The standby has these in force, if it has answered.
-    pub fn take_receipt(&mut self, held: Option<Held>) {
+    pub fn take_receipt(&mut self, held: Option<Deliveries>) {
         self.is_due |= std::mem::replace(&mut self.is_heard, held.is_some()) && held.is_none();
         let Some(held) = held else { return };
         for (name, own) in &mut self.log {
-            let twin = held.get(name).filter(|it| it.1 == own.in_force.digest);
-            own.twin = twin.map(|it| it.0);
+            let twin = held.get(name).filter(|it| it.digest == own.in_force.digest);
+            own.twin = twin.map(|it| it.id);
+            // It may know that these bytes followed the ones that the registry has witnessed.
+            if let Some(twin) =
+                twin.filter(|_| self.missed.contains_key(name) && own.last == own.in_force)
+            {
+                own.in_force.join(twin);
+                own.in_force.follow(twin);
+                (own.last, self.is_due) = (own.in_force.clone(), true);
+            }
         }
     }
 
@@ -181,17 +186,24 @@ impl State {
         })
     }
 
-    /// Whether the registry has witnessed a forecast that this copy has never had.
+    /// Whether the registry has witnessed a forecast whose rows this copy's record may lack.
     pub(super) fn has_missed_forecast(&self) -> bool {
         let (Ok(inputs), own) = (&self.revision.value, self.dating.in_force(FORECAST)) else {
             return false;
         };
         let network = self.dating.in_force(&inputs.network_file);
         let seen = self.dating.witnessed.of(FORECAST, &own, &network);
-        let mut all = seen
-            .iter()
-            .flat_map(|it| it.digest.iter().chain(&it.former));
-        all.any(|it| own.digest != Some(*it) && !own.has_had(Some(*it)))
+        let all = Vec::from_iter(
+            seen.iter()
+                .flat_map(|it| it.digest.iter().chain(&it.former)),
+        );
+        let had = &self.role.forecasts;
+        match all.iter().position(|it| Some(*it) == had.first()) {
+            Some(known) => all[..known].iter().any(|it| !had.contains(it)),
+            None => all
+                .into_iter()
+                .any(|it| own.digest != Some(*it) && !own.has_had(Some(*it))),
+        }
     }
 
     /// Whether the forecast came unwatched. Others may then have come and gone, and changed a row that it has dropped.
@@ -324,10 +336,14 @@ impl State {
             self.dating.is_due = false;
             self.dating.date(self.now);
             if let (Ok(inputs), true) = (self.revision.value.clone(), self.role.is_paired) {
+                let was_missed = self.dating.missed.contains_key(FORECAST);
                 self.find_missed(&inputs);
                 // The next forecast may have dropped rows that the missed one changed.
                 if self.dating.missed.contains_key(FORECAST) && !self.is_waiting() {
                     self.note(Recall::forget(Some(&inputs)));
+                } else if was_missed && self.role.is_confirmed {
+                    // The one in force has turned out to be the newest, so its own rows count again.
+                    self.forget_rows();
                 }
                 if self.role.is_confirmed && self.dating.missed.is_empty() {
                     self.vouch(&inputs);

@@ -39,7 +39,7 @@ pub enum Event {
     /// The active copy has shipped its record, and its files differ from these only under those names.
     Compared(Revision, Vec<String>),
     /// The id and the digest of each that the standby has in force.
-    Received(Option<super::Held>),
+    Received(Option<super::Deliveries>),
     /// What the registry knows of the inputs.
     Witnessed(Witnessed),
     Proved(Arc<Proved>),

@@ -33,7 +33,7 @@ use inbox::Absence;
 use jiff::Timestamp;
 
 pub use course::PATIENCE;
-pub use dating::{Deliveries, Held};
+pub use dating::Deliveries;
 pub use messages::{Command, Event, Job};
 pub use report::Report;
 pub use witness::{Witnessed, is_witnessed};
@@ -160,6 +160,7 @@ impl State {
         };
         state.booking.sealed = start.sealed.filter(|_| !start.is_behind);
         let (edited, forecast) = (state.edited_ties(), state.record.recall.forecast());
+        state.begin_forecasts();
         for revision in start.revisions {
             // Such a tie is meant for the folder's network, and not for the one that was saved.
             state.unpin(&edited);
@@ -314,6 +315,9 @@ impl State {
             let before = before.and_then(|it| it.value.as_deref().ok());
             if before.is_none_or(|it| it.figures.digest != inputs.figures.digest) {
                 self.restated_at = self.now.steady;
+            }
+            if !self.role.is_confirmed && !self.role.forecasts.contains(&inputs.forecast) {
+                self.role.forecasts.push(inputs.forecast);
             }
             if !is_at_start && self.has_found_forecast(&inputs) {
                 self.forget_rows();

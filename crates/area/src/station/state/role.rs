@@ -28,6 +28,8 @@ pub struct Role {
     pub is_confirmed: bool,
     /// When to stop waiting for that.
     pub resume_at: Option<Duration>,
+    /// Until then: the forecast that the last active copy left in the record, and those that it has had since.
+    pub forecasts: Vec<Digest>,
 }
 
 impl Role {
@@ -86,6 +88,7 @@ impl State {
             (self.heard, self.failed) = (None, None);
             self.unused.clear();
             self.dating.stand_by();
+            self.begin_forecasts();
             self.steering.let_go(self.now.steady);
             self.note(Entry::Foreign(true));
             self.change();
@@ -101,8 +104,15 @@ impl State {
         self.readings = stores::Readings::of(&self.record);
         self.queue_own_switches();
         self.switching.resume(&self.record);
+        if self.role.was_mirrored {
+            self.begin_forecasts();
+        }
         self.replay_backlog();
         self.take_inputs(self.revision.clone(), true);
+    }
+
+    pub(super) fn begin_forecasts(&mut self) {
+        self.role.forecasts = Vec::from_iter(self.record.recall.forecast());
     }
 
     /// Goes on as the last process would have, had it been cut off.

@@ -87,14 +87,17 @@ async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
     let standby = Rig::new();
     standby.put("outages.csv", "id\nfarm");
     let copies = Copies::new(Rig::with_readings(), standby).await;
+    // Nothing outdates it while the active copy has had no list.
+    copies
+        .ship_until(|it| it.inbox.snapshot().files.contains_key("charge.csv"))
+        .await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
     // Files are stamped by a coarser clock.
     std::thread::sleep(Duration::from_millis(20));
     copies.active.put("outages.csv", "id");
     let newer = METER.replace("-1.5", "-1.4");
     copies.standby.put("meter.csv", &newer);
-    copies
-        .ship_until(|it| it.inbox.snapshot().files.contains_key("charge.csv"))
-        .await;
+    copies.ship_until(|it| outages(it).unwrap() == "id").await;
 
     let Copies {
         active, standby, ..
@@ -286,12 +289,15 @@ async fn a_restored_list_undoes_no_delivery_that_was_prepared_before_it() {
     copies.active.inbox.scan();
     copies.ship_until(|_| true).await;
     assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
-    let date = |rig: &Rig| rig.station.step(|it| it.deliveries())["outages.csv"].from;
-    let delivered = date(&copies.standby);
+    let logged = |rig: &Rig| rig.station.step(|it| it.deliveries())["outages.csv"].clone();
+    let delivered = logged(&copies.standby);
     move_in(&copies.standby, "id", made);
     copies.restart_standby();
     copies.standby.guard();
-    assert!(date(&copies.standby) < delivered);
+    assert_eq!(
+        logged(&copies.standby).order(&delivered),
+        inbox::Order::Earlier
+    );
     copies.ship_until(|_| true).await;
     assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
 }

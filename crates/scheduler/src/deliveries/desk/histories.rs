@@ -300,3 +300,10 @@ fn the_last_delivery_stands_or_raises_an_alarm() {
         }
     });
 }
+
+/// An open bug: `journal/bugs/found-file-misordered.md`.
+#[test]
+#[should_panic(expected = "was lost")]
+fn a_list_that_is_found_under_a_wrong_clock_outranks_no_later_one() {
+    History::new(351).play(true);
+}
