@@ -13,21 +13,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | --- | --- | --- |
 | [clients-drift-into-rehearsal](clients-drift-into-rehearsal.md) | 1 | open |
 | [clock-blip-skips-a-day](clock-blip-skips-a-day.md) | 1 | open |
-| [copied-state-displaces-running-area](copied-state-displaces-running-area.md) | 1 | open |
-| [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | open |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
-| [half-written-file-believed](half-written-file-believed.md) | 1 | open |
-| [next-switch-erases-last](next-switch-erases-last.md) | 1 | open |
-| [prepared-file-loses-to-standby](prepared-file-loses-to-standby.md) | 1 | open |
-| [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | open |
-| [restart-brings-back-old-row](restart-brings-back-old-row.md) | 1 | open |
+| [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | open |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | open |
-| [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | open |
 | [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | open |
-| [same-numbers-outrank-live](same-numbers-outrank-live.md) | 1 | open |
-| [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | open |
-| [standby-forgets-its-readings](standby-forgets-its-readings.md) | 1 | open |
-| [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | open |
+| [dead-area-hides-avoidable-overload](dead-area-hides-avoidable-overload.md) | 2 | open |
 | [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
@@ -36,28 +26,32 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
-| [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
-| [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | open |
+| [q-of-u-plant-outside-outer](q-of-u-plant-outside-outer.md) | 2 | open |
+| [regulator-step-underrated](regulator-step-underrated.md) | 2 | open |
 | [skip-has-no-limit](skip-has-no-limit.md) | 2 | open |
-| [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 2 | open |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | open |
 | [claim-ignores-answered-heartbeats](claim-ignores-answered-heartbeats.md) | 3 | open |
+| [coverage-fell](coverage-fell.md) | 3 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
+| [early-gate-falls-back](early-gate-falls-back.md) | 3 | open |
 | [far-follower-hastens-takeover](far-follower-hastens-takeover.md) | 3 | open |
-| [handover-waits-for-misdated-gate](handover-waits-for-misdated-gate.md) | 3 | open |
+| [hopeless-reserve-still-costs-others](hopeless-reserve-still-costs-others.md) | 3 | open |
+| [idle-plant-makes-grid-insecure](idle-plant-makes-grid-insecure.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
-| [late-commit-publishes](late-commit-publishes.md) | 3 | open, and no fix is possible |
-| [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 3 | open |
+| [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [put-accepts-moved-branch](put-accepts-moved-branch.md) | 3 | open |
 | [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
+| [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | open |
 | [seller-denied-its-statement](seller-denied-its-statement.md) | 3 | open |
-| [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
+| [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
+| [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
 | [archive-in-state-is-pruned](archive-in-state-is-pruned.md) | 1 | fixed |
@@ -65,9 +59,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [backfill-skips-edge-periods](backfill-skips-edge-periods.md) | 1 | fixed |
 | [backup-goes-back](backup-goes-back.md) | 1 | fixed |
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
+| [backup-seals-cut-list](backup-seals-cut-list.md) | 1 | fixed |
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
 | [blocked-controller](blocked-controller.md) | 1 | fixed |
+| [bus-number-follows-open-line](bus-number-follows-open-line.md) | 1 | fixed |
+| [buyer-rewrites-sellers-payments](buyer-rewrites-sellers-payments.md) | 1 | fixed |
 | [capacitor-widens-step](capacitor-widens-step.md) | 1 | fixed |
 | [cgmes-seasonal-ratings-dropped](cgmes-seasonal-ratings-dropped.md) | 1 | fixed |
 | [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
@@ -84,22 +81,32 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [converted-link-follows-load](converted-link-follows-load.md) | 1 | fixed |
 | [converted-rating-too-high](converted-rating-too-high.md) | 1 | fixed |
 | [converted-ratings-cut-to-58-percent](converted-ratings-cut-to-58-percent.md) | 1 | fixed |
+| [copied-state-displaces-running-area](copied-state-displaces-running-area.md) | 1 | fixed |
 | [counted-names-hide-moved-branch](counted-names-hide-moved-branch.md) | 1 | fixed |
 | [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
 | [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
+| [curve-column-ignored](curve-column-ignored.md) | 1 | fixed |
+| [curve-ignores-scaling-series](curve-ignores-scaling-series.md) | 1 | fixed |
+| [curve-lowers-least-output](curve-lowers-least-output.md) | 1 | fixed |
+| [curve-peak-passes-unseen](curve-peak-passes-unseen.md) | 1 | fixed |
+| [cut-settings-lose-limit](cut-settings-lose-limit.md) | 1 | fixed |
 | [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
 | [dangling-link-drops-input](dangling-link-drops-input.md) | 1 | fixed |
 | [dead-bus-shown-live](dead-bus-shown-live.md) | 1 | fixed |
+| [dead-link-overrules-later-row](dead-link-overrules-later-row.md) | 1 | fixed |
 | [dear-area-spoils-all](dear-area-spoils-all.md) | 1 | fixed |
 | [dear-generator-no-schedule](dear-generator-no-schedule.md) | 1 | fixed |
 | [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
+| [dispatch-misses-mixed-capacitors](dispatch-misses-mixed-capacitors.md) | 1 | fixed |
 | [dispatch-refuses-inside](dispatch-refuses-inside.md) | 1 | fixed |
+| [dispatchable-load-fakes-security](dispatchable-load-fakes-security.md) | 1 | fixed |
 | [displaced-copy-trusts-its-account](displaced-copy-trusts-its-account.md) | 1 | fixed |
 | [down-over-gate-drops-running](down-over-gate-drops-running.md) | 1 | fixed |
 | [drill-deletes-users-files](drill-deletes-users-files.md) | 1 | fixed |
 | [early-machine-sets-the-time](early-machine-sets-the-time.md) | 1 | fixed |
 | [early-restore-undone](early-restore-undone.md) | 1 | fixed |
 | [early-switch-is-dropped](early-switch-is-dropped.md) | 1 | fixed |
+| [easier-stored-day-passes-check](easier-stored-day-passes-check.md) | 1 | fixed |
 | [empty-battery-told-to-give](empty-battery-told-to-give.md) | 1 | fixed |
 | [ended-period-rewritten](ended-period-rewritten.md) | 1 | fixed |
 | [enrol-swaps-terms](enrol-swaps-terms.md) | 1 | fixed |
@@ -109,6 +116,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
+| [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | fixed |
 | [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
 | [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | fixed |
 | [file-erases-last-good-state](file-erases-last-good-state.md) | 1 | fixed |
@@ -129,33 +137,47 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [full-disk-locks-out-successor](full-disk-locks-out-successor.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
+| [gate-waits-for-object-store](gate-waits-for-object-store.md) | 1 | fixed |
+| [gateway-clock-misdates-readings](gateway-clock-misdates-readings.md) | 1 | fixed |
 | [gateway-revives-missed-list](gateway-revives-missed-list.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
-| [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed, but for `former-cluster-returns` |
+| [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed |
 | [half-changed-members-forget](half-changed-members-forget.md) | 1 | fixed |
+| [half-filled-store-passes-for-whole](half-filled-store-passes-for-whole.md) | 1 | fixed |
+| [half-written-file-believed](half-written-file-believed.md) | 1 | fixed |
 | [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
+| [horizon-lets-backup-go-back](horizon-lets-backup-go-back.md) | 1 | fixed |
+| [hung-outputs-raise-no-alarm](hung-outputs-raise-no-alarm.md) | 1 | fixed |
+| [idle-battery-loses-its-curve](idle-battery-loses-its-curve.md) | 1 | fixed |
 | [idle-connections-kill-replicas](idle-connections-kill-replicas.md) | 1 | fixed |
 | [idle-high-side-ignored](idle-high-side-ignored.md) | 1 | fixed |
 | [import-band-ignores-tap-control](import-band-ignores-tap-control.md) | 1 | fixed |
 | [import-charge-offset](import-charge-offset.md) | 1 | fixed |
 | [import-commands-fixed-plant](import-commands-fixed-plant.md) | 1 | fixed |
 | [import-ignores-capability-curve](import-ignores-capability-curve.md) | 1 | fixed |
+| [import-rescales-plant-forecast](import-rescales-plant-forecast.md) | 1 | fixed |
 | [import-row-labels](import-row-labels.md) | 1 | fixed |
 | [import-scale-factor](import-scale-factor.md) | 1 | fixed |
 | [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
+| [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
+| [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
 | [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
 | [late-echo-flips-tie](late-echo-flips-tie.md) | 1 | fixed |
 | [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
 | [late-order](late-order.md) | 1 | fixed |
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
+| [late-reading-overfills-account](late-reading-overfills-account.md) | 1 | fixed |
+| [late-retry-outranks-newer](late-retry-outranks-newer.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
 | [less-load-fails-schedule](less-load-fails-schedule.md) | 1 | fixed |
 | [line-drop-compensation](line-drop-compensation.md) | 1 | fixed |
+| [listed-regulator-loses-compensation](listed-regulator-loses-compensation.md) | 1 | fixed |
 | [listed-trial-lets-empty-replica-vote](listed-trial-lets-empty-replica-vote.md) | 1 | fixed |
+| [load-widens-substation-hunt](load-widens-substation-hunt.md) | 1 | fixed |
 | [lone-trial-erases-live](lone-trial-erases-live.md) | 1 | fixed |
 | [long-feeder-refused](long-feeder-refused.md) | 1 | fixed |
 | [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
@@ -167,21 +189,33 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
 | [mended-store-still-damaged](mended-store-still-damaged.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
+| [minute-late-mean-pays-next-period](minute-late-mean-pays-next-period.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
 | [more-sun-fails-schedule](more-sun-fails-schedule.md) | 1 | fixed |
+| [moved-gateway-keeps-dropped-point](moved-gateway-keeps-dropped-point.md) | 1 | fixed |
 | [moved-replica-never-learnt](moved-replica-never-learnt.md) | 1 | fixed |
 | [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
 | [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | fixed |
 | [national-grid-no-schedule](national-grid-no-schedule.md) | 1 | fixed |
+| [near-deliveries-swap](near-deliveries-swap.md) | 1 | fixed |
+| [new-case-lifts-ramps](new-case-lifts-ramps.md) | 1 | fixed |
+| [new-file-name-hides-renumbering](new-file-name-hides-renumbering.md) | 1 | fixed |
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
 | [new-network-moves-breaker-point](new-network-moves-breaker-point.md) | 1 | fixed |
+| [new-network-moves-lock](new-network-moves-lock.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
+| [next-backup-ends-way-back](next-backup-ends-way-back.md) | 1 | fixed |
+| [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
+| [numbered-name-taken-for-row](numbered-name-taken-for-row.md) | 1 | fixed |
+| [old-backup-outranks-newer-inputs](old-backup-outranks-newer-inputs.md) | 1 | fixed |
 | [old-dated-delivery-lost-at-takeover](old-dated-delivery-lost-at-takeover.md) | 1 | fixed |
 | [old-disk-overwrites-newer](old-disk-overwrites-newer.md) | 1 | fixed |
 | [old-disk-stays-active](old-disk-stays-active.md) | 1 | fixed |
+| [old-gateways-row-hides-opening](old-gateways-row-hides-opening.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
+| [old-release-label-passes-audit](old-release-label-passes-audit.md) | 1 | fixed |
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
 | [old-summary-refused](old-summary-refused.md) | 1 | fixed |
@@ -191,6 +225,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [one-summary-stops-all](one-summary-stops-all.md) | 1 | fixed |
 | [open-tertiary-drops-transformer](open-tertiary-drops-transformer.md) | 1 | fixed |
 | [operator-reads-grid-figures](operator-reads-grid-figures.md) | 1 | fixed |
+| [other-end-overrules-open-row](other-end-overrules-open-row.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
 | [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
 | [outputs-only-safe-mid-band](outputs-only-safe-mid-band.md) | 1 | fixed |
@@ -198,7 +233,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outputs-rewritten](outputs-rewritten.md) | 1 | fixed |
 | [overdraw-paid-as-delivery](overdraw-paid-as-delivery.md) | 1 | fixed |
 | [override-picks-trial](override-picks-trial.md) | 1 | fixed |
+| [owed-move-overrules-later-row](owed-move-overrules-later-row.md) | 1 | fixed |
+| [own-move-hides-missed-move](own-move-hides-missed-move.md) | 1 | fixed |
+| [own-report-overrules-tripped-tie](own-report-overrules-tripped-tie.md) | 1 | fixed |
 | [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
+| [passes-on-replaced-forecast](passes-on-replaced-forecast.md) | 1 | fixed |
+| [paused-gateway-recloses-breaker](paused-gateway-recloses-breaker.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
 | [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
 | [plant-below-least-fails-schedule](plant-below-least-fails-schedule.md) | 1 | fixed |
@@ -206,22 +246,37 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [power-cut-blanks-saved-switches](power-cut-blanks-saved-switches.md) | 1 | fixed |
 | [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
 | [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |
+| [prepared-file-loses-to-standby](prepared-file-loses-to-standby.md) | 1 | fixed |
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
+| [proof-in-neither-archive](proof-in-neither-archive.md) | 1 | fixed |
+| [pruning-takes-new-proofs-pages](pruning-takes-new-proofs-pages.md) | 1 | fixed |
 | [raw-admittance-load-turned-round](raw-admittance-load-turned-round.md) | 1 | fixed |
+| [raw-classic-link-q-made-up](raw-classic-link-q-made-up.md) | 1 | fixed |
+| [raw-idle-vsc-loses-all](raw-idle-vsc-loses-all.md) | 1 | fixed |
 | [raw-records-dropped](raw-records-dropped.md) | 1 | fixed |
+| [raw-switched-shunt-not-as-saved](raw-switched-shunt-not-as-saved.md) | 1 | fixed |
 | [raw-voltage-limits-dropped](raw-voltage-limits-dropped.md) | 1 | fixed |
+| [raw-vsc-current-limit-dropped](raw-vsc-current-limit-dropped.md) | 1 | fixed |
+| [raw-vsc-end-off-still-carries](raw-vsc-end-off-still-carries.md) | 1 | fixed |
 | [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
 | [reconversion-moves-areas](reconversion-moves-areas.md) | 1 | fixed |
+| [refill-passes-damaged-store](refill-passes-damaged-store.md) | 1 | fixed |
 | [refused-breaker-still-passes](refused-breaker-still-passes.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
+| [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | fixed |
 | [rehearsal-strands-all-clients](rehearsal-strands-all-clients.md) | 1 | fixed |
 | [reimport-misleads-old-area](reimport-misleads-old-area.md) | 1 | fixed |
+| [removal-undoes-later-delivery](removal-undoes-later-delivery.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
-| [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
+| [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed |
+| [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
+| [renumbering-unnoticed](renumbering-unnoticed.md) | 1 | fixed |
 | [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
 | [replica-signs-into-pair](replica-signs-into-pair.md) | 1 | fixed |
+| [restart-admits-refused-network](restart-admits-refused-network.md) | 1 | fixed |
+| [restart-brings-back-old-row](restart-brings-back-old-row.md) | 1 | fixed |
 | [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
 | [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
 | [restart-forgets-forecast-before](restart-forgets-forecast-before.md) | 1 | fixed |
@@ -239,57 +294,87 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restore-undone](restore-undone.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
+| [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
 | [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
 | [revoke-padded-serial](revoke-padded-serial.md) | 1 | fixed |
 | [revoke-unretires](revoke-unretires.md) | 1 | fixed |
 | [revoked-area-keeps-outputs](revoked-area-keeps-outputs.md) | 1 | fixed |
 | [revoked-key-locks-out](revoked-key-locks-out.md) | 1 | fixed |
+| [roll-undoes-device-change](roll-undoes-device-change.md) | 1 | fixed |
+| [rollback-in-place-stays-active](rollback-in-place-stays-active.md) | 1 | fixed |
 | [rollback-overwrites-backup](rollback-overwrites-backup.md) | 1 | fixed |
+| [rollback-undoes-meter-correction](rollback-undoes-meter-correction.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
+| [row-changed-back-revives-point](row-changed-back-revives-point.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
+| [run-alone-forgets-removal](run-alone-forgets-removal.md) | 1 | fixed |
+| [same-numbers-outrank-live](same-numbers-outrank-live.md) | 1 | fixed |
 | [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
 | [saved-taps](saved-taps.md) | 1 | fixed |
+| [scheduler-undoes-acknowledged-delivery](scheduler-undoes-acknowledged-delivery.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
+| [second-start-trusts-restored-inputs](second-start-trusts-restored-inputs.md) | 1 | fixed |
 | [self-formed-replica-erases](self-formed-replica-erases.md) | 1 | fixed |
+| [series-hides-rising-load](series-hides-rising-load.md) | 1 | fixed |
 | [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
+| [shared-compensation-runs-taps-apart](shared-compensation-runs-taps-apart.md) | 1 | fixed |
+| [shipment-overwrites-newer-delivery](shipment-overwrites-newer-delivery.md) | 1 | fixed |
+| [shipment-undoes-removal](shipment-undoes-removal.md) | 1 | fixed |
 | [short-downtime-overloads-line](short-downtime-overloads-line.md) | 1 | fixed |
 | [shortage-passes-capability-curve](shortage-passes-capability-curve.md) | 1 | fixed |
+| [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | fixed |
 | [slight-overload-unproven](slight-overload-unproven.md) | 1 | fixed |
+| [slow-boot-undoes-later-delivery](slow-boot-undoes-later-delivery.md) | 1 | fixed |
 | [slow-clock-restart-unbooks](slow-clock-restart-unbooks.md) | 1 | fixed |
+| [slow-clock-revives-old-inputs](slow-clock-revives-old-inputs.md) | 1 | fixed |
 | [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
 | [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |
 | [solar-taken-for-chp](solar-taken-for-chp.md) | 1 | fixed |
+| [sorted-switching-loses-row](sorted-switching-loses-row.md) | 1 | fixed |
 | [sound-replica-called-rolled-back](sound-replica-called-rolled-back.md) | 1 | fixed |
 | [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
+| [spur-capacitor-taken-at-half](spur-capacitor-taken-at-half.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
+| [stale-guard-keeps-schedule-dear](stale-guard-keeps-schedule-dear.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
+| [standby-forgets-its-readings](standby-forgets-its-readings.md) | 1 | fixed |
 | [standby-gateway-undoes-breaker](standby-gateway-undoes-breaker.md) | 1 | fixed |
 | [standby-has-other-grid](standby-has-other-grid.md) | 1 | fixed |
 | [standby-input-gives-way](standby-input-gives-way.md) | 1 | fixed |
 | [standby-loses-newer-input](standby-loses-newer-input.md) | 1 | fixed |
+| [standby-takes-cut-list](standby-takes-cut-list.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stolen-key-renews-itself](stolen-key-renews-itself.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
+| [stopped-copy-loses-old-dated-file](stopped-copy-loses-old-dated-file.md) | 1 | fixed |
 | [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
 | [successor-misses-point](successor-misses-point.md) | 1 | fixed |
+| [successor-undoes-meter-correction](successor-undoes-meter-correction.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
 | [switch-taken-for-known](switch-taken-for-known.md) | 1 | fixed |
+| [switch-waits-for-verification](switch-waits-for-verification.md) | 1 | fixed |
 | [switched-battery-keeps-old-charge](switched-battery-keeps-old-charge.md) | 1 | fixed |
 | [switched-capacitor](switched-capacitor.md) | 1 | fixed |
 | [switched-in-battery-keeps-old-charge](switched-in-battery-keeps-old-charge.md) | 1 | fixed |
 | [switched-spare-counts-as-regulating](switched-spare-counts-as-regulating.md) | 1 | fixed |
 | [switching-row-shifts](switching-row-shifts.md) | 1 | fixed |
+| [takeover-brings-back-old-row](takeover-brings-back-old-row.md) | 1 | fixed |
+| [takeover-forgets-moved-branch](takeover-forgets-moved-branch.md) | 1 | fixed |
+| [takeover-loses-charge-reading](takeover-loses-charge-reading.md) | 1 | fixed |
+| [takeover-loses-tie-switch](takeover-loses-tie-switch.md) | 1 | fixed |
 | [takeover-overdraws-batteries](takeover-overdraws-batteries.md) | 1 | fixed |
 | [taps-run-out](taps-run-out.md) | 1 | fixed |
+| [tertiary-shunts-left-out](tertiary-shunts-left-out.md) | 1 | fixed |
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [third-late-change-ignored](third-late-change-ignored.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
+| [trickle-of-inputs-skips-cycle](trickle-of-inputs-skips-cycle.md) | 1 | fixed |
 | [tripped-tie-given-to-neighbour](tripped-tie-given-to-neighbour.md) | 1 | fixed |
 | [two-names-close-open-breaker](two-names-close-open-breaker.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
@@ -300,12 +385,21 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unlike-controllers-run-apart](unlike-controllers-run-apart.md) | 1 | fixed |
 | [unlisted-area-hides-overload](unlisted-area-hides-overload.md) | 1 | fixed |
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
+| [unread-page-is-pruned](unread-page-is-pruned.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
+| [unreadable-delivery-overwritten](unreadable-delivery-overwritten.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
+| [unwritable-outputs-go-unbooked](unwritable-outputs-go-unbooked.md) | 1 | fixed |
+| [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed |
+| [upgrade-fills-gap-from-one-row](upgrade-fills-gap-from-one-row.md) | 1 | fixed |
+| [upgraded-area-drops-late-rows](upgraded-area-drops-late-rows.md) | 1 | fixed |
 | [void-leader](void-leader.md) | 1 | fixed |
 | [volt-watt](volt-watt.md) | 1 | fixed |
+| [watt-series-skews-responses](watt-series-skews-responses.md) | 1 | fixed |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | fixed |
+| [wipe-forgets-open-breaker](wipe-forgets-open-breaker.md) | 1 | fixed |
+| [wipe-lets-stale-point-overrule-row](wipe-lets-stale-point-overrule-row.md) | 1 | fixed |
 | [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
 | [wiped-while-running](wiped-while-running.md) | 1 | fixed |
@@ -314,10 +408,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
 | [add-tie-counts-twice](add-tie-counts-twice.md) | 2 | fixed |
 | [add-tie-ignores-feeder](add-tie-ignores-feeder.md) | 2 | fixed |
+| [aged-charge-file-idles-running-battery](aged-charge-file-idles-running-battery.md) | 2 | fixed |
 | [agreeing-gateways-leave-tie-disputed](agreeing-gateways-leave-tie-disputed.md) | 2 | fixed |
 | [alarms-vanish-when-silent](alarms-vanish-when-silent.md) | 2 | fixed |
 | [api-hides-running-period](api-hides-running-period.md) | 2 | fixed |
 | [archive-keeps-damage](archive-keeps-damage.md) | 2 | fixed |
+| [archive-never-flows-back](archive-never-flows-back.md) | 2 | fixed |
 | [area-runs-through-restore](area-runs-through-restore.md) | 2 | fixed |
 | [areas-share-state](areas-share-state.md) | 2 | fixed |
 | [audit-locks-out-old-area](audit-locks-out-old-area.md) | 2 | fixed |
@@ -325,6 +421,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
+| [bare-period-never-retried](bare-period-never-retried.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
 | [buyer-reads-sellers-payments](buyer-reads-sellers-payments.md) | 2 | fixed |
@@ -335,11 +432,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [charger-reading-forgotten](charger-reading-forgotten.md) | 2 | fixed |
 | [chp-limit-outside-outer](chp-limit-outside-outer.md) | 2 | fixed |
 | [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
+| [clashing-supplies-drop-both](clashing-supplies-drop-both.md) | 2 | fixed |
 | [clock-set-right-idles-batteries](clock-set-right-idles-batteries.md) | 2 | fixed |
 | [console-misses-late-opening](console-misses-late-opening.md) | 2 | fixed |
 | [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
 | [converted-dc-line-runs-one-way](converted-dc-line-runs-one-way.md) | 2 | fixed |
 | [correction-accepted-and-dropped](correction-accepted-and-dropped.md) | 2 | fixed |
+| [cost-hides-a-penalty](cost-hides-a-penalty.md) | 2 | fixed |
 | [cost-jumps-with-penalties](cost-jumps-with-penalties.md) | 2 | fixed |
 | [costs-comma-cuts-price](costs-comma-cuts-price.md) | 2 | fixed |
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
@@ -350,14 +449,18 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
 | [dead-area-gets-setpoints](dead-area-gets-setpoints.md) | 2 | fixed |
 | [dead-bus-area-dispatched](dead-bus-area-dispatched.md) | 2 | fixed |
+| [delivered-typo-skips-every-cycle](delivered-typo-skips-every-cycle.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
+| [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
+| [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
 | [epoch-seconds-taken-for-steps](epoch-seconds-taken-for-steps.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
 | [export-limit-empties-set](export-limit-empties-set.md) | 2 | fixed |
+| [export-limit-refuses-curve-plant](export-limit-refuses-curve-plant.md) | 2 | fixed |
 | [failed-renewals-revoke-good-one](failed-renewals-revoke-good-one.md) | 2 | fixed |
 | [failure-contradicts-grpc-status](failure-contradicts-grpc-status.md) | 2 | fixed |
 | [fallback-address-changes-view](fallback-address-changes-view.md) | 2 | fixed |
@@ -373,12 +476,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
 | [feasible-day-refused](feasible-day-refused.md) | 2 | fixed |
 | [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | fixed |
+| [fitted-curve-forces-output](fitted-curve-forces-output.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
 | [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
 | [form-again-claims-all](form-again-claims-all.md) | 2 | fixed |
+| [fresh-proof-called-damaged](fresh-proof-called-damaged.md) | 2 | fixed |
 | [fuelled-plant-taken-for-wind](fuelled-plant-taken-for-wind.md) | 2 | fixed |
 | [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
+| [further-facet-hides-from-error](further-facet-hides-from-error.md) | 2 | fixed |
 | [future-charge-believed](future-charge-believed.md) | 2 | fixed |
 | [future-meter-row-hides-right-ones](future-meter-row-hides-right-ones.md) | 2 | fixed |
 | [future-reading-voids-period](future-reading-voids-period.md) | 2 | fixed |
@@ -386,6 +492,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [future-row-returns-after-a-gap](future-row-returns-after-a-gap.md) | 2 | fixed |
 | [gateway-readings-weighted-backwards](gateway-readings-weighted-backwards.md) | 2 | fixed |
 | [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
+| [going-back-drops-outages](going-back-drops-outages.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-answers-lift-deadline](held-answers-lift-deadline.md) | 2 | fixed |
@@ -394,8 +501,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [held-up-cycle-takes-older-reading](held-up-cycle-takes-older-reading.md) | 2 | fixed |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | fixed |
 | [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
+| [hung-disk-keeps-area](hung-disk-keeps-area.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
 | [hunting-taps-leave-band](hunting-taps-leave-band.md) | 2 | fixed |
+| [hurried-schedule-breaks-ramps-for-security](hurried-schedule-breaks-ramps-for-security.md) | 2 | fixed |
 | [hurried-schedule-passes-ramps](hurried-schedule-passes-ramps.md) | 2 | fixed |
 | [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
 | [import-cuts-plant](import-cuts-plant.md) | 2 | fixed |
@@ -406,13 +515,19 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [issue-replaces-other-identity](issue-replaces-other-identity.md) | 2 | fixed |
 | [jump-books-future-clips](jump-books-future-clips.md) | 2 | fixed |
 | [jump-of-a-week-idles-batteries](jump-of-a-week-idles-batteries.md) | 2 | fixed |
+| [kill-costs-failed-period-its-outputs](kill-costs-failed-period-its-outputs.md) | 2 | fixed |
 | [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | fixed |
+| [lagging-source-drops-meter-events](lagging-source-drops-meter-events.md) | 2 | fixed |
+| [large-contingency-outlasts-deadline](large-contingency-outlasts-deadline.md) | 2 | fixed |
+| [last-date-crashes-both-schedulers](last-date-crashes-both-schedulers.md) | 2 | fixed |
 | [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
 | [late-change-of-members](late-change-of-members.md) | 2 | fixed |
 | [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
 | [late-news-clamped](late-news-clamped.md) | 2 | fixed |
 | [late-pass-counts-lost-minutes](late-pass-counts-lost-minutes.md) | 2 | fixed |
+| [late-pass-has-no-outputs](late-pass-has-no-outputs.md) | 2 | fixed |
 | [late-reading-undoes-fast-meter](late-reading-undoes-fast-meter.md) | 2 | fixed |
+| [late-result-stalls-area](late-result-stalls-area.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
 | [late-tags-drop-meter-values](late-tags-drop-meter-values.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
@@ -421,27 +536,35 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
 | [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
 | [lone-future-meter-row-taken](lone-future-meter-row-taken.md) | 2 | fixed |
+| [lone-vsc-station-dropped](lone-vsc-station-dropped.md) | 2 | fixed |
 | [long-day-runs-out-of-files](long-day-runs-out-of-files.md) | 2 | fixed |
 | [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
+| [long-outage-list-stalls-new-case](long-outage-list-stalls-new-case.md) | 2 | fixed |
 | [long-week-runs-out-of-files](long-week-runs-out-of-files.md) | 2 | fixed |
 | [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
 | [lost-disk-disables-standby](lost-disk-disables-standby.md) | 2 | fixed |
 | [lost-files-cost-standby-readings](lost-files-cost-standby-readings.md) | 2 | fixed |
+| [lost-move-hides-all-history](lost-move-hides-all-history.md) | 2 | fixed |
+| [lost-object-raises-no-alarm](lost-object-raises-no-alarm.md) | 2 | fixed |
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
 | [lost-tap-changer-keeps-supply](lost-tap-changer-keeps-supply.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
 | [mat-sheds-refused-limits](mat-sheds-refused-limits.md) | 2 | fixed |
+| [mended-outputs-lack-room](mended-outputs-lack-room.md) | 2 | fixed |
 | [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
+| [missed-gate-hides-overload](missed-gate-hides-overload.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
 | [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
+| [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | fixed |
 | [new-device-has-no-point](new-device-has-no-point.md) | 2 | fixed |
+| [no-margin](no-margin.md) | 2 | fixed |
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
 | [old-date-hides-cut](old-date-hides-cut.md) | 2 | fixed |
@@ -457,17 +580,21 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outer-leaves-out-last-tap](outer-leaves-out-last-tap.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
+| [overloaded-day-outlasts-deadline](overloaded-day-outlasts-deadline.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
+| [penalties-shown-as-money](penalties-shown-as-money.md) | 2 | fixed |
 | [phantom-revocation](phantom-revocation.md) | 2 | fixed |
 | [plain-outputs-lack-room](plain-outputs-lack-room.md) | 2 | fixed |
 | [plain-outputs-pass-exchange-limit](plain-outputs-pass-exchange-limit.md) | 2 | fixed |
 | [power-cut-stops-schedulers](power-cut-stops-schedulers.md) | 2 | fixed |
 | [pp2-other-meaning](pp2-other-meaning.md) | 2 | fixed |
 | [pp3-second-tap](pp3-second-tap.md) | 2 | fixed |
+| [prepared-forecast-withdraws-outputs](prepared-forecast-withdraws-outputs.md) | 2 | fixed |
 | [prices-differ](prices-differ.md) | 2 | fixed |
 | [published-after-deadline](published-after-deadline.md) | 2 | fixed |
+| [pump-floor-counts-as-zero](pump-floor-counts-as-zero.md) | 2 | fixed |
 | [put-accepts-refused-input](put-accepts-refused-input.md) | 2 | fixed |
 | [put-accepts-unknown-feeder](put-accepts-unknown-feeder.md) | 2 | fixed |
 | [put-holds-up-folder](put-holds-up-folder.md) | 2 | fixed |
@@ -479,13 +606,16 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rated-coupler-refused](rated-coupler-refused.md) | 2 | fixed |
 | [raw-emergency-rating-dropped](raw-emergency-rating-dropped.md) | 2 | fixed |
 | [raw-plant-told-to-absorb](raw-plant-told-to-absorb.md) | 2 | fixed |
+| [reactive-study-ignores-capability-curve](reactive-study-ignores-capability-curve.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
 | [refused-list-freezes-fallback](refused-list-freezes-fallback.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
+| [refused-spike-voids-period](refused-spike-voids-period.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
+| [regulator-bank-outside-outer](regulator-bank-outside-outer.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
 | [reimported-plant-meets-old-row](reimported-plant-meets-old-row.md) | 2 | fixed |
@@ -494,21 +624,30 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
+| [resent-readings-never-refill](resent-readings-never-refill.md) | 2 | fixed |
 | [restart-in-a-tie-lifts-deadline](restart-in-a-tie-lifts-deadline.md) | 2 | fixed |
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
-| [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
+| [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed |
+| [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
+| [retired-gateway-holds-restored-pair](retired-gateway-holds-restored-pair.md) | 2 | fixed |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
+| [returned-store-told-to-pump](returned-store-told-to-pump.md) | 2 | fixed |
+| [returned-unit-ignores-its-meter](returned-unit-ignores-its-meter.md) | 2 | fixed |
+| [returning-replica-erases-last-copy](returning-replica-erases-last-copy.md) | 2 | fixed |
 | [returning-replica-revives-dead-area](returning-replica-revives-dead-area.md) | 2 | fixed |
+| [returning-unit-false-ramp-violation](returning-unit-false-ramp-violation.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
 | [right-clock-keeps-old-correction](right-clock-keeps-old-correction.md) | 2 | fixed |
 | [rigid-line-collapses-period](rigid-line-collapses-period.md) | 2 | fixed |
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
+| [rolling-restart-blocks-correction](rolling-restart-blocks-correction.md) | 2 | fixed |
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
+| [saved-evidence-hides-areas](saved-evidence-hides-areas.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
@@ -527,13 +666,21 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-start-lifts-deadline](slow-start-lifts-deadline.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
+| [spare-column-voids-old-proofs](spare-column-voids-old-proofs.md) | 2 | fixed |
+| [spare-copy-takes-over-area](spare-copy-takes-over-area.md) | 2 | fixed |
 | [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
+| [split-reading-metered-with-later-tie](split-reading-metered-with-later-tie.md) | 2 | fixed |
 | [split-slopes-cancel](split-slopes-cancel.md) | 2 | fixed |
 | [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | fixed |
+| [stale-concession-leaves-grid-insecure](stale-concession-leaves-grid-insecure.md) | 2 | fixed |
 | [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
+| [standby-hides-tie-switch](standby-hides-tie-switch.md) | 2 | fixed |
+| [standby-keeps-abandoned-proof](standby-keeps-abandoned-proof.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
+| [stated-connection-limits-block-summary](stated-connection-limits-block-summary.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
+| [statements-page-claims-fresh](statements-page-claims-fresh.md) | 2 | fixed |
 | [status-revives-dead-scheduler](status-revives-dead-scheduler.md) | 2 | fixed |
 | [still-star-taps-counted-on](still-star-taps-counted-on.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
@@ -543,8 +690,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [submit-outruns-enrolment](submit-outruns-enrolment.md) | 2 | fixed |
 | [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
 | [switching-drops-charging](switching-drops-charging.md) | 2 | fixed |
+| [takeover-forgets-failed-period](takeover-forgets-failed-period.md) | 2 | fixed |
 | [tap-range-refuses-area](tap-range-refuses-area.md) | 2 | fixed |
 | [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
+| [tap-step-refuses-ordinary-day](tap-step-refuses-ordinary-day.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
 | [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
@@ -555,14 +704,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
 | [tx-self-loop](tx-self-loop.md) | 2 | fixed |
+| [units-cannot-write-folder-stores](units-cannot-write-folder-stores.md) | 2 | fixed |
 | [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
 | [unseen-file-undoes-delivery](unseen-file-undoes-delivery.md) | 2 | fixed |
+| [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 2 | fixed |
 | [unwritten-landmark-vouches](unwritten-landmark-vouches.md) | 2 | fixed |
 | [upgrade-drops-running](upgrade-drops-running.md) | 2 | fixed |
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | fixed |
-| [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed in the upgrade's steps |
+| [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
+| [weak-parallel-line-left-insecure](weak-parallel-line-left-insecure.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [wiped-replica-joins-rehearsal](wiped-replica-joins-rehearsal.md) | 2 | fixed |
@@ -573,7 +725,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [alarm-caps-stated-error](alarm-caps-stated-error.md) | 3 | fixed |
 | [alarm-ignores-filled-gap](alarm-ignores-filled-gap.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
+| [audit-takes-twice-its-days](audit-takes-twice-its-days.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
+| [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | fixed |
@@ -582,6 +736,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
+| [console-refuses-metrics](console-refuses-metrics.md) | 3 | fixed |
 | [converter-ends-in-traceback](converter-ends-in-traceback.md) | 3 | fixed |
 | [costs-from-spreadsheet-refused](costs-from-spreadsheet-refused.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
@@ -600,10 +755,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
 | [energy-chart-mixes-units](energy-chart-mixes-units.md) | 3 | fixed |
-| [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed in the upgrade's steps |
+| [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed |
 | [enrol-hides-standing](enrol-hides-standing.md) | 3 | fixed |
 | [events-omit-gone-running](events-omit-gone-running.md) | 3 | fixed |
+| [explain-blames-slack-line](explain-blames-slack-line.md) | 3 | fixed |
 | [explain-ignores-trial](explain-ignores-trial.md) | 3 | fixed |
+| [explain-misnames-unlisted](explain-misnames-unlisted.md) | 3 | fixed |
 | [explain-misses-skip](explain-misses-skip.md) | 3 | fixed |
 | [explain-says-it-held](explain-says-it-held.md) | 3 | fixed |
 | [failed-handover-lingers](failed-handover-lingers.md) | 3 | fixed |
@@ -617,15 +774,19 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
+| [future-reading-acknowledged](future-reading-acknowledged.md) | 3 | fixed |
 | [gate-ignores-mended-area](gate-ignores-mended-area.md) | 3 | fixed |
 | [half-cents-round-both-ways](half-cents-round-both-ways.md) | 3 | fixed |
 | [handover-fails-after-move](handover-fails-after-move.md) | 3 | fixed |
+| [handover-ignores-standbys-refusal](handover-ignores-standbys-refusal.md) | 3 | fixed |
 | [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | fixed |
+| [handover-waits-for-misdated-gate](handover-waits-for-misdated-gate.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
 | [healthy-schedule-falls-short](healthy-schedule-falls-short.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
 | [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
 | [idle-strangers-evict-master](idle-strangers-evict-master.md) | 3 | fixed |
+| [ignored-charge-raises-no-bad-input](ignored-charge-raises-no-bad-input.md) | 3 | fixed |
 | [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
 | [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | fixed |
 | [import-refuses-more-labels](import-refuses-more-labels.md) | 3 | fixed |
@@ -637,6 +798,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [jump-withdraws-silently](jump-withdraws-silently.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
+| [large-equivalent-refused](large-equivalent-refused.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
@@ -646,10 +808,16 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [long-lead-burst](long-lead-burst.md) | 3 | fixed |
 | [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
 | [lossless-transformer-refused](lossless-transformer-refused.md) | 3 | fixed |
+| [lossy-old-summary-refused](lossy-old-summary-refused.md) | 3 | fixed |
+| [lost-network-keeps-area](lost-network-keeps-area.md) | 3 | fixed |
+| [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 3 | fixed |
 | [lost-standby-still-counted](lost-standby-still-counted.md) | 3 | fixed |
+| [meter-chart-invents-plan](meter-chart-invents-plan.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
+| [new-tie-withdraws-outputs](new-tie-withdraws-outputs.md) | 3 | fixed |
+| [newer-network-fakes-missed-input](newer-network-fakes-missed-input.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
@@ -674,15 +842,20 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
+| [regulator-excuses-any-tolerance](regulator-excuses-any-tolerance.md) | 3 | fixed |
 | [rehearsal-learner-blocks-restart](rehearsal-learner-blocks-restart.md) | 3 | fixed |
 | [released-area-called-revoked](released-area-called-revoked.md) | 3 | fixed |
+| [removed-list-acts-after-three-seconds](removed-list-acts-after-three-seconds.md) | 3 | fixed |
 | [removed-replica-called-lost](removed-replica-called-lost.md) | 3 | fixed |
 | [removed-replica-ousts-by-relay](removed-replica-ousts-by-relay.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
+| [restart-admits-refused-forecast](restart-admits-refused-forecast.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
+| [restored-registry-strands-switch](restored-registry-strands-switch.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
+| [rolled-back-archive-store-gets-no-pages](rolled-back-archive-store-gets-no-pages.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
 | [second-startdt-sends-no-image](second-startdt-sends-no-image.md) | 3 | fixed |
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
@@ -698,6 +871,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [statement-ignores-named-zone](statement-ignores-named-zone.md) | 3 | fixed |
+| [status-buries-live-schedulers](status-buries-live-schedulers.md) | 3 | fixed |
 | [steady-value-stops-meter](steady-value-stops-meter.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
@@ -711,12 +885,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |
+| [tools-ignore-live-lists](tools-ignore-live-lists.md) | 3 | fixed |
 | [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | fixed |
 | [twins-count-as-a-loop](twins-count-as-a-loop.md) | 3 | fixed |
 | [twins-take-turns](twins-take-turns.md) | 3 | fixed |
 | [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
 | [unanswered-start-idles-batteries](unanswered-start-idles-batteries.md) | 3 | fixed |
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
+| [unsafe-band-stays-healthy](unsafe-band-stays-healthy.md) | 3 | fixed |
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
 | [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
 | [unstarted-area-delays-every-gate](unstarted-area-delays-every-gate.md) | 3 | fixed |
@@ -730,5 +906,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [watch-sleeps-through-new-fallback](watch-sleeps-through-new-fallback.md) | 3 | fixed |
 | [week-gap-loses-its-paid-periods](week-gap-loses-its-paid-periods.md) | 3 | fixed |
 | [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
+| [wind-curve-loses-all-q](wind-curve-loses-all-q.md) | 3 | fixed |
 | [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |
 | [wiped-while-comparing-clocks](wiped-while-comparing-clocks.md) | 3 | fixed |

@@ -13,7 +13,7 @@ mod lists;
 mod orders;
 mod recall;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -97,6 +97,8 @@ pub struct Record {
     pub own_switches: Vec<Switch>,
     /// Only one of two copies keeps it.
     pub proved: Option<Arc<Proved>>,
+    /// Those that came into the config while it was kept, so that it has missed no news of them.
+    pub added_ties: BTreeSet<String>,
 }
 
 /// Variants are stored by their place, so a new one goes last.
@@ -141,6 +143,7 @@ pub enum Entry {
     Delivered(String, Option<Arc<Logged>>),
     OwnSwitches(Vec<Switch>),
     News(News),
+    AddedTies(BTreeSet<String>),
 }
 
 impl Entry {
@@ -177,6 +180,7 @@ impl Default for Record {
             deliveries: Arc::default(),
             own_switches: Vec::new(),
             proved: None,
+            added_ties: BTreeSet::new(),
         }
     }
 }
@@ -208,6 +212,7 @@ impl Record {
             Entry::Switches(switches) => self.switches = switches,
             Entry::News(news) => self.news = news,
             Entry::Pins(pins) => self.pins = pins,
+            Entry::AddedTies(ties) => self.added_ties = ties,
             Entry::Points(points) => self.points = points,
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
@@ -250,6 +255,7 @@ impl Record {
             Entry::News(self.news.clone()),
             Entry::Pins(self.pins.clone()),
             Entry::Points(self.points.clone()),
+            Entry::AddedTies(self.added_ties.clone()),
             Entry::Switches(self.switches.clone()),
             Entry::Quota(self.quota.0, self.quota.1),
             Entry::Mistimed(self.mistimed_until),

@@ -161,6 +161,7 @@ impl State {
         state.booking.sealed = start.sealed.filter(|_| !start.is_behind);
         let (edited, forecast) = (state.edited_ties(), state.record.recall.forecast());
         state.begin_forecasts();
+        state.note_added_ties(&edited);
         for revision in start.revisions {
             // Such a tie is meant for the folder's network, and not for the one that was saved.
             state.unpin(&edited);

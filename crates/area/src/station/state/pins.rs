@@ -32,6 +32,19 @@ impl State {
         edited.map(|it| it.0).collect()
     }
 
+    pub(super) fn note_added_ties(&mut self, edited: &[String]) {
+        let is_fresh = self.record.writer == 0;
+        let may_be_old = |tie| is_fresh || self.record.pins.keys().any(|it| it.0 == user_of(tie));
+        let added = self.config.ties.iter().filter(|it| {
+            self.record.added_ties.contains(&it.tie)
+                || edited.contains(&user_of(it)) && !may_be_old(it)
+        });
+        let added = BTreeSet::from_iter(added.map(|it| it.tie.clone()));
+        if added != self.record.added_ties {
+            self.note(Entry::AddedTies(added));
+        }
+    }
+
     /// Uses the bindings, and notes what that changes. Each user must forget its own.
     pub(super) fn bind<T>(&mut self, work: impl FnOnce(&mut Bindings) -> T) -> T {
         let mut bindings = Bindings::from(self.record.pins.clone());

@@ -159,6 +159,9 @@ impl State {
                 "tie {tie} is not enrolled, and was last {}, unlike its branch in the network file",
                 if is_closed { "closed" } else { "open" }
             )),
+            None if !self.record.added_ties.contains(tie) => Err(format!(
+                "tie {tie} is not enrolled, and it isn't known how it last stood"
+            )),
             _ => Ok(()),
         }
     }

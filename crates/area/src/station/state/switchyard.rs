@@ -13,7 +13,9 @@ use inbox::Snapshot;
 use super::State;
 use crate::station::inputs::{Inputs, OUTAGES, Revision, SWITCHING};
 use crate::station::record::Entry;
-use crate::station::telecontrol::{Point, PointId, PointKind, Points, Receipt, Row, Switchgear};
+use crate::station::telecontrol::{
+    LastMove, Point, PointId, PointKind, Points, Receipt, Row, Switchgear,
+};
 use crate::status::PointStates;
 
 /// Listed with the refused files while a point leaves the network in doubt.
@@ -81,12 +83,12 @@ impl State {
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
         let is_up_to_date = match self.missed_move() {
-            Some(time) => points.are_confirmed(told, time, self.time()),
+            Some(missed) => points.are_confirmed(told, missed, self.time()),
             None => !moved.is_empty(),
         };
         points.disown(told, |it| self.switchyard.heard.contains_key(it));
-        let is_retired = self.record.points.are_read() && !points.are_read();
-        if is_up_to_date || is_retired && self.missed_move().is_none() {
+        let are_others = self.record.points.read() != points.read();
+        if is_up_to_date || are_others && self.missed_move().is_none() {
             points.note_move(
                 self.record.writer,
                 self.time(),
@@ -135,7 +137,12 @@ impl State {
                 let confirmed = point.state.confirmed;
                 let after = compared.map_or(confirmed, |it| it.max(confirmed));
                 let by = self.time().max(after + Duration::from_nanos(1));
-                point.row = Row::between(subject.row, after, by);
+                // A state holds until its source says otherwise, so it may have outlasted such a row.
+                let says_in = subject.row == Some(id.kind != PointKind::Outage);
+                point.row = match says_in && self.is_vouched_for(id) {
+                    true => Row::between(subject.row, jiff::Timestamp::MIN, by),
+                    false => Row::between(subject.row, after, by),
+                };
             }
         }
         self.switchyard.compared_at = Some(self.now.steady);
@@ -215,7 +222,7 @@ impl State {
     }
 
     pub(super) fn check_points(&self) -> Result<(), String> {
-        if let Some(time) = self.missed_move() {
+        if let Some(time) = self.missed_move().map(|it| it.at) {
             return Err(format!(
                 "this copy lacks a point's move of {time:.0}. Run its gateway until every point has had a \
                  good state, or once with the others' `used` at 0"
@@ -225,11 +232,11 @@ impl State {
         doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
     }
 
-    /// When the registry says that a point last moved, if the record lacks that.
-    fn missed_move(&self) -> Option<jiff::Timestamp> {
+    /// The registry's last move of a point, if the record lacks that.
+    fn missed_move(&self) -> Option<LastMove> {
         let last = self.dating.witnessed.points?;
         let points = &self.record.points;
-        (Some(last) > points.last_move && (last.has_points || points.are_read())).then_some(last.at)
+        (Some(last) > points.last_move && (last.count + points.read().len() > 0)).then_some(last)
     }
 
     /// A restart would go back to the network before it.

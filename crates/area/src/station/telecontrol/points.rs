@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use summary::Digest;
 
 use super::{PointId, PointState, Row, Switchgear};
 
@@ -23,7 +24,9 @@ pub struct LastMove {
     /// It goes first, since a copy that was cut off can see a later move and miss its successor's.
     incarnation: u64,
     pub at: Timestamp,
-    pub has_points: bool,
+    /// How many points were then read, and which.
+    pub count: usize,
+    ids: Digest,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -32,6 +35,8 @@ pub struct Point {
     /// The gateway that brought that state, and those whose points files have it.
     bringer: String,
     pub gateways: BTreeSet<String>,
+    /// Those that have said that they leave it unused. Each is with whether another has read it since.
+    unused_by: BTreeMap<String, bool>,
     pub row: Row,
     /// The element that its name first meant.
     pub meant: Option<grid::Identity>,
@@ -53,6 +58,8 @@ impl Points {
                 continue;
             };
             point.gateways.insert(told.gateway.clone());
+            point.unused_by.remove(&told.gateway);
+            point.unused_by.values_mut().for_each(|it| *it = true);
             // One gateway's words come in order, whatever the clock has done between them.
             let is_later = |it: &PointState| {
                 it.confirmed > point.state.confirmed
@@ -69,8 +76,10 @@ impl Points {
         moved
     }
 
-    pub fn are_read(&self) -> bool {
-        self.states.values().any(|it| !it.gateways.is_empty())
+    /// Those that some gateway reads.
+    pub fn read(&self) -> Vec<&PointId> {
+        let read = self.states.iter().filter(|it| !it.1.gateways.is_empty());
+        read.map(|it| it.0).collect()
     }
 
     /// The last move must rise though the clock is set back.
@@ -79,17 +88,23 @@ impl Points {
         self.last_move = Some(LastMove {
             incarnation: last.map_or(incarnation, |it| incarnation.max(it.incarnation)),
             at: last.map_or(now, |it| now.max(it.at + SignedDuration::from_nanos(1))),
-            has_points: self.are_read(),
+            count: self.read().len(),
+            ids: digest(&self.read()),
         });
     }
 
-    /// Whether the sources have sent each of a gateway's points since `time`.
-    pub fn are_confirmed(&self, told: &Switchgear, time: Timestamp, now: Timestamp) -> bool {
-        told.points.iter().all(|reading| {
-            let known = self.states.get(&reading.id);
-            known.is_some_and(|it| it.state.confirmed >= time)
-                || reading.is_believed && time > now + MOST_AHEAD
-        })
+    /// Whether the sources have sent every point of a missed move since. If the points files have changed,
+    /// as many must be accounted for, and all of this gateway's.
+    pub fn are_confirmed(&self, told: &Switchgear, missed: LastMove, now: Timestamp) -> bool {
+        let is_confirmed = |id: &PointId| {
+            let is_believed = || told.points.iter().any(|it| it.id == *id && it.is_believed);
+            (self.states.get(id)).is_some_and(|it| it.state.confirmed >= missed.at)
+                || missed.at > now + MOST_AHEAD && is_believed()
+        };
+        let confirmed = Vec::from_iter(self.read().into_iter().filter(|it| is_confirmed(it)));
+        digest(&confirmed) == missed.ids
+            || confirmed.len() + told.dropped.len() >= missed.count
+                && told.points.iter().all(|it| is_confirmed(&it.id))
     }
 
     /// Takes a gateway's name off the points that it no longer has. Of the others that had such a point,
@@ -103,11 +118,19 @@ impl Points {
                 it.id.kind == id.kind && (it.id.name == id.name || it.id.address == id.address)
             });
             // A gateway that has moved has another name.
-            if !is_awaited && (point.gateways.remove(&told.gateway) || told.dropped.contains(id)) {
+            if !is_awaited
+                && (point.gateways.remove(&told.gateway)
+                    || told.dropped.contains(id)
+                        && !*point.unused_by.entry(told.gateway.clone()).or_default())
+            {
                 point.gateways.retain(|it| running(it));
             }
         }
     }
+}
+
+fn digest(ids: &[&PointId]) -> Digest {
+    Digest::of(&postcard::to_stdvec(ids).expect("it is plain data"))
 }
 
 impl Point {
@@ -116,6 +139,7 @@ impl Point {
             state,
             bringer: gateway.into(),
             gateways: [gateway.into()].into(),
+            unused_by: BTreeMap::new(),
             row: Row::NONE,
             meant: None,
         }
