@@ -20,6 +20,8 @@ The [docs](../README.md) describe the present.
 | | [converter](converter.md) | How other programs' grids become a case |
 | | [gateway-points](gateway-points.md) | Points are kept apart from the files |
 | | [meter-readings](meter-readings.md) | Who keeps meter rows, and which mean stands |
+| | [deliveries](deliveries.md) | A log of deliveries, and one order for them |
+| | [renumbering](renumbering.md) | Knowing a bus again, and stricter readers |
 | | [generator](generator.md) | What synthetic areas look like |
 | | [power-flow](power-flow.md) | Which power flow, and its speed |
 | Proofs | [certificate](certificate.md) | How a cell is proved |
@@ -58,6 +60,9 @@ The [docs](../README.md) describe the present.
 | | [stretches](stretches.md) | How an easy day is walked, and what else was tried for a storm's time |
 | Areas | [area](area.md) | The area process |
 | | [station](station.md) | The station as a state machine |
+| | [station-rules](station-rules.md) | Four rules for its outputs |
+| | [seal](seal.md) | Telling a stop from a rollback |
+| | [outputs-proved-afresh](outputs-proved-afresh.md) | When outputs need a proof of their own |
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
 | | [standby-inputs](standby-inputs.md) | Which of two copies has the newer inputs |
 | | [last-resort](last-resort.md) | Which outputs may stay when a store's charge is in doubt |
@@ -87,6 +92,7 @@ The [docs](../README.md) describe the present.
 | | [idle-clients](idle-clients.md) | What idle clients cost |
 | | [renewal](renewal.md) | Renewing certificates with the authority's key offline |
 | | [console](console.md) | The console |
+| | [last-copies](last-copies.md) | What must be read before a copy is deleted |
 | Scheduler | [scheduler](scheduler.md) | The optimiser |
 | | [transmission](transmission.md) | The transmission grid's model |
 | | [solve](solve.md) | The solve's roofline, and starting before the gate |
@@ -99,6 +105,9 @@ The [docs](../README.md) describe the present.
 | | [no-margin](no-margin.md) | Why a schedule keeps no room for an area's tolerance |
 | | [contingencies](contingencies.md) | Preventive N-1 in AC |
 | | [both-solve](both-solve.md) | Whether the standby solves too |
+| | [carried-limits](carried-limits.md) | What a cycle may carry to the next |
+| | [stopgap](stopgap.md) | A schedule that contingencies can't make late |
+| | [late-changes](late-changes.md) | Changes that come faster than solves |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
 | | [fault-tests](fault-tests.md) | What the drills found |
 | | [simulation](simulation.md) | The seeded simulation |

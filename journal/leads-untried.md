@@ -4,7 +4,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 
 | part | lead | from |
 | --- | --- | --- |
-| Area | One forecast changes the running row, the next drops it, and a kill comes before the first is saved. The older row comes back, as if the area had been down | Reading |
 | Standby | An input stays dated too late if its process ended on a fast clock, and the next learns the time only after that date | Reading |
 | | Soon after a start, a standby's alarm twice named a proof that had just been removed | Seen |
 | Inputs | `import` read a `time` column of `01.06.2027 00:00` as German time outside SimBench, let a column with no offset overrule a zoned index, and took hourly rows under `Time` for quarter-hours | Seen once each |
@@ -12,9 +11,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Scheduler | `study --save` takes an area's limits from its present enrolment | Reading |
 | Drills | `a_slowed_area_saves_nothing_in_time_but_still_reports` failed on a busy machine. A slowed area is never stopped while another of its threads waits for a core | Seen once in nine runs |
 | | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
-| Inputs | Renumbered buses are noticed only in an area's network, and only where buses have names | Reading |
-| Proofs | Evidence that names an earlier release passes an audit on that release's reading of the files, with a warning. Archives need that, and nothing shows which release made it | Reading |
-| | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
+| Proofs | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
 | Optimiser | Where prices are negative, as at night on 6,470 buses, `cost_lower_bound` is true but below zero, and says nothing | Seen |
 | Scheduler | With a violation on a large grid, both schedulers search on after publishing. A start that has begun can't be cancelled, so it may slow the next solve | Reading |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
@@ -22,3 +19,14 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
+| Ties | `simulate --plant --rough --standby --first 10580 --seeds 1` ends with a disputed tie and no outputs. The successor may report an old switch again | Seen |
+| Gateway | It drops its oldest meter samples at 4,000, which are the paid ones. An area drops a gateway's backlog if a later reading stands | Reading |
+| | A source with `name` is dialled in the clear if there is no `[tls]` | Seen |
+| Payments | A buyer from before the upgrade from 0.4.0 can fill the seller's gaps. A statement after a whole fleet's backfill is unmeasured | Reading |
+| Deliveries | A process that gets no inotify instance can miss that its folder was restored | Seen once |
+| | A scheduler's `meter.csv` with no reading in the period before is ignored with no alarm | Reading |
+| Area | The syncs of the meter log and the inbox have no deadline. Nothing removes its files in `/dev/shm` | Reading |
+| | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
+| Scheduler | On national grids, the stopgap takes cores and memory from the first solve | Reading |
+| Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
+| Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |

@@ -11,44 +11,70 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [backup-strands-last-copy](backup-strands-last-copy.md) | 1 | open |
 | [clients-drift-into-rehearsal](clients-drift-into-rehearsal.md) | 1 | open |
 | [clock-blip-skips-a-day](clock-blip-skips-a-day.md) | 1 | open |
+| [found-file-misordered](found-file-misordered.md) | 1 | open |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
 | [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | open |
+| [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | open |
 | [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | open |
+| [seeded-store-is-never-read](seeded-store-is-never-read.md) | 1 | open |
+| [abandoned-proof-displaces-right-one](abandoned-proof-displaces-right-one.md) | 2 | open |
+| [bad-sector-stops-standbys-archive](bad-sector-stops-standbys-archive.md) | 2 | open |
 | [dead-area-hides-avoidable-overload](dead-area-hides-avoidable-overload.md) | 2 | open |
 | [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
+| [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | open |
+| [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | open |
 | [enrol-replaces-held-reading](enrol-replaces-held-reading.md) | 2 | open |
+| [fast-prover-has-last-word](fast-prover-has-last-word.md) | 2 | open |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | open |
+| [gateway-has-no-revocation](gateway-has-no-revocation.md) | 2 | open |
+| [gateway-link-loss-unseen](gateway-link-loss-unseen.md) | 2 | open |
 | [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
+| [old-disk-standby-expires](old-disk-standby-expires.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
 | [q-of-u-plant-outside-outer](q-of-u-plant-outside-outer.md) | 2 | open |
+| [ramps-dropped-past-10000-buses](ramps-dropped-past-10000-buses.md) | 2 | open |
 | [regulator-step-underrated](regulator-step-underrated.md) | 2 | open |
-| [skip-has-no-limit](skip-has-no-limit.md) | 2 | open |
+| [restore-locks-out-standby](restore-locks-out-standby.md) | 2 | open |
+| [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | open |
+| [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | open |
+| [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | open |
+| [upgrade-freezes-half-read-period](upgrade-freezes-half-read-period.md) | 2 | open |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | open |
 | [claim-ignores-answered-heartbeats](claim-ignores-answered-heartbeats.md) | 3 | open |
+| [collapse-limit-too-low](collapse-limit-too-low.md) | 3 | open |
 | [coverage-fell](coverage-fell.md) | 3 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [early-gate-falls-back](early-gate-falls-back.md) | 3 | open |
+| [ended-forecast-stays-healthy](ended-forecast-stays-healthy.md) | 3 | open |
 | [far-follower-hastens-takeover](far-follower-hastens-takeover.md) | 3 | open |
 | [hopeless-reserve-still-costs-others](hopeless-reserve-still-costs-others.md) | 3 | open |
 | [idle-plant-makes-grid-insecure](idle-plant-makes-grid-insecure.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
+| [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
+| [missed-setpoint-never-told](missed-setpoint-never-told.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [put-accepts-moved-branch](put-accepts-moved-branch.md) | 3 | open |
+| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
 | [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | open |
-| [seller-denied-its-statement](seller-denied-its-statement.md) | 3 | open |
+| [scheduler-metrics-show-old-schedule](scheduler-metrics-show-old-schedule.md) | 3 | open |
+| [secure-label-hides-lost-load](secure-label-hides-lost-load.md) | 3 | open |
+| [sound-old-backup-called-damaged](sound-old-backup-called-damaged.md) | 3 | open |
+| [store-outage-ends-backups-pruning](store-outage-ends-backups-pruning.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
+| [verifier-refuses-busbar-capacitor](verifier-refuses-busbar-capacitor.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
@@ -147,6 +173,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [half-changed-members-forget](half-changed-members-forget.md) | 1 | fixed |
 | [half-filled-store-passes-for-whole](half-filled-store-passes-for-whole.md) | 1 | fixed |
 | [half-written-file-believed](half-written-file-believed.md) | 1 | fixed |
+| [handover-forgets-rows](handover-forgets-rows.md) | 1 | fixed |
 | [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
 | [horizon-lets-backup-go-back](horizon-lets-backup-go-back.md) | 1 | fixed |
@@ -226,6 +253,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [open-tertiary-drops-transformer](open-tertiary-drops-transformer.md) | 1 | fixed |
 | [operator-reads-grid-figures](operator-reads-grid-figures.md) | 1 | fixed |
 | [other-end-overrules-open-row](other-end-overrules-open-row.md) | 1 | fixed |
+| [other-gateway-ends-wiped-hold](other-gateway-ends-wiped-hold.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
 | [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
 | [outputs-only-safe-mid-band](outputs-only-safe-mid-band.md) | 1 | fixed |
@@ -233,11 +261,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outputs-rewritten](outputs-rewritten.md) | 1 | fixed |
 | [overdraw-paid-as-delivery](overdraw-paid-as-delivery.md) | 1 | fixed |
 | [override-picks-trial](override-picks-trial.md) | 1 | fixed |
+| [overruled-row-closes-breaker](overruled-row-closes-breaker.md) | 1 | fixed |
 | [owed-move-overrules-later-row](owed-move-overrules-later-row.md) | 1 | fixed |
 | [own-move-hides-missed-move](own-move-hides-missed-move.md) | 1 | fixed |
 | [own-report-overrules-tripped-tie](own-report-overrules-tripped-tie.md) | 1 | fixed |
 | [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
 | [passes-on-replaced-forecast](passes-on-replaced-forecast.md) | 1 | fixed |
+| [pause-brings-back-old-row](pause-brings-back-old-row.md) | 1 | fixed |
 | [paused-gateway-recloses-breaker](paused-gateway-recloses-breaker.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
 | [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
@@ -269,6 +299,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removal-undoes-later-delivery](removal-undoes-later-delivery.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed |
+| [renewal-cuts-off-old-gateway](renewal-cuts-off-old-gateway.md) | 1 | fixed |
 | [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
 | [renumbering-unnoticed](renumbering-unnoticed.md) | 1 | fixed |
 | [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
@@ -287,9 +318,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-moves-right-outputs](restart-moves-right-outputs.md) | 1 | fixed |
 | [restart-passes-on-stale-booking](restart-passes-on-stale-booking.md) | 1 | fixed |
 | [restart-revives-older-charge](restart-revives-older-charge.md) | 1 | fixed |
+| [restart-seals-cut-list](restart-seals-cut-list.md) | 1 | fixed |
 | [restart-with-ties-unverifiable](restart-with-ties-unverifiable.md) | 1 | fixed |
 | [restarted-majority-waits](restarted-majority-waits.md) | 1 | fixed |
 | [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
+| [restore-steps-lock-out-renewed](restore-steps-lock-out-renewed.md) | 1 | fixed |
 | [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
 | [restore-undone](restore-undone.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
@@ -351,6 +384,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stolen-key-renews-itself](stolen-key-renews-itself.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
 | [stopped-copy-loses-old-dated-file](stopped-copy-loses-old-dated-file.md) | 1 | fixed |
+| [stopped-pair-conflicts](stopped-pair-conflicts.md) | 1 | fixed |
 | [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
@@ -368,6 +402,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [takeover-forgets-moved-branch](takeover-forgets-moved-branch.md) | 1 | fixed |
 | [takeover-loses-charge-reading](takeover-loses-charge-reading.md) | 1 | fixed |
 | [takeover-loses-tie-switch](takeover-loses-tie-switch.md) | 1 | fixed |
+| [takeover-misses-repeated-forecast](takeover-misses-repeated-forecast.md) | 1 | fixed |
 | [takeover-overdraws-batteries](takeover-overdraws-batteries.md) | 1 | fixed |
 | [taps-run-out](taps-run-out.md) | 1 | fixed |
 | [tertiary-shunts-left-out](tertiary-shunts-left-out.md) | 1 | fixed |
@@ -390,6 +425,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unreadable-delivery-overwritten](unreadable-delivery-overwritten.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
+| [unused-row-erases-others-point](unused-row-erases-others-point.md) | 1 | fixed |
 | [unwritable-outputs-go-unbooked](unwritable-outputs-go-unbooked.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed |
 | [upgrade-fills-gap-from-one-row](upgrade-fills-gap-from-one-row.md) | 1 | fixed |
@@ -399,6 +435,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [watt-series-skews-responses](watt-series-skews-responses.md) | 1 | fixed |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | fixed |
 | [wipe-forgets-open-breaker](wipe-forgets-open-breaker.md) | 1 | fixed |
+| [wipe-forgets-removed-tie](wipe-forgets-removed-tie.md) | 1 | fixed |
 | [wipe-lets-stale-point-overrule-row](wipe-lets-stale-point-overrule-row.md) | 1 | fixed |
 | [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
@@ -536,6 +573,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
 | [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
 | [lone-future-meter-row-taken](lone-future-meter-row-taken.md) | 2 | fixed |
+| [lone-moved-replica-is-forgotten](lone-moved-replica-is-forgotten.md) | 2 | fixed |
 | [lone-vsc-station-dropped](lone-vsc-station-dropped.md) | 2 | fixed |
 | [long-day-runs-out-of-files](long-day-runs-out-of-files.md) | 2 | fixed |
 | [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
@@ -601,6 +639,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [put-takes-older-reading](put-takes-older-reading.md) | 2 | fixed |
 | [python-short-timeout-sticks](python-short-timeout-sticks.md) | 2 | fixed |
 | [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
+| [quick-restarts-hide-dead-area](quick-restarts-hide-dead-area.md) | 2 | fixed |
 | [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
 | [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | fixed |
 | [rated-coupler-refused](rated-coupler-refused.md) | 2 | fixed |
@@ -655,6 +694,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
 | [silent-replica-defeats-clock-check](silent-replica-defeats-clock-check.md) | 2 | fixed |
+| [skip-has-no-limit](skip-has-no-limit.md) | 2 | fixed |
 | [skip-orphans-readings](skip-orphans-readings.md) | 2 | fixed |
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
@@ -668,6 +708,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
 | [spare-column-voids-old-proofs](spare-column-voids-old-proofs.md) | 2 | fixed |
 | [spare-copy-takes-over-area](spare-copy-takes-over-area.md) | 2 | fixed |
+| [spare-point-holds-wiped-area](spare-point-holds-wiped-area.md) | 2 | fixed |
 | [split-busbars-miss](split-busbars-miss.md) | 2 | fixed |
 | [split-reading-metered-with-later-tie](split-reading-metered-with-later-tie.md) | 2 | fixed |
 | [split-slopes-cancel](split-slopes-cancel.md) | 2 | fixed |
@@ -677,6 +718,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
 | [standby-hides-tie-switch](standby-hides-tie-switch.md) | 2 | fixed |
 | [standby-keeps-abandoned-proof](standby-keeps-abandoned-proof.md) | 2 | fixed |
+| [standby-restart-lets-renewal-end-link](standby-restart-lets-renewal-end-link.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
 | [stated-connection-limits-block-summary](stated-connection-limits-block-summary.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
@@ -859,6 +901,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
 | [second-startdt-sends-no-image](second-startdt-sends-no-image.md) | 3 | fixed |
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
+| [seller-denied-its-statement](seller-denied-its-statement.md) | 3 | fixed |
 | [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
@@ -898,6 +941,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unstarted-area-delays-every-gate](unstarted-area-delays-every-gate.md) | 3 | fixed |
 | [unwritable-landmark-stays-healthy](unwritable-landmark-stays-healthy.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
+| [upgrade-denies-renewed-seller](upgrade-denies-renewed-seller.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
 | [verifier-refuses-curves](verifier-refuses-curves.md) | 3 | fixed |
 | [verifier-refuses-play](verifier-refuses-play.md) | 3 | fixed |
