@@ -23,3 +23,18 @@ A model tester showed 108.8% on a line, with exact forecasts and an area that ke
 - The shares come from the idle grid's Jacobian, once for each run of periods with the same equipment, plus a tenth. Taking them from the schedule would need a second solve.
 - The room is a soft limit, and violations are still measured from the true rating. Lowering the case's ratings would have published false overloads, and changed the digest under which guards are carried.
 - No claim takes more than half of a rating.
+
+## Margins must give way
+
+It was a wrong guess that a soft margin does no harm. Two margins in series outweigh one real limit, and one outweighs a guard
+([the bug](bugs/margin-causes-overload.md)). Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| A second, cheaper limit on each branch and guard | Enough cheap margins still outweigh a real limit, and every step has twice the limits |
+| Solve without margins first | Every day with a full branch takes two solves |
+| Cut each margin to the room that such a solve leaves | That solve fills the very branches that need the room |
+| **Solve with them, and compare only if something is broken** | Chosen. A lawful and secure day takes one solve, as before |
+
+Where the solve without margins does better, the harmed periods give up the margins that were entered, or kept at more than any
+generator's price. If there are none, they give up all. After four such solves, one on a large grid, or in haste, the schedule without margins stands.

@@ -13,7 +13,7 @@ use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
-use crate::margin::set_margins;
+use crate::margin::{Margins, margins, where_harmless};
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
 use crate::ramp::Warm;
 use crate::search::search;
@@ -71,9 +71,28 @@ pub fn optimise_from(
     most_threads: usize,
     haste: Hurry,
 ) -> Outcome {
-    with_fresh_limits(grid, rules, haste, |rules| {
-        optimise_as_taught(leads, grid, rules, outlooks, areas, most_threads, haste)
+    let threads = useful_threads(grid, areas).min(most_threads);
+    let margins = margins(grid, rules, outlooks, areas, threads);
+    where_harmless(grid, margins, haste, |margins, effort, haste| {
+        with_fresh_limits(grid, rules, haste, |rules| {
+            optimise_as_taught(
+                leads,
+                grid,
+                rules,
+                (outlooks, margins),
+                areas,
+                threads,
+                (effort, haste),
+            )
+        })
     })
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effort {
+    /// Only the ordinary solve, whatever limits that breaks.
+    Trial,
+    Full,
 }
 
 /// It trusts all that the rules carry from the last cycle.
@@ -81,14 +100,16 @@ fn optimise_as_taught(
     leads: &Leads,
     grid: &Transmission,
     rules: &Rules,
-    outlooks: &[Outlook],
+    (outlooks, margins): (&[Outlook], &[Margins]),
     areas: &[Area],
-    most_threads: usize,
-    haste: Hurry,
+    threads: usize,
+    (effort, haste): (Effort, Hurry),
 ) -> Outcome {
-    Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
+    Crew::with(threads, |crew| {
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
-        set_margins(crew, grid, rules, areas, &mut outlooks);
+        for (outlook, margins) in outlooks.iter_mut().zip(margins) {
+            outlook.margins = margins.clone();
+        }
         let last = set_watches(crew, grid, rules, &mut outlooks);
         let weighted = |outlooks: &[Conditions], weight: f64, haste: Hurry| {
             let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
@@ -107,7 +128,7 @@ fn optimise_as_taught(
                 )
             });
             let mut answer = Answer::new(first);
-            if !answer.schedule().is_lawful() {
+            if effort == Effort::Full && !answer.schedule().is_lawful() {
                 lessen_violation(
                     &day,
                     areas,
@@ -128,6 +149,9 @@ fn optimise_as_taught(
         let once = |outlooks: &[Conditions]| weighted(outlooks, 1.0, haste);
         let solve = |outlooks: &[Conditions]| {
             let (mut best, mut losses, mut has_conceded) = once(outlooks);
+            if effort == Effort::Trial {
+                return best;
+            }
             // A large grid isn't solved again for security, unless the last cycle secured more.
             let is_new = |it: &summary::Verdict| !last.unsecured.contains(&it.contingency);
             let may_secure_more = !grid.is_large() || best.security.unsecured().any(is_new);

@@ -86,6 +86,22 @@ impl Haste {
             _ => Self::None,
         }
     }
+
+    /// With a schedule in hand, another is wanted only if it balances before the haste is this great.
+    pub(crate) fn solve_before(
+        self,
+        haste: Hurry,
+        solve: impl FnOnce(Hurry) -> Outcome,
+    ) -> Option<Outcome> {
+        let own = || {
+            Some(haste())
+                .filter(|it| *it < self)
+                .unwrap_or(Self::Cancelled)
+        };
+        (haste() < self)
+            .then(|| solve(&own))
+            .filter(|it| haste() < self && it.ending != Ending::Failed)
+    }
 }
 
 /// Asked between steps, from any thread.

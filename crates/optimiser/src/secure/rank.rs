@@ -19,17 +19,7 @@ pub fn in_order_of_rank(
     haste: Hurry,
     solve: impl Fn(f64, Hurry) -> Outcome,
 ) -> Outcome {
-    // A schedule is in hand, so another is wanted only if it is ready before then.
-    let solve_before = |end: Haste, weight: f64| {
-        let own = || {
-            Some(haste())
-                .filter(|it| *it < end)
-                .unwrap_or(Haste::Cancelled)
-        };
-        (haste() < end)
-            .then(|| solve(weight, &own))
-            .filter(|it| haste() < end && it.ending != Ending::Failed)
-    };
+    let solve_before = |end: Haste, weight| end.solve_before(haste, |own| solve(weight, own));
     // In haste, no strict solve undoes a violation that was for security's sake.
     let may_be_for_security = !rules.contingencies.is_empty()
         && first.ending == Ending::Unproven

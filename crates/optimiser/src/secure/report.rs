@@ -25,7 +25,7 @@ struct Findings {
 }
 
 /// Troubles from an overload upwards leave a contingency unsecured.
-fn gravity(trouble: &Trouble) -> f64 {
+pub fn gravity(trouble: &Trouble) -> f64 {
     match *trouble {
         Trouble::NoPowerFlow => f64::INFINITY,
         Trouble::Unchecked => SECURE.next_up(),

@@ -9,6 +9,7 @@ mod equipment;
 mod fleet;
 mod haste;
 mod large;
+mod margins;
 mod monolithic;
 mod ramps;
 mod roles;

@@ -1,6 +1,10 @@
 //! The room that each branch keeps for areas that miss their setpoints by their stated tolerances.
 //!
-//! A margin has an overload's ordinary penalty, but entering it is no violation.
+//! A margin has an overload's ordinary penalty, but entering it is no violation, and it [gives way](give_way) to real limits.
+
+mod give_way;
+
+pub use give_way::where_harmless;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +12,7 @@ use std::sync::Arc;
 use crate::crew::Crew;
 use crate::outage::{Pair, Point, Topology};
 use crate::transmission::Conditions;
-use crate::{Area, GridState, Offer, Rules, Transmission};
+use crate::{Area, GridState, Offer, Outlook, Rules, Transmission};
 
 /// Shares are those of the idle grid. This multiple allows for losses and a loaded one.
 const ALLOWANCE: f64 = 1.1;
@@ -42,17 +46,32 @@ pub fn stretch([p, q]: Pair) -> f64 {
         .midpoint((p + turned).norm_sqr().sqrt())
 }
 
-pub fn set_margins(
+/// For each period, or for none if no area has a tolerance.
+pub fn margins(
+    grid: &Transmission,
+    rules: &Rules,
+    outlooks: &[Outlook],
+    areas: &[Area],
+    threads: usize,
+) -> Vec<Margins> {
+    let tolerances = tolerances(areas);
+    if tolerances.is_empty() {
+        return Vec::new();
+    }
+    let mut outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
+    Crew::with(threads, |crew| {
+        set_margins(crew, grid, rules, &tolerances, &mut outlooks)
+    });
+    outlooks.into_iter().map(|it| it.margins).collect()
+}
+
+fn set_margins(
     crew: &Crew,
     grid: &Transmission,
     rules: &Rules,
-    areas: &[Area],
+    tolerances: &BTreeMap<usize, Vec<f64>>,
     outlooks: &mut [Conditions],
 ) {
-    let tolerances = tolerances(areas);
-    if tolerances.is_empty() {
-        return;
-    }
     let idle = GridState::idle(grid.case());
     let mut periods = Vec::from_iter(outlooks.iter_mut().enumerate());
     crew.map(
