@@ -74,7 +74,7 @@ pub enum Command {
     Changed,
     /// Judge files by this from now on, and those that were refused again.
     Horizon(Horizon),
-    Report(Report),
+    Report(Box<Report>),
     Do(Job),
 }
 

@@ -155,7 +155,7 @@ impl State {
         };
         if report != self.report {
             self.report = report.clone();
-            self.commands.push(Command::Report(report));
+            self.commands.push(Command::Report(report.into()));
         }
     }
 }
