@@ -85,7 +85,10 @@ impl Shelf {
 
     fn has(&self, name: &str) -> Result<bool> {
         let key = format!("{}/{name}", self.area);
-        Ok(block_on(self.store.get(&key, Some(0..1)))?.is_some())
+        let first = block_on(self.store.get(&key, Some(0..1)));
+        // An empty object has no first byte, and asking for it is an error.
+        let found = first.or_else(|_| self.get(name)).context(key)?;
+        Ok(found.is_some_and(|it| !it.is_empty()))
     }
 
     fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
@@ -195,8 +198,8 @@ impl Depot {
     pub fn tidy(&mut self) -> Result<()> {
         let (proofs, mut read_back) = (self.proofs()?, ReadBack::new());
         self.looks += 1;
-        self.audit(&proofs)?;
-        let (mut old, mut outcome) = (Vec::new(), Ok(()));
+        // An old object that can't be read must not keep new proofs out.
+        let (mut old, mut outcome) = (Vec::new(), self.audit(&proofs));
         // The newest first, since all the others may have to be sent again.
         for (modified, name) in proofs.into_iter().rev() {
             // One that can't be sent must not keep the others out.

@@ -30,17 +30,18 @@ const CONFIRM_EVERY: Duration = Duration::from_secs(10);
 impl Station {
     pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
         tokio::select! {
-                    biased;
-                    never = self.keep_stepping() => never,
-                    never = self.do_jobs(jobs, client) => never,
-                    never = self.keep_time(client) => never,
-                    never = self.keep_confirming(client) => never,
-                    never = self.keep_readings_saved() => never,
-                    never = self.keep_shipping() => never,
-        never = self.watch_proofs() => never,
-                    never = self.watch_certificate() => never,
-                    never = self.write_status() => never,
-                }
+            biased;
+            never = self.keep_stepping() => never,
+            never = self.do_jobs(jobs, client) => never,
+            never = self.keep_time(client) => never,
+            never = self.keep_confirming(client) => never,
+            never = self.keep_readings_saved() => never,
+            never = self.keep_shipping() => never,
+            never = self.keep_names_right(client) => never,
+            never = self.watch_proofs() => never,
+            never = self.watch_certificate() => never,
+            never = self.write_status() => never,
+        }
     }
 
     async fn keep_stepping(self: &Arc<Self>) -> Infallible {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use ledger::{Horizon, Ledger, Record, Shelf};
 use summary::Digest;
@@ -15,6 +16,8 @@ pub struct Held {
     /// Those that are on none of the pages.
     pub payloads: Vec<Digest>,
     pub horizon: Horizon,
+    /// Where the lookback's are among the payloads.
+    lookback: Range<usize>,
 }
 
 impl Held {
@@ -23,12 +26,20 @@ impl Held {
             pages: Vec::new(),
             payloads: archive.recent().flat_map(Record::payloads).collect(),
             horizon: ledger.horizon().clone(),
+            lookback: 0..0,
         };
         held.pages = held.unmoved(archive.links().map(|it| it.digest).collect());
         if !held.horizon.moves.is_empty() {
+            let first = held.payloads.len();
             held.payloads.extend(archive.lookback.payloads());
+            held.lookback = first..held.payloads.len();
         }
         held
+    }
+
+    /// Releases from before the lookback kept nothing that had moved.
+    pub fn drop_lookback(&mut self) {
+        self.payloads.drain(std::mem::take(&mut self.lookback));
     }
 
     /// For a snapshot's archive, and the ledger and the records that later entries have made. The

@@ -13,7 +13,7 @@ use crate::rule::Position;
 use crate::store::{Holding, Packs};
 use crate::vault::Vault;
 
-type Folder<'a> = (&'a dyn Disk, &'a Image);
+pub type Folder<'a> = (&'a dyn Disk, &'a Image);
 
 /// Whether the later log is seen to hold all the earlier one's events. It fails if it lacks one that was
 /// committed.

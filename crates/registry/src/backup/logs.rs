@@ -19,6 +19,8 @@ struct Names(u32);
 const OWN: Names = Names(LOG_FORMAT.version);
 /// Its names have no number. Earlier versions have only [`LOG_FILE`].
 const FIRST_WITH_COPIES: u32 = 5;
+/// Begins the name of a log that was set aside.
+const ASIDE: &str = "overwritten-";
 /// Where the earlier releases' log ended when the copies were written.
 const OUTDONE: Format = Format {
     name: "outdone log",
@@ -78,15 +80,25 @@ pub fn save_log(disk: &dyn Disk, image: &Image) -> Result<()> {
     Ok(())
 }
 
-/// Keeps a log whose end the cluster may have overwritten. Its payloads stay in the packs.
+/// Keeps a log that may have what the cluster and its stores lack. Its payloads stay in the packs.
 pub fn set_aside(disk: &dyn Disk, image: Image) -> Result<()> {
-    if let Some(last) = image.last() {
-        let (term, index) = (last.written_under.term, last.index);
-        let name = format!("overwritten-{term}-{index}.log");
+    if let Some(name) = name_aside(&image) {
         image.save_as(disk, &name)?;
         tracing::warn!("this log may lack the end of the last backup's, which stays in {name}");
     }
     Ok(())
+}
+
+pub fn name_aside(image: &Image) -> Option<String> {
+    let last = image.last()?;
+    let (term, index) = (last.written_under.term, last.index);
+    Some(format!("{ASIDE}{term}-{index}.log"))
+}
+
+pub fn logs_aside(disk: &dyn Disk) -> Result<Vec<String>> {
+    let mut names = other_logs(disk)?;
+    names.retain(|it| it.starts_with(ASIDE));
+    Ok(names)
 }
 
 pub fn save_sure(disk: &dyn Disk, image: &Image, committed: Option<Position>) -> Result<()> {

@@ -7,6 +7,7 @@ mod lineage;
 mod logs;
 mod moved;
 mod pruning;
+mod replacing;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -24,8 +25,11 @@ use crate::vault::{Stores, Vault};
 use copier::{Copier, Lacking};
 use lineage::{crosses_a_restore, follows};
 pub use logs::is_backup;
-use logs::{best_log, every_log, save_log, save_sure, set_aside, sure_until};
+use logs::{best_log, every_log, logs_aside, save_log, save_sure, set_aside, sure_until};
 pub use moved::note_stores;
+
+/// A version of the log.
+const FIRST_WITH_LOOKBACK: u32 = 7;
 
 /// What a backup or a restore did.
 #[derive(Debug, PartialEq)]
@@ -141,7 +145,8 @@ fn copy_once(source: &dyn Disk, target: &dyn Disk, known: &Circumstances) -> Res
             known.is_after_restore || !crosses_a_restore(&image, earlier),
             "this replica has been restored since that backup: add --after-restore if it is of the live cluster, or use a new folder for a rehearsal"
         );
-        if !is_continued {
+        let is_stored = replacing::is_stored(earlier, &vault)?;
+        if !(is_continued && is_stored) {
             set_aside(target, earlier.clone())?;
         }
     }
@@ -153,6 +158,9 @@ fn copy_once(source: &dyn Disk, target: &dyn Disk, known: &Circumstances) -> Res
     let leader = image.last().map(|last| last.written_under);
     let since = read_committed(source).filter(|it| Some(it.written_under) == leader);
     save_sure(target, &image, committed.max(since))?;
+    if let Err(error) = replacing::drop_needless_logs((source, &image), target, &vault) {
+        tracing::warn!("a log that was set aside stays: {error:#}");
+    }
     if earlier.is_none() {
         pruning::note_pruned(target, held.horizon.mark())?;
     } else if let Err(error) = pruning::prune(&copier.target, &copier.lost, &image, &vault.stores) {
@@ -186,7 +194,13 @@ fn restore_as(
     }
     let mut image = best_log(source)?.context("its log is empty or damaged")?;
     target.remove(INVENTORY_FILE)?;
-    let held = image.replay()?.held()?;
+    let mut held = image.replay()?.held()?;
+    if image.old_version.is_some_and(|it| it < FIRST_WITH_LOOKBACK) {
+        held.drop_lookback();
+    }
+    for log in logs_aside(source)? {
+        tracing::warn!("keep this backup: {log} may have history that is nowhere else");
+    }
     let mut copier = Copier::new(source, target, &held, Lacking::GoOn)?;
     copier.copy_all()?;
     // Or else it would wait for the word of every replica, and some may be gone.

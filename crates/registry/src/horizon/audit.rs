@@ -3,6 +3,7 @@
 //! The log says how far it has come, so neither a restart nor an election starts it again.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,8 +25,10 @@ impl Keeper {
         &self,
         retention: &Retention,
         paced: &Mutex<Option<usize>>,
+        has_met_stores: &AtomicBool,
     ) -> Result<()> {
         loop {
+            self.meet_stores(has_met_stores).await?;
             let (count, is_urgent, mut audit) = (self.vault())
                 .horizon(|it| (it.moves.len(), it.urgent_steps > 0, it.audit.clone()));
             if count == 0 || !self.leads() {
@@ -58,6 +61,22 @@ impl Keeper {
                 return Ok(());
             }
         }
+    }
+
+    /// Once each time that it comes to lead, since only a leader's stores are written to and audited.
+    async fn meet_stores(&self, is_done: &AtomicBool) -> Result<()> {
+        if !self.leads() {
+            is_done.store(false, Relaxed);
+        } else if !is_done.load(Relaxed) && self.are_stores_well() {
+            let has_moved = self.vault().horizon(|it| !it.moves.is_empty());
+            if has_moved && self.stores().is_any_new().await? {
+                self.doubt_stores().await?;
+            }
+            // A store that takes no writes must still be audited.
+            is_done.store(true, Relaxed);
+            self.stores().note_listed().await?;
+        }
+        Ok(())
     }
 
     async fn take_a_step(&self, count: usize, mut audit: Audit) -> Result<()> {

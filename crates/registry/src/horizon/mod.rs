@@ -9,6 +9,7 @@ mod mending;
 mod moving;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -76,10 +77,11 @@ impl Keeper {
             return;
         };
         let (memory, paced) = (tokio::sync::Mutex::default(), Mutex::default());
+        let has_met = AtomicBool::new(false);
         futures::join!(
             self.repeat(Duty::Watch, || self.watch()),
             self.repeat(Duty::Move, || self.move_what_is_due(retention)),
-            self.repeat(Duty::Audit, || self.audit(retention, &paced)),
+            self.repeat(Duty::Audit, || self.audit(retention, &paced, &has_met)),
             self.repeat(Duty::Clear, || async {
                 self.clear(&mut *memory.lock().await).await
             }),
@@ -105,7 +107,7 @@ impl Keeper {
             }
             if let count @ 1.. = horizon.urgent_steps.min(horizon.moves.len()) {
                 alarms.push(format!(
-                    "damage was mended, and {count} moves have yet to be checked for more"
+                    "a store is new or was damaged, and {count} moves have yet to be checked"
                 ));
             }
             match due.map(|due| due.saturating_sub(horizon.extent.due)) {

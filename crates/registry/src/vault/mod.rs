@@ -5,6 +5,7 @@
 //! manifests/ab/DIGEST   what one move wrote, and where in its bundles each thing is
 //! index/ab/DIGEST       a node of the tree that says which move took a digest
 //! whole/MANIFEST        this store has been filled as far as that move
+//! whole/listed          the stores that the last leader had
 //! ```
 //!
 //! Objects go by their hashes, and the log names the manifests and the index's root. So a store is
@@ -27,13 +28,12 @@ use summary::Digest;
 pub use inspection::{has_move, horizon_in};
 pub use manifest::Manifest;
 pub use shipment::Shipment;
-pub use stores::{Copies, Object, Stores};
+pub use stores::{Copies, Lost, Object, Stores};
 pub use verified::Verified;
 
 use crate::consensus::Machine;
 use crate::recent::Recent;
 use index::Node;
-use stores::Lost;
 
 /// Where the horizon comes from.
 enum Log {

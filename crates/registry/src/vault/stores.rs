@@ -26,6 +26,8 @@ const SLOW: Duration = Duration::from_secs(5);
 const REMEMBERED: Duration = Duration::from_hours(24);
 /// The audit finds any others.
 const MOST_SUSPECTS: usize = 256;
+/// The key of the names of the stores that the last leader had, one a line.
+const LISTED: &str = "whole/listed";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Object {
@@ -160,6 +162,30 @@ impl Stores {
     pub async fn mark_whole(&self, last_move: Option<Digest>) -> Result<()> {
         self.put(&marker(last_move), &marker(last_move).into())
             .await
+    }
+
+    /// Whether the last leader may have gone without one of these. Its markers could have been copied.
+    pub async fn is_any_new(&self) -> Result<bool> {
+        for store in &self.all {
+            let listed = store.get(LISTED, None).await;
+            let listed = listed
+                .with_context(|| naming(&**store))?
+                .unwrap_or_default();
+            let listed = String::from_utf8_lossy(&listed);
+            if !self.names().is_subset(&listed.lines().collect()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub async fn note_listed(&self) -> Result<()> {
+        let names = Vec::from_iter(self.names()).join("\n");
+        self.put(LISTED, &names.into()).await
+    }
+
+    fn names(&self) -> BTreeSet<&str> {
+        self.all.iter().map(|it| it.name()).collect()
     }
 
     /// A sound copy is never written over, since the write may go wrong.

@@ -69,8 +69,7 @@ impl Station {
             pair.check_waiting()?;
             let differs = |name: &str| active.get(name).is_some_and(|it| own.get(name) != Some(it));
             for Item { name, .. } in self.items(Lot::Archive, false, differs)? {
-                if let Some(other) = disk
-                    .read(&name)?
+                if let Some(other) = read_or_set_aside(&disk, &name)?
                     .map(|it| Digest::of(&it))
                     .filter(|it| *it != active[&name])
                 {
@@ -96,14 +95,15 @@ impl Station {
         let describe = |proof: Item| {
             let bytes = self.read_piece(&proof, 0..proof.length)?;
             let packs = packs.iter().filter(|it| refers_to(&bytes, &it.name));
-            Ok(Owed {
+            anyhow::Ok(Owed {
                 digest: Digest::of(&bytes),
                 packs: packs.cloned().collect(),
                 proof,
             })
         };
         let proofs = self.items(Lot::Archive, false, is_wanted)?.into_iter();
-        proofs.take(MOST_OWED).map(describe).collect()
+        // One that can no longer be read must not keep the others back.
+        Ok(proofs.flat_map(describe).take(MOST_OWED).collect())
     }
 
     /// Brings a proof from the other copy, after its pages.
@@ -164,7 +164,7 @@ impl Station {
             for pack in &owed.packs {
                 ensure!(self.has(pack)?, "the pages of {name} were pruned meanwhile");
             }
-            let is_taken = (disk.read(&name)?)
+            let is_taken = read_or_set_aside(&*disk, &name)?
                 .is_some_and(|it| it != proof && Private::decode(&name, &it).is_ok());
             let name = if is_taken {
                 name_aside(&name, owed.digest)
@@ -207,6 +207,17 @@ impl Station {
             .filter_map(|(key, it)| Some((key.0, it?)))
             .collect())
     }
+}
+
+/// Frees the name of a proof that can't be read, for the other copy's. Nothing says that they are the same.
+fn read_or_set_aside(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
+    disk.read(name).or_else(|error| {
+        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_millis();
+        let aside = format!("{name}.unreadable-{now}");
+        disk.rename(name, &aside)?;
+        tracing::warn!("the archive's {name} can't be read, and is now {aside}: {error}");
+        Ok(None)
+    })
 }
 
 fn pieces(item: &Item) -> impl Iterator<Item = Range<u64>> + use<> {

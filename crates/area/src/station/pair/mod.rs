@@ -11,6 +11,7 @@ mod merging;
 mod messages;
 #[cfg(test)]
 mod model;
+mod names;
 mod receiver;
 mod sender;
 mod shelves;
@@ -60,6 +61,10 @@ pub struct Pair {
     /// Change when there may be more to ship.
     pub proofs: watch::Sender<()>,
     pub archive: watch::Sender<()>,
+    /// A proof has come from the other copy's archive.
+    collected: tokio::sync::Notify,
+    /// Held while the archive is sent, when no name may pass to another proof.
+    names: tokio::sync::Mutex<()>,
     /// By what it lacks: since when the standby has, and why.
     lags: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_other_cut_off: AtomicBool,
@@ -85,6 +90,8 @@ impl Pair {
             outbox: watch::Sender::new((record.clone(), None)),
             proofs: watch::Sender::default(),
             archive: watch::Sender::default(),
+            collected: Default::default(),
+            names: Default::default(),
             lags: Mutex::default(),
             is_other_cut_off: false.into(),
             ahead: Mutex::default(),

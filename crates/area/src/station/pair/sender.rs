@@ -247,6 +247,10 @@ impl Station {
 
     /// Returns once neither copy lacks anything.
     async fn supply(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Result<()> {
+        let _names = match lot {
+            Lot::Proofs => None,
+            Lot::Archive => Some(pair.names.lock().await),
+        };
         loop {
             let owed = match lot {
                 Lot::Proofs => Vec::new(),
@@ -267,6 +271,7 @@ impl Station {
             }
             for proof in owed {
                 self.collect(pair, proof).await?;
+                pair.collected.notify_one();
             }
         }
     }

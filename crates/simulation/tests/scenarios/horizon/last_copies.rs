@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use protocol::Span;
+use registry::restore_state;
 
 use super::*;
 
@@ -223,10 +224,77 @@ fn a_backup_keeps_what_the_stores_have_lost_until_they_have_it_again() {
 }
 
 #[test]
+fn a_backup_keeps_its_log_until_the_stores_have_given_back_all_that_has_moved_since() {
+    let (mut world, _) = unaudited(32);
+    let backup = backup_of(&mut world);
+    age(&mut world, 6);
+    let (sound, logs) = (world.store(0).objects().clone(), logs_in(&backup));
+    for store in 0..2 {
+        (world.harm_store(store).objects()).retain(|key, _| !key.starts_with("bundles/"));
+    }
+    let refusal = back_up(&world, &backup).unwrap_err();
+    assert!(refusal.contains("may have the last copy"), "{refusal}");
+    assert!(logs_in(&backup) == logs);
+
+    // With no store to ask it keeps both logs, for as long as the loss lasts.
+    copy_state(world.disk(THREE[0]), &backup).unwrap();
+    back_up(&world, &backup).unwrap();
+    assert_eq!(logs_in(&backup).len(), logs.len() + 1);
+    (0..2).for_each(|it| world.store(it).objects().extend(sound.clone()));
+    let before = count(&backup);
+    back_up(&world, &backup).unwrap();
+    assert_eq!(logs_in(&backup).len(), logs.len());
+    assert!(count(&backup) < before);
+}
+
+#[test]
+fn a_store_that_is_listed_again_is_read_whole_whatever_its_markers_say() {
+    let (mut world, _) = unaudited(33);
+    let list = |world: &mut World, count: usize| {
+        for name in THREE {
+            world.retention(name).as_mut().unwrap().stores = world.stores()[..count].to_vec();
+            restart(world, &[name], Loss::Unsynced);
+            world.run_for(LONG);
+        }
+    };
+    list(&mut world, 1);
+    let sound = world.store(0).objects().clone();
+    world.harm_store(1).objects().clone_from(&sound);
+    (world.store(1).objects()).retain(|key, _| !key.starts_with("bundles/"));
+    list(&mut world, 2);
+    await_leave_to_remove_a_store(&mut world);
+    assert_eq!(count_lacking(world.store(1), &sound), 0);
+}
+
+fn logs_in(backup: &SimulatedDisk) -> Vec<Option<Vec<u8>>> {
+    let names = backup.list("").unwrap().into_iter();
+    let logs = names.filter(|it| it.ends_with(".log"));
+    logs.map(|it| backup.read(&it).unwrap()).collect()
+}
+
+/// Returns whether it was made. Time stands still meanwhile, so a payload that is on its way can't arrive.
+fn back_up_unless_a_payload_is_on_its_way(world: &mut World, backup: &SimulatedDisk) -> bool {
+    let (logs, made) = (logs_in(backup), back_up(world, backup));
+    let restored = restore_state(backup, &SimulatedDisk::new(0)).unwrap();
+    assert_eq!(restored.lost, []);
+    match &made {
+        Ok(made) => assert_eq!(restored.last_log_index, made.last_log_index),
+        Err(refusal) => {
+            let (named, _) = refusal.split_once(" is missing or damaged").expect(refusal);
+            let digest = named.strip_prefix("payload ").unwrap().parse().unwrap();
+            assert!(logs_in(backup) == logs);
+            let came = world.run_until(LONG, |it| holds(it, THREE[0], digest).then_some(()));
+            assert!(came.is_some(), "{refusal}");
+        }
+    }
+    made.is_ok()
+}
+
+#[test]
 fn stores_go_back_during_moves_and_backups_and_are_replaced_whenever_the_alarms_allow() {
-    (0..4_usize).into_par_iter().for_each(|seed| {
+    let made_during_moves = (0..4_usize).into_par_iter().map(|seed| {
         let (mut world, old) = unaudited(40 + seed as u64);
-        let backup = backup_of(&mut world);
+        let (backup, mut made) = (backup_of(&mut world), 0);
         for round in 0..3_usize {
             let (harmed, other) = (round % 2, 1 - round % 2);
             let before = world.store(harmed).objects().clone();
@@ -238,17 +306,16 @@ fn stores_go_back_during_moves_and_backups_and_are_replaced_whenever_the_alarms_
             let is_due = |it: &World| (it.store(harmed).objects().len() >= written).then_some(());
             world.run_until(10 * LONG, is_due).unwrap();
             *world.harm_store(harmed).objects() = before;
-            // Time stands still during a backup, so a payload that is on its way can't arrive.
-            if let Err(refusal) = back_up(&world, &backup) {
-                assert!(refusal.contains("back up another replica"), "{refusal}");
-            }
+            made += usize::from(back_up_unless_a_payload_is_on_its_way(&mut world, &backup));
             await_leave_to_remove_a_store(&mut world);
             world.harm_store(other).objects().clear();
-            back_up(&world, &backup).unwrap();
+            assert!(back_up_unless_a_payload_is_on_its_way(&mut world, &backup));
             await_leave_to_remove_a_store(&mut world);
             age(&mut world, 1);
         }
         fetch(&mut world, old).unwrap();
         assert_clean(world);
+        made
     });
+    assert!(made_during_moves.sum::<usize>() >= 6, "most were refused");
 }
