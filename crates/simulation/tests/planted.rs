@@ -183,7 +183,7 @@ fn a_move_that_is_not_read_back_is_caught() {
             objects.keys().find(|it| it.starts_with(prefix)).map(drop)
         };
         for (prefix, then) in [
-            ("whole", Condition::Forgetful),
+            ("whole/none", Condition::Forgetful),
             ("bundles", Condition::Well),
         ] {
             world.run_until(LIMIT, |it| has(it, prefix)).unwrap();
