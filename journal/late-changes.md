@@ -16,6 +16,8 @@ Only the chosen design was built.
 
 The difference from what was solved is listed as each late area's unserved power, like the exchange of an area with no bus. So the flows are true for what they carry,
 and an alarm says what they don't. A solve is better, so there are five of those first, if two thirds of the time allow.
-In the last sixth the grid's own schedule, which is most of the upload, is withheld.
+
+The first version had three mistakes. It [kept the old study of outages](bugs/amended-schedule-claims-security.md), it [stopped the solve under way](bugs/amendment-cancels-the-only-good-solve.md),
+and to shorten its last uploads it [withheld the grid's own schedule](bugs/late-amendment-drops-ramps.md).
 
 The tester's case, with a deadline of 15 s, was published after 10 s and four refusals.

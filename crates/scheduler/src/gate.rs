@@ -7,6 +7,7 @@ mod amend;
 
 use std::convert::Infallible;
 use std::future::{pending, ready};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,8 +41,6 @@ const SKIP_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_SOLVES: u32 = 5;
 /// It is also once only this share of the time is left.
 const LEFT_TO_AMEND: f64 = 1.0 / 3.0;
-/// With only this share left, it is offered without the grid's own schedule.
-const LEFT_TO_LIGHTEN: f64 = 1.0 / 6.0;
 
 /// Topics of alarms.
 const UNUSABLE: &str = "unusable";
@@ -70,11 +69,15 @@ struct Draft {
 }
 
 #[derive(Default)]
-struct Drafts {
+struct Drafts<'a> {
     count: u32,
     /// Unless it was refused for more than a refreeze.
     last: Option<Draft>,
+    /// It goes on while the last is amended, since that one may be refused for its inputs.
+    next: Option<Solving<'a>>,
 }
+
+type Solving<'a> = Pin<Box<dyn Future<Output = anyhow::Result<Draft>> + Send + 'a>>;
 
 /// From when a gate was seen closed to its deadline, if a clock sets one.
 #[derive(Clone, Copy)]
@@ -251,26 +254,30 @@ impl Gate {
         })
     }
 
-    async fn publish(
-        &self,
+    async fn publish<'a>(
+        &'a self,
         overview: &Overview,
         window: Window,
-        drafts: &mut Drafts,
+        drafts: &mut Drafts<'a>,
     ) -> anyhow::Result<()> {
         let (cycle, seen) = (overview.cycle.number, window.seen);
         let has_draft = drafts.last.is_some();
         let is_done_solving = drafts.count >= MOST_SOLVES || window.has_only(LEFT_TO_AMEND);
+        if drafts.next.is_none() && !(has_draft && is_done_solving) {
+            drafts.next = Some(Box::pin(self.draft(cycle, window)));
+        }
         let fresh = tokio::select! {
             biased;
+            Some(made) = async { Some(drafts.next.as_mut()?.await) } => Some(made),
             () = ready(()), if has_draft && is_done_solving => None,
             () = window.until_left(LEFT_TO_AMEND), if has_draft => None,
-            made = self.draft(cycle, window) => Some(made?),
             ended = self.client.watch_gate(overview) => return ended.map(drop).map_err(Into::into),
         };
         let (draft, frozen, schedule) = match fresh {
             Some(fresh) => {
+                drafts.next = None;
+                let draft = &*drafts.last.insert(fresh?);
                 drafts.count += 1;
-                let draft = &*drafts.last.insert(fresh);
                 (draft, draft.frozen.clone(), draft.schedule.clone())
             }
             None => {
@@ -286,11 +293,7 @@ impl Gate {
             outcome, unusable, ..
         } = &draft.solved.plan;
         let made_s = seen.elapsed().as_secs_f64();
-        // A smaller offer is less likely to be overtaken by the next change.
-        let lightened = match has_draft && window.has_only(LEFT_TO_LIGHTEN) {
-            true => Some(schedule.withholding_grid()),
-            false => plan::lightened(&schedule),
-        };
+        let lightened = plan::lightened(&schedule);
         let offered = lightened.as_ref().unwrap_or(&schedule);
         let deadline = self.deadline_for_registry(&overview.cycle, seen).await;
         if let Err(error) = self

@@ -5,7 +5,8 @@
 
 use ledger::{Frozen, FrozenArea};
 use summary::{
-    Basis, Element, Ending, FallbackReason, Findings, Header, Kind, Part, Schedule, Violation,
+    Basis, Element, Ending, FallbackReason, Findings, Header, Kind, Part, Schedule, Security,
+    Trouble, Verdict, Violation,
 };
 
 use crate::{Inputs, listings};
@@ -20,7 +21,7 @@ pub fn amended(
     let (grid, found) = (schedule.grid().zip(schedule.findings())).expect("it was made here");
     let listed = listings::decode(grid)?;
     let mut violations = listed.violations.unwrap_or_default();
-    let (mut parts, mut ending) = (Vec::new(), found.ending);
+    let (mut parts, mut has_moved) = (Vec::new(), false);
     for solved in schedule.parts() {
         let id = &solved.area;
         let part = (now.areas.get(id)).map(|now| refit(solved, &then.areas[id], now));
@@ -42,21 +43,44 @@ pub fn amended(
                     }));
                 }
             }
-            ending = Ending::Unproven;
+            has_moved = true;
         }
         parts.extend(part);
     }
+    let (ending, security) = match has_moved {
+        true => (
+            Ending::Unproven,
+            unchecked(listed.security, now.cycle.periods),
+        ),
+        false => (found.ending, listed.security),
+    };
     let findings = Findings {
         binding: found.binding.clone(),
-        security: found.security.clone(),
+        security: security.studied(),
         ..Findings::new(ending, found.penalty, &violations)
     };
     let header = Header {
         costs: schedule.header().costs.with(findings.totals),
         ..schedule.header().clone()
     };
-    let grid = listings::join(&listed.lists, &violations, &listed.security);
+    let grid = listings::join(&listed.lists, &violations, &security);
     Ok(Schedule::with_grid(header, parts, grid, findings))
+}
+
+/// The study was of other setpoints, so it says nothing of these.
+fn unchecked(studied: Security, periods: u32) -> Security {
+    let verdict = |name: &String| Verdict {
+        contingency: name.clone(),
+        unsecured_periods: periods,
+        period: 0,
+        trouble: Trouble::Unchecked,
+    };
+    Security {
+        verdicts: studied.names.iter().map(verdict).collect(),
+        names: studied.names,
+        carried: studied.carried,
+        ..Security::default()
+    }
 }
 
 fn refit(solved: &Part, then: &FrozenArea, now: &FrozenArea) -> Part {
