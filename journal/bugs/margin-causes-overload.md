@@ -3,7 +3,7 @@
 State: fixed. Rank 1.
 
 - **Found by:** a model tester, in the fix of [no-margin](no-margin.md). No release has it.
-- **How it showed:** A schedule overloaded a line, or left its trip unsecured, to keep room on two others for an area's tolerance.
+- **How it showed:** A schedule overloaded a line, left its trip unsecured or broke a ramp, to keep room on two other lines for an area's tolerance.
 - **Cause:** Entering a margin had an overload's penalty, in the strict solve too. That is five times a guard's.
 - **Fix:** A schedule that breaks a limit, or isn't secure, is compared with one that has no margins, limit by limit. Margins that did
   harm are given up. See [no-margin](../no-margin.md#margins-must-give-way).

@@ -12,9 +12,18 @@ use crate::search::Found;
 use crate::secure::report;
 use crate::{Area, Ending, Outcome, Violations};
 
+/// Less than this inside margins is rounding.
+const ENTERED_MVA: f64 = 0.01;
+
+fn for_margins(schedule: &Candidate) -> f64 {
+    schedule.periods.iter().flat_map(|it| it.for_margins).sum()
+}
+
 pub struct Answer {
     found: Found,
     cost_on_plan: f64,
+    /// The part of that which is for entering margins, if the plans were solved.
+    margins_on_plan: Option<f64>,
     /// The ordinary solve shows only that relief would cost more than its penalty.
     is_violation_proven: bool,
     pub is_search_put_off: bool,
@@ -23,9 +32,10 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub fn new(found: Found) -> Self {
+    pub fn new(found: Found, plans: Option<&Candidate>) -> Self {
         Self {
             cost_on_plan: found.cost_on_plan,
+            margins_on_plan: plans.map(for_margins),
             found,
             is_violation_proven: false,
             is_search_put_off: false,
@@ -82,7 +92,10 @@ impl Answer {
 
     /// A schedule that pays for dear relief is fairly compared with plans whose generators do too.
     pub fn compare_with(&mut self, strict_plans: &Candidate) {
-        self.cost_on_plan = self.cost_on_plan.max(strict_plans.cost);
+        let margins = for_margins(strict_plans);
+        if strict_plans.cost - margins > self.cost_on_plan - self.margins_on_plan.unwrap_or(0.0) {
+            (self.cost_on_plan, self.margins_on_plan) = (strict_plans.cost, Some(margins));
+        }
     }
 
     /// States its costs at the guards' ordinary penalty, if it was solved at this multiple of that.
@@ -91,6 +104,7 @@ impl Answer {
         for period in &mut best.periods {
             let more = period.insecurity * (weight.recip() - 1.0);
             period.charge_insecurity(more);
+            period.for_margins[1] /= weight;
             best.cost += more;
             bound.cost += more.min(0.0);
         }
@@ -111,22 +125,35 @@ impl Answer {
             _ => Ending::Stopped,
         };
         let security = report(day, &best);
-        let guards: f64 = best.periods.iter().map(|it| it.insecurity).sum();
-        let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
-        // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
-        let with_margins = best
+        let guards: f64 = best
             .periods
             .iter()
-            .zip(day.outlooks)
-            .filter(|it| it.1.margins.exist());
-        let aids = guards - insecurity + with_margins.map(|it| it.0.rest()).sum::<f64>();
-        let (cost, spent, penalty) = (best.cost - aids, best.spent, best.penalty() + insecurity);
+            .map(|it| it.insecurity - it.for_margins[1])
+            .sum();
+        let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
+        // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
+        let margins = for_margins(&best);
+        let aids = guards - insecurity + margins;
+        let in_penalty: f64 = best
+            .periods
+            .iter()
+            .map(|it| it.for_margins[0].min(it.penalty))
+            .sum();
+        let (cost, spent, penalty) = (
+            best.cost - aids,
+            best.spent,
+            best.penalty() - in_penalty + insecurity,
+        );
+        // Unsolved plans are valued at the schedule's prices. Where a margin's penalty sets those, no savings are shown.
+        let is_unknown = self.margins_on_plan.is_none()
+            && margins > ENTERED_MVA * day.model.penalties.overload_per_mva;
         // The plans' violations are charged at least what their relief costs. If no area can leave
         // its plan, a cheaper schedule is only a better solve of the plan.
-        let cost_on_plan = if day.flexible.is_empty() {
+        let cost_on_plan = if day.flexible.is_empty() || is_unknown {
             cost
         } else {
-            (self.cost_on_plan - aids).max(cost)
+            (self.cost_on_plan - (guards - insecurity) - self.margins_on_plan.unwrap_or(margins))
+                .max(cost)
         };
         let setpoints = day.setpoints(areas, &best.moved);
         let mut periods = Vec::from_iter(best.periods.into_iter().map(|it| it.state));

@@ -127,7 +127,7 @@ fn optimise_as_taught(
                     prices,
                 )
             });
-            let mut answer = Answer::new(first);
+            let mut answer = Answer::new(first, on_plan.as_ref());
             if effort == Effort::Full && !answer.schedule().is_lawful() {
                 lessen_violation(
                     &day,

@@ -34,6 +34,8 @@ pub struct Dispatch {
     generation_cost: f64,
     pub insecurity: f64,
     pub penalty: f64,
+    /// What is charged only for entering margins: branches', in the penalty or else the rest, and guards', in the insecurity.
+    pub for_margins: [f64; 2],
     /// With these exchanges, no hour costs less if losses are linear, and they earn no more than this.
     pub lower_bound: f64,
     pub gain_from_losses: f64,
@@ -51,7 +53,7 @@ impl Dispatch {
     }
 
     /// The part of its cost that is for rounding, and for margins that it enters with no violation.
-    pub fn rest(&self) -> f64 {
+    fn rest(&self) -> f64 {
         self.cost - self.generation_cost - self.insecurity - self.penalty
     }
 
@@ -67,6 +69,12 @@ impl Dispatch {
         self.generation_cost *= unit;
         self.insecurity *= unit;
         self.penalty *= rise;
+        self.for_margins[0] *= if self.penalty > 0.0 {
+            rise
+        } else {
+            rise.min(unit)
+        };
+        self.for_margins[1] *= unit;
         self.cost =
             self.generation_cost + self.insecurity + self.penalty + rounding * rise.min(unit);
         self.lower_bound = f64::NEG_INFINITY;
@@ -234,6 +242,7 @@ impl<'a> GridIterate<'a> {
             cost: self.cost() + leftover,
             generation_cost: self.generation_cost(),
             insecurity: self.insecurity(),
+            for_margins: self.for_margins(),
             checked: None,
             surprise: 0.0,
             lower_bound: self.lower_bound(),

@@ -72,6 +72,17 @@ impl<'a> Flows<'a> {
         (power, [near, far])
     }
 
+    /// The part of its limits' excess that is within margins.
+    #[inline(always)]
+    pub fn entered<S: Simd>(&self, simd: S) -> f64 {
+        let margin = self.branches.half_rating.load(simd) - self.most.load(simd);
+        let mut sum = zero(simd);
+        for limit in &self.limits {
+            sum += limit.excess(simd).min(margin).max(0.0);
+        }
+        sum.reduce_sum()
+    }
+
     pub fn clear_tolls(&mut self) {
         self.tolls.iter_mut().for_each(|it| **it = [C64s::ZERO; 2]);
     }

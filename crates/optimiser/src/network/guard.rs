@@ -399,4 +399,12 @@ impl Guards {
         }
         sum
     }
+
+    /// The part of that which is within margins.
+    pub fn entered<S: Simd>(&self, simd: S) -> f64 {
+        let excesses = self.limits.iter().flat_map(|it| it.excess(simd).to_array());
+        let each = self.rows.iter().zip(excesses);
+        each.map(|(row, excess)| row.weight * excess.min(row.margin).max(0.0))
+            .sum()
+    }
 }

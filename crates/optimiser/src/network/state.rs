@@ -111,7 +111,24 @@ impl GridIterate<'_> {
         self.guards.as_ref().map_or(0.0, mva) * self.model.penalties.insecure_per_mva
     }
 
-    /// What that leaves out, since steps have yet to take in broken guards.
+    /// The parts of the penalty, and of the insecurity, that are only for entering margins.
+    pub(super) fn for_margins(&self) -> [f64; 2] {
+        let penalties = self.model.penalties;
+        let flows = self
+            .flows
+            .iter()
+            .map(|it| dispatch!(simd => it.entered(simd)));
+        let guards = self
+            .guards
+            .iter()
+            .map(|it| dispatch!(simd => it.entered(simd)));
+        [
+            flows.sum::<f64>() * penalties.overload_per_mva,
+            guards.sum::<f64>() * penalties.insecure_per_mva,
+        ]
+    }
+
+    /// What the insecurity leaves out, since steps have yet to take in broken guards.
     pub fn unpaid_insecurity(&self) -> f64 {
         self.guards.as_ref().map_or(0.0, Guards::unpaid) * self.model.penalties.insecure_per_mva
     }

@@ -95,6 +95,8 @@ pub struct Guard {
     pub fit: Fit,
     /// The most that the sum's size may be. With none, its real part may not be positive.
     pub radius: Option<f64>,
+    /// What was taken off that for the areas' tolerances.
+    pub margin: f64,
     /// Its share of the penalty for insecurity.
     pub weight: f64,
     /// The least share of its radius that it has had at any dispatch.
@@ -107,6 +109,7 @@ impl Guard {
             key,
             fit,
             radius,
+            margin: 0.0,
             weight: Self::whole_weight(key.1),
             least_share: f64::INFINITY,
         }
@@ -125,8 +128,10 @@ impl Guard {
             Source::End(place, _) => stretch(*shares) * margins.of(*place),
             _ => 0.0,
         });
+        let radius = self.radius.map(|mva| usable_mva(mva, each.sum()));
         Self {
-            radius: self.radius.map(|mva| usable_mva(mva, each.sum())),
+            radius,
+            margin: self.radius.zip(radius).map_or(0.0, |it| it.0 - it.1),
             ..self.clone()
         }
     }

@@ -1,6 +1,6 @@
 //! Room on branches for an area that may miss its setpoint by 10 MVA.
 
-use flexgate_optimiser::Haste;
+use flexgate_optimiser::{Haste, Ramp};
 use grid::matpower::{Branch, Bus};
 
 use crate::by_hand::{pair, plant};
@@ -88,4 +88,45 @@ fn an_unavoidable_overload_costs_no_other_branch_its_margin() {
     assert!(is_proven(outcome.ending), "{outcome}");
     assert_near(outcome.violations.overload_mva, 49.0, 0.1);
     assert_near(outcome.periods[0].loading_mva(0), USABLE_MVA, 0.2);
+}
+
+#[test]
+fn a_margin_breaks_no_ramp() {
+    let mut fleet = two_towns(1, &[1.0]);
+    fleet.case.branches[3].rate_mva = 0.0;
+    fleet.rules.ramps = vec![Ramp {
+        generator: 1,
+        mw: 1.0,
+        before_mw: Some(49.0),
+    }];
+    let outcome = fleet.solve();
+    assert!(outcome.violations.is_none(), "{outcome}");
+}
+
+/// The area can move by 1 MW, which costs more than it saves. A line carries 100 MW, alone or after its twin trips.
+#[test]
+fn entering_a_margin_is_neither_a_saving_nor_a_penalty() {
+    for (rate_mva, has_twin) in [(101.0, false), (101.0, true), (90.0, false), (90.0, true)] {
+        let [own, exact] = [Some(10.0), None].map(|tolerance| {
+            let mut fleet = pair(rate_mva, &[1.0]);
+            let set = rectangle([39.0, 41.0], [-0.01, 0.01]);
+            fleet.members[0].summary = summary(1, [40.0, 0.0], &set, Vec::new());
+            fleet.members[0].summary.periods[0].tolerance_mva = tolerance;
+            if has_twin {
+                fleet.case.branches.extend_from_within(..);
+                fleet.rules.contingencies = vec![tripping(&[1], &[], &[])];
+            }
+            let outcome = fleet.solve();
+            [
+                outcome.costs.cost_on_plan - outcome.costs.cost,
+                outcome.penalty,
+            ]
+        });
+        for (own, exact) in own.into_iter().zip(exact) {
+            assert!(
+                (own - exact).abs() < 1.0 + 0.02 * exact,
+                "{own}, not {exact}, at {rate_mva} MVA, {has_twin}"
+            );
+        }
+    }
 }
