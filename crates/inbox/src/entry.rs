@@ -165,7 +165,11 @@ impl Entry {
         let was_edited = |(made, it): (SystemTime, &File)| {
             made + STANDING < modified && (made..=modified + 2 * FINISHING).contains(&it.delivered)
         };
-        let is_unsure = gap.since.is_none() && stamp.0.1.zip(in_force).is_some_and(was_edited);
+        // To rename a file in gives its folder the same date.
+        let is_after_folder = || folder.metadata().is_ok_and(|it| changed(&it) < stamp.2);
+        let is_unsure = gap.since.is_none()
+            && stamp.0.1.zip(in_force).is_some_and(was_edited)
+            && (metadata.nlink() > 1 || is_after_folder());
         let same = self.taken.as_mut().filter(|it| it.stamp.0 == stamp.0);
         // To rename a file, or to set its date, is to say that it is finished.
         let is_sealed = modified != stamp.2 && !is_unsure;
@@ -210,8 +214,6 @@ impl Entry {
         if is_open && now - first >= STANDING {
             self.held = Some(stamp.0);
         }
-        // To rename a file in gives its folder the same date.
-        let is_after_folder = || folder.metadata().is_ok_and(|it| changed(&it) < stamp.2);
         let is_in_place = || self.held == Some(stamp.0) || is_plain_child && is_after_folder();
         let was_written = is_rewritten || is_open || writes.last(name).is_some();
         let cut = cut.filter(|_| was_written || is_in_place());

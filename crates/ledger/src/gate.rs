@@ -21,8 +21,6 @@ pub const MAX_REFREEZES: u32 = 2;
 /// No order moves a cycle back, so a skip may take it only this far past the clock. Areas take a cycle
 /// that is further off for a trial's.
 const MOST_AHEAD: SignedDuration = SignedDuration::from_hours(24);
-/// An exchange may be formed some weeks before it goes live.
-const MOST_AHEAD_AT_FIRST: SignedDuration = SignedDuration::from_hours(24 * 90);
 const MOST_AHEAD_IN_TRIAL: SignedDuration = SignedDuration::from_hours(24 * 3653);
 
 /// Freezes again what has gone stale, and returns whether anything had.
@@ -75,12 +73,9 @@ impl Cycle {
 }
 
 impl Begin {
-    /// No order moves a cycle back, so a mistyped year must not stand.
+    /// No order moves a cycle back, but a rehearsal may be for another season's forecasts.
     pub fn check_start(&self, now: Timestamp) -> Result<(), Refusal> {
-        let most = match self.settings.live {
-            true => MOST_AHEAD_AT_FIRST,
-            false => MOST_AHEAD_IN_TRIAL,
-        };
+        let most = MOST_AHEAD_IN_TRIAL;
         require!(
             self.start.duration_since(now) < most,
             Malformed,

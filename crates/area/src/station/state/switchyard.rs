@@ -87,7 +87,8 @@ impl State {
             None => !moved.is_empty(),
         };
         points.disown(told, |it| self.switchyard.heard.contains_key(it));
-        let are_others = self.record.points.read() != points.read();
+        let are_others = self.record.points.read() != points.read()
+            || self.record.points.count_unused() != points.count_unused();
         if is_up_to_date || are_others && self.missed_move().is_none() {
             points.note_move(
                 self.record.writer,

@@ -14,6 +14,8 @@ const MOST_AHEAD: SignedDuration = SignedDuration::from_secs(5);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Points {
     pub states: BTreeMap<PointId, Point>,
+    /// By gateway, the points that it leaves unused.
+    pub unused: BTreeMap<String, Vec<PointId>>,
     /// The last move up to which none was missed.
     pub last_move: Option<LastMove>,
 }
@@ -27,6 +29,7 @@ pub struct LastMove {
     /// How many points were then read, and which.
     pub count: usize,
     ids: Digest,
+    unused: usize,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -47,6 +50,7 @@ impl Points {
     /// with whether it was known.
     pub fn take(&mut self, told: &Switchgear, now: Timestamp) -> Vec<(PointId, bool)> {
         let mut moved = Vec::new();
+        (self.unused).insert(told.gateway.clone(), told.dropped.clone());
         for reading in &told.points {
             let known = self.states.get_mut(&reading.id);
             let Some(point) = known else {
@@ -82,6 +86,10 @@ impl Points {
         read.map(|it| it.0).collect()
     }
 
+    pub fn count_unused(&self) -> usize {
+        BTreeSet::from_iter(self.unused.values().flatten()).len()
+    }
+
     /// The last move must rise though the clock is set back.
     pub fn note_move(&mut self, incarnation: u64, now: Timestamp, witnessed: Option<LastMove>) {
         let last = self.last_move.max(witnessed);
@@ -90,6 +98,7 @@ impl Points {
             at: last.map_or(now, |it| now.max(it.at + SignedDuration::from_nanos(1))),
             count: self.read().len(),
             ids: digest(&self.read()),
+            unused: self.count_unused(),
         });
     }
 
@@ -103,7 +112,7 @@ impl Points {
         };
         let confirmed = Vec::from_iter(self.read().into_iter().filter(|it| is_confirmed(it)));
         digest(&confirmed) == missed.ids
-            || confirmed.len() + told.dropped.len() >= missed.count
+            || confirmed.len() + self.count_unused().saturating_sub(missed.unused) >= missed.count
                 && told.points.iter().all(|it| is_confirmed(&it.id))
     }
 
