@@ -30,3 +30,4 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Scheduler | On national grids, the stopgap takes cores and memory from the first solve | Reading |
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
+| | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |

@@ -60,3 +60,14 @@ In turn on seed 2702 with no forecast errors, `66f55b3` took 16.5 to 18.7 s for 
 
 Three of the other networks are refused and fall back, and four in 0.3.0. The drill waits 3 s after each refusal, which those cycles include. 0.3.0's waits for all of `--patience`, so its cycles are left out.
 With errors, 0.3.0 ran on another host: one storm took 49.6 s, and two drills hadn't ended after 130 s, start-up included.
+
+## What the fixes after 0.4.0 cost
+
+The README's 380-area drill ran in turn on `7cef2689` and `41e09be1`, three times each, on a quiet machine of 32 cores. All promises held, and no area fell back or failed.
+
+| seconds | `7cef2689` | `41e09be1` |
+| --- | --- | --- |
+| first cycle | 15.97, 14.76, 13.64 | 15.74, 14.75, 14.02 |
+| second cycle | 4.86, 4.50, 3.84 | 5.09, 4.54, 4.50 |
+
+Both medians lie within the old range. The second cycle was slower in each pair, so a small cost can't be ruled out.

@@ -52,7 +52,6 @@ impl Day {
                         .next()
                         .flatten()
                         .is_some_and(|it| self.lower(period, it))
-                        || self.lower_for_exchange(period)
                 });
                 if open.is_empty() {
                     break;
@@ -99,10 +98,7 @@ impl Day {
                 },
             )
         };
-        let erring = |period, index| {
-            least(period, index) + Complex::new(1.0, 1.0) * self.curve_swing(period, index)
-        };
-        let flows = self.rough_flows(periods, (&self.flow, self.band[1]), erring);
+        let flows = self.rough_flows(periods, (&self.flow, self.band[1]), least);
         let found = Vec::from_iter(flows.iter().map(|it| self.worst_of_export(it)));
         if absorbs || found.iter().all(Option::is_none) {
             return found;
@@ -163,37 +159,6 @@ impl Day {
             .map(|it| bearing(it.0))
             .fold(LEAST_BEARING, f64::max);
         bent.retain(|it| bearing(it.0) >= LEAST_BEARING * most);
-        self.cap(period, bent)
-    }
-
-    /// The same for the limits on the exchange, if the bottoms of the stretches break one whatever Q is given.
-    fn lower_for_exchange(&mut self, period: usize) -> bool {
-        self.exchange.sides().any(|(side, bound)| {
-            let figures = self.period(period);
-            let output = |index: usize, p: f64| {
-                let range = self.devices[index].q_range_at(p, figures.p_max[index]);
-                Complex::new(p, (side.im * f64::MAX).clamp(range[0], range[1]))
-            };
-            let least = |index| output(index, self.least_on_offer(period, index).max(0.0));
-            let bent = Vec::from_iter((0..self.devices.len()).filter_map(|index| {
-                let knee = self.next_knee(period, index)?;
-                let relief = output(index, figures.p_min[index]) - least(index);
-                ((side.conj() * relief).re > 0.0).then_some((index, knee))
-            }));
-            let outputs = Vec::from_iter((0..self.devices.len()).map(least));
-            let room = figures.uncertainty.iter().sum::<f64>();
-            let is_broken = |&voltage: &f64| {
-                self.solve(&figures, &outputs, voltage)
-                    .is_some_and(|(made, _)| {
-                        let reach = (side.conj() * made).re + room + CURRENT_ROOM * made.norm();
-                        reach * self.network.base_mva > bound
-                    })
-            };
-            !bent.is_empty() && self.band.iter().any(is_broken) && self.cap(period, bent)
-        })
-    }
-
-    fn cap(&mut self, period: usize, bent: Caps) -> bool {
         if bent.is_empty() {
             return false;
         }
