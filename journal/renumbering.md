@@ -33,3 +33,6 @@ A refusal of files that are in force would stop an area at its upgrade. So new c
 The cost is that such an area goes on with the set that it had, which may not hold, until its files are mended.
 
 63 sample areas and six SimBench grids gave the same summaries before and after, byte for byte. One sample gained a warning, for a column of notes.
+
+Comparing the text of two refusals was wrong both ways: a figure in it changed with any cable, and the first fault hid the rest. Faults are now compared one by one.
+Refusing every period with a rising load was wrong too, since a forecast can bring one. A threshold alone would have left their wider steps unproved, so they are modelled.

@@ -47,6 +47,12 @@ pub(crate) struct Meaning {
     pub percent_slips: bool,
     /// That no curve, compensation or switched shunt is dropped, and that each counts over its whole range.
     pub whole_ranges: bool,
+    /// That a curve in an unknown column, or in other units, is refused.
+    pub curve_slips: bool,
+    /// That loads and shunts widen the steps of a substation.
+    pub loaded_steps: bool,
+    /// That a curve which would lower a plant's least output is refused.
+    pub least_outputs: bool,
 }
 
 impl Edition {
@@ -66,6 +72,9 @@ impl Edition {
             indirect_limits: fourth,
             percent_slips: fourth,
             whole_ranges: now,
+            curve_slips: now,
+            loaded_steps: now,
+            least_outputs: now,
         }
     }
 }

@@ -28,6 +28,15 @@ impl Problem {
         }
     }
 
+    fn repeats(&self, earlier: &Self) -> bool {
+        fn words(cause: &str) -> impl Iterator<Item = &str> {
+            cause.split(' ').filter(|it| it.parse::<f64>().is_err())
+        }
+        (&self.file, &self.place) == (&earlier.file, &earlier.place)
+            && self.unlisted <= earlier.unlisted
+            && words(&self.cause).eq(words(&earlier.cause))
+    }
+
     /// Whether the two causes differ in nothing but the values that they quote.
     fn is_like(&self, other: &Self) -> bool {
         self.file == other.file && unquoted(&self.cause).eq(unquoted(&other.cause))
@@ -52,6 +61,14 @@ pub struct Error {
 impl Error {
     pub fn new(file: &str, place: impl fmt::Display, cause: impl fmt::Display) -> Self {
         Problem::new(file, place, cause).into()
+    }
+
+    /// The problems that an `earlier` error lacks. Figures that were worked out may differ.
+    pub fn beyond(&self, earlier: Option<&Self>) -> Option<Self> {
+        let known = earlier.map_or(&[][..], |it| &it.problems);
+        let mut problems = self.problems.clone();
+        problems.retain(|it| !known.iter().any(|old| it.repeats(old)));
+        (!problems.is_empty()).then_some(Self { problems })
     }
 }
 

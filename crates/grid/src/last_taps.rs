@@ -93,7 +93,7 @@ impl Day {
         needs
     }
 
-    fn widen_band(&mut self, index: usize, end: usize, by: f64) {
+    pub(crate) fn widen_band(&mut self, index: usize, end: usize, by: f64) {
         let (probes, network) = (self.probes(index), &mut *self.network);
         let regulator = &mut network.regulators[index];
         let old = regulator.clone();

@@ -33,6 +33,7 @@ mod outer_limits;
 mod pandapower;
 mod regulator;
 mod response;
+mod rising;
 mod shared;
 mod store;
 mod stored;

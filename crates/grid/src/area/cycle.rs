@@ -69,7 +69,7 @@ impl Area {
                 &series,
             )
         };
-        let day = Day {
+        let mut day = Day {
             caps: Vec::new(),
             area: self.settings.id.clone(),
             covers_drift: true,
@@ -96,9 +96,29 @@ impl Area {
             wiring: wiring.digest,
         };
         if self.circuit.meaning.whole_ranges {
-            day.check_rising_loads()?;
+            day = day.with_rising_loads(&wiring.strides)?;
         }
         Ok(day.with_last_taps().with_caps())
+    }
+
+    /// Refuses a forecast that would leave some cycle without a day, as the area is switched in `conditions`.
+    pub fn check_forecast(&self, mut conditions: Conditions) -> Result<()> {
+        let responds = |it: &Device| it.kind == Kind::Load && it.rule.is_some();
+        let is_regulated = || {
+            self.wiring(&conditions)
+                .is_ok_and(|it| !it.strides.is_empty())
+        };
+        if !(self.devices.iter().any(responds) && is_regulated()) {
+            return Ok(());
+        }
+        for first in (0..self.forecast.periods).step_by(limits::PERIODS) {
+            let hours = first as f64 * crate::PERIOD_HOURS;
+            conditions.start =
+                self.forecast.start + jiff::SignedDuration::from_secs_f64(3600.0 * hours);
+            conditions.periods = limits::PERIODS.min(self.forecast.periods - first);
+            self.day(&conditions)?;
+        }
+        Ok(())
     }
 
     /// Whether the network file has the branch in that row closed.

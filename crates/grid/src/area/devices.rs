@@ -71,7 +71,7 @@ pub(super) fn read(
         problems.keep(check_titles(&table, nodes.as_ref()));
         warnings.extend(table.doubtful_titles());
     }
-    if meaning.whole_ranges && check_spelling(&table, meaning).is_ok() {
+    if meaning.curve_slips && check_spelling(&table, meaning).is_ok() {
         warnings.extend(problems.keep(super::spare::check(&table)).flatten());
     }
     let has_controls =
@@ -98,7 +98,7 @@ pub(super) fn read(
             if has_controls {
                 cells.controls(&mut device);
             }
-            if has_controls && meaning.whole_ranges {
+            if has_controls && meaning.curve_slips {
                 cells.check_units(&device);
             }
             devices.push(device);

@@ -16,6 +16,8 @@ pub struct Standing {
     pub outages: BTreeSet<String>,
     /// See [`Area::note_moves`].
     pub former_buses: BTreeMap<String, u64>,
+    /// What `switched` was before its last change, if that came after the network.
+    pub former_switched: BTreeSet<Reference>,
 }
 
 impl Area {
@@ -77,7 +79,21 @@ impl Area {
                 .collect()
         });
         check_branches(regulators.each_ref()).map_err(within("regulators"))?;
-        check_branches([&then.switched, &now.switched]).map_err(within("switching.csv"))?;
+        let is_ahead = |reference: &Reference| {
+            let left = then.former_switched.difference(&then.switched);
+            let mut rows = left.filter_map(|it| earlier.branches().row(it).ok());
+            !then.former_switched.contains(reference)
+                && rows.any(|it| {
+                    renumbering.is_ahead(
+                        reference,
+                        &earlier.branches().identity(it),
+                        self.branches(),
+                    )
+                })
+        };
+        let mut stood = then.switched.clone();
+        stood.retain(|it| renumbering.is_empty() || !is_ahead(it));
+        check_branches([&stood, &now.switched]).map_err(within("switching.csv"))?;
 
         let references =
             |ids: &BTreeSet<String>| BTreeSet::from_iter(ids.iter().cloned().map(Reference::Name));

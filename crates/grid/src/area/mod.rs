@@ -180,17 +180,32 @@ impl Area {
             Err(error) => Some(error.clone()),
         };
         let area = Self::parse(files);
-        let Some(cause) = refusal(&area) else {
+        let Some(mut cause) = refusal(&area) else {
             return area;
         };
         let earlier = Self::parse_as(files, Edition::Fourth.meaning());
-        match refusal(&earlier) {
-            Some(_) => area,
-            None => earlier.map(|it| Self {
-                misread: Some(cause),
-                ..it
-            }),
+        if refusal(&earlier).is_some() {
+            return area;
         }
+        // One fault hides those that are looked for after it.
+        let mut meaning = Meaning::default();
+        let waivers: [fn(&mut Meaning); 3] = [
+            |it| it.curve_slips = false,
+            |it| it.loaded_steps = false,
+            |it| it.least_outputs = false,
+        ];
+        for waive in waivers {
+            waive(&mut meaning);
+            let Some(mut hidden) = refusal(&Self::parse_as(files, meaning)) else {
+                break;
+            };
+            hidden.problems.retain(|it| !cause.problems.contains(it));
+            cause.problems.extend(hidden.problems);
+        }
+        earlier.map(|it| Self {
+            misread: Some(cause),
+            ..it
+        })
     }
 
     pub(crate) fn parse_as(files: &AreaFiles, meaning: Meaning) -> Result<Self> {

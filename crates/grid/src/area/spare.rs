@@ -2,7 +2,7 @@
 
 use super::DEVICES;
 use super::devices::{COLUMNS, RARE_COLUMNS};
-use crate::error::{quoted, some_of};
+use crate::error::{Problems, quoted, some_of};
 use crate::table::{Row, Table, any_number};
 use crate::text::key;
 use crate::{Curve, Error, Law, Problem, Result};
@@ -22,7 +22,7 @@ const FILLERS: [&str; 11] = [
     "share",
 ];
 
-/// Refuses one that says how a device sets its own power, and warns of the rest.
+/// Refuses each that says how a device sets its own power, and warns of the rest.
 pub(super) fn check(table: &Table) -> Result<Option<Problem>> {
     let is_spare = |name: &str| {
         !COLUMNS
@@ -30,7 +30,7 @@ pub(super) fn check(table: &Table) -> Result<Option<Problem>> {
             .chain(&RARE_COLUMNS)
             .any(|it| *it == key(name))
     };
-    let mut ignored = Vec::new();
+    let (mut ignored, mut problems) = (Vec::new(), Problems::default());
     for (at, name) in table.names().iter().enumerate().filter(|it| is_spare(it.1)) {
         let filled = || table.rows().filter(|row| is_filled(row.text(at)));
         let meant = match &*gist(name) {
@@ -55,10 +55,10 @@ pub(super) fn check(table: &Table) -> Result<Option<Problem>> {
             "{} is unknown, and would be ignored, yet seems to say how a device sets its power: state that as {meant}, or remove it",
             quoted(name)
         );
-        return Err(Error::new(DEVICES, "header", cause));
+        problems.add(Error::new(DEVICES, "header", cause));
     }
     let cause = || format!("these columns are ignored: {}", some_of(&ignored));
-    Ok((!ignored.is_empty()).then(|| Problem::new(DEVICES, "header", cause())))
+    problems.or((!ignored.is_empty()).then(|| Problem::new(DEVICES, "header", cause())))
 }
 
 fn gist(name: &str) -> String {

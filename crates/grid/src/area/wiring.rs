@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use super::shares::Role;
 use super::{Area, Conditions, DEVICES};
-use crate::circuit::{Drive, Travel};
+use crate::circuit::{Drive, Stride, Travel};
 use crate::day::{Load, has_curves, wiring_digest};
-use crate::error::quoted;
+use crate::error::{Problems, quoted};
 use crate::response::{self, Responder};
 use crate::{
     Complex, Curve, Device, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits, PowerFlow,
@@ -24,6 +24,7 @@ pub(super) struct Wiring {
     pub network: Shared<Network>,
     pub split_busbars: Vec<usize>,
     pub travels: Arc<[Travel]>,
+    pub strides: Vec<Stride>,
     /// The tap changers that are taken to stand still, and to keep the band, though nothing says so.
     pub presumed_taps: [Vec<String>; 2],
     /// The names of the branches that keep the ends and the steps of the taps.
@@ -115,9 +116,12 @@ impl Area {
             band,
             self.circuit.meaning,
         )?;
-        if self.circuit.meaning.whole_ranges {
-            (devices.iter().zip(stated))
-                .try_for_each(|(it, stated)| keep_least(it, stated, base))?;
+        if self.circuit.meaning.least_outputs {
+            let mut problems = Problems::default();
+            for (it, stated) in devices.iter().zip(stated) {
+                problems.keep(keep_least(it, stated, base));
+            }
+            problems.or(())?;
         }
         let flow = PowerFlow::new(&network).map_err(|bus| {
             let cause = "the admittances that meet here cancel, so there is no power flow";
@@ -147,6 +151,7 @@ impl Area {
             has_curves: has_curves(&loads, &devices),
             network: network.into(),
             split_busbars: energised.split_busbars,
+            strides: energised.strides,
             travels: energised.substation.travels.into(),
             tap_ranges: energised.substation.tap_ranges,
             flow: flow.into(),

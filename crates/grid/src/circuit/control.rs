@@ -230,7 +230,7 @@ impl Circuit {
         }
         problems.keep(self.check_known(locked));
         problems.keep(demand_locks(loose));
-        if self.meaning.whole_ranges {
+        if self.meaning.loaded_steps {
             self.widen_hunting_steps();
         }
         problems.or(())

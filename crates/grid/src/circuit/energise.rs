@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use super::regulators::Tapped;
 use super::substation::{StandIn, Substation};
 use super::{
-    COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Equipment, Node, is_coupler, order, twins,
+    COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Equipment, Node, Stride, is_coupler, order, twins,
 };
 use crate::{Branch, Bus, Complex, Error, Network, Regulator, Result, Switched, limits};
 
@@ -19,6 +19,8 @@ pub(crate) struct Energised {
     pub positions: Vec<Option<usize>>,
     /// The transformers that it has with their taps as saved, by their links.
     pub fixed: Vec<usize>,
+    /// One for each of the network's regulators.
+    pub strides: Vec<Stride>,
     /// Empty unless it is regulated.
     pub substation: Substation,
 }
@@ -145,12 +147,17 @@ impl Circuit {
                 branches.push((stand_in(guard, [from, to], &mut buses), *outer_limits));
             }
         }
-        for (bus, position) in chains.buses.into_iter().zip(&positions[chains.first..]) {
+        for (bus, position) in chains.buses.iter().cloned().zip(&positions[chains.first..]) {
             if let Some(position) = *position {
                 buses[position] = bus;
             }
         }
-        for (branch, outer) in chains.branches.into_iter().zip(chains.outer_limits) {
+        for (branch, outer) in chains
+            .branches
+            .iter()
+            .cloned()
+            .zip(chains.outer_limits.clone())
+        {
             if let [Some(from), Some(to)] = [positions[branch.from], positions[branch.to]] {
                 let limits = if self.meaning.whole_ranges {
                     outer
@@ -214,14 +221,15 @@ impl Circuit {
             core: order.core,
             regulators: regulators.values().map(|it| it.1.clone()).collect(),
         };
+        let mut strides = Vec::new();
         if !regulators.is_empty() {
             if let Some(regulator) = network.misplaced_regulator() {
                 self.refuse_in_loop(regulators[&regulator.branch].0)?;
             }
             network.cancel_idle_powers();
+            strides = self.strides(states, band, (&network, &positions), &chains)?;
             if widenings.is_none() {
-                let banks = chains.regulators.iter().map(|it| (it.0, it.1[0]));
-                let found = self.widenings(states, band, (&network, &positions), banks)?;
+                let found = Vec::from_iter(strides.iter().map(Stride::widening));
                 let wider = Self::chains(&leaders, inner.into_iter(), Some(&found)).regulators;
                 if (wider.iter().zip(&chains.regulators)).any(|(a, b)| a.2.band != b.2.band) {
                     let substation = is_regulated.then_some(substation);
@@ -236,7 +244,13 @@ impl Circuit {
                 && positions[link.branch.from].is_some()
                 && !replaced.contains_key(at)
         };
+        let stride = |regulator| {
+            let held = Some(network.held_bus(regulator));
+            let own = strides.iter().find(|it| it.held == held);
+            own.expect("each regulator has a chain").clone()
+        };
         Ok(Energised {
+            strides: network.regulators.iter().map(stride).collect(),
             fixed: (0..self.links.len()).filter(is_fixed).collect(),
             network,
             split_busbars,

@@ -20,6 +20,7 @@ pub(crate) use control::{Bank, Compensation, Controller, Drive, Hold};
 pub(crate) use energise::Energised;
 pub use regulators::StatedRegulator;
 pub(crate) use regulators::Tapped;
+pub(crate) use steps::Stride;
 pub(crate) use substation::{Infeed, Regulation, Scene, Substation, Travel};
 
 /// A branch with less impedance than this is a coupler.

@@ -51,7 +51,7 @@ pub(crate) struct Tapped {
 
 /// All that must be the same for parallel transformers to move in step.
 #[derive(Clone, Debug, PartialEq)]
-struct Motion {
+pub(super) struct Motion {
     /// The end that the taps are on.
     end: usize,
     /// The least and most that they multiply its rated voltage by, against the branch as it is.
@@ -194,6 +194,8 @@ pub(super) struct Chains {
     pub outer_limits: Vec<[f64; 2]>,
     /// Each with the node that it holds, and its links. It has no branch yet.
     pub regulators: Vec<(usize, Vec<usize>, Regulator)>,
+    /// For each of those, how it moves, and what its own load may multiply a step by.
+    pub motions: Vec<(Motion, f64)>,
 }
 
 impl Circuit {
@@ -241,7 +243,7 @@ impl Circuit {
 impl Motion {
     /// Where the voltage may stand, if the load can make a step `widening` times larger. Taps whose step
     /// jumps over their band hunt between the positions on either side of it.
-    fn reach(&self, widening: f64) -> [f64; 2] {
+    pub(super) fn reach(&self, widening: f64) -> [f64; 2] {
         let ([low, high], step) = (
             self.band,
             self.step * (self.band[1] + self.shift[1]) * widening,
@@ -295,6 +297,7 @@ impl Chains {
             core: Complex::ZERO,
             doubt: LEFT_OUT * own.limits[1],
         };
+        let mut loaded = 1.0;
         let held = if motion.end == 1 {
             let ends = [0, 1].map(|end| regulator.band[end] / motion.factors[1 - end]);
             let inner = self.extend(own.from, name, z, f64::INFINITY, ends);
@@ -304,6 +307,7 @@ impl Chains {
         } else {
             let drop = z.norm() * (own.limits[1] + far.norm() * FREE[1]);
             let band = motion.reach(widening * (motion.band[0] + drop) / (motion.band[0] - drop));
+            loaded = (motion.band[0] + drop) / (motion.band[0] - drop);
             regulator.band = band;
             regulator.core = near.conj() * regulator.square();
             regulator.doubt += near.norm() * ((band[1] + drop).powi(2) - regulator.square());
@@ -331,6 +335,7 @@ impl Chains {
             held
         };
         self.join([held, own.to], name, stubs[1], own.limits[1]);
+        self.motions.push((motion.clone(), loaded));
         (held, regulator)
     }
 }

@@ -3,12 +3,42 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use super::regulators::{Chains, Motion};
 use super::substation::MOST_DROP;
 use super::{Circuit, Equipment, Link};
 use crate::{Error, Network, Result};
 
 /// The share of a step that may come back to it through the network. At 1 the voltage runs away.
 const MOST_FEEDBACK: f64 = 0.9;
+
+/// How a regulator's steps grow with the shunts behind it.
+#[derive(Clone, Debug)]
+pub(crate) struct Stride {
+    /// The bus that it holds, if that is energised.
+    pub(super) held: Option<usize>,
+    motion: Motion,
+    /// What its own load may multiply a step by.
+    loaded: f64,
+    /// The share of a step that the network's shunts send back, and what each further unit of power adds.
+    feedback: f64,
+    per_power: f64,
+}
+
+impl Stride {
+    /// What the network's shunts multiply a step by.
+    pub(super) fn widening(&self) -> f64 {
+        1.0 / (1.0 - self.feedback)
+    }
+
+    pub fn feedback_of(&self, power: f64) -> f64 {
+        self.per_power * power
+    }
+
+    /// Where the voltage may stand, with further shunts of that `power`.
+    pub fn band(&self, power: f64) -> [f64; 2] {
+        (self.motion).reach(self.loaded / (1.0 - self.feedback - self.feedback_of(power)))
+    }
+}
 
 impl Circuit {
     /// Finds each [`super::Hold::widening`]. Switching may put any of the area's shunts behind any transformer.
@@ -42,20 +72,27 @@ impl Circuit {
         }
     }
 
-    /// What each regulator's step is multiplied by. `banks` has the node that each holds, and one of its links.
-    pub(super) fn widenings(
+    /// One for each regulator of the `chains`.
+    pub(super) fn strides(
         &self,
         states: &[[bool; 2]],
         band: [f64; 2],
         (network, positions): (&Network, &[Option<usize>]),
-        banks: impl Iterator<Item = (usize, usize)>,
-    ) -> Result<Vec<f64>> {
+        chains: &Chains,
+    ) -> Result<Vec<Stride>> {
         let (impedances, powers) = (self.path_impedances(states), shunt_powers(network));
-        let widening = |(held, link): (usize, usize)| {
+        let stride = |((held, link), (motion, loaded)): ((usize, usize), (Motion, f64))| {
+            let mut stride = Stride {
+                held: positions[held],
+                motion,
+                loaded,
+                feedback: 0.0,
+                per_power: 0.0,
+            };
             let branch = &self.links[link].branch;
             let parent = std::cmp::min_by_key(branch.from, branch.to, |&it| positions[it]);
             let (Some(held), Some(bus)) = (positions[held], positions[parent]) else {
-                return Ok(1.0);
+                return Ok(stride);
             };
             let low = if bus == 0 {
                 band[0]
@@ -73,9 +110,15 @@ impl Circuit {
                 );
                 return Err(Error::new(&self.file, &branch.name, cause));
             }
-            Ok(1.0 / (1.0 - feedback))
+            stride.feedback = feedback;
+            stride.per_power = 2.0 * (impedances[parent] + own) / stiffness;
+            Ok(stride)
         };
-        banks.map(widening).collect()
+        let banks = chains.regulators.iter().map(|it| (it.0, it.1[0]));
+        banks
+            .zip(chains.motions.iter().cloned())
+            .map(stride)
+            .collect()
     }
 
     /// For each node, the sum of the impedances' sizes on its shortest path to the interface, as seen from it.

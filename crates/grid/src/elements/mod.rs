@@ -224,22 +224,8 @@ impl Elements {
         ))
     }
 
-    /// Refuses unless each reference means here what it meant in the `earlier` file, if anything.
-    pub fn check_kept<'a>(
-        &self,
-        earlier: &Self,
-        references: impl IntoIterator<Item = &'a Reference>,
-    ) -> Result<(), String> {
-        for reference in references {
-            if let Ok(row) = earlier.row(reference) {
-                self.check(reference, &earlier.identity(row))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// The same for a list that says one thing of all that it names, `then` and `now`. Its entries may trade
-    /// their elements, and those may follow their buses to new numbers.
+    /// Refuses unless a list that says one thing of all that it names, `then` and `now`, means what it meant in the
+    /// `earlier` file. Its entries may trade their elements, and those may follow their buses to new numbers.
     pub(crate) fn check_set_kept(
         &self,
         (earlier, renumbering): (&Self, &Renumbering),

@@ -13,6 +13,9 @@ use crate::error::quoted;
 /// How many branches away the surroundings that tell buses apart reach.
 const REACH: usize = 4;
 
+/// A station may number this many busbars in a row.
+const MOST_BUSBARS: usize = 6;
+
 /// One file's buses.
 pub(crate) struct Buses {
     all: Vec<Bus>,
@@ -99,20 +102,36 @@ impl Buses {
         unique(named.map(|(at, it)| (at, hash(&it.name))))
     }
 
-    /// As `Bus 3` is, or `N103` beside `N104`.
-    fn has_counted_name(&self, bus: &Bus) -> bool {
+    /// For each bus, whether its name only counts along with its number. `Bus 3` does, and a long run of `N103`,
+    /// `N104` and so on. `Mill BB1` beside `Mill BB2` doesn't.
+    fn counted_names(&self) -> Vec<bool> {
         let offset = |bus: &Bus| {
             let mut numbers = bus.name.rsplit(|it: char| !it.is_ascii_digit());
-            Some(
-                numbers
-                    .find_map(|it| it.parse::<u64>().ok())?
-                    .wrapping_sub(bus.number),
-            )
+            let last = numbers.find_map(|it| it.parse::<u64>().ok())?;
+            Some(last.wrapping_sub(bus.number))
         };
-        let beside = [bus.number.wrapping_sub(1), bus.number.wrapping_add(1)];
-        let mut beside = beside.iter().filter_map(|it| self.places.get(it));
-        is_counted(&bus.name, bus.number)
-            || (offset(bus).is_some() && beside.any(|&it| offset(&self.all[it]) == offset(bus)))
+        let mut runs = HashMap::<_, usize>::new();
+        for it in self.all.iter().filter_map(offset) {
+            *runs.entry(it).or_default() += 1;
+        }
+        let counts_along = |bus: &Bus| {
+            let Some(own) = offset(bus) else {
+                return false;
+            };
+            let may_be_busbar = own.wrapping_add(bus.number) <= MOST_BUSBARS as u64;
+            let is_long = runs[&own] > MOST_BUSBARS || runs[&own] + 1 >= self.all.len().max(4);
+            let words = bus.name.split(|it: char| !it.is_alphabetic());
+            let has_station = words.filter(|it| !it.is_empty()).count() > 1;
+            let beside = [bus.number.wrapping_sub(1), bus.number.wrapping_add(1)];
+            let mut beside = beside.iter().filter_map(|it| self.places.get(it));
+            if is_counted(&bus.name, bus.number) {
+                is_long || !(may_be_busbar && has_station && bus.number <= 1 + MOST_BUSBARS as u64)
+            } else {
+                (is_long || !(may_be_busbar || has_station))
+                    && beside.any(|&it| offset(&self.all[it]) == Some(own))
+            }
+        };
+        self.all.iter().map(counts_along).collect()
     }
 
     /// Ways to mark each bus by its surroundings, the most telling first.
@@ -274,8 +293,9 @@ impl Renumbering {
             went: vec![None; then.all.len()],
             is_taken: vec![false; now.all.len()],
         };
+        let is_counted = then.counted_names();
         for (old, new) in pairs([then, now].map(Buses::names)) {
-            if matching.heir(old) != Some(new) || !then.has_counted_name(&then.all[old]) {
+            if matching.heir(old) != Some(new) || !is_counted[old] {
                 matching.join((old, new));
             }
         }
@@ -321,6 +341,20 @@ impl Renumbering {
             true => Ok(()),
             false => self.check(number),
         }
+    }
+
+    /// Whether a reference by buses gives the new numbers of an element that a list `meant` just before.
+    pub(crate) fn is_ahead(
+        &self,
+        reference: &Reference,
+        meant: &Identity,
+        elements: &Elements,
+    ) -> bool {
+        let moved = self
+            .apply(meant)
+            .filter(|it| it.element.buses != meant.element.buses);
+        reference.to_string().to_lowercase().starts_with("bus:")
+            && moved.is_some_and(|it| elements.check(reference, &it).is_ok())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -14,6 +14,33 @@ pub enum Part {
     DcLines,
 }
 
+/// An element's limits, each with what its loss is called.
+struct Limited {
+    runs: bool,
+    limits: Vec<(&'static str, Option<f64>)>,
+}
+
+/// What the running elements of one site have lost. One that only starts or stops has lost nothing.
+fn losses(mut had: Vec<Limited>, mut has: Vec<Limited>) -> Vec<&'static str> {
+    has.sort_by_key(|it| it.runs);
+    has.retain(|new| {
+        let same = had.iter().position(|old| old.limits == new.limits);
+        same.map(|at| had.swap_remove(at)).is_none()
+    });
+    // How many more lack each limit, and how many more have it.
+    let mut changes = BTreeMap::<_, [i64; 2]>::new();
+    for (what, limit) in had.iter().flat_map(|it| &it.limits) {
+        changes.entry(*what).or_default()[usize::from(limit.is_some())] -= 1;
+    }
+    for new in &has {
+        for (what, limit) in new.limits.iter().filter(|it| new.runs || it.1.is_some()) {
+            changes.entry(*what).or_default()[usize::from(limit.is_some())] += 1;
+        }
+    }
+    changes.retain(|_, [without, with]| *without > 0 && *with < 0);
+    changes.into_keys().collect()
+}
+
 impl Case {
     pub fn elements(&self, part: Part) -> Elements {
         let element = |buses: &[usize], figures: &[f64]| {
@@ -56,17 +83,11 @@ impl Case {
             }));
         }
         let renumbering = self.renumbering(earlier);
-        let (had, has) = (
-            earlier.other_limits(&renumbering),
-            self.other_limits(&Renumbering::default()),
-        );
+        let mut had = earlier.other_limits(&renumbering);
         let mut sites = BTreeMap::<_, Vec<_>>::new();
-        for (key, [without, with]) in has {
-            if had
-                .get(&key)
-                .is_some_and(|had| without > had[0] && with < had[1])
-            {
-                sites.entry(key.0).or_default().push(site(&key.1));
+        for (key, has) in self.other_limits(&Renumbering::default()) {
+            for what in losses(had.remove(&key).unwrap_or_default(), has) {
+                sites.entry(what).or_default().push(site(&key.1));
             }
         }
         lost.extend(
@@ -105,47 +126,43 @@ impl Case {
         Elements::new("branch", self.branches.iter().map(element))
     }
 
-    /// By what its loss is called and by its buses, how many elements lack a limit, and how many have it.
-    fn other_limits(
-        &self,
-        renumbering: &Renumbering,
-    ) -> BTreeMap<(&'static str, Vec<u64>), [usize; 2]> {
-        let mut counts = BTreeMap::<_, [usize; 2]>::new();
-        let mut count = |what, buses: &[usize], has: bool| {
+    /// The limits of each element, by its table and its buses.
+    fn other_limits(&self, renumbering: &Renumbering) -> BTreeMap<(Part, Vec<u64>), Vec<Limited>> {
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        let mut add = |part, buses: &[usize], runs, limits| {
             let mut numbers = Vec::from_iter(
                 buses
                     .iter()
                     .filter_map(|&it| renumbering.number(self.buses[it].id)),
             );
             numbers.sort_unstable();
-            counts.entry((what, numbers)).or_default()[usize::from(has)] += 1;
+            sites
+                .entry((part, numbers))
+                .or_default()
+                .push(Limited { runs, limits });
         };
-        let is_real = |limit: f64| limit.abs() < limits::PLACEHOLDER_MVA;
+        let real = |limit: f64| (limit.abs() < limits::PLACEHOLDER_MVA).then_some(limit);
         for it in &self.branches {
-            for limit in it.angle_limits_degrees {
-                count(
-                    "branches have lost an angle limit",
-                    &[it.from, it.to],
-                    limit.is_some(),
-                );
-            }
+            let limits = it
+                .angle_limits_degrees
+                .map(|it| ("branches have lost an angle limit", it));
+            add(Part::Branches, &[it.from, it.to], true, limits.to_vec());
         }
-        for it in self.generators.iter().filter(|it| it.in_service) {
-            count(
-                "generators have lost their capability curves",
-                &[it.bus],
-                it.capability.is_some(),
-            );
-            for limit in [it.p_min, it.p_max, it.q_min, it.q_max] {
-                count("generators have lost a limit", &[it.bus], is_real(limit));
-            }
+        for it in &self.generators {
+            let ranges = [it.p_min, it.p_max, it.q_min, it.q_max];
+            let mut limits = ranges
+                .map(|it| ("generators have lost a limit", real(it)))
+                .to_vec();
+            let curve = it.capability.is_some().then_some(0.0);
+            limits.push(("generators have lost their capability curves", curve));
+            add(Part::Generators, &[it.bus], it.in_service, limits);
         }
-        for it in self.dc_lines.iter().filter(|it| it.in_service) {
-            for &limit in it.p_range.iter().chain(it.q_ranges.as_flattened()) {
-                count("DC lines have lost a limit", &it.buses, is_real(limit));
-            }
+        for it in &self.dc_lines {
+            let ranges = it.p_range.iter().chain(it.q_ranges.as_flattened());
+            let limits = ranges.map(|&it| ("DC lines have lost a limit", real(it)));
+            add(Part::DcLines, &it.buses, it.in_service, limits.collect());
         }
-        counts
+        sites
     }
 
     fn bus_limits(&self) -> BusLimits {

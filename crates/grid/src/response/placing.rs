@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use super::Responder;
 use crate::error::quoted;
+use crate::rising::RISING;
 use crate::{
-    AreaFiles, Branch, Bus, Complex, Curve, Day, Device, Error, Flexible, Kind, Meaning, Network,
+    AreaFiles, Branch, Bus, Complex, Curve, Device, Error, Flexible, Kind, Meaning, Network,
     PowerFlow, Profile, Result,
 };
 
@@ -21,8 +22,6 @@ const STUB_ROOM: f64 = 0.01;
 const MOST_FEEDBACK: f64 = 5.0;
 /// A change in voltage that is small enough to measure that by.
 const PROBE: f64 = 1e-4;
-
-const RISING: &str = "it gives more as its voltage rises, which widens the steps of the regulator in front of it: make it a shunt";
 
 /// Takes each device that has a rule, with its bus and its place among the `flexible` ones or the loads.
 /// `band` is the interface's voltage, unless that is a regulated substation's high side.
@@ -85,44 +84,6 @@ pub(crate) fn place(
     }
     responders.sort_by_key(|it| it.bus);
     Ok(responders)
-}
-
-impl Day {
-    /// Refuses a period in which the loads behind a regulator together give more P, or more Q, as their voltage rises.
-    pub(crate) fn check_rising_loads(&self) -> Result<()> {
-        if self.responders.is_empty() || self.network.regulators.is_empty() {
-            return Ok(());
-        }
-        let regulators = self.network.regulators_above();
-        for (period, profiles) in self.profiles.iter().enumerate() {
-            let mut slopes = BTreeMap::<_, Vec<_>>::new();
-            for it in self.responders.iter().filter(|it| !it.is_flexible) {
-                let Some(regulator) = regulators[it.bus] else {
-                    continue;
-                };
-                let given = self.loads[it.place].injection(profiles);
-                for (axis, given) in [given.re, given.im].into_iter().enumerate() {
-                    let slope = given * (it.rule.current[axis] + 2.0 * it.rule.impedance[axis]);
-                    slopes
-                        .entry((regulator.branch, axis))
-                        .or_default()
-                        .push((slope, it.bus));
-                }
-            }
-            let rising = slopes
-                .values()
-                .filter(|it| it.iter().map(|it| it.0).sum::<f64>() > 0.0);
-            if let Some(&(_, bus)) = rising.flatten().max_by(|a, b| a.0.total_cmp(&b.0)) {
-                let place = format!(
-                    "a load at {}, at {}",
-                    self.network.buses[bus].name,
-                    self.time(period)
-                );
-                return Err(Error::new(AreaFiles::DEVICES, place, RISING));
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Leaves a flexible device's Q to its curve, which gives up to `reactive`. Its P makes room for that.

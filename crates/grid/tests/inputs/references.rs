@@ -15,7 +15,19 @@ fn row(elements: &Elements, reference: &str) -> Result<usize, String> {
 
 fn kept(then: &Net, now: &Net, reference: &str) -> Result<(), String> {
     let [then, now] = [then, now].map(|it| it.area().area());
-    (now.branches()).check_kept(then.branches(), [&reference.into()])
+    let standing = Standing {
+        switched: [reference.into()].into(),
+        ..Standing::default()
+    };
+    now.check_references(&then, [&standing; 2])
+}
+
+/// As the scheduler judges a new case.
+fn kept_in_case([then, now]: [&Case; 2], part: Part, reference: &Reference) -> Result<(), String> {
+    let before = then.elements(part);
+    let meant = before.identity(before.row(reference).unwrap());
+    now.renumbering(then)
+        .check_reference(reference, &meant, &now.elements(part))
 }
 
 pub fn follows(now: &Area, then: &Area) -> Result<(), String> {
@@ -125,7 +137,7 @@ fn no_edit_of_a_case_moves_a_reference_unnoticed() {
             if !now.branches.contains(old) && !then.branches.contains(new) {
                 continue;
             }
-            let verdict = after.check_kept(&before, [&reference]);
+            let verdict = kept_in_case([&then, &now], Part::Branches, &reference);
             assert_eq!(verdict.is_ok(), old == new, "{reference}: {verdict:?}");
             *(if old == new { &mut stayed } else { &mut moved }) += 1;
         }
@@ -136,8 +148,7 @@ fn no_edit_of_a_case_moves_a_reference_unnoticed() {
 #[test]
 fn like_twins_keep_their_rows_until_their_number_changes() {
     let twice = "mpc.gen = [mpc.gen; mpc.gen];";
-    let generators = |code: &str| case(code).elements(Part::Generators);
-    let check = |code: &str| generators(code).check_kept(&generators(twice), [&1.into()]);
+    let check = |code: &str| kept_in_case([&case(twice), &case(code)], Part::Generators, &1.into());
     assert_eq!(check(twice), Ok(()));
     assert_eq!(check(&format!("{twice} mpc.gen(1, 9) = 7;")), Ok(()));
     assert!(check("").is_err() && check(&twice.repeat(2)).is_err());
@@ -272,4 +283,12 @@ fn a_case_keeps_its_other_limits_too() {
         lost("mpc.branch(:, 8) = 0; mpc.branch(:, 13) = 30; mpc.gen(1, 4) = 900;"),
         None
     );
+}
+
+#[test]
+fn a_unit_that_starts_or_stops_loses_no_limit_and_hides_no_loss() {
+    let pair = "mpc.gen = [mpc.gen; mpc.gen]; mpc.gen(2, 4) = 9999; mpc.gen(2, 8) = 0;";
+    let lost = |code: &str| case(&format!("{pair}{code}")).lost_limits(&case(pair));
+    assert_eq!(lost("mpc.gen(1, 8) = 0; mpc.gen(2, 8) = 1;"), None);
+    assert!(lost("mpc.gen(1, 4) = 9999;").is_some());
 }

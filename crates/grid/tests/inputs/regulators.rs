@@ -270,7 +270,7 @@ fn a_listed_regulator_is_neither_ignored_nor_moved() {
     listing(&net, "'1'").is_refused(&["leave out the quotes"]);
     let moved = with_inner(&[6.0], &json!({"hv_bus": 2}));
     let [then, now] = [&net, &moved].map(|it| listing(it, "'trafo:2'").area());
-    follows(&then, &then).unwrap();
+    follows(&listing(&net, "'trafo:2'").area(), &then).unwrap();
     follows(&now, &then).unwrap_err();
     let count = |area: &flexgate_grid::Area| {
         let findings = area.survey(&all_periods(area)).unwrap().findings;

@@ -1,6 +1,6 @@
 //! Curves, series and shunts that 0.4.0 dropped, or judged by one value.
 
-use flexgate_grid::{Area, Basis, Day, Doubt, Edition, Error, Import, Validity};
+use flexgate_grid::{Area, Basis, Conditions, Day, Doubt, Edition, Error, Import, Validity};
 use serde_json::{Value, json};
 
 use crate::controls::{banded, object};
@@ -205,17 +205,48 @@ fn an_imported_band_takes_in_the_steps_of_a_loaded_substation() {
 
 #[test]
 fn a_profile_hides_no_load_that_rises_behind_a_regulator() {
-    let net = holding(with_inner(&[6.0], &json!({})), &[2], "lv", [1.0, 1.03]);
-    let following = |profile| {
+    let following = |top, mvar, profile| {
+        let net = holding(with_inner(&[6.0], &json!({})), &[2], "lv", [1.0, top]);
+        let header = "id,bus,kind,p_mw,q_mvar,q_profile,const_z_p,const_z_q";
         listing(
             banded(&net),
-            &format!(
-                "id,bus,kind,p_mw,q_mvar,q_profile,const_z_p,const_z_q\na,4,load,1,1,{profile},1,1"
-            ),
+            &format!("{header}\na,4,load,1,{mvar},{profile},1,1"),
         )
     };
-    following("sun").day();
-    following("cycle").is_refused(&["bus 4", "gives more as its voltage rises"]);
+    let bands =
+        |top| ["sun", "cycle"].map(|it| following(top, 1, it).day().network.regulators[0].band);
+    let [drawing, giving] = bands(1.005);
+    assert!(
+        giving[0] < drawing[0] && drawing[1] < giving[1],
+        "{giving:?}"
+    );
+    let [drawing, giving] = bands(1.05);
+    assert_eq!(drawing, giving, "no step jumps over this band");
+
+    let large = following(1.03, 20, "cycle");
+    large.is_refused(&["bus 4", "gives more as its voltage rises"]);
+    let area = large.area();
+    area.check_forecast(Conditions::new(area.forecast.start, 1))
+        .unwrap_err();
+}
+
+#[test]
+fn a_fault_that_stays_in_force_hides_no_other() {
+    let misread = |mva, curve| {
+        let header = "id,bus,kind,p_mw,p_min_mw,s_mva,q_of_u,cos_phi,q(u),q_mvar,e_mwh,soc,efficiency,profile,limit_profile";
+        let rows =
+            format!("a,3,chp,2,2,{mva},1.03:0 1.05:-0.9,,,,,,,,\nb,3,load,1,,,,0.9,{curve},,,,,,");
+        let files = listing(sample(), &format!("{header}\n{rows}")).files();
+        Area::parse_in_force(&files).unwrap().misread.unwrap()
+    };
+    let new = |mva, curve| {
+        misread(mva, curve)
+            .beyond(Some(&misread(2.3, "")))
+            .map(|it| it.to_string())
+    };
+    assert_eq!(new(2.4, ""), None);
+    assert!(new(2.3, "0.95:-1 0.99:1").unwrap().contains("q(u)"));
+    assert!(new(2.1, "").unwrap().contains("least output"));
 }
 
 #[test]

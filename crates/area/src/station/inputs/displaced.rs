@@ -2,6 +2,7 @@
 //!
 //! They may no longer fit the config file, or have missed a save, or have been lost with `state`. A refused
 //! network must stay refused all the same, so while there is one they are also kept beside it.
+//! So are files that are in force only because an earlier release accepted them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -59,7 +60,7 @@ impl Displaced {
         self.inputs.get_or_init(read).as_ref()
     }
 
-    /// Keeps the files in force in the `folder` for as long as a network there is refused.
+    /// Keeps the files in force in the `folder` for as long as a network there is refused, or they would be as new ones.
     pub async fn keep_beside(
         folder: &Path,
         mut revisions: watch::Receiver<Revision>,
@@ -69,7 +70,10 @@ impl Displaced {
             let revision = revisions.borrow_and_update().clone();
             if let Some((files, inputs)) = revision.in_force() {
                 let is_refused = |name: &str| revision.refused.contains_key(name);
-                let is_needed = is_refused(&inputs.network_file) || is_refused(AreaFiles::SETTINGS);
+                let is_needed = is_refused(&inputs.network_file)
+                    || is_refused(AreaFiles::SETTINGS)
+                    || inputs.area.misread.is_some()
+                    || inputs.misread_switching.is_some();
                 let wanted = is_needed.then(|| judged(files.clone()));
                 if kept.as_ref() != Some(&wanted) {
                     let folder = folder.to_owned();

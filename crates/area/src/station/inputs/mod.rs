@@ -76,6 +76,7 @@ pub struct Inputs {
     pub misread_switching: Option<String>,
     /// See [`Area::note_moves`].
     former_buses: Arc<BTreeMap<String, u64>>,
+    former_switched: BTreeSet<Reference>,
     /// The row of each tie's branch.
     pub ties: BTreeMap<String, usize>,
     pub outages: BTreeSet<String>,
@@ -171,7 +172,10 @@ impl inbox::Reader for Reader {
         let arrivals = self.horizon.borrow().clone().at((self.clocks)());
         let last = || previous.or_else(|| self.displaced.inputs(self));
         match (name, previous) {
-            (FORECAST, Some(previous)) => arrivals.admit_forecast(inputs, previous),
+            (FORECAST, Some(previous)) => {
+                arrivals.admit_forecast(inputs, previous)?;
+                succession::admit_periods(inputs)
+            }
             (METER, _) => arrivals.admit_meter(inputs, previous),
             (TIE_SWITCHES, _) => arrivals.admit_switches(inputs),
             (FORECAST, None) => Ok(()),
@@ -268,6 +272,7 @@ impl Reader {
             Some((_, inputs)) => inputs.forecast,
             None => Digest::of(files.get(FORECAST).map_or(&[], |it| &it.bytes)),
         };
+        let switched = Vec::from_iter(switching.values().map(|it| it.0.clone()));
         let inputs = Inputs {
             figures: same_devices
                 .map_or_else(|| Figures::of(&area.devices), |it| it.1.figures.clone()),
@@ -279,7 +284,8 @@ impl Reader {
             charges,
             sightings,
             branches: switching.iter().map(|(row, it)| (*row, it.1)).collect(),
-            switched: switching.into_values().map(|it| it.0).collect(),
+            former_switched: succession::former_switched((files, &switched), previous),
+            switched,
             misread_switching: misread_switching.map(|it| it.to_string()),
             former_buses: succession::former_buses((files, &area), previous),
             ties,

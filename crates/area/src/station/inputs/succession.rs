@@ -1,9 +1,9 @@
 //! What a new model or list must keep of the one that it follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use grid::{Area, Standing};
+use grid::{Area, Conditions, Reference, Standing};
 use inbox::Files;
 
 use super::{Inputs, SWITCHING, is_same};
@@ -23,14 +23,37 @@ pub(super) fn former_buses(
     buses
 }
 
-/// A model that an earlier release misread stays in force, but no other may enter.
+/// See [`Standing::former_switched`].
+pub(super) fn former_switched(
+    (files, switched): (&Files, &[Reference]),
+    previous: Option<(&Files, &Inputs)>,
+) -> BTreeSet<Reference> {
+    match previous.filter(|it| is_same(files, it.0, &it.1.network_file)) {
+        Some((_, before)) if before.switched == switched => before.former_switched.clone(),
+        Some((_, before)) => before.switched.iter().cloned().collect(),
+        None => BTreeSet::new(),
+    }
+}
+
+/// One period that can't be modelled would leave the area without a summary for all the others.
+pub(super) fn admit_periods(inputs: &Inputs) -> Result<(), String> {
+    let mut conditions = Conditions::new(inputs.area.forecast.start, 1);
+    conditions.branches = inputs.branches.clone();
+    conditions.out_of_service = inputs.outages.clone();
+    (inputs.area.check_forecast(conditions)).map_err(|it| it.to_string())
+}
+
+/// The faults that an earlier release passed over may stay, but no other may enter.
 pub(super) fn admit_model(
     name: &str,
     inputs: &Inputs,
     previous: Option<&Inputs>,
 ) -> Result<(), String> {
-    let misread = |it: &Inputs| it.area.misread.as_ref().map(ToString::to_string);
-    admit_misread(misread(inputs), previous.and_then(misread))?;
+    let known = previous.and_then(|it| it.area.misread.as_ref());
+    if let Some(new) = inputs.area.misread.as_ref().and_then(|it| it.beyond(known)) {
+        return Err(new.to_string());
+    }
+    admit_periods(inputs)?;
     let Some(previous) = previous else {
         return Ok(());
     };
@@ -45,6 +68,7 @@ pub(super) fn admit_model(
     let standing = [previous, inputs].map(|it| Standing {
         switched: it.switched.iter().cloned().collect(),
         outages: it.outages.clone(),
+        former_switched: it.former_switched.clone(),
         former_buses: BTreeMap::clone(&it.former_buses),
     });
     (new.check_references(old, standing.each_ref())).map_err(|cause| format!("{name}: {cause}"))
@@ -56,10 +80,8 @@ pub(super) fn admit_list(
     previous: Option<&Inputs>,
 ) -> Result<(), String> {
     let misread = |it: &Inputs| it.misread_switching.clone().filter(|_| name == SWITCHING);
-    admit_misread(misread(inputs), previous.and_then(misread))
-}
-
-fn admit_misread(now: Option<String>, before: Option<String>) -> Result<(), String> {
-    now.filter(|it| Some(it) != before.as_ref())
+    let known = previous.and_then(misread);
+    misread(inputs)
+        .filter(|it| Some(it) != known.as_ref())
         .map_or(Ok(()), Err)
 }
