@@ -31,3 +31,4 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
 | | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |
+| Inputs | Switching that takes rising loads past a tenth of a regulator's step leaves no summary. So does losing `state` before the first start after an upgrade, with files that are newly refused | Reading |

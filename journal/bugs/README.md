@@ -11,31 +11,30 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [backup-strands-last-copy](backup-strands-last-copy.md) | 1 | open |
 | [clients-drift-into-rehearsal](clients-drift-into-rehearsal.md) | 1 | open |
 | [clock-blip-skips-a-day](clock-blip-skips-a-day.md) | 1 | open |
+| [copied-export-drops-outage](copied-export-drops-outage.md) | 1 | open |
 | [found-file-misordered](found-file-misordered.md) | 1 | open |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
 | [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | open |
 | [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | open |
 | [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | open |
-| [seeded-store-is-never-read](seeded-store-is-never-read.md) | 1 | open |
-| [abandoned-proof-displaces-right-one](abandoned-proof-displaces-right-one.md) | 2 | open |
-| [bad-sector-stops-standbys-archive](bad-sector-stops-standbys-archive.md) | 2 | open |
+| [busbar-change-called-renumbering](busbar-change-called-renumbering.md) | 2 | open |
 | [dead-area-hides-avoidable-overload](dead-area-hides-avoidable-overload.md) | 2 | open |
 | [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
 | [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | open |
-| [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | open |
 | [enrol-replaces-held-reading](enrol-replaces-held-reading.md) | 2 | open |
+| [export-limit-refuses-curve-plant](export-limit-refuses-curve-plant.md) | 2 | open |
 | [fast-prover-has-last-word](fast-prover-has-last-word.md) | 2 | open |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | open |
 | [gateway-has-no-revocation](gateway-has-no-revocation.md) | 2 | open |
 | [gateway-link-loss-unseen](gateway-link-loss-unseen.md) | 2 | open |
 | [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
+| [margin-shown-as-savings](margin-shown-as-savings.md) | 2 | open |
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
 | [old-disk-standby-expires](old-disk-standby-expires.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
@@ -44,6 +43,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [regulator-step-underrated](regulator-step-underrated.md) | 2 | open |
 | [restore-locks-out-standby](restore-locks-out-standby.md) | 2 | open |
 | [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | open |
+| [skip-has-no-limit](skip-has-no-limit.md) | 2 | open |
 | [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | open |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | open |
 | [upgrade-freezes-half-read-period](upgrade-freezes-half-read-period.md) | 2 | open |
@@ -71,14 +71,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | open |
 | [scheduler-metrics-show-old-schedule](scheduler-metrics-show-old-schedule.md) | 3 | open |
 | [secure-label-hides-lost-load](secure-label-hides-lost-load.md) | 3 | open |
-| [sound-old-backup-called-damaged](sound-old-backup-called-damaged.md) | 3 | open |
-| [store-outage-ends-backups-pruning](store-outage-ends-backups-pruning.md) | 3 | open |
+| [standby-holds-for-new-tie](standby-holds-for-new-tie.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [verifier-refuses-busbar-capacitor](verifier-refuses-busbar-capacitor.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
+| [amended-schedule-claims-security](amended-schedule-claims-security.md) | 1 | fixed |
+| [amendment-cancels-the-only-good-solve](amendment-cancels-the-only-good-solve.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
 | [archive-in-state-is-pruned](archive-in-state-is-pruned.md) | 1 | fixed |
 | [avoidable-overload](avoidable-overload.md) | 1 | fixed |
@@ -86,6 +87,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [backup-goes-back](backup-goes-back.md) | 1 | fixed |
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
 | [backup-seals-cut-list](backup-seals-cut-list.md) | 1 | fixed |
+| [backup-strands-last-copy](backup-strands-last-copy.md) | 1 | fixed |
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
 | [blocked-controller](blocked-controller.md) | 1 | fixed |
@@ -158,6 +160,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [folder-swap-loses-put](folder-swap-loses-put.md) | 1 | fixed |
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
 | [forced-removed-replica-forks](forced-removed-replica-forks.md) | 1 | fixed |
+| [forecast-with-rising-load-stops-area](forecast-with-rising-load-stops-area.md) | 1 | fixed |
 | [forged-day-proved](forged-day-proved.md) | 1 | fixed |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | fixed |
 | [full-disk-locks-out-successor](full-disk-locks-out-successor.md) | 1 | fixed |
@@ -191,6 +194,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
+| [late-amendment-drops-ramps](late-amendment-drops-ramps.md) | 1 | fixed |
 | [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
 | [late-echo-flips-tie](late-echo-flips-tie.md) | 1 | fixed |
 | [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
@@ -212,6 +216,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
 | [lost-ratings-go-unnoticed](lost-ratings-go-unnoticed.md) | 1 | fixed |
 | [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
+| [margin-causes-overload](margin-causes-overload.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
 | [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
 | [mended-store-still-damaged](mended-store-still-damaged.md) | 1 | fixed |
@@ -299,6 +304,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removal-undoes-later-delivery](removal-undoes-later-delivery.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed |
+| [renamed-draft-taken-for-cut](renamed-draft-taken-for-cut.md) | 1 | fixed |
 | [renewal-cuts-off-old-gateway](renewal-cuts-off-old-gateway.md) | 1 | fixed |
 | [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
 | [renumbering-unnoticed](renumbering-unnoticed.md) | 1 | fixed |
@@ -347,6 +353,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [scheduler-undoes-acknowledged-delivery](scheduler-undoes-acknowledged-delivery.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
 | [second-start-trusts-restored-inputs](second-start-trusts-restored-inputs.md) | 1 | fixed |
+| [seeded-store-is-never-read](seeded-store-is-never-read.md) | 1 | fixed |
 | [self-formed-replica-erases](self-formed-replica-erases.md) | 1 | fixed |
 | [series-hides-rising-load](series-hides-rising-load.md) | 1 | fixed |
 | [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
@@ -414,6 +421,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [two-names-close-open-breaker](two-names-close-open-breaker.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [two-stale-copies-forget](two-stale-copies-forget.md) | 1 | fixed |
+| [unit-swap-called-lost-limit](unit-swap-called-lost-limit.md) | 1 | fixed |
 | [unkeepable-supply-breaks-grid](unkeepable-supply-breaks-grid.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
 | [unknown-plant-taken-for-chp](unknown-plant-taken-for-chp.md) | 1 | fixed |
@@ -425,6 +433,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unreadable-delivery-overwritten](unreadable-delivery-overwritten.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
+| [unused-row-ends-wiped-hold](unused-row-ends-wiped-hold.md) | 1 | fixed |
 | [unused-row-erases-others-point](unused-row-erases-others-point.md) | 1 | fixed |
 | [unwritable-outputs-go-unbooked](unwritable-outputs-go-unbooked.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed |
@@ -443,6 +452,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [wrong-clock-start-skips-cycles](wrong-clock-start-skips-cycles.md) | 1 | fixed |
 | [zeroed-record-denied](zeroed-record-denied.md) | 1 | fixed |
 | [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
+| [abandoned-proof-displaces-right-one](abandoned-proof-displaces-right-one.md) | 2 | fixed |
 | [add-tie-counts-twice](add-tie-counts-twice.md) | 2 | fixed |
 | [add-tie-ignores-feeder](add-tie-ignores-feeder.md) | 2 | fixed |
 | [aged-charge-file-idles-running-battery](aged-charge-file-idles-running-battery.md) | 2 | fixed |
@@ -457,6 +467,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
+| [bad-sector-stops-standbys-archive](bad-sector-stops-standbys-archive.md) | 2 | fixed |
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
 | [bare-period-never-retried](bare-period-never-retried.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
@@ -491,13 +502,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
 | [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
+| [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | fixed |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
 | [epoch-seconds-taken-for-steps](epoch-seconds-taken-for-steps.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
 | [export-limit-empties-set](export-limit-empties-set.md) | 2 | fixed |
-| [export-limit-refuses-curve-plant](export-limit-refuses-curve-plant.md) | 2 | fixed |
 | [failed-renewals-revoke-good-one](failed-renewals-revoke-good-one.md) | 2 | fixed |
 | [failure-contradicts-grpc-status](failure-contradicts-grpc-status.md) | 2 | fixed |
 | [fallback-address-changes-view](fallback-address-changes-view.md) | 2 | fixed |
@@ -593,6 +604,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [mat-sheds-refused-limits](mat-sheds-refused-limits.md) | 2 | fixed |
 | [mended-outputs-lack-room](mended-outputs-lack-room.md) | 2 | fixed |
 | [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
+| [misread-lets-new-faults-in](misread-lets-new-faults-in.md) | 2 | fixed |
 | [missed-gate-hides-overload](missed-gate-hides-overload.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
@@ -694,7 +706,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
 | [silent-replica-defeats-clock-check](silent-replica-defeats-clock-check.md) | 2 | fixed |
-| [skip-has-no-limit](skip-has-no-limit.md) | 2 | fixed |
 | [skip-orphans-readings](skip-orphans-readings.md) | 2 | fixed |
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
@@ -755,6 +766,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | fixed |
 | [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed |
+| [upgraded-area-refuses-own-files](upgraded-area-refuses-own-files.md) | 2 | fixed |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [weak-parallel-line-left-insecure](weak-parallel-line-left-insecure.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
@@ -767,6 +779,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [alarm-caps-stated-error](alarm-caps-stated-error.md) | 3 | fixed |
 | [alarm-ignores-filled-gap](alarm-ignores-filled-gap.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
+| [api-cannot-renumber-switching](api-cannot-renumber-switching.md) | 3 | fixed |
 | [audit-takes-twice-its-days](audit-takes-twice-its-days.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
@@ -911,6 +924,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
 | [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | fixed |
 | [small-change-withdraws-outputs](small-change-withdraws-outputs.md) | 3 | fixed |
+| [sound-old-backup-called-damaged](sound-old-backup-called-damaged.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [statement-ignores-named-zone](statement-ignores-named-zone.md) | 3 | fixed |
@@ -918,6 +932,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [steady-value-stops-meter](steady-value-stops-meter.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
+| [store-outage-ends-backups-pruning](store-outage-ends-backups-pruning.md) | 3 | fixed |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |

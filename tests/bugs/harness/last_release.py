@@ -6,6 +6,6 @@ from harness import Stuck
 
 
 def last_release():
-    if "LAST_FLEXGATE" not in os.environ:
-        raise Stuck("set LAST_FLEXGATE to the program of 0.4.0")
-    return os.path.abspath(os.environ["LAST_FLEXGATE"])
+    if "FLEXGATE_0_4" not in os.environ:
+        raise Stuck("set FLEXGATE_0_4 to the program of 0.4.0")
+    return os.path.abspath(os.environ["FLEXGATE_0_4"])
