@@ -27,6 +27,14 @@ class Upkeep(Fleet):
             lambda: all(self.health(n, 2)[0] == 200 for n in replicas),
         )
 
+    def rejoined(self, *replicas):
+        """As `healthy`, but the one disk that a `force-join` kept may truly lack a payload."""
+        is_well = lambda it: it[0] == 200 or "payloads are on no replica" in str(it[1])
+        self.expect(
+            f"replicas {replicas} to rejoin",
+            lambda: all(is_well(self.health(n, 2)) for n in replicas),
+        )
+
     def await_summaries(self, *areas):
         expect("summaries", lambda: all(map(self.has_summary, areas or self.areas)), 60)
 

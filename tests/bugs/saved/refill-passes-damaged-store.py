@@ -4,7 +4,6 @@ last moves were mended. When the other store is then replaced, acknowledged hist
 --control: the store loses the same objects, and every other marker too.
 """
 
-import shutil
 import time
 
 from harness.api import Failed, calls
@@ -46,7 +45,7 @@ def check():
     said, missing = alarms(study), needed - second.keys()
     say(f"it lost {len(lost)} of {len(needed)} objects, and still lacks {len(missing)}:", said)
 
-    shutil.rmtree(first.path)
+    first.path.rename(first.path.with_name("gone"))  # At once, since the replicas refill it.
     set_stores(study, [Folder("third"), second])
     restart_in_turn(study)
     await_calm(study)

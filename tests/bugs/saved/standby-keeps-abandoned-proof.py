@@ -47,7 +47,7 @@ def check():
     time.sleep(2)
     exchange.flexgate("admin", "force-join", exchange.address(3), "--note", "site A is flooded")
     exchange.start(1)
-    exchange.healthy(1, 2, 3)
+    exchange.rejoined(1, 2, 3)
     exchange.go_live()
     time.sleep(10)  # The area waits until its last copy has gone unheard.
     start_standby()
