@@ -343,3 +343,42 @@ def test_a_mat_file_loses_no_table():
     scipy.io.savemat("grid.mat", {"mpc": case | {"if": {"lims": np.ones((1, 3))}}})
     with pytest.raises(SystemExit, match=r"mpc\.if"):
         run("grid.mat")
+
+
+def test_a_plant_on_a_load_bus_is_off(capsys):
+    case = from_raw(generators=[(10, 100, 900), (20, 50, 200)])
+    assert case["gen"][:, 7].tolist() == [1, 0]
+    assert "type 1" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("most", "kept"), [(9999, 20), (150, 150)])
+def test_an_unstated_limit_on_q_is_what_the_plant_is_saved_with(most, kept):
+    plant = f"10,'1',100,20,{most},-9999,1.02,0,500,0,0.2,0,0,1,1,100,400,0,1,1"
+    assert from_raw(generators=[plant])["gen"][0, 3:5].tolist() == [kept, 0]
+
+
+def test_a_battery_with_no_limits_on_q_has_no_endless_q():
+    grid = town()
+    grid.net.create_batteries(id="x", **grid.at("b"), min_p=-9, max_p=9, target_p=0, target_q=-2)
+    assert from_xiidm(grid)["gen"][1, 3:5].tolist() == [0, -2]
+
+
+def test_a_classic_link_to_a_dead_bus_is_off():
+    link = ["'DC',1,5,50,500,0,0,0,'I',0,20,1", *(f"{n},2,30,5,0,{LCC_END}" for n in (30, 20))]
+    assert not from_raw(buses=[*BUSES, (30, 400, 4)], dc=link)["dcline"][:, 2].any()
+
+
+def bus_names():
+    return re.findall("'(.*)';", Path("out.m").read_text().partition("mpc.bus_name")[2])
+
+
+def test_a_raw_file_keeps_its_buses_names():
+    from_raw()
+    assert bus_names() == ["B10", "B20"]
+
+
+def test_a_mat_file_keeps_its_buses_names():
+    names = np.array(["King's Mill", ""], dtype=object)
+    scipy.io.savemat("grid.mat", {"mpc": from_raw() | {"baseMVA": 100, "bus_name": names}})
+    run("grid.mat")
+    assert bus_names() == ["King''s Mill", ""]

@@ -49,7 +49,7 @@ def main(words: list[str]) -> None:
                 text = mat.convert(args.grid, args.costs, (low, high))
             case _:
                 converted = grid.convert(args.grid, args.costs, args.buses, (low, high))
-                text = case.text(case.BASE_MVA, converted.tables())
+                text = case.text(case.BASE_MVA, converted.tables(), converted.bus_names())
         sheets.save(args.out, text)
     except (Refusal, OSError, csv.Error) as error:
         sys.exit(str(error))

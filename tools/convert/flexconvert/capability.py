@@ -13,6 +13,8 @@ from .source import Row, Source
 Array = NDArray[np.float64]
 # PowSyBl writes the largest float for no limit.
 LARGEST = 1e6
+# PSS/E's default, which other formats have copied.
+UNSTATED_MVAR = 9999
 
 
 class Curves:
@@ -23,7 +25,7 @@ class Curves:
 
     def _corners(self, row: Row, p_range: Range) -> tuple[Array, Array, Array]:
         """P, and the least and most Q there."""
-        points = sorted(self._points[row["id"]]) or [[0, row["min_q"], row["max_q"]]]
+        points = sorted(self._points[row["id"]]) or [[0, *_box(row)]]
         p, low, high = np.clip(points, -LARGEST, LARGEST).T
         least, most = np.clip(p_range, -LARGEST, LARGEST)
         at = np.unique(np.clip([*p, least, most], least, most))
@@ -50,6 +52,26 @@ class Curves:
                 ends = np.minimum(-under, over), over
                 return (-floor, ceiling), (p[0], p[-1], *(it[at] for at in (0, -1) for it in ends))
         raise Refusal(f"no straight edges fit inside the capability curve of {row['id']}")
+
+
+def _box(row: Row) -> Range:
+    """On a side with no limit, it is counted on for no more Q than it is saved with."""
+    low, high = row["min_q"], row["max_q"]
+    saved = next((it for it in (row["target_q"], -row["q"]) if not np.isnan(it)), 0)
+    return (
+        low if low > -UNSTATED_MVAR else min(saved, 0, high),
+        high if high < UNSTATED_MVAR else max(saved, 0, low),
+    )
+
+
+def name_unstated(source: Source) -> None:
+    unstated = [
+        it["name"] or it["id"]
+        for table in ("generators", "batteries", "vsc_converter_stations")
+        for it in source.rows(table)
+        if it["connected"] and max(-it["min_q"], it["max_q"]) >= UNSTATED_MVAR
+    ]
+    notice("These lack a limit on Q, and give at most their saved Q until you state it", unstated)
 
 
 def _below(p: Array, q: Array) -> list[tuple[float, float, Array]]:

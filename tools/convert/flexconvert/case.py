@@ -2,6 +2,7 @@
 
 import cmath
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 BASE_MVA = 100.0
@@ -106,6 +107,12 @@ class Case:
     dc_lines: list[DcLine] = field(default_factory=list)
     # The ids of what is in service and has no row of its own, such as loads.
     merged: set[str] = field(default_factory=set)
+    # Such numbers can change between exports, which the scheduler sees by the buses' names.
+    has_own_numbers: bool = False
+
+    def bus_names(self) -> list[str]:
+        buses = sorted(self.buses, key=lambda it: it.number) if self.has_own_numbers else []
+        return [it.name for it in buses]
 
     def tables(self) -> dict[str, Table]:
         def label(it: Bus | Branch | Generator | DcLine) -> str:
@@ -123,7 +130,7 @@ def cost_row(price: float) -> list[float]:
     return [2, 0, 0, 2, price, 0]
 
 
-def text(base_mva: float, tables: dict[str, Table]) -> str:
+def text(base_mva: float, tables: dict[str, Table], bus_names: Sequence[str]) -> str:
     lines = ["function mpc = transmission", "mpc.version = '2';", f"mpc.baseMVA = {base_mva};"]
     for name, table in tables.items():
         lines.append(f"mpc.{name} = [")
@@ -131,4 +138,7 @@ def text(base_mva: float, tables: dict[str, Table]) -> str:
             note = f" % {' '.join(comment.split())}" if comment else ""
             lines.append(f"\t{' '.join(f'{it + 0.0:.12g}' for it in cells)};{note}")
         lines.append("];")
+    if any(bus_names):
+        names = [" ".join(it.split()).replace("'", "''") for it in bus_names]
+        lines += ["mpc.bus_name = {", *(f"\t'{it}';" for it in names), "};"]
     return "\n".join(lines) + "\n"

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pypowsybl
 
-from . import Refusal, branches, check, injections, links, numbering, raw
+from . import Refusal, branches, capability, check, injections, links, numbering, raw
 from .case import Case, Range
 from .source import Source
 from .topology import Topology, set_kinds
@@ -25,7 +25,7 @@ def convert(path: Path, prices: Path, numbers: Path, voltages: Range) -> Case:
     except Refusal as error:
         raise Refusal(f"{path}: {error}") from None
 
-    case = Case()
+    case = Case(has_own_numbers=is_raw)
     topology = Topology(source, case, voltages, slacks)
     # Switching adds and removes couplings, so they come last, where they move no other row.
     switches, case.branches = case.branches, []
@@ -35,6 +35,7 @@ def convert(path: Path, prices: Path, numbers: Path, voltages: Range) -> Case:
     plants = injections.plants(source, topology)
     case.generators = plants + injections.fixed(source, topology)
     links.add_all(source, topology, case)
+    capability.name_unstated(source)
     check.count(source, case)
     check.compare_flows(case, topology.slacks)
 

@@ -49,7 +49,8 @@ def convert(path: Path, prices: Path, voltages: tuple[float, float]) -> str:
         for cells in lacking:
             cells[column] = limit
         notice(f"These buses had no {name}, and get {limit} pu", [f"{it[0]:.0f}" for it in lacking])
-    return text(case["baseMVA"], tables)
+    names = [it if isinstance(it, str) else "" for it in np.ravel(case.get("bus_name", []))]
+    return text(case["baseMVA"], tables, names)
 
 
 def _only_case(path: Path) -> dict[str, Any]:

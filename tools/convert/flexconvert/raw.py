@@ -38,6 +38,7 @@ def load(path: Path) -> Source:
     _mend_switched_shunts(records)
     _switch_off_dead_buses(records)
     _trim_ids(records)
+    _switch_off_plants_of_load_buses(records)
     with tempfile.TemporaryDirectory() as folder:
         mended = Path(folder) / "grid.raw"
         mended.write_text(records.text(), "utf-8")
@@ -111,6 +112,21 @@ def _switch_off_dead_buses(records: Records) -> None:
                 status = alone[off[0]]
                 stays = line.number("K") and len(off) == 1 and line.number("STAT", 1) in (1, status)
                 line.set(STAT=status if stays else 0)
+    for link, *ends in records.sections["two-terminal DC line"]:
+        if any(it.number("IBUS") in dead for it in ends):
+            link.set(STAT=0)
+
+
+def _switch_off_plants_of_load_buses(records: Records) -> None:
+    """PSS/E runs a machine only at a bus of type 2 or 3, whatever its own STAT."""
+    loads = {it.number("I") for it in records.firsts("bus") if it.number("IDE", 1) == 1}
+    machines = [it for it in records.firsts("generator") if it.number("STAT", 1)]
+    off = [it for it in machines if it.number("I") in loads]
+    for line in off:
+        line.set(STAT=0)
+    notice(
+        "These plants are off, as their buses are of type 1", [_id("generator", it) for it in off]
+    )
 
 
 def _check_substations(by_bus: Source, by_node: Source) -> None:
