@@ -7,23 +7,18 @@ use summary::Costs;
 
 use crate::day::{Candidate, Day};
 use crate::incumbent::SAVINGS_LEFT;
+use crate::margin::true_cost;
 use crate::network::Model;
 use crate::search::Found;
 use crate::secure::report;
 use crate::{Area, Ending, Outcome, Violations};
 
-/// Less than this inside margins is rounding.
-const ENTERED_MVA: f64 = 0.01;
-
-fn for_margins(schedule: &Candidate) -> f64 {
-    schedule.periods.iter().flat_map(|it| it.for_margins).sum()
-}
-
 pub struct Answer {
     found: Found,
+    /// With no charge for margins.
     cost_on_plan: f64,
-    /// The part of that which is for entering margins, if the plans were solved.
-    margins_on_plan: Option<f64>,
+    /// Whether that is only a bound, since the plans' solve may have broken a limit to keep a margin.
+    are_plans_unpriced: bool,
     /// The ordinary solve shows only that relief would cost more than its penalty.
     is_violation_proven: bool,
     pub is_search_put_off: bool,
@@ -32,10 +27,16 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub fn new(found: Found, plans: Option<&Candidate>) -> Self {
+    pub fn new(day: &Day, found: Found, plans: Option<&Candidate>) -> Self {
+        let solved = plans.map(|it| true_cost(day, it));
+        let bound = (found.bound.on_plan).map(|it| it - found.bound.rent_of_margins);
+        let known = solved.flatten().into_iter().chain(bound);
         Self {
-            cost_on_plan: found.cost_on_plan,
-            margins_on_plan: plans.map(for_margins),
+            cost_on_plan: match day.has_margins() {
+                true => known.fold(f64::NEG_INFINITY, f64::max),
+                false => found.cost_on_plan,
+            },
+            are_plans_unpriced: solved == Some(None),
             found,
             is_violation_proven: false,
             is_search_put_off: false,
@@ -91,10 +92,9 @@ impl Answer {
     }
 
     /// A schedule that pays for dear relief is fairly compared with plans whose generators do too.
-    pub fn compare_with(&mut self, strict_plans: &Candidate) {
-        let margins = for_margins(strict_plans);
-        if strict_plans.cost - margins > self.cost_on_plan - self.margins_on_plan.unwrap_or(0.0) {
-            (self.cost_on_plan, self.margins_on_plan) = (strict_plans.cost, Some(margins));
+    pub fn compare_with(&mut self, day: &Day, strict_plans: &Candidate) {
+        if let Some(cost) = true_cost(day, strict_plans) {
+            self.cost_on_plan = self.cost_on_plan.max(cost);
         }
     }
 
@@ -125,15 +125,10 @@ impl Answer {
             _ => Ending::Stopped,
         };
         let security = report(day, &best);
-        let guards: f64 = best
-            .periods
-            .iter()
-            .map(|it| it.insecurity - it.for_margins[1])
-            .sum();
+        let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
-        let margins = for_margins(&best);
-        let aids = guards - insecurity + margins;
+        let aids = guards - insecurity + best.for_margins();
         let in_penalty: f64 = best
             .periods
             .iter()
@@ -144,16 +139,12 @@ impl Answer {
             best.spent,
             best.penalty() - in_penalty + insecurity,
         );
-        // Unsolved plans are valued at the schedule's prices. Where a margin's penalty sets those, no savings are shown.
-        let is_unknown = self.margins_on_plan.is_none()
-            && margins > ENTERED_MVA * day.model.penalties.overload_per_mva;
         // The plans' violations are charged at least what their relief costs. If no area can leave
         // its plan, a cheaper schedule is only a better solve of the plan.
-        let cost_on_plan = if day.flexible.is_empty() || is_unknown {
+        let cost_on_plan = if day.flexible.is_empty() {
             cost
         } else {
-            (self.cost_on_plan - (guards - insecurity) - self.margins_on_plan.unwrap_or(margins))
-                .max(cost)
+            (self.cost_on_plan - (guards - insecurity)).max(cost)
         };
         let setpoints = day.setpoints(areas, &best.moved);
         let mut periods = Vec::from_iter(best.periods.into_iter().map(|it| it.state));
@@ -191,6 +182,8 @@ impl Answer {
             security,
             doubtful_areas: found.doubtful_areas,
             is_search_put_off,
+            unpriced_plans: (self.are_plans_unpriced && !day.flexible.is_empty())
+                .then_some((guards - insecurity) * to_money),
             steps: found.steps,
             rounds: found.rounds,
         }

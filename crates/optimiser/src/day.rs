@@ -129,6 +129,17 @@ impl Candidate {
         self.periods.iter().map(|period| period.penalty).sum()
     }
 
+    /// The part of the cost that is only for entering margins.
+    pub fn for_margins(&self) -> f64 {
+        self.periods.iter().map(Dispatch::for_all_margins).sum()
+    }
+
+    /// The part that is for passing guards, beyond their margins.
+    pub fn for_guards(&self) -> f64 {
+        let each = self.periods.iter();
+        each.map(|it| it.insecurity - it.for_margins[1]).sum()
+    }
+
     /// Whether it balances with no violation.
     pub fn is_lawful(&self) -> bool {
         self.is_balanced && self.periods.iter().all(Dispatch::is_lawful)
@@ -272,6 +283,10 @@ impl<'a> Day<'a> {
 
     pub fn is_guarded(&self) -> bool {
         !self.model.rules.contingencies.is_empty()
+    }
+
+    pub fn has_margins(&self) -> bool {
+        self.outlooks.iter().any(|it| it.margins.exist())
     }
 
     /// Whether it has guards already, from the last cycle or an earlier solve.

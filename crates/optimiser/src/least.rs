@@ -13,7 +13,7 @@ use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
-use crate::margin::{Margins, margins, where_harmless};
+use crate::margin::{Margins, margins, price_plans, where_harmless};
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
 use crate::ramp::Warm;
 use crate::search::search;
@@ -73,7 +73,7 @@ pub fn optimise_from(
 ) -> Outcome {
     let threads = useful_threads(grid, areas).min(most_threads);
     let margins = margins(grid, rules, outlooks, areas, threads);
-    where_harmless(grid, margins, haste, |margins, effort, haste| {
+    let mut outcome = where_harmless(grid, margins, haste, |margins, effort, haste| {
         with_fresh_limits(grid, rules, haste, |rules| {
             optimise_as_taught(
                 leads,
@@ -85,7 +85,9 @@ pub fn optimise_from(
                 (effort, haste),
             )
         })
-    })
+    });
+    price_plans(&mut outcome, (grid, rules), outlooks, areas, threads, haste);
+    outcome
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -127,7 +129,7 @@ fn optimise_as_taught(
                     prices,
                 )
             });
-            let mut answer = Answer::new(first, on_plan.as_ref());
+            let mut answer = Answer::new(&day, first, on_plan.as_ref());
             if effort == Effort::Full && !answer.schedule().is_lawful() {
                 lessen_violation(
                     &day,
@@ -289,7 +291,7 @@ fn lessen_violation(
     if let Some(on_plan) = on_plan.filter(|_| answer.is_strict())
         && let Some(plans) = strict.on_plan_again(on_plan, haste)
     {
-        answer.compare_with(&plans.repriced(&strict.model, ordinary));
+        answer.compare_with(day, &plans.repriced(&strict.model, ordinary));
     }
 }
 

@@ -146,6 +146,8 @@ pub struct Outcome {
     pub doubtful_areas: Vec<usize>,
     /// Whether it has a violation, and left further starts to a solve [at leisure](crate::Leads::at_leisure).
     pub is_search_put_off: bool,
+    /// If the plans have yet to be solved without margins, what they are forgiven for guards that are too tight.
+    pub(crate) unpriced_plans: Option<f64>,
     /// Newton steps of the whole day in all solves, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,

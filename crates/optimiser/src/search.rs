@@ -74,7 +74,7 @@ pub fn search(
     let roster = Roster::new(day, prices);
     let is_taught = starts.is_taught;
     let mut joint = Joint::new(&roster, starts);
-    if incumbent.is_empty() || day.is_guarded() {
+    if incumbent.is_empty() || day.is_guarded() || day.has_margins() {
         joint.price_plans(incumbent.is_empty());
     }
     incumbent.bound_by(|best| joint.first_bound(best));

@@ -39,16 +39,7 @@ fn head_start<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>
     let each = day
         .crew
         .map(exchanges.into_iter().enumerate(), |(period, exchanges)| {
-            let centres = day.flexible.iter().map(|it| {
-                (
-                    it.site,
-                    if 1.0 > 0.0 {
-                        it.set.centre()
-                    } else {
-                        it.set.nearest()
-                    },
-                )
-            });
+            let centres = day.flexible.iter().map(|it| (it.site, it.set.centre()));
             let mut bold = Bold::new(
                 &day.model,
                 &day.outlooks[period],

@@ -26,6 +26,8 @@ pub struct Bound {
     pub trusting: f64,
     /// The same with every area on plan, if that was asked for.
     pub on_plan: Option<f64>,
+    /// With no margins kept, that is less by this much.
+    pub rent_of_margins: f64,
     /// For each period, where the AC equations were linearised.
     pub voltages: Vec<Vec<Complex>>,
 }
@@ -36,6 +38,7 @@ impl Bound {
         cost: f64::NEG_INFINITY,
         trusting: f64::NEG_INFINITY,
         on_plan: None,
+        rent_of_margins: 0.0,
         voltages: Vec::new(),
     };
 }
@@ -129,7 +132,9 @@ impl Joint<'_> {
             .map(&mut self.teams, |team| team.least_cost(&prices, care));
         let periods = day.crew.map(self.periods.iter(), |period| {
             let bound = period.grid.lower_bound_with(&day.fixed[period.index]);
-            (bound, period.grid.gain_from_losses())
+            let has_margins = day.outlooks[period.index].margins.exist();
+            let rent = has_margins.then(|| period.grid.rent_of_margins());
+            (bound, period.grid.gain_from_losses(), rent)
         });
         let of_ramps = self.periods.ramps.as_ref().map_or(0.0, Ramps::lagrangian);
         let others = periods.iter().map(|it| it.0).sum::<f64>() + of_ramps;
@@ -143,6 +148,7 @@ impl Joint<'_> {
             on_plan: self
                 .bill_on_plan(|period| day.fixed[period].clone())
                 .map(|bill| others + bill),
+            rent_of_margins: periods.iter().filter_map(|it| it.2).sum(),
             ..floor
         }
     }
@@ -164,6 +170,7 @@ impl Joint<'_> {
             cost: floor.cost.max(trusting - gain),
             trusting,
             on_plan: None,
+            rent_of_margins: 0.0,
             voltages: periods.iter().map(|it| it.state.voltages.clone()).collect(),
         }
     }
@@ -182,6 +189,7 @@ impl Joint<'_> {
             trusting: cost,
             floor: cost,
             on_plan: None,
+            rent_of_margins: 0.0,
             voltages,
         }
     }

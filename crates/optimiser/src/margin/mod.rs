@@ -3,8 +3,10 @@
 //! A margin has an overload's ordinary penalty, but entering it is no violation, and it [gives way](give_way) to real limits.
 
 mod give_way;
+mod plans;
 
 pub use give_way::where_harmless;
+pub use plans::{price_plans, true_cost};
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

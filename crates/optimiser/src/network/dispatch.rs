@@ -57,6 +57,15 @@ impl Dispatch {
         self.cost - self.generation_cost - self.insecurity - self.penalty
     }
 
+    /// Where a margin's penalty sets the prices, it is also what makes rounding dear.
+    pub fn for_all_margins(&self) -> f64 {
+        let [flows, guards] = self.for_margins;
+        match flows + guards > (self.rest() - flows).abs() {
+            true => flows.min(self.penalty) + guards + self.rest(),
+            false => flows + guards,
+        }
+    }
+
     pub fn charge_insecurity(&mut self, more: f64) {
         self.insecurity += more;
         self.cost += more;

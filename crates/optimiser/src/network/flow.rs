@@ -83,6 +83,14 @@ impl<'a> Flows<'a> {
         sum.reduce_sum()
     }
 
+    /// Its margins, at its limits' multipliers.
+    #[inline(always)]
+    pub fn rent<S: Simd>(&self, simd: S) -> f64 {
+        let margin = self.branches.half_rating.load(simd) - self.most.load(simd);
+        let [first, second] = &self.limits;
+        (margin * (first.dual(simd) + second.dual(simd))).reduce_sum()
+    }
+
     pub fn clear_tolls(&mut self) {
         self.tolls.iter_mut().for_each(|it| **it = [C64s::ZERO; 2]);
     }

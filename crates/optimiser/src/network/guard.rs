@@ -400,7 +400,14 @@ impl Guards {
         sum
     }
 
-    /// The part of that which is within margins.
+    /// Their margins, at their multipliers.
+    pub fn rent<S: Simd>(&self, simd: S) -> f64 {
+        let duals = self.limits.iter().flat_map(|it| it.dual(simd).to_array());
+        let each = self.rows.iter().zip(duals);
+        each.map(|(row, dual)| row.margin * dual).sum()
+    }
+
+    /// The part of their excess that is within margins.
     pub fn entered<S: Simd>(&self, simd: S) -> f64 {
         let excesses = self.limits.iter().flat_map(|it| it.excess(simd).to_array());
         let each = self.rows.iter().zip(excesses);

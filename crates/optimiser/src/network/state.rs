@@ -128,6 +128,16 @@ impl GridIterate<'_> {
         ]
     }
 
+    /// What [the bound](Self::lower_bound) would lose if no margins were kept.
+    pub fn rent_of_margins(&self) -> f64 {
+        let flows = self.flows.iter().map(|it| dispatch!(simd => it.rent(simd)));
+        let guards = self
+            .guards
+            .iter()
+            .map(|it| dispatch!(simd => it.rent(simd)));
+        flows.chain(guards).sum()
+    }
+
     /// What the insecurity leaves out, since steps have yet to take in broken guards.
     pub fn unpaid_insecurity(&self) -> f64 {
         self.guards.as_ref().map_or(0.0, Guards::unpaid) * self.model.penalties.insecure_per_mva

@@ -6,6 +6,7 @@ use grid::matpower::{Branch, Bus};
 use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
 use crate::is_proven;
+use crate::large::enlarged;
 use crate::secure::tripping;
 
 /// What is left of 80 MVA after the tolerance and a tenth.
@@ -128,5 +129,40 @@ fn entering_a_margin_is_neither_a_saving_nor_a_penalty() {
                 "{own}, not {exact}, at {rate_mva} MVA, {has_twin}"
             );
         }
+    }
+}
+
+/// Each area can move by 0.01 MW, and the plans can be kept and secured.
+#[test]
+fn a_limit_that_the_plans_would_break_only_for_a_margin_is_no_saving() {
+    for circuits in [1, 2] {
+        let mut fleet = two_towns(circuits, &[1.0, 0.9, 0.8, 0.7]);
+        if circuits == 2 {
+            fleet.rules.contingencies = Vec::from([3, 4].map(|row| tripping(&[row], &[], &[])));
+        }
+        let outcome = fleet.solve();
+        let savings = outcome.costs.cost_on_plan - outcome.costs.cost;
+        assert!(savings < 1.0, "{circuits}: {outcome}");
+    }
+}
+
+/// The area can make room for every margin, so the schedule's own solve breaks nothing.
+#[test]
+fn a_tolerance_adds_no_savings_and_hides_no_relief_of_a_true_overload() {
+    for (load, is_large) in [(1.0, false), (1.2, false), (1.0, true)] {
+        let [own, exact] = [Some(10.0), None].map(|tolerance| {
+            let mut fleet = two_towns(1, &[load]);
+            fleet.members.remove(0);
+            let set = rectangle([0.0, 41.0], [-0.01, 0.01]);
+            fleet.members[0].summary = summary(1, [40.0, 0.0], &set, Vec::new());
+            fleet.members[0].summary.periods[0].tolerance_mva = tolerance;
+            if is_large {
+                fleet.rules.contingencies = vec![tripping(&[], &[2], &[])];
+                fleet = enlarged(fleet, 0);
+            }
+            fleet.solve().costs
+        });
+        let wanted = exact.cost_on_plan.max(own.cost);
+        assert_near(own.cost_on_plan, wanted, 1e-3 * wanted);
     }
 }
