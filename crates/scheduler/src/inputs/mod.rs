@@ -7,6 +7,7 @@ mod outages;
 mod profiles;
 mod reader;
 mod rows;
+mod shares;
 mod sites;
 #[cfg(test)]
 pub(crate) mod tests;

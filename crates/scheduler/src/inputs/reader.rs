@@ -16,9 +16,6 @@ use crate::alarms::{Alarm, some_of};
 /// The files that change together go to the registry in one message.
 const MOST_NEW_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
 
-/// A plant's share of its rating is never this much.
-const DOUBTFUL_SHARE: f64 = 2.0;
-
 /// What is known of the exchange.
 #[derive(Clone, Default, PartialEq)]
 pub struct InputReader {
@@ -73,20 +70,7 @@ impl InputReader {
             );
             alarms.push(Alarm::notice("unrated", text));
         }
-        let shares = BTreeSet::from_iter(
-            inputs
-                .units
-                .iter()
-                .flat_map(|it| it.profiles.iter().flatten()),
-        );
-        let is_large = |name: &&String| {
-            let series = inputs.series(name, self.start, self.periods).ok().flatten();
-            series.is_some_and(|it| it.iter().any(|share| *share > DOUBTFUL_SHARE))
-        };
-        if let Some(names) = some_of(shares.into_iter().filter(is_large)) {
-            let text = format!(
-                "{PROFILES}: {names} may be in percent or MW, and counts as all of Pmax wherever it is over 1"
-            );
+        if let Err(text) = inputs.check_shares(self.start) {
             alarms.push(Alarm::notice("shares", text));
         }
         let Some(areas) = &self.areas else {
@@ -141,8 +125,14 @@ impl Reader for InputReader {
         }
     }
 
-    fn admit(&self, name: &str, inputs: &Inputs, _: Option<&Inputs>) -> Result<(), String> {
-        (inputs.misread_meter.clone().filter(|_| name == METER)).map_or(Ok(()), Err)
+    fn admit(&self, name: &str, inputs: &Inputs, before: Option<&Inputs>) -> Result<(), String> {
+        let shares = |it: &Inputs| it.check_shares(self.start);
+        match name {
+            METER => inputs.misread_meter.clone().map_or(Ok(()), Err),
+            PROFILES => shares(inputs),
+            UNITS | LOADS if before.map(shares) != Some(shares(inputs)) => shares(inputs),
+            _ => Ok(()),
+        }
     }
 
     fn parse(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {

@@ -231,3 +231,27 @@ fn a_new_reading_with_the_wrong_sign_or_a_rival_is_refused() {
         Ok(())
     );
 }
+
+#[test]
+fn a_new_forecast_in_percent_or_mw_is_refused_and_a_stored_one_raises_an_alarm() {
+    for (row, is_sound) in [
+        ("1,1.4,1", true),
+        ("3,-0.01,-1", true),
+        ("1,40,1", false),
+        ("1,-0.4,1", false),
+        ("1,1,1.8", false),
+        ("8000,1,1", false),
+    ] {
+        let forecast = format!("time,load,sun,works\n2027-06-01T12:00:00Z,{row}");
+        let mut files = with(&[1], &[(PROFILES, &forecast), (UNITS, "1,sun,works,,")]);
+        let mut case = Case::parse(CASE, &files[CASE].bytes).unwrap();
+        case.buses[1].load.re = 50.0;
+        files.get_mut(CASE).unwrap().bytes = case.to_text("loaded").as_bytes().into();
+        let inputs = reader().parse(&files, None).unwrap();
+        let admits = |name, before| reader().admit(name, &inputs, before).is_ok();
+        assert_eq!(admits(PROFILES, Some(&inputs)), is_sound, "{row}");
+        assert_eq!(admits(UNITS, None), is_sound, "{row}");
+        assert!(admits(UNITS, Some(&inputs)) && admits(OUTAGES, Some(&inputs)));
+        assert_eq!(reader().doubts(&inputs).is_empty(), is_sound, "{row}");
+    }
+}
