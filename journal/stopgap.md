@@ -14,4 +14,4 @@ The stopgap keeps the ramps and the intact grid's limits as any schedule does, b
 It passes on the guards that its cycle was given.
 
 At first it waited until 15/16, and the tester's day was still skipped. The guess that its solve was too slow was wrong: an area had gone silent,
-so the registry refused the schedule and froze the cycle again, with 7 s left. A solve that has less time than its cycle's last one had lasted is now only a stopgap.
+so the registry refused the schedule and froze the cycle again, with 7 s left. Such a schedule is now [amended](late-changes.md).

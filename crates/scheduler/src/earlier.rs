@@ -35,7 +35,7 @@ impl Earlier {
         now: &Inputs,
         cycle: &Cycle,
     ) -> Option<Self> {
-        let listed = listings::decode(schedule.grid()?).ok()?;
+        let listed = listings::decode(schedule.grid_or_extract()?).ok()?;
         let later = cycle
             .start
             .duration_since(schedule.header().start)

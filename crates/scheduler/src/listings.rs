@@ -136,6 +136,27 @@ pub fn join(lists: &Lists, violations: &[Violation], security: &Security) -> Vec
     postcard::to_stdvec(&(lists, violations, security)).expect("numbers always encode")
 }
 
+/// In the same form, but with only the generators' P, and the guards if they fit too.
+pub fn extract(whole: &[u8], most_bytes: usize) -> Option<Vec<u8>> {
+    let Listed {
+        mut lists,
+        security,
+        ..
+    } = decode(whole).ok()?;
+    lists[1..].fill_with(Vec::new);
+    lists[0].iter_mut().for_each(|it| it.changes.truncate(1));
+    [security.carried, Vec::new()]
+        .into_iter()
+        .find_map(|carried| {
+            let security = Security {
+                carried,
+                ..Security::default()
+            };
+            let bytes = postcard::to_stdvec(&(&lists, Vec::<Violation>::new(), security));
+            bytes.ok().filter(|it| it.len() <= most_bytes)
+        })
+}
+
 pub struct Listed {
     pub lists: Lists,
     /// Schedules of release 0.3.0 list none, though they may have had some.

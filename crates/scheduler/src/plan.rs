@@ -182,10 +182,13 @@ fn fault(area: &FrozenArea, setpoints: &[Vec<f64>]) -> Option<&'static str> {
     AreaSet::is_endless(setpoints).then_some("one of its columns has no end")
 }
 
-/// The schedule as the registry can take it, if it can't as it is.
+/// The schedule as the registry can take it, if it can't as it is. It keeps what the next cycle starts from.
 pub fn lightened(schedule: &Schedule) -> Option<Schedule> {
-    let is_large = schedule.grid().is_some_and(|it| it.len() > MOST_GRID_BYTES);
-    is_large.then(|| schedule.withholding_grid())
+    let whole = schedule.grid().filter(|it| it.len() > MOST_GRID_BYTES)?;
+    Some(match listings::extract(whole, MOST_GRID_BYTES) {
+        Some(extract) => schedule.abridging_grid(extract),
+        None => schedule.withholding_grid(),
+    })
 }
 
 pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Outcome) -> Schedule {
@@ -479,6 +482,26 @@ mod tests {
             let left = plan.outcome.violations;
             assert_eq!([left.unserved_mw, left.unserved_mvar], [7.0, 2.0]);
         }
+    }
+
+    #[test]
+    fn a_schedule_too_large_for_the_registry_leaves_its_outputs_and_guards_to_the_next() {
+        let (inputs, frozen, sets) = congested_by(-5.0);
+        let (mut plan, _) = scheduled(&inputs, &frozen, &sets);
+        plan.outcome.security.names = vec!["x".repeat(MOST_GRID_BYTES)];
+        plan.outcome.security.carried = vec![1, 2, 3];
+        let whole = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
+        let bytes = lightened(&whole).unwrap().encode();
+        let stored = Schedule::decode(&bytes).unwrap();
+        assert!(bytes.len() < 10_000 && stored.id() == whole.id());
+        let next = Cycle {
+            start: frozen.cycle.start + grid::PERIOD,
+            ..frozen.cycle
+        };
+        let left = |it: &Schedule| Earlier::new(it, None, &inputs, &next);
+        assert!(left(&whole).unwrap().outputs_mw[0].is_some());
+        assert_eq!(left(&stored), left(&whole));
+        assert_eq!(left(&stored.for_parties()), None);
     }
 
     #[test]

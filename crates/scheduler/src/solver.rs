@@ -11,7 +11,6 @@ use summary::{Basis, Part};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use crate::clock::SOLVES_IN_TIME;
 use crate::deliveries::Deliveries;
 use crate::earlier::Recall;
 use crate::plan::Plan;
@@ -28,8 +27,6 @@ pub struct Solver {
     leads: Arc<Leads>,
     /// How long the last solve took that wasn't stopped.
     taken: Arc<Mutex<Duration>>,
-    /// The last cycle that needed a stopgap, and how long its solve had lasted by then.
-    slow: Arc<Mutex<(u64, Duration)>>,
     /// The latest solve watches this, and stops its search when it is dropped.
     latest: Mutex<Arc<()>>,
 }
@@ -65,7 +62,6 @@ impl Solver {
             ahead,
             leads: Arc::default(),
             taken: Arc::default(),
-            slow: Arc::default(),
             latest: Mutex::default(),
         }
     }
@@ -133,10 +129,7 @@ impl Solver {
             frozen: frozen.clone(),
             result,
         };
-        let (taken, slow) = (self.taken.clone(), self.slow.clone());
-        // A cycle that is frozen again near its deadline has time only for a stopgap.
-        let (slow_cycle, lasted) = *slow.lock().expect("no holder panics");
-        let is_too_late = slow_cycle == frozen.cycle.number && SOLVES_IN_TIME * time < lasted;
+        let taken = self.taken.clone();
         tokio::spawn(async move {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
             let given = tokio::try_join!(
@@ -151,15 +144,6 @@ impl Solver {
                 let is_first = std::cell::Cell::new(true);
                 let solve = |haste: Hurry| match &given {
                     Ok((sets, earlier)) => {
-                        let pressed = || haste().max(Haste::Utmost);
-                        if is_too_late
-                            && is_first.get()
-                            && let Some(plan) =
-                                plan::stopgap(&inputs, &frozen, sets, earlier, threads, &pressed)
-                        {
-                            is_first.set(false);
-                            return Ok(plan);
-                        }
                         let leads = if is_first.get() {
                             &*leads
                         } else {
@@ -181,7 +165,6 @@ impl Solver {
                 };
                 let stopgap = |haste: Hurry| {
                     let (sets, earlier) = given.as_ref().ok()?;
-                    *slow.lock().expect("no holder panics") = (cycle, began.elapsed());
                     plan::stopgap(&inputs, &frozen, sets, earlier, threads, haste).map(Ok)
                 };
                 solve_in_time(

@@ -215,13 +215,15 @@ enum GridPart {
     /// Its leaf, as releases up to 0.4.0 gave it. Nothing shows that it is no inner node.
     Withheld(Digest),
     Digested(Digest),
+    /// With the part that the next cycle needs, which the ID does not cover.
+    Abridged(Digest, #[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 impl GridPart {
     fn leaf(&self) -> Digest {
         match self {
             Self::Whole(bytes) => named_leaf("grid", Digest::of(bytes)),
-            Self::Digested(digest) => named_leaf("grid", *digest),
+            Self::Digested(digest) | Self::Abridged(digest, _) => named_leaf("grid", *digest),
             Self::Withheld(leaf) => *leaf,
         }
     }
@@ -398,10 +400,28 @@ impl Schedule {
             parts: self.parts.clone(),
             grid: self.grid.as_ref().map(|it| match it {
                 GridPart::Whole(bytes) => GridPart::Digested(Digest::of(bytes)),
+                GridPart::Abridged(digest, _) => GridPart::Digested(*digest),
                 withheld => withheld.clone(),
             }),
             findings: self.findings.clone(),
             tree: self.tree.clone(),
+        }
+    }
+
+    /// The same, but with this [extract](Self::grid_or_extract) in its place.
+    pub fn abridging_grid(&self, extract: Vec<u8>) -> Self {
+        let mut it = self.withholding_grid();
+        if let Some(GridPart::Digested(digest)) = it.grid {
+            it.grid = Some(GridPart::Abridged(digest, extract));
+        }
+        it
+    }
+
+    /// What the next cycle starts from.
+    pub fn grid_or_extract(&self) -> Option<&[u8]> {
+        match &self.grid {
+            Some(GridPart::Abridged(_, extract)) => Some(extract),
+            _ => self.grid(),
         }
     }
 

@@ -53,7 +53,7 @@ pub async fn save(client: &Client, cycle: Option<u64>, folder: &Path) -> Result<
     let last = last_published(client, &ended.cycle).await?;
     if let Some((number, published)) = &last
         && let last = client.schedule(*number).await?
-        && last.grid().is_some()
+        && last.grid_or_extract().is_some()
     {
         write(&folder.join(LAST), &last.encode())?;
         if let Some(version) = published.inputs {
