@@ -7,8 +7,11 @@ use recheck::{Options, Outer, Verdict};
 
 #[derive(clap::Args)]
 pub struct Proving {
-    /// Trust only the plain verifier, and don't try the fast prover first. A large mesh takes minutes
+    /// Trust the fast prover that makes summaries. The independent verifier takes minutes on a large area
     #[arg(long)]
+    quick: bool,
+    /// The default, which 0.4.0 had to be asked for
+    #[arg(long, hide = true, conflicts_with = "quick")]
     verifier_only: bool,
 }
 
@@ -18,9 +21,9 @@ impl Proving {
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} periods, {eta} left");
         let bar = ProgressBar::new(0).with_style(style.expect("the template is valid"));
         let proved = prove(Options {
-            method: match self.verifier_only {
-                true => Method::VerifierOnly,
-                false => Method::Quickest,
+            method: match self.quick {
+                true => Method::Quickest,
+                false => Method::default(),
             },
             progress: &|done, periods| {
                 bar.set_length(periods as u64);
@@ -49,4 +52,21 @@ pub fn conclude(verdict: &Verdict) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+#[test]
+fn the_fast_prover_is_trusted_only_on_request() {
+    #[derive(clap::Parser)]
+    struct Line {
+        #[command(flatten)]
+        proving: Proving,
+    }
+    for (line, method) in [
+        ("check", Method::VerifierOnly),
+        ("check --verifier-only", Method::VerifierOnly),
+        ("check --quick", Method::Quickest),
+    ] {
+        let Line { proving } = clap::Parser::parse_from(line.split(' '));
+        assert_eq!(proving.run(|it| it.method), method);
+    }
 }

@@ -6,11 +6,13 @@
 use grid::{PERIOD_HOURS, Store};
 
 use crate::links::{Account, Entry};
-use crate::numbers::{Interval, min};
+use crate::numbers::{Interval, min, most};
 use crate::{Claim, Refused};
 
 /// How far a store may pass an energy limit, in per-unit hours, since baselines run right up to those.
 const ROUNDING: f64 = 1e-9;
+/// And by this share of its greatest energy, since sums over a long day round in proportion to that.
+const ROUNDING_SHARE: f64 = 1e-11;
 /// And by how much more with each period, so that a store on its baseline has a range to be in.
 const LEAST_PLAY: f64 = 1e-12;
 
@@ -76,13 +78,15 @@ impl<'a> Energy<'a> {
     fn reserves(&self, index: usize, side: usize) -> Vec<f64> {
         let store = &self.claim.day.stores[index];
         let (mut energy, mut granted) = (Interval::of(store.energy), Interval::ZERO);
+        let limits = store.energy_min.iter().chain(&store.energy_max);
+        let slack = ROUNDING + ROUNDING_SHARE * most(limits.map(|it| it.abs()));
         let mut reserves = Vec::new();
         for (t, (baselines, entries)) in self.claim.baselines.iter().zip(&self.entries).enumerate()
         {
             energy = energy - slope(store, baselines[index]) * baselines[index];
             granted = granted + self.play(index) + self.part(index, &entries[side], |it| it.b);
             let headroom = [energy - store.energy_min[t], -energy + store.energy_max[t]][side];
-            reserves.push((headroom - granted + ROUNDING).low);
+            reserves.push((headroom - granted + slack).low);
         }
         for t in (1..reserves.len()).rev() {
             reserves[t - 1] = min(reserves[t - 1], reserves[t]);

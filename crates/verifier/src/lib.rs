@@ -23,6 +23,7 @@ mod numbers;
 mod physics;
 mod quadratic;
 mod refused;
+mod retries;
 mod skeleton;
 
 use grid::Period;
@@ -44,10 +45,6 @@ const FREE_NUDGE_MVA: f64 = 8e-4;
 const ROUNDING_MVA: f64 = 2e-6;
 /// Each one doubles the faces of a cell.
 const MOST_POLES: usize = 12;
-/// Halving stops after so many tries. Each part of the band counts as one.
-const MOST_TRIES: u32 = 50;
-/// Edges are halved this many times in a row before the band is.
-const PATIENCE: u32 = 3;
 
 /// What a claim's periods share. The claim holds once every one of them is confirmed, in any order
 /// and on any thread.
@@ -86,43 +83,23 @@ impl<'a> Verifier<'a> {
         (self.confirm(period, cells)).map_err(|cause| Refused::Period { period, cause })
     }
 
-    /// Shorter edges have tighter bounds, so each try halves those that the last one blamed. Where it
-    /// blamed a witness, and a knee may lie between the ends of the band, it halves that.
     fn confirm(&self, index: usize, cells: &Cells) -> Result<f64, Cause> {
-        let (day, mut skeleton) = (self.claim.day, Skeleton::new(cells)?);
+        let (day, skeleton) = (self.claim.day, Skeleton::new(cells)?);
         let period = (index, &day.period(index));
         let witnesses = self.fit(period, cells, &skeleton)?;
         let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
-        let mut tubes = <[Tube; 2]>::default();
-        let mut attempt = |skeleton: &Skeleton, parts: u32, effort: Effort| {
+        let attempt = |skeleton: &Skeleton, parts: u32, effort: Effort, tube: &mut Tube| {
             let each =
                 (0..parts).map(|part| {
                     let shares = [part, part + 1].map(|it| f64::from(it) / f64::from(parts));
                     Blends::new((day, &self.network), period, skeleton, &witnesses, shares)?
-                        .confirm(needs_drift, effort, &mut tubes[effort as usize])
+                        .confirm(needs_drift, effort, tube)
                 });
             let exchange = Exchanges(each.collect::<Result<_, _>>()?);
             self.set(index, (cells, skeleton), &exchange)?;
             Ok(exchange.play_mva())
         };
-        let (mut effort, mut parts, mut halvings, mut spent) = (Effort::Usual, 1, 0, 0);
-        loop {
-            let Setback { cause, edges } = match attempt(&skeleton, parts, effort) {
-                Ok(play_mva) => return Ok(play_mva),
-                Err(setback) => setback,
-            };
-            spent += parts;
-            let is_stuck = edges.is_empty() || halvings >= PATIENCE;
-            match (effort, period.1.has_ramps()) {
-                _ if spent >= MOST_TRIES => return Err(cause),
-                (Effort::Usual, has_ramps) if is_stuck || !has_ramps => effort = Effort::Utmost,
-                (_, true) if is_stuck => (parts, halvings) = (2 * parts, 0),
-                _ => {
-                    skeleton.halve(edges).ok_or(cause)?;
-                    halvings += 1;
-                }
-            }
-        }
+        retries::persist(&skeleton, period.1.has_ramps(), &attempt)
     }
 
     /// The witnesses, once they keep their devices' limits exactly.

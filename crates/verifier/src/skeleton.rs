@@ -12,7 +12,7 @@ pub type Star = BTreeSet<usize>;
 /// Pairs of witnesses, the lower first.
 pub type Edges = BTreeSet<[usize; 2]>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Skeleton {
     /// The pieces of each triangle with the poles.
     pub cells: Vec<Vec<usize>>,
@@ -22,6 +22,8 @@ pub struct Skeleton {
     pub edges: BTreeMap<[usize; 2], Star>,
     /// Each witness as a blend of the given ones. Up to 52 halvings deep, its weights are exact.
     pub weights: Vec<BTreeMap<usize, f64>>,
+    /// Whether a witness that fails has its edges blamed. Its own terms take their gains over its star, which halving shrinks.
+    pub blames_stars: bool,
     /// Each edge that was halved, in turn, with its middle.
     halved: Vec<([usize; 2], usize)>,
 }
@@ -64,6 +66,12 @@ impl Skeleton {
         }
         self.join(cells);
         Some(())
+    }
+
+    /// The edges to blame for the witnesses that fail.
+    pub fn blamed_for(&self, fails: impl Fn(&usize) -> bool) -> Edges {
+        let edges = self.edges.keys().filter(|_| self.blames_stars);
+        edges.filter(|it| it.iter().any(&fails)).copied().collect()
     }
 
     /// What the halvings make of a cell, or of some of its witnesses.

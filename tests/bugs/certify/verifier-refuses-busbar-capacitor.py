@@ -52,8 +52,8 @@ def check():
     must("summarize", area, "--out", summary, "--periods", 3, "--tolerance", 0.3)
     [(usual, _), (code, said)] = stored.checks(area, summary)
     if usual:
-        raise Stuck("the usual check refuses it too")
-    return code == 0, f"check passes, and check --verifier-only exits {code}: {said}"
+        raise Stuck("the quick check refuses it too")
+    return code == 0, f"check --quick passes, and check exits {code}: {said}"
 
 
 main(check)

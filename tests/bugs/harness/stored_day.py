@@ -32,8 +32,8 @@ def summarize(folder, **more):
 
 
 def checks(folder, summary):
-    """The status and the words of `check`, and of `check --verifier-only`."""
-    found = [run("check", folder, "--summary", summary, *it) for it in ([], ["--verifier-only"])]
+    """The status and the words of `check --quick`, and of `check`."""
+    found = [run("check", folder, "--summary", summary, *it) for it in (["--quick"], [])]
     for code, said in found:
         print(f"check exits {code}: {said}")
     return found

@@ -1,7 +1,7 @@
 //! Proves a stored summary safe again, from its evidence.
 //!
-//! Another release may have made it, so the last word is the verifier's. The `quick` proof only saves
-//! time: what that confirms stands, and the rest goes to the `plain` one. The outer bound and
+//! The verifier shares no mistake with the prover that made it, so its `plain` proof has the last word.
+//! The `quick` one is for callers who trust the fast prover. The outer bound and
 //! `error_mva` don't bear on safety, and aren't judged here.
 
 mod first;
@@ -22,12 +22,12 @@ pub use record::{Hints, Record};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Method {
     /// The fast prover, and the verifier wherever that doesn't get through.
-    #[default]
     Quickest,
+    #[default]
     VerifierOnly,
 }
 
-/// Proves a summary's set safe again, trusting nothing in it or in its evidence.
+/// Proves a summary's set safe again, trusting the fast prover, but nothing in it or in its evidence.
 pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certified, Rejected> {
     check_by(Method::Quickest, day, summary, evidence, &|_| ())
 }

@@ -63,9 +63,7 @@ fn a_stored_day_still_has_the_power_flows_that_were_proved() {
 }
 
 #[rstest]
-fn old_summaries_of_responding_equipment_are_proved_again(
-    #[values("", " --verifier-only")] method: &str,
-) {
+fn old_summaries_of_responding_equipment_are_proved_again(#[values(" --quick", "")] method: &str) {
     let stored = Stored::responding();
     for area in stored.areas() {
         stored.succeed(&format!("check {area} --summary {area}/summarized{method}"));

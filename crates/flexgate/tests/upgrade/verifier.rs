@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::stored::{FIRST, FOURTH, Release, SECOND, Stored, THIRD};
 
-const METHODS: [&str; 2] = ["", " --verifier-only"];
+const METHODS: [&str; 2] = [" --quick", ""];
 
 fn check(area: &str, method: &str) -> String {
     format!("check {area} --summary {area}/summarized{method}")

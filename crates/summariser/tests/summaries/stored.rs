@@ -173,3 +173,17 @@ fn the_next_cycle_shares_the_stored_wiring_unless_that_is_damaged() {
     assert!(prove(2).is_some());
     assert_eq!(prove(3), None);
 }
+
+#[test]
+fn the_verifier_confirms_a_store_that_is_huge_for_its_base() {
+    for (mwh, soc) in [(1e6, 1.0), (1e6, 0.0), (9e5, 0.999_999)] {
+        let mut files = feeder::files(&[&format!("lake,1,battery,1,0.6,1.1,{mwh},{soc},0.93,,")]);
+        let network = String::from_utf8(files.network).unwrap();
+        files.network = (network.replace("baseMVA = 10", "baseMVA = 0.1"))
+            .replace(" 0.0", " 0.000")
+            .into();
+        let day = feeder::day_of(&files);
+        let (summary, evidence) = full(&day).unwrap().into_parts();
+        check_by(Method::VerifierOnly, &day, summary, evidence, &|_| ()).unwrap();
+    }
+}

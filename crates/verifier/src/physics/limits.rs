@@ -263,7 +263,7 @@ impl<'a> Blends<'a> {
             };
             match g.values().all(|&g| g < 0.0) {
                 true => judge(cells.iter().filter(has_any), |k| -g[&k], |j, k| -c[&[j, k]]),
-                false => Err(Edges::new()),
+                false => Err(self.skeleton.blamed_for(|k| g[k] >= 0.0)),
             }
         })
     }

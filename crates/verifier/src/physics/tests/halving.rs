@@ -4,7 +4,8 @@ use grid::Complex;
 use rand::Rng;
 
 use super::cases::{Blend, Case, RESPONDING};
-use crate::physics::Exchanges;
+use crate::Cause;
+use crate::physics::{Blends, Effort, Exchanges};
 use crate::skeleton::Skeleton;
 
 #[test]
@@ -55,4 +56,43 @@ fn the_middle_of_an_edge_has_the_exchange_of_that_blend_in_every_part_of_the_ban
         tight += usize::from(slack < 1e-3);
     }
     assert!(tight > 30, "{tight}");
+}
+
+#[test]
+fn where_no_tube_holds_shorter_edges_find_one_and_its_blends_have_solutions() {
+    let (mut lacking, mut mended) = (0, 0);
+    for seed in 7..20 {
+        let (mut case, mut random) = Case::new(seed);
+        case.cells.poles.clear();
+        // It is weakened until it fails.
+        for _ in 0..30 {
+            let confirm = |it: &Blends| it.confirm(false, Effort::Usual, &mut Default::default());
+            if case.with_blends(confirm).is_err() {
+                break;
+            }
+            (case.day.network.branches.iter_mut()).for_each(|it| it.impedance *= 1.15);
+            *case.day.flow = grid::PowerFlow::new(&case.day.network).unwrap();
+        }
+        let (mut skeleton, mut tube) = (Skeleton::new(&case.cells).unwrap(), Default::default());
+        for round in 0..3 {
+            let confirm = |it: &Blends| Ok(it.confirm(false, Effort::Usual, &mut tube));
+            match case.with_part((&skeleton, [0.0, 1.0]), confirm) {
+                Ok(Err(setback)) if setback.cause == Cause::NearCollapse => {
+                    lacking += usize::from(round == 0);
+                    skeleton.halve(setback.edges).expect("it blames some edges");
+                    continue;
+                }
+                Ok(Ok(_)) if round > 0 => {
+                    mended += 1;
+                    for _ in 0..30 {
+                        let found = case.solve(&case.blend(&mut random)).voltages;
+                        assert!(found.iter().all(|it| (0.5..1.5).contains(&it.norm())));
+                    }
+                }
+                _ => (),
+            }
+            break;
+        }
+    }
+    assert!(mended > 0, "none of {lacking}");
 }

@@ -93,6 +93,52 @@ fn what_a_blend_misses_is_within_the_sum_of_its_terms() {
     });
 }
 
+/// In a whole blend, the slack of the range of w hides this part.
+#[test]
+fn an_edge_has_room_for_the_covariance_of_its_swings() {
+    with_each_case(|_, blends, _| {
+        let none = Tube::none(blends.network.len());
+        for &edge in blends.skeleton.edges.keys() {
+            let ranges = blends.gains(&edge, [&none; 2]).ranges;
+            let ([one, other], terms) = (
+                edge.map(|k| &blends.states[&k]),
+                blends.edge_terms(edge, &ranges),
+            );
+            for (bus, own) in ranges.iter().enumerate().filter(|it| it.1.rho() > 1e-6) {
+                // At the middle of both the edge and the band.
+                let w = [0, 1].map(|end| 0.5 * (one[end].w[bus] + other[end].w[bus]));
+                let u = [0, 1].map(|end| 0.5 * (one[end].f[bus] + other[end].f[bus]) / w[end]);
+                let mean = [one, other].map(|it| (it[1].u[bus] - it[0].u[bus]) * it[1].w[bus]);
+                let covariance = u[1] - u[0] - 0.5 * (mean[0] + mean[1]) / w[1];
+                let needed = 0.5 * w[0] * w[1] / (w[0] + w[1])
+                    * (1.0 + 1.0 / own.rho())
+                    * covariance.norm_sqr();
+                let at_end = one[0].w[bus].max(other[0].w[bus])
+                    * (one[0].u[bus] - other[0].u[bus]).norm_sqr();
+                assert!(0.25 * (terms[0].variances[bus].high - at_end) >= needed - 1e-12);
+            }
+        }
+    });
+}
+
+#[test]
+fn an_edge_that_breaks_a_limit_at_either_end_of_the_band_is_blamed() {
+    with_each_case(|_, blends, _| {
+        let (skeleton, none) = (blends.skeleton, (Region::default(), Interval::ZERO));
+        for end in 0..2 {
+            let mut y = ByTerm {
+                errors: skeleton.vertices.keys().map(|&k| (k, [none; 2])).collect(),
+                edges: skeleton.edges.keys().map(|&it| (it, [none; 2])).collect(),
+                vertices: skeleton.vertices.keys().map(|&k| (k, none)).collect(),
+                misfits: none,
+            };
+            y.edges.get_mut(&[0, 1]).unwrap()[end].1 = Interval::of(-100.0);
+            let verdict = blends.keeps_current(&blends.network.ratings[0], &y);
+            assert_eq!(verdict, Err([[0, 1]].into()));
+        }
+    });
+}
+
 #[test]
 fn the_gains_hold_the_change_between_any_two_states_of_their_tubes() {
     with_each_case(|_, blends, random| {

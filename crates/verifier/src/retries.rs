@@ -1,0 +1,71 @@
+//! What to try when a period fails. Every try is a whole proof, so no safety rests on these choices.
+
+use crate::physics::{Effort, Tube};
+use crate::skeleton::Skeleton;
+use crate::{Cause, Setback};
+
+/// A course stops after so many tries. Each part of the band counts as one.
+const MOST_TRIES: u32 = 50;
+/// Stars that this many tries leave too wide belong to a false claim.
+const MOST_FOR_STARS: u32 = 16;
+/// Edges are halved this many times in a row before the band is.
+const PATIENCE: u32 = 3;
+
+/// Proves some cells over so many parts of the band, starting from the tube that held last.
+type Attempt<'a, T> = &'a dyn Fn(&Skeleton, u32, Effort, &mut Tube) -> Result<T, Setback>;
+
+/// Each course starts afresh, so a new one loses nothing that another confirms. Gives the first one's cause.
+pub fn persist<T>(skeleton: &Skeleton, has_knees: bool, attempt: Attempt<T>) -> Result<T, Cause> {
+    let course = |blames_stars, patience| {
+        let mut own = skeleton.clone();
+        own.blames_stars = blames_stars;
+        follow(own, has_knees, patience, attempt)
+    };
+    course(false, PATIENCE).or_else(|cause| {
+        let by_band = has_knees.then(|| course(false, 0).ok()).flatten();
+        by_band.or_else(|| course(true, PATIENCE).ok()).ok_or(cause)
+    })
+}
+
+/// Shorter edges have tighter bounds, so each try halves those that the last one blamed. Where it
+/// blamed none, and a knee may lie between the ends of the band, it halves that.
+fn follow<T>(
+    mut skeleton: Skeleton,
+    has_knees: bool,
+    patience: u32,
+    attempt: Attempt<T>,
+) -> Result<T, Cause> {
+    let (mut effort, mut parts, mut halvings, mut spent) = (Effort::Usual, 1, 0, 0);
+    let most = [MOST_TRIES, MOST_FOR_STARS][usize::from(skeleton.blames_stars)];
+    let mut tubes = <[Tube; 2]>::default();
+    loop {
+        let tube = &mut tubes[effort as usize];
+        let Setback { cause, edges } = match attempt(&skeleton, parts, effort, tube) {
+            Ok(found) => return Ok(found),
+            Err(setback) => setback,
+        };
+        spent += parts;
+        let is_stuck = edges.is_empty() || halvings >= patience;
+        match effort {
+            _ if spent >= most => return Err(cause),
+            Effort::Usual if is_stuck || !has_knees => effort = Effort::Utmost,
+            _ if has_knees && is_stuck => (parts, halvings) = (2 * parts, 0),
+            _ => {
+                skeleton.halve(edges).ok_or(cause)?;
+                halvings += 1;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_period_that_needs_only_its_band_cut_fine_is_confirmed_though_it_blames_edges() {
+    let mut skeleton = Skeleton::default();
+    skeleton.weights = vec![Default::default(); 2];
+    let attempt = |_: &Skeleton, parts, _, _: &mut Tube| match parts {
+        32 => Ok(()),
+        _ => Err(Cause::NearCollapse.at([[0, 1]].into())),
+    };
+    assert!(follow(skeleton.clone(), true, PATIENCE, &attempt).is_err());
+    assert_eq!(persist(&skeleton, true, &attempt), Ok(()));
+}
