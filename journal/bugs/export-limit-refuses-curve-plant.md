@@ -1,10 +1,11 @@
 # export-limit-refuses-curve-plant
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, on `7cef2689`.
 - **How it showed:** A flexible park on a cos φ(P) curve, in an area that may export 1 MW, got no summary.
 - **Cause:** Plants were held below a knee only for voltages and currents.
-- **Fix:** One was tried in `3d611016`, and undone. It ran power flows for each side of each period whenever a day was made. On 3,000 buses that took over 2 s, so wrong outputs stood for 4.5 s where 3 s is promised. The choice must be kept off that path.
-- **Cost:** None.
-- **Test:** Its script, an expected failure. `removed-list-acts-after-three-seconds` caught the delay.
+- **Fix:** Limits on the exchange now cap plants too, in P and in Q, by the flow that was already run for the network's limits. That flow also has the curve's own error.
+  An earlier fix, in `3d611016`, ran flows of its own for each side and period. On 3,000 buses wrong outputs then stood for 4.5 s where 3 s is promised, so it was undone.
+- **Cost:** Stores count as idle, so a battery that could absorb the surplus no longer keeps a plant on its top stretch.
+- **Test:** Its script. `removed-list-acts-after-three-seconds` guards the delay.

@@ -27,13 +27,17 @@ impl Folders {
     pub fn read(&self) -> anyhow::Result<(Day, Summary, Evidence)> {
         let (summary, evidence, conditions) = self.saved()?;
         let files = AreaFiles::read(&self.area)?;
-        let day = files.day_as(Edition::Current, &conditions)?;
+        let mut day = files.day_as(Edition::Current, &conditions)?;
         recheck::check_area(&day, &summary)?;
-        let (basis, is_same) = (evidence.basis_for(&files)?, |then| {
-            day.asks_no_more_than(&then)
-        });
-        if basis != Edition::Current.into() && !files.day_of(&basis, &conditions).is_ok_and(is_same)
-        {
+        let basis = evidence.basis_for(&files)?;
+        if basis == Edition::Current.into() {
+            return Ok((day, summary, evidence));
+        }
+        let then = files.day_of(&basis, &conditions).ok();
+        if let Some(then) = then.as_ref().filter(|it| !day.asks_no_more_than(it)) {
+            day = files.day_like(then, Edition::Current, &conditions)?;
+        }
+        if !then.is_some_and(|it| day.asks_no_more_than(&it)) {
             certificate::check(&day, summary.clone(), evidence.clone()).context(
                 "an earlier release made this summary, and read the area's files otherwise: \
                  summarize the area again",

@@ -8,7 +8,7 @@ use crate::lanes::{C32, C32s, C64, C64s, F32s, F64s, dispatch, prelude::*};
 use crate::{Complex, Day, Excess, Kind, Period, PowerFlow};
 
 /// The last step of a flow that only guides a choice.
-const ROUGH: f64 = 1e-4;
+pub(crate) const ROUGH: f64 = 1e-4;
 
 /// The exchange and each bus's voltage, per unit.
 type Flow = (Complex, Vec<Complex>);
@@ -163,36 +163,31 @@ impl Day {
         (0..cases.len()).map(flow).collect()
     }
 
-    /// About each bus's voltage in each of up to eight periods, given a device's `output` in a period. A case with no solution gets a cold start.
-    pub(crate) fn rough_flows(
+    /// The flows of up to eight periods' plans, to within a last step of `tolerance`. One with no solution gets a cold start.
+    pub(crate) fn plan_flows(
         &self,
-        periods: &[usize],
+        figures: &[Period],
         (flow, voltage): (&PowerFlow, f64),
-        output: impl Fn(usize, usize) -> Complex,
-    ) -> Vec<Vec<Complex>> {
-        let figures = Vec::from_iter(periods.iter().map(|&it| self.period_on_forecast(it)));
+        tolerance: f64,
+    ) -> Vec<(Option<Complex>, Vec<Complex>)> {
         let mut injections = vec![C64s::ZERO; self.network.buses.len()];
-        for (lane, (figures, &period)) in figures.iter().zip(periods).enumerate() {
-            let outputs = Vec::from_iter((0..self.devices.len()).map(|it| output(period, it)));
-            for (all, own) in injections
-                .iter_mut()
-                .zip(self.injections(figures, &outputs))
-            {
+        for (lane, figures) in figures.iter().enumerate() {
+            let own = self.injections(figures, &figures.plan);
+            for (all, own) in injections.iter_mut().zip(own) {
                 all.set_lane(lane, own);
             }
         }
         let responses = from_fn(|lane| &figures[lane % figures.len()].responses[..]);
         let mut voltages = flow.cold_start_lanes();
-        flow.solve_lanes_with(
+        let exchanges = flow.solve_lanes_with(
             (&injections, responses),
             F64s::splat(voltage),
             &mut voltages,
-            ROUGH,
+            tolerance,
             &mut Vec::new(),
         );
-        Vec::from_iter(
-            (0..periods.len()).map(|lane| voltages.iter().map(|it| it.lane(lane)).collect()),
-        )
+        let own = |lane| voltages.iter().map(|it| it.lane(lane)).collect();
+        Vec::from_iter((0..figures.len()).map(|lane| (exchanges[lane], own(lane))))
     }
 
     /// For each period, a hash. Where two are equal, in any two days, so are their [lasting
@@ -207,7 +202,7 @@ impl Day {
             match device.kind {
                 Kind::Solar | Kind::Wind => counts[device.profile] = true,
                 // Its range depends on its plan, but only while it starts or stops.
-                Kind::Chp => machines.push(device),
+                Kind::Chp => machines.extend([device.clone()].into_iter().chain(device.uncut())),
                 _ => counts[device.limit_profile] = true,
             }
         }

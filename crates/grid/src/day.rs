@@ -87,6 +87,9 @@ pub struct Flexible {
     // Digests of days without one stay as they were.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub curve: Option<Box<Curve>>,
+    /// Its own range of P, where `p_min` and `p_max` are cut to leave room for a Q(U) curve.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) whole_range: Option<[f64; 2]>,
 }
 
 /// A fixed injection.

@@ -53,6 +53,8 @@ pub(crate) struct Meaning {
     pub loaded_steps: bool,
     /// That a curve which would lower a plant's least output is refused.
     pub least_outputs: bool,
+    /// That forecast error and limits on the exchange count towards where a regulator's taps run out.
+    pub erring_taps: bool,
 }
 
 impl Edition {
@@ -75,6 +77,7 @@ impl Edition {
             curve_slips: now,
             loaded_steps: now,
             least_outputs: now,
+            erring_taps: now,
         }
     }
 }
@@ -132,6 +135,37 @@ impl AreaFiles {
         }
     }
 
+    /// The day that the files mean under an edition, with the choices of a `proved` day wherever no safety rests on them.
+    pub fn day_like(
+        &self,
+        proved: &Day,
+        edition: Edition,
+        conditions: &Conditions,
+    ) -> crate::Result<Day> {
+        let read = |erring_taps| {
+            // An archived file's spare columns can't be renamed.
+            let meaning = Meaning {
+                percent_slips: false,
+                erring_taps,
+                ..edition.meaning()
+            };
+            Area::parse_as(self, meaning)?.day(conditions)
+        };
+        let mut day = read(edition.meaning().erring_taps)?;
+        if day.network.regulators != proved.network.regulators {
+            day = read(false)?;
+        }
+        if day.is_cut() && !proved.is_cut() {
+            day.devices.iter_mut().for_each(|it| it.whole_range = None);
+            day.wiring = day.wiring_digest();
+        }
+        // Which stretch of a curve to offer.
+        if day.devices == proved.devices {
+            day.caps.clone_from(&proved.caps);
+        }
+        Ok(day)
+    }
+
     /// Whether `area.toml` uses a key that an edition refused, and so has been edited since.
     fn are_newer_than(&self, edition: Edition) -> bool {
         crate::Settings::parse(&self.settings).is_ok_and(|it| {
@@ -156,19 +190,7 @@ impl AreaFiles {
         if basis == Edition::Current.into() {
             return Ok((proved, Validity::Current));
         }
-        let read_as = |edition: Edition| {
-            // An archived file's spare columns can't be renamed.
-            let meaning = Meaning {
-                percent_slips: false,
-                ..edition.meaning()
-            };
-            let mut day = Area::parse_as(self, meaning)?.day(conditions)?;
-            // Which stretch of a curve to offer is the prover's choice, and no part of the files' meaning.
-            if day.devices == then.devices {
-                day.caps.clone_from(&then.caps);
-            }
-            crate::Result::Ok(day)
-        };
+        let read_as = |edition| self.day_like(&then, edition, conditions);
         let was_meant = || {
             read_as(Edition::Fourth)
                 .is_ok_and(|it| it.asks_no_more_than(&then) || prove(&it).is_ok())
@@ -193,7 +215,11 @@ impl AreaFiles {
         let is_understated = match basis {
             Basis::Reading(Edition::First) => now.has_cautious_limits() || now.has_doubted_plants(),
             Basis::Reading(Edition::Second) => now.has_cautious_limits(),
-            _ => false,
+            _ => {
+                then.responds()
+                    && !then.is_cut()
+                    && (self.day_as(Edition::Current, conditions)).is_ok_and(|it| it.is_cut())
+            }
         };
         Ok(match is_understated {
             true => (proved, Validity::Understated),
@@ -268,7 +294,7 @@ impl Validity {
             Self::Current => None,
             Self::Understated => Some(
                 "its set holds, but an earlier release drew outer within cautious limits, for a substation, \
-                 an angle or the plants' forecast error: the area may carry more than outer and error_mva say",
+                 an angle, a Q(U) curve or the plants' forecast error: the area may carry more than outer and error_mva say",
             ),
             Self::Untied => Some(
                 "it holds only for the day in its evidence, and not for the files as they are read today. \

@@ -2,6 +2,9 @@
 //!
 //! A set uses one straight stretch of each curve, usually the top one. Any other is as sound, so no safety rests on this.
 
+use std::f64::consts::FRAC_PI_4;
+
+use crate::batch::ROUGH;
 use crate::lanes::F64s;
 use crate::{Complex, Day, Excess, Limit, Period};
 
@@ -46,12 +49,11 @@ impl Day {
         for open in open.chunks(LANES) {
             let mut open = open.to_vec();
             for _ in 0..MOST_ROUNDS {
-                let mut broken = self.broken(&open, false).into_iter();
+                let mut broken = self.broken(&open).into_iter();
                 open.retain(|&period| {
-                    broken
-                        .next()
-                        .flatten()
-                        .is_some_and(|it| self.lower(period, it))
+                    let (limit, side) = broken.next().expect("each period has a flow");
+                    limit.is_some_and(|it| self.lower(period, it))
+                        || side.into_iter().any(|it| self.lower_along(period, it))
                 });
                 if open.is_empty() {
                     break;
@@ -83,32 +85,80 @@ impl Day {
         knees.rfind(|&it| least < it && (it as f32) < most as f32)
     }
 
-    /// For each of some periods, a limit that export breaks with the stores idle and each plant at the bottom of its stretch,
-    /// whether or not the devices absorb all the Q that they can.
-    fn broken(&self, periods: &[usize], absorbs: bool) -> Vec<Option<Limit>> {
-        let least = |period, index: usize| {
+    /// A period whose plan has the stores idle and each plant at the bottom of its stretch.
+    fn lowest(&self, period: usize, absorbs: bool) -> Period {
+        let mut figures = self.period(period);
+        for (index, device) in self.devices.iter().enumerate() {
             let p = self.least_on_offer(period, index).max(0.0);
-            let [low, high] = self.devices[index].q_range_at(p, self.range(period, index).1);
-            Complex::new(
-                p,
-                if absorbs {
-                    low
-                } else {
-                    0.0_f64.clamp(low, high)
-                },
-            )
-        };
-        let flows = self.rough_flows(periods, (&self.flow, self.band[1]), least);
-        let found = Vec::from_iter(flows.iter().map(|it| self.worst_of_export(it)));
-        if absorbs || found.iter().all(Option::is_none) {
-            return found;
+            let [low, high] = device.q_range_at(p, figures.p_max[index]);
+            let q = if absorbs {
+                low
+            } else {
+                0.0_f64.clamp(low, high)
+            };
+            // The proof has a disc for what its curve makes of a shortfall.
+            let swing = Complex::from_polar(self.curve_swing(period, index), FRAC_PI_4);
+            figures.plan[index] = Complex::new(p, q) + swing;
         }
-        let again = self.broken(periods, true);
+        figures
+    }
+
+    /// For each of some periods, what its [lowest](Self::lowest) plan breaks whatever Q the devices give: a limit of the
+    /// network by its export, and the normals of limits on the exchange.
+    fn broken(&self, periods: &[usize]) -> Vec<(Option<Limit>, Vec<Complex>)> {
+        let solve = |absorbs| {
+            let figures = Vec::from_iter(periods.iter().map(|&it| self.lowest(it, absorbs)));
+            let flows = self.plan_flows(&figures, (&self.flow, self.band[1]), ROUGH);
+            figures.into_iter().zip(flows)
+        };
+        let mut found = Vec::from_iter(periods.iter().zip(solve(false)).map(
+            |(&period, (figures, flow))| {
+                let sides = flow
+                    .0
+                    .map(|made| self.passed_sides((period, &figures), made));
+                (self.worst_of_export(&flow.1), sides.unwrap_or_default())
+            },
+        ));
+        if found.iter().any(|it| it.0.is_some()) {
+            for ((own, _), (_, flow)) in found.iter_mut().zip(solve(true)) {
+                *own = self.worst_of_export(&flow.1).and(*own);
+            }
+        }
         found
-            .into_iter()
-            .zip(again)
-            .map(|(own, again)| again.and(own))
+    }
+
+    /// It needs no flow of its own, since wrong outputs stand until their new day is made.
+    fn passed_sides(&self, (period, figures): (usize, &Period), made: Complex) -> Vec<Complex> {
+        let room = figures.uncertainty.iter().sum::<f64>() + CURRENT_ROOM * made.norm();
+        let is_passed = |&(side, mva): &(Complex, f64)| {
+            let relief = (figures.plan.iter().enumerate()).map(|(index, own)| {
+                let p = self.least_on_offer(period, index).max(0.0);
+                self.furthest(period, index, p, side) - own
+            });
+            (side.conj() * (made - relief.sum::<Complex>())).re + room > mva / self.network.base_mva
+        };
+        self.exchange
+            .sides()
+            .filter(is_passed)
+            .map(|it| it.0)
             .collect()
+    }
+
+    /// A device's output at `p` that reaches furthest along a normal.
+    fn furthest(&self, period: usize, device: usize, p: f64, side: Complex) -> Complex {
+        let range = self.devices[device].q_range_at(p, self.range(period, device).1);
+        Complex::new(p, range[usize::from(side.im > 0.0)])
+    }
+
+    /// Caps the plants that can relieve a limit on the exchange at their next knees. Returns whether there were any.
+    fn lower_along(&mut self, period: usize, side: Complex) -> bool {
+        let bent = Vec::from_iter((0..self.devices.len()).filter_map(|index| {
+            let knee = self.next_knee(period, index)?;
+            let [low, high] =
+                [self.range(period, index).0, knee].map(|p| self.furthest(period, index, p, side));
+            ((side.conj() * (low - high)).re > 0.0).then_some((index, knee))
+        }));
+        self.cap(period, bent)
     }
 
     /// The upper voltage limit, or the rating of a branch that exports, that most lacks its room.
@@ -159,6 +209,10 @@ impl Day {
             .map(|it| bearing(it.0))
             .fold(LEAST_BEARING, f64::max);
         bent.retain(|it| bearing(it.0) >= LEAST_BEARING * most);
+        self.cap(period, bent)
+    }
+
+    fn cap(&mut self, period: usize, bent: Caps) -> bool {
         if bent.is_empty() {
             return false;
         }

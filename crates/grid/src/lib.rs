@@ -35,6 +35,7 @@ mod regulator;
 mod response;
 mod rising;
 mod shared;
+mod step_losses;
 mod store;
 mod stored;
 mod switched;

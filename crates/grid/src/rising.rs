@@ -1,4 +1,4 @@
-//! Widens the band of a regulator whose loads give more as their voltage rises. They widen its steps as shunts do.
+//! Widens the band of a regulator whose loads give more, and whose lines lose less, as their voltage rises. Both widen its steps as shunts do.
 
 use crate::circuit::Stride;
 use crate::{AreaFiles, Day, Error, PowerFlow, Result};
@@ -8,18 +8,20 @@ pub(crate) const RISING: &str = "it gives more as its voltage rises, which widen
 const MOST_FEEDBACK: f64 = 0.1;
 /// A band moves by a multiple of this, so that most new forecasts leave the network as it is.
 const NOTCH: f64 = 0.0005;
+/// A band that is this much wider at each end leaves no set.
+const MOST_OVERSHOOT: f64 = 0.4;
 
 impl Day {
     /// Takes a stride for each regulator.
-    pub(crate) fn with_rising_loads(mut self, strides: &[Stride]) -> Result<Self> {
-        if self.responders.is_empty() || strides.is_empty() {
+    pub(crate) fn with_wider_steps(mut self, strides: &[Stride]) -> Result<Self> {
+        if strides.is_empty() {
             return Ok(self);
         }
-        let mut has_moved = false;
+        let (losses, mut has_moved) = (self.loss_powers(), false);
         for (index, power) in self.rising_powers(strides)?.into_iter().enumerate() {
-            let [narrow, wide] = [0.0, power].map(|it| strides[index].band(it));
-            for end in (0..2).filter(|&it| wide[it] != narrow[it]) {
-                let notches = (wide[end] - narrow[end]).abs() / NOTCH;
+            let beyond = strides[index].overshoot(power + losses[index]);
+            for end in (0..2).filter(|&it| beyond[it] > 0.0) {
+                let notches = beyond[end].min(MOST_OVERSHOOT) / NOTCH;
                 self.widen_band(index, end, notches.ceil() * NOTCH);
                 has_moved = true;
             }

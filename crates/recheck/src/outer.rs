@@ -57,6 +57,7 @@ pub fn check_outer(day: &Day, summary: &Summary, evidence: &Evidence) -> Result<
     };
     let bounders = Bounders {
         day,
+        uncut: &day.uncut(),
         usual,
         patient: OnceLock::new(),
         in_full: OnceLock::new(),
@@ -104,6 +105,7 @@ type Way<'a> = &'a dyn Fn(&[Complex]) -> Option<Polygon>;
 /// Every way to bound a day.
 struct Bounders<'a> {
     day: &'a Day,
+    uncut: &'a Day,
     usual: Bounder<'a>,
     patient: OnceLock<Option<Bounder<'a>>>,
     in_full: OnceLock<Option<Bounder<'a>>>,
@@ -116,7 +118,7 @@ impl Bounders<'_> {
     /// exchange, so their common part does.
     fn lack(&self, index: usize, hints: &Hints, claimed: &[Side]) -> f64 {
         let (day, tolerance, offered) = (self.day, hints.tolerance_mva, &hints.offered);
-        let period = &day.period(index);
+        let period = &self.uncut.period(index);
         let hints = &Vec::from_iter(hints.found.iter().map(|it| (&it.0, &it.1[..])));
         let [noisy, exact] = self.curbed.each_ref().map(|it| &it[index]);
         let patient = || {

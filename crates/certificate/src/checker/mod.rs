@@ -11,6 +11,7 @@ mod outer;
 mod plan;
 mod stage;
 
+use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use grid::Day;
@@ -56,6 +57,8 @@ pub struct ProvenPeriod {
 /// Checks claims about one day. Threads share it, each with a prover of its own.
 pub struct Checker<'a> {
     day: &'a Day,
+    /// What the outer bound is of.
+    uncut: Cow<'a, Day>,
     model: Model<'a>,
     bounder: Box<dyn Bounds + 'a>,
     /// By period.
@@ -92,6 +95,7 @@ impl<'a> Checker<'a> {
         let input = |figures| Digest::of([efficiencies.0, figures].as_flattened());
         Ok(Self {
             day,
+            uncut: day.uncut(),
             model: Model::new(day)?,
             bounder: Box::new(bounder),
             curbed: curbed(day, CHARGE_NOISE),
@@ -170,8 +174,8 @@ impl<'a> Checker<'a> {
             *hint = StoredHint::new(hint).read();
         }
         // The outer bound is of all that the plants could give.
-        let unheld =
-            (is_firm || !self.day.caps(period).is_empty()).then(|| self.day.period(period));
+        let is_cut = matches!(self.uncut, Cow::Owned(_)) || !self.day.caps(period).is_empty();
+        let unheld = (is_firm || is_cut).then(|| self.uncut.period(period));
         let (stated, hints) = (
             unheld.as_ref().unwrap_or(&figures),
             (&draft.hints[..], &hinted[..]),

@@ -41,7 +41,7 @@ impl Checker<'_> {
     }
 
     fn outer_again(&self, period: usize, proven: &ProvenPeriod) -> Option<Outer> {
-        let (page, figures) = (Page::load(&proven.page)?, self.day.period(period));
+        let (page, figures) = (Page::load(&proven.page)?, self.uncut.period(period));
         let proved = super::firm::figures(self.day, period, proven.is_firm);
         let mut decoder = Decoder::new(self.day, &proved, &proven.frame);
         let witnesses = page.witnesses.unpack(self.day.devices.len());

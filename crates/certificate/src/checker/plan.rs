@@ -31,13 +31,21 @@ impl KnownPlans {
         let either = |key| self.0.get(key).copied().or_else(|| found.next());
         let plans = Vec::from_iter(keys.iter().filter_map(either));
         self.0 = keys.into_iter().zip(plans.iter().copied()).collect();
-        plans
+        left_alone(day, plans)
     }
 }
 
 /// Each period's.
 pub fn plans(day: &Day) -> Vec<Planned> {
-    solve(day, &Vec::from_iter(0..day.periods))
+    left_alone(day, solve(day, &Vec::from_iter(0..day.periods)))
+}
+
+/// A device on its plan may give more than any output could ask of it.
+fn left_alone(day: &Day, mut plans: Vec<Planned>) -> Vec<Planned> {
+    for (period, exchange) in day.uncut_exchanges() {
+        plans[period].exchange = exchange;
+    }
+    plans
 }
 
 fn solve(day: &Day, periods: &[usize]) -> Vec<Planned> {

@@ -22,7 +22,7 @@ pub struct Curbed {
 
 /// For each period, the stores that are curbed in it, for any charge within the share `noise` of the one that was read.
 pub fn curbed(day: &Day, noise: f64) -> Vec<Vec<Curbed>> {
-    let mut periods = vec![Vec::new(); day.periods];
+    let (day, mut periods) = (day.uncut(), vec![Vec::new(); day.periods]);
     for store in &day.stores {
         let device = &day.devices[store.device];
         let own = [device.p_min, device.p_max];
@@ -40,6 +40,7 @@ pub fn curbed(day: &Day, noise: f64) -> Vec<Vec<Curbed>> {
 
 /// Whether the bounds of a `proved` day are true of the same day with the charges that it has `now`.
 pub fn bounds_cover(proved: &Day, now: &Day) -> bool {
+    let (proved, now) = (proved.uncut(), now.uncut());
     proved.stores.iter().zip(&now.stores).all(|(then, now)| {
         let device = &proved.devices[then.device];
         let own @ [least, most] = [device.p_min, device.p_max];

@@ -96,9 +96,11 @@ impl Area {
             wiring: wiring.digest,
         };
         if self.circuit.meaning.whole_ranges {
-            day = day.with_rising_loads(&wiring.strides)?;
+            day = day.with_wider_steps(&wiring.strides)?;
         }
-        Ok(day.with_last_taps().with_caps())
+        Ok(day
+            .with_last_taps(self.circuit.meaning.erring_taps)
+            .with_caps())
     }
 
     /// Refuses a forecast that would leave some cycle without a day, as the area is switched in `conditions`.

@@ -231,6 +231,7 @@ fn per_unit<'a>(
             .map(|it| columns.of(it, Role::Load)),
         keeps_its_limit: has_ranges && device.kind == Kind::Chp,
         curve: curve(device, base),
+        whole_range: None,
     };
     if let Some(curve) = &flexible.curve {
         // A share of what is available is at most 1.

@@ -255,6 +255,19 @@ impl Motion {
         };
         [low + self.shift[0], high + self.shift[1]]
     }
+
+    /// Where hunting ends, with each step a share of the voltage that it starts from. [`Self::reach`] has a little to spare over this.
+    pub(super) fn exact_reach(&self, widening: f64) -> [f64; 2] {
+        let ([low, high], step) = (self.band, self.step * widening);
+        let shares = match low == high {
+            true => [2.0 / (2.0 + step), 2.0 - 2.0 / (2.0 + step)],
+            false => [1.0 / (1.0 + step), 1.0 + step],
+        };
+        [
+            (high + self.shift[0]) * shares[0],
+            (low + self.shift[1]) * shares[1],
+        ]
+    }
 }
 
 impl Chains {

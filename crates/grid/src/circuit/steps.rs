@@ -11,6 +11,11 @@ use crate::{Error, Network, Result};
 /// The share of a step that may come back to it through the network. At 1 the voltage runs away.
 const MOST_FEEDBACK: f64 = 0.9;
 
+/// A step that a day widens by this much leaves no set.
+const RUNAWAY: f64 = 0.95;
+/// The share by which capacitors alone may raise a voltage. No lawful network comes near it.
+const MOST_RESONANCE: f64 = 0.5;
+
 /// How a regulator's steps grow with the shunts behind it.
 #[derive(Clone, Debug)]
 pub(crate) struct Stride {
@@ -22,6 +27,8 @@ pub(crate) struct Stride {
     /// The share of a step that the network's shunts send back, and what each further unit of power adds.
     feedback: f64,
     per_power: f64,
+    /// What capacitors in front of it multiply all feedback by.
+    resonance: f64,
 }
 
 impl Stride {
@@ -34,9 +41,12 @@ impl Stride {
         self.per_power * power
     }
 
-    /// Where the voltage may stand, with further shunts of that `power`.
-    pub fn band(&self, power: f64) -> [f64; 2] {
-        (self.motion).reach(self.loaded / (1.0 - self.feedback - self.feedback_of(power)))
+    /// How far the voltage may stand beyond each end of the band, with further shunts of that `power`.
+    pub fn overshoot(&self, power: f64) -> [f64; 2] {
+        let feedback = self.resonance * (self.feedback + self.feedback_of(power));
+        let [low, high] = self.motion.reach(self.loaded * self.widening());
+        let [least, most] = (self.motion).exact_reach(self.loaded / (1.0 - feedback.min(RUNAWAY)));
+        [low - least, most - high]
     }
 }
 
@@ -81,6 +91,7 @@ impl Circuit {
         chains: &Chains,
     ) -> Result<Vec<Stride>> {
         let (impedances, powers) = (self.path_impedances(states), shunt_powers(network));
+        let capacitors = self.unregulated_capacitors(network, positions);
         let stride = |((held, link), (motion, loaded)): ((usize, usize), (Motion, f64))| {
             let mut stride = Stride {
                 held: positions[held],
@@ -88,6 +99,7 @@ impl Circuit {
                 loaded,
                 feedback: 0.0,
                 per_power: 0.0,
+                resonance: 1.0,
             };
             let branch = &self.links[link].branch;
             let parent = std::cmp::min_by_key(branch.from, branch.to, |&it| positions[it]);
@@ -110,6 +122,9 @@ impl Circuit {
                 );
                 return Err(Error::new(&self.file, &branch.name, cause));
             }
+            let shared = (capacitors.iter())
+                .map(|&(node, it)| it * impedances[node].min(impedances[parent]));
+            stride.resonance = 1.0 / (1.0 - shared.sum::<f64>().min(MOST_RESONANCE));
             stride.feedback = feedback;
             stride.per_power = 2.0 * (impedances[parent] + own) / stiffness;
             Ok(stride)
@@ -119,6 +134,23 @@ impl Circuit {
             .zip(chains.motions.iter().cloned())
             .map(stride)
             .collect()
+    }
+
+    /// Nodes that are energised and behind no regulator, each with some of its capacitive susceptance.
+    fn unregulated_capacitors(
+        &self,
+        network: &Network,
+        positions: &[Option<usize>],
+    ) -> Vec<(usize, f64)> {
+        let above = network.regulators_above();
+        let fixed = self.nodes.iter().map(|it| it.bus.shunt.im).enumerate();
+        let charging = (self.links.iter())
+            .flat_map(|it| it.ends().into_iter().zip(it.branch.shunts.map(|it| it.im)));
+        let swings = self.switched.values().map(|it| (it.node, it.half.norm()));
+        let counts = |&(node, it): &(usize, f64)| {
+            it > 0.0 && positions[node].is_some_and(|bus| above[bus].is_none())
+        };
+        fixed.chain(charging).chain(swings).filter(counts).collect()
     }
 
     /// For each node, the sum of the impedances' sizes on its shortest path to the interface, as seen from it.

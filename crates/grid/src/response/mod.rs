@@ -6,6 +6,7 @@
 mod placing;
 mod responder;
 mod rule;
+mod uncut;
 
 use crate::{Complex, Period};
 pub(crate) use placing::{STUB_NAME, measure_feedback, place};

@@ -97,7 +97,11 @@ fn hand_over(
             return Err("its curve passes its apparent power even at 0 MW".into());
         }
         let most = (device.s_max.powi(2) - reactive.powi(2)).sqrt();
-        [device.p_min, device.p_max] = [device.p_min, device.p_max].map(|it| it.clamp(-most, most));
+        let whole = [device.p_min, device.p_max];
+        [device.p_min, device.p_max] = whole.map(|it| it.clamp(-most, most));
+        let is_never_reached = device.kind.is_weather() && device.power.re <= most;
+        device.whole_range = (whole != [device.p_min, device.p_max] && !is_never_reached)
+            .then_some([whole[0].min(device.p_min), whole[1].max(device.p_max)]);
     }
     let most = match device.kind.is_weather() {
         true => device.p_max.min(device.power.re),

@@ -112,7 +112,8 @@ table!(Flexible {
     p_max: "p_max",
     q_profile: "q_profile",
     keeps_its_limit: "keeps_its_limit",
-    curve: "q_of_p"
+    curve: "q_of_p",
+    whole_range: "whole_range"
 });
 table!(ExchangeLimits {
     ranges: "ranges",
@@ -277,7 +278,9 @@ fn read(columns: &mut Columns) -> Option<Day> {
         // 0.4.0 could leave the least of a plant with a curve above its most. Each period's range allows for that.
         let is_crossed =
             it.p_min > it.p_max && it.curve.is_some() && !it.kind.is_store() && it.store.is_none();
-        it.q_min <= it.q_max && (it.p_min <= it.p_max || is_crossed)
+        let is_cut =
+            (it.whole_range).is_none_or(|[least, most]| least <= it.p_min && it.p_max <= most);
+        is_cut && it.q_min <= it.q_max && (it.p_min <= it.p_max || is_crossed)
     };
     (is_whole && devices.iter().all(has_ranges)).then_some(())?;
     let exchange = ExchangeLimits::take(columns, "exchange")?.pop()?;

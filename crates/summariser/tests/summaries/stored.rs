@@ -187,3 +187,19 @@ fn the_verifier_confirms_a_store_that_is_huge_for_its_base() {
         check_by(Method::VerifierOnly, &day, summary, evidence, &|_| ()).unwrap();
     }
 }
+
+#[test]
+fn a_store_on_a_q_of_u_curve_has_its_whole_power_within_outer() {
+    let mut files = feeder::files(&[]);
+    let devices = "id,bus,kind,p_mw,s_mva,e_mwh,soc,q_of_u\nb,2,battery,1,1,8,0.5,0.95:0.6 0.98:0 1.03:0 1.05:-0.6\n";
+    files.devices = Some(format!("{devices}c,2,battery,0.01,0.01,8,0.5,\n").into());
+    let day = feeder::day_of(&files);
+    let (summary, evidence) = full(&day).unwrap().into_parts();
+    for power in [-0.1, 0.1] {
+        let outputs = [power.into(), 0.0.into()];
+        let made = day.solve(&day.period(0), &outputs, 1.02).unwrap().0 * 10.0;
+        let mut facets = summary.periods[0].outer.iter();
+        assert!(facets.all(|(row, bound)| row[0] * made.re + row[1] * made.im <= bound));
+    }
+    check_both(&day, summary, evidence).unwrap();
+}
