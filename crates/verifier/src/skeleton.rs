@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Cause, Cells};
 
-const MOST_CELLS: usize = 50_000;
+/// Usually, and where whole stars are halved. A false claim soon has that many.
+const MOST_CELLS: [usize; 2] = [50_000, 3_000];
 
 /// A *star* is the witnesses of all cells that have some vertex or edge. Only their blends give its term any weight.
 pub type Star = BTreeSet<usize>;
@@ -62,7 +63,7 @@ impl Skeleton {
             self.halved.push((edge, self.weights.len()));
             cut(&mut cells, (edge, self.weights.len()));
             self.weights.push(weights);
-            (cells.len() <= MOST_CELLS).then_some(())?;
+            (cells.len() <= MOST_CELLS[usize::from(self.blames_stars)]).then_some(())?;
         }
         self.join(cells);
         Some(())

@@ -14,6 +14,9 @@ use crate::quadratic::{cover, judge};
 use crate::skeleton::{Edges, Skeleton, Star};
 use crate::{Cause, Setback};
 
+/// A witness that is further beyond a limit gains too little from a smaller star.
+const NEAR_MISS: f64 = 0.002;
+
 /// The limits that some state of the tube may break.
 pub struct Watched<'a> {
     /// Each bus, with 0 for its lower limit or 1 for its upper.
@@ -263,7 +266,10 @@ impl<'a> Blends<'a> {
             };
             match g.values().all(|&g| g < 0.0) {
                 true => judge(cells.iter().filter(has_any), |k| -g[&k], |j, k| -c[&[j, k]]),
-                false => Err(self.skeleton.blamed_for(|k| g[k] >= 0.0)),
+                false if g.values().all(|&g| g < NEAR_MISS) => {
+                    Err(self.skeleton.blamed_for(|k| g[k] >= 0.0))
+                }
+                false => Err(Edges::new()),
             }
         })
     }
