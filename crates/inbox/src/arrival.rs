@@ -29,6 +29,10 @@ pub struct Arrival {
     pub between: Option<[SystemTime; 2]>,
     /// Whether others may have come and gone before it, while the process was down or paused.
     pub follows_gap: bool,
+    /// The file whose place it took even so, if [`crate::Inbox::tether`] shows that.
+    pub replaced: Option<Digest>,
+    /// Whether it was written after its folder got its [`crate::mark`], and so is no part of a restore.
+    pub follows_mark: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +63,8 @@ impl Arrival {
         placed: UNIX_EPOCH,
         between: None,
         follows_gap: false,
+        replaced: None,
+        follows_mark: false,
     };
 
     /// One that took no time.
@@ -70,6 +76,8 @@ impl Arrival {
             placed: time,
             between: Some([time; 2]),
             follows_gap: false,
+            replaced: None,
+            follows_mark: false,
         }
     }
 }
@@ -86,6 +94,8 @@ pub struct Gap {
     pub since: Option<(SystemTime, Instant)>,
     /// Whether it is the same folder, and was there all along.
     pub is_same_folder: bool,
+    /// As [`crate::mark::made_at`].
+    pub marked: Option<SystemTime>,
 }
 
 impl Gap {
@@ -95,6 +105,12 @@ impl Gap {
         let stamped = now.duration_since(since).ok();
         let is_even = stamped.is_some_and(|it| it.abs_diff(steady) < TICK);
         Some((steady.max(stamped.unwrap_or_default()), is_even))
+    }
+
+    /// Whether the process was down or paused in it.
+    pub fn has_pause(self) -> bool {
+        self.length(SystemTime::now())
+            .is_none_or(|it| it.0 >= USUAL_GAP)
     }
 
     /// For a change that this look is the first to see.
@@ -123,6 +139,8 @@ impl Gap {
             placed,
             between,
             follows_gap,
+            replaced: None,
+            follows_mark: self.marked.is_some_and(|it| it < stamp),
         }
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use crate::arrival::Gap;
 use crate::bell::has_writer;
 use crate::cut::{self, Cut};
+use crate::tether::Tether;
 use crate::writes::Writes;
 use crate::{Arrival, Content, File, Reader, Way};
 
@@ -22,6 +23,13 @@ pub type Identity = (u64, Option<SystemTime>);
 
 pub fn identity(file: &Metadata) -> Identity {
     (file.ino(), file.created().ok())
+}
+
+/// Its [`identity`] as text.
+pub fn label(file: &Metadata) -> String {
+    let (inode, made) = identity(file);
+    let made = made.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    format!("{inode}-{}", made.unwrap_or_default().as_nanos())
 }
 
 /// Tells whether a file has changed, without reading it.
@@ -158,7 +166,18 @@ impl Entry {
             read => read.map_err(|error| error.to_string())?,
         };
         let modified = metadata.modified().map_err(failed)?;
-        let arrival = gap.arrival(Content::of(&bytes), modified, stamp.2);
+        let mut arrival = gap.arrival(Content::of(&bytes), modified, stamp.2);
+        if gap.has_pause() {
+            let tether = Tether { folder, name };
+            let went_before = |it: &Version| {
+                tether
+                    .went_at(it.stamp.0)
+                    .is_some_and(|went| went + STANDING < stamp.0.1.unwrap_or(stamp.2))
+            };
+            arrival.replaced = tether.replaced_at(stamp.2);
+            // Even a short pause counts, if something else replaced the last one.
+            arrival.follows_gap |= self.taken.as_ref().is_some_and(went_before);
+        }
         let mut file = File::new(bytes.into(), modified.min(stamp.2).min(SystemTime::now()));
         let unfinished = self.unfinished.take();
         // A start can't tell a new link or owner from a seal, on a file that was edited while it was in force.

@@ -29,6 +29,8 @@ pub struct Folder {
     looked: Option<(SystemTime, Instant)>,
     was_listed: bool,
     replaced_at: Option<Instant>,
+    /// Since when every look has found a sound mark. A file may be under way while that is renewed.
+    marked: Option<SystemTime>,
     entries: BTreeMap<String, Entry>,
     writes: Writes,
 }
@@ -42,6 +44,7 @@ impl Folder {
             looked: None,
             was_listed: false,
             replaced_at: None,
+            marked: None,
             entries: BTreeMap::new(),
             writes: Writes::default(),
         }
@@ -75,18 +78,23 @@ impl Folder {
         self.looked = listing.is_ok().then_some(now).or(since);
         let is_first = self.identity.is_none();
         let is_same = (listing.as_ref()).is_ok_and(|it| self.identity.replace(it.0) == Some(it.0));
-        if !is_same {
+        if !is_same || self.writes.is_deaf() {
             self.writes = Writes::to(&self.path);
         }
-        if !is_same && !is_first {
+        let is_copied_over = self.is_copied_over(reader);
+        let before = self.marked.filter(|_| is_same);
+        self.marked = crate::mark::made_at(&self.path).map(|it| before.unwrap_or(it));
+        // With no listener, only the mark shows that another folder is being copied over this one.
+        let has_lost_mark = before.is_some() && self.marked.is_none() && self.writes.is_deaf();
+        if !is_same && !is_first || has_lost_mark {
             self.replaced_at = Some(Instant::now());
         }
         let is_filling = (self.replaced_at).is_some_and(|it| it.elapsed() < FINISHING);
         let gap = Gap {
             since,
             is_same_folder: is_same && was_listed && !is_filling,
+            marked: self.marked,
         };
-        let is_copied_over = self.is_copied_over(reader);
         let (mut found, mut missing) = (Found::default(), Vec::new());
         let (mut names, needed) = (BTreeSet::new(), self.needed(reader));
         // One file may name another.

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use summary::Digest;
 use tokio::sync::watch;
 
 use crate::bell::Bell;
@@ -15,6 +16,7 @@ use crate::entry::{STANDING, likeness};
 use crate::folder::{Folder, Found};
 use crate::pulse::Pulse;
 use crate::saved::Saved;
+use crate::tether::Tether;
 use crate::{Arrival, Content, File, Files, Reader, Snapshot, Way, judge};
 
 /// How often every file is looked at regardless, in case one was written in place or over a network.
@@ -36,6 +38,7 @@ pub struct Inbox<R: Reader> {
     scanned: Mutex<(Folder, Option<Found>)>,
     /// Held for a whole delivery.
     delivering: Mutex<()>,
+    tying: Mutex<()>,
     scans: AtomicU64,
     pulse: Mutex<Pulse>,
     /// Whether refused files are to be judged again, though they have not changed.
@@ -102,6 +105,7 @@ impl<R: Reader> Inbox<R> {
                 None,
             )),
             delivering: Mutex::default(),
+            tying: Mutex::default(),
             scans: 0.into(),
             pulse: Mutex::default(),
             is_in_doubt: false.into(),
@@ -332,6 +336,17 @@ impl<R: Reader> Inbox<R> {
             folder.note(name, None, arrival(Content::Removed));
         }
         Ok(())
+    }
+
+    /// Lets a later look, or process, tell whether a file directly replaced this one. It blocks.
+    pub fn tether(&self, name: &str, digest: Digest) -> std::io::Result<()> {
+        let (_tying, folder) = (lock(&self.tying), &self.path);
+        match self.snapshot().arrivals.get(name) {
+            Some(it) if it.content == Content::File(digest) => {
+                Tether { folder, name }.tie(it.stamp)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether the folder has such a file, and it can be read. It blocks.

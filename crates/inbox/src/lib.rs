@@ -13,10 +13,12 @@ mod entry;
 mod folder;
 mod inbox;
 mod judge;
+pub mod mark;
 mod order;
 mod pulse;
 mod saved;
 pub mod sender;
+mod tether;
 mod writes;
 
 use std::collections::BTreeMap;

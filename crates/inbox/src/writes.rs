@@ -28,6 +28,10 @@ impl Writes {
         }
     }
 
+    pub fn is_deaf(&self) -> bool {
+        self.listener.is_none()
+    }
+
     /// When the file that now has this name was last written under it.
     pub fn last(&mut self, name: &str) -> Option<Instant> {
         self.listen();

@@ -116,13 +116,10 @@ impl Leader {
             }
         };
         // Never handed to another leader, which may know better. If it is lost, it is found again.
-        let calling = async {
-            loop {
-                let found = ledger::Command::CallRoll(self.roll.next_findings(raft).await);
-                let entry = ledger::Entry::new(self.clock.agreed(), found);
-                _ = timeout(Task::TIMEOUT, self.appender.write(entry, Vec::new())).await;
-            }
-        };
+        let calling = self.roll.call(raft, |found| {
+            let entry = ledger::Entry::new(self.clock.agreed(), ledger::Command::CallRoll(found));
+            timeout(Task::TIMEOUT, self.appender.write(entry, Vec::new()))
+        });
         tokio::join!(
             self.appender.run(raft),
             finish_changes(raft),

@@ -12,7 +12,7 @@ use protocol::Client;
 use tokio::time::{sleep, timeout};
 
 use super::clock::{Answers, Moment};
-use super::inputs::{SAVED_SWITCHES, Switch, TIE_SWITCHES};
+use super::inputs::{FORECAST, SAVED_SWITCHES, Switch, TIE_SWITCHES};
 use super::outputs::Writing;
 use super::record::Entry;
 use super::state::{Event, Job, TICK};
@@ -155,8 +155,12 @@ impl Station {
                     self.folder.save();
                 }
                 let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
+                let forecast = record.recall.forecast().filter(|_| saved.is_ok());
                 self.post
                     .send(Event::Saved(saved.map_err(|it| it.to_string())));
+                if let Some(forecast) = forecast {
+                    self.folder.tether(FORECAST, forecast);
+                }
             }
             Job::Receipt => {
                 let [from, to] =

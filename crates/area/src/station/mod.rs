@@ -95,11 +95,19 @@ pub trait Folder: Send + Sync + 'static {
 
     /// As [`Inbox::can_read`].
     fn can_read(&self, name: &str) -> bool;
+    /// As [`Inbox::tether`]. Without it, a forecast that is found may have followed any other.
+    fn tether(&self, _name: &str, _digest: summary::Digest) {}
 }
 
 impl Folder for Inbox<Reader> {
     fn can_read(&self, name: &str) -> bool {
         Inbox::can_read(self, name)
+    }
+
+    fn tether(&self, name: &str, digest: summary::Digest) {
+        if let Err(error) = Inbox::tether(self, name, digest) {
+            tracing::debug!(name, %error, "an input can't be given a second name");
+        }
     }
 
     fn take_in(self: Arc<Self>) {

@@ -16,6 +16,7 @@ use futures::future::join_all;
 use ledger::{Attendance, Start};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::consensus::{Node, Raft};
@@ -75,11 +76,31 @@ impl Roll {
 
     /// Notes that a second copy waits, and says whether the one before it has gone unheard.
     pub fn may_take_over(&self, start: &Start) -> bool {
-        lock(&self.register).may_take_over(start)
+        let is_vacant = lock(&self.register).may_take_over(start);
+        is_vacant && !lock(&self.notebook).has_heartbeat(&start.area, start.previous)
+    }
+
+    /// Runs for ever, and has its findings logged. It listens meanwhile, since that may take long.
+    pub async fn call<F: Future>(&self, raft: &Raft, log: impl Fn(Vec<Attendance>) -> F) {
+        let (findings, mut newest) = watch::channel(Vec::new());
+        let listening = async {
+            loop {
+                findings.send_replace(self.next_findings(raft).await);
+            }
+        };
+        let logging = async {
+            while newest.changed().await.is_ok() {
+                let found = newest.borrow().clone();
+                log(found).await;
+                // What was found meanwhile is found again, if it is still true.
+                newest.mark_unchanged();
+            }
+        };
+        tokio::join!(listening, logging);
     }
 
     /// Listens, while this replica leads, until the ledger is wrong about some areas.
-    pub async fn next_findings(&self, raft: &Raft) -> Vec<Attendance> {
+    async fn next_findings(&self, raft: &Raft) -> Vec<Attendance> {
         let leads = || raft.server_metrics().borrow_watched().current_leader == Some(self.node.id);
         loop {
             let began = Instant::now();

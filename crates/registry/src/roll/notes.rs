@@ -40,6 +40,10 @@ impl Notebook {
         }
     }
 
+    pub fn has_heartbeat(&self, area: &str, incarnation: u64) -> bool {
+        self.heard.get(area) == Some(&Some(incarnation))
+    }
+
     /// After a break the notes may be of any age, so it gives none. That lasts a round, in which a
     /// process that was paused reads the calls that waited in its sockets.
     pub fn hand_to(&mut self, leader: ReplicaId) -> Option<Notes> {

@@ -42,6 +42,8 @@ struct Line {
     /// When this leader first knew of the incarnation.
     since: Duration,
     heard: Option<Duration>,
+    /// When the leader learnt of either. The count moves by whole rounds, and so dates a late note too early.
+    told_at: Instant,
     standby_heard: Option<Duration>,
     /// How long it had gone unheard by `since`.
     inherited: Duration,
@@ -107,7 +109,7 @@ impl Register {
             if let Some(line) = self.areas.get_mut(&area)
                 && (!line.is_claimed || incarnation == Some(line.pulse.incarnation))
             {
-                line.heard = Some(self.listened);
+                (line.heard, line.told_at) = (Some(self.listened), Instant::now());
             }
         }
     }
@@ -119,7 +121,9 @@ impl Register {
             return false;
         };
         line.standby_heard = Some(self.listened);
-        is_fresh && self.listened - line.heard.unwrap_or(line.since) > VACANT_AFTER
+        is_fresh
+            && line.told_at.elapsed() > VACANT_AFTER
+            && self.listened - line.heard.unwrap_or(line.since) > VACANT_AFTER
     }
 
     /// Counts this much more listening, and gives what the ledger doesn't know yet.
@@ -140,6 +144,7 @@ impl Register {
                     is_claimed: presence.is_claimed,
                     since: now,
                     heard: None,
+                    told_at: Instant::now(),
                     standby_heard: None,
                     inherited: before
                         .map_or(Duration::ZERO, |it| it.1.min(SILENT_AFTER - VACANT_AFTER)),
@@ -149,7 +154,7 @@ impl Register {
                 continue;
             };
             if std::mem::replace(&mut line.pulse, pulse) != pulse {
-                line.heard = Some(now);
+                (line.heard, line.told_at) = (Some(now), Instant::now());
             }
             // What an earlier leader found stands, until this one knows better.
             let was = (presence.silent_since.is_some(), presence.has_standby);

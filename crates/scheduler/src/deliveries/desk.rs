@@ -10,16 +10,15 @@ use ledger::InputFile;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
-use super::receipt::{Now, Receipt, Sighting};
+use super::receipt::{CLOCK_ERROR, Now, Receipt, Sighting};
 use crate::Inputs;
 use crate::inputs::InputReader;
 use crate::time::Time;
 
 /// How long a sender waits to hear that the registry has its file.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(5);
-/// A clock that is further than this from the replicas' may have been set while the scheduler was down.
-const CLOCK_ERROR: Duration = Duration::from_secs(2);
 
 /// What outlasts a restart, by name.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -56,6 +55,8 @@ pub struct State {
     files: Option<Files>,
     has_opened: bool,
     arrivals: Arrivals,
+    /// When each came that was seen to, until the replicas have next told the time.
+    unchecked: BTreeMap<String, Instant>,
     pub receipts: Receipts,
     pub shared: Arc<Shared>,
     pub reader: InputReader,
@@ -64,13 +65,15 @@ pub struct State {
 }
 
 impl Desk {
-    pub fn new(receipts: Receipts, time: Time) -> Self {
+    pub fn new(mut receipts: Receipts, time: Time) -> Self {
+        receipts.own.values_mut().for_each(Receipt::doubt_clock);
         let set = Snapshot::of(Files::new(), Err("the registry has no inputs yet".into()));
         let version = ledger::Inputs::default();
         let state = State {
             files: None,
             has_opened: false,
             arrivals: BTreeMap::new(),
+            unchecked: BTreeMap::new(),
             receipts,
             shared: Shared { version, set }.into(),
             reader: InputReader::default(),
@@ -120,6 +123,9 @@ impl Desk {
         Receipt::doubt_copies(&mut state.receipts.own, &state.shared.version);
         for (name, receipt) in &mut state.receipts.own {
             receipt.doubt_time(is_clock_right, now);
+            if let Some(came) = state.unchecked.remove(name) {
+                receipt.check_date(came.elapsed(), now);
+            }
             receipt.fix_date(now);
             receipt.settle(name, &state.shared.version, now);
         }
@@ -135,6 +141,11 @@ impl State {
         receipts.filter(move |(name, it)| it.order(name, version, now) == order)
     }
 
+    /// Whether a delivery has waited for so long that the time may have been set meanwhile.
+    pub fn has_waited(&self) -> bool {
+        self.unchecked.values().any(|it| it.elapsed() > CLOCK_ERROR)
+    }
+
     /// The registry's set with as many of the due files as fit, and the dates of all that are due.
     pub fn proposal(&self, now: Now) -> (Snapshot<Inputs>, BTreeMap<String, Timestamp>) {
         let (mut files, mut dates) = (self.shared.set.files.clone(), BTreeMap::new());
@@ -143,7 +154,10 @@ impl State {
                 Some(file) => files.insert(name.clone(), undated(&file.bytes)),
                 None => files.remove(name),
             };
-            dates.insert(name.clone(), receipt.date(now));
+            dates.insert(
+                name.clone(),
+                receipt.earliest(name, &self.shared.version, now),
+            );
         }
         (inbox::accept(&self.reader, &files, &self.shared.set), dates)
     }
@@ -172,10 +186,20 @@ impl State {
         let dates = (self.arrivals.iter())
             .filter(|it| matches!(it.1.content, Content::File(_)))
             .map(|(name, it)| (name, it.stamp));
-        let copied_at = match self.files {
+        let mut copied_at = match self.files {
             None => Receipt::copies(receipts, files, dates.collect()),
             Some(_) => Vec::new(),
         };
+        copied_at.retain(|at| {
+            !self
+                .arrivals
+                .values()
+                .any(|it| it.stamp == *at && it.follows_mark)
+        });
+        // Not even a backup that lacks the mark would leave a required file alone.
+        let has_stayed = receipts.iter().any(|(name, it)| {
+            self.reader.absence(name) == Absence::Mistaken && it.is_of(&arrival(name))
+        });
         let before = self.files.replace(files.clone()).unwrap_or_default();
         for (name, file) in files.iter().filter(|it| before.get(it.0) != Some(it.1)) {
             let (last, seen) = (receipts.get(name), self.receipts.seen.get(name).copied());
@@ -191,7 +215,18 @@ impl State {
                 }
                 arrival = Arrival::at(Content::File(digest), inbox::Way::Found, file.delivered);
             }
-            let receipt = Receipt::of_file(file, arrival, last, seen, since);
+            let mut receipt = Receipt::of_file(file, arrival, last, seen, since);
+            if has_stayed
+                && arrival.follows_mark
+                && last.is_none_or(|it| it.digest != receipt.digest)
+            {
+                receipt.note_left();
+            }
+            if last != Some(&receipt) {
+                self.unchecked.remove(name);
+                self.unchecked
+                    .extend(receipt.seen_at(now).map(|it| (name.clone(), it)));
+            }
             receipts.insert(name.clone(), receipt);
         }
         Receipt::doubt(receipts, &copied_at);
@@ -205,6 +240,9 @@ impl State {
                 known,
                 now,
             );
+            self.unchecked.remove(&name);
+            let seen_at = removal.as_ref().and_then(|it| it.seen_at(now));
+            self.unchecked.extend(seen_at.map(|it| (name.clone(), it)));
             receipts.extend(removal.map(|it| (name, it)));
         }
     }

@@ -4,6 +4,7 @@
 
 mod desk;
 mod direct;
+mod marking;
 mod receipt;
 
 use std::collections::BTreeMap;
@@ -44,6 +45,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(5);
 const START_PATIENCE: Duration = Duration::from_secs(5);
 /// How long files wait for the replicas' time, before this machine's dates them.
 const TIME_PATIENCE: Duration = Duration::from_secs(1);
+/// How long one that came out of touch waits for them to tell it afresh.
+const READING_PATIENCE: Duration = Duration::from_secs(5);
 /// How many of a file's last changes are searched for a delivery of this folder's.
 const MOST_LOOKED_BACK: usize = 64;
 /// Earlier versions may be in an object store, which must not hold up the schedule.
@@ -52,6 +55,7 @@ const CHECK_RECEIPTS_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Deliveries {
     pub inbox: Arc<Inbox<Desk>>,
+    folder: PathBuf,
     state: PathBuf,
     client: Client,
     time: Time,
@@ -86,6 +90,7 @@ impl Deliveries {
         let inbox = Inbox::open(folder, state, Desk::new(receipts, time.clone()));
         let deliveries = Self {
             inbox,
+            folder: folder.into(),
             state: state.into(),
             client,
             time,
@@ -187,6 +192,9 @@ impl Deliveries {
             if !std::mem::replace(&mut *has_waited, true) {
                 _ = timeout(TIME_PATIENCE, self.time.now()).await;
             }
+            if self.desk().state().has_waited() {
+                _ = timeout(READING_PATIENCE, self.time.next_reading()).await;
+            }
             let mut changes = self.undoing(&shared).await;
             if changes.is_empty() {
                 let search = timeout(HISTORY_PATIENCE, self.find_replaced(&shared.version));
@@ -251,8 +259,8 @@ impl Deliveries {
             set.refused = (dates.keys().map(|name| (name.clone(), cause.clone()))).collect();
         }
         for (name, _) in LISTS {
-            if let (Some(&dated), None, Ok(inputs)) = (dates.get(name), dates.get(CASE), &set.value)
-            {
+            if let (Some(_), None, Ok(inputs)) = (dates.get(name), dates.get(CASE), &set.value) {
+                let dated = receipts[name].date(now);
                 let cause = match timeout(HISTORY_PATIENCE, self.with_earlier_case(dated)).await {
                     Ok(Ok(then)) => {
                         then.and_then(|it| inputs.check_meant_for(&it, name, &set.files).err())
@@ -327,7 +335,9 @@ impl Deliveries {
     /// It also tries again after a failure, and notices a file that has been removed.
     async fn keep_receipts(&self, alarms: &Alarms) -> Infallible {
         let (mut changed, mut saved) = (self.changes(), None);
+        let mut marking = marking::Marking::new(&self.folder);
         loop {
+            let snapshot = self.inbox.snapshot();
             let (state, receipts) = (self.state.clone(), self.desk().state().receipts.clone());
             let is_saved = saved.take().as_ref() == Some(&receipts);
             let keep = move || match is_saved && state.join(RECEIPTS).exists() {
@@ -341,6 +351,14 @@ impl Deliveries {
                 Ok(receipts) => {
                     saved = Some(receipts);
                     alarms.clear(RECEIPTS);
+                    let mut next = marking.clone();
+                    let renew = move || {
+                        next.follow(&snapshot);
+                        next
+                    };
+                    if let Ok(Ok(next)) = timeout(DISK_PATIENCE, spawn_blocking(renew)).await {
+                        marking = next;
+                    }
                 }
                 Err(error) => alarms.fail(
                     RECEIPTS,

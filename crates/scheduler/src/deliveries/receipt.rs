@@ -13,14 +13,17 @@ use jiff::{SignedDuration, Timestamp};
 use ledger::Inputs as Version;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
+use tokio::time::Instant;
 
 const MOMENT: SignedDuration = SignedDuration::from_micros(1);
 /// A delivery that is dated this far ahead had a wrong clock, and says nothing of the order.
 const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
 /// Files that were found with dates this close came in one copy.
-const TOGETHER: Duration = Duration::from_secs(10);
+pub const TOGETHER: Duration = Duration::from_secs(10);
 /// A removal that is known to within this time was seen as it happened.
 const PROMPT: Duration = Duration::from_secs(1);
+/// Clocks that are further apart than this disagree.
+pub const CLOCK_ERROR: Duration = Duration::from_secs(2);
 const EARLIER_KEPT: usize = 32;
 
 /// What last happened to one name in this folder.
@@ -58,6 +61,10 @@ enum Origin {
     Untimed,
     /// The registry has had it, and then another with an earlier date.
     Replaced,
+    /// It was found, but is new, in a folder that is known not to have been restored.
+    Left,
+    /// It is surely a delivery, but only this machine's clock timed it, and in an earlier process.
+    Unclocked,
 }
 
 /// The date of a delivery in the registry, and when this machine learnt of it.
@@ -88,9 +95,11 @@ impl Receipt {
         since: Option<SystemTime>,
     ) -> Self {
         let digest = Some(Digest::of(&file.bytes));
-        let was_watched = arrival.way == Way::Watched;
         let at = arrival.between.map_or(arrival.placed, |it| it[0]);
         let same = last.filter(|it| it.digest == digest);
+        // A sender may write all its files in place at once, as a restore does.
+        let was_watched = arrival.way == Way::Watched
+            || arrival.follows_mark && !arrival.follows_gap && same.is_none();
         match same.cloned() {
             Some(same) if same.modified == arrival.stamp => return same,
             // A copy of a delivery that the registry has yet to take is still that delivery. But it may
@@ -176,7 +185,10 @@ impl Receipt {
 
     /// For one that was found while this machine's clock was wrong, or has a date that is yet to come.
     pub fn doubt_time(&mut self, is_clock_right: bool, now: Now) {
-        if self.origin == Origin::Found
+        if self.origin == Origin::Unclocked {
+            self.dated = self.dated.or(Some(self.date(now).max(now.0)));
+        }
+        if matches!(self.origin, Origin::Found | Origin::Left)
             && self.digest.is_some()
             && self.dated.is_none()
             && (!is_clock_right || self.came_at > now.1)
@@ -192,6 +204,46 @@ impl Receipt {
         self.dated.unwrap_or(now.convert(self.came_at).max(least))
     }
 
+    /// The registry keeps one date, so it gets the earliest. Whatever may have come later then conflicts here.
+    pub fn earliest(&self, name: &str, version: &Version, now: Now) -> Timestamp {
+        let first = || version.files.values().map(|it| it.dated).min();
+        let follows = version.files.get(name).map(|it| it.dated).or_else(first);
+        match follows.filter(|_| matches!(self.origin, Origin::Untimed | Origin::Unclocked)) {
+            Some(follows) if follows < self.date(now) => follows + MOMENT,
+            _ => self.date(now),
+        }
+    }
+
+    /// When a new one came by the clock that can't be set, if it was seen to.
+    pub fn seen_at(&self, now: Now) -> Option<Instant> {
+        let age = now.1.duration_since(self.came_at).unwrap_or_default();
+        (Instant::now().checked_sub(age))
+            .filter(|_| self.origin == Origin::Watched && self.dated.is_none())
+    }
+
+    /// The replicas have told the time, `age` after it came by a clock that can't be set. If that moves
+    /// its date, either may be right.
+    pub fn check_date(&mut self, age: Duration, now: Now) {
+        let least = self
+            .sure_after(now)
+            .map_or(Timestamp::MIN, |it| it + MOMENT);
+        let found = now.0.saturating_sub(age).unwrap_or(now.0).max(least);
+        let dated = *self.dated.get_or_insert(found);
+        let error = dated.duration_since(found).unsigned_abs();
+        if error > CLOCK_ERROR {
+            let last = self.came_at + error;
+            self.dated = Some(dated.min(found));
+            self.unseen.insert(0, last..last);
+        }
+    }
+
+    /// For one that an earlier process never dated. The clock may have been set since it came.
+    pub fn doubt_clock(&mut self) {
+        if self.dated.is_none() && matches!(self.origin, Origin::Watched | Origin::Left) {
+            self.origin = Origin::Unclocked;
+        }
+    }
+
     /// From now on, no change of this machine's clock moves its date.
     pub fn fix_date(&mut self, now: Now) {
         self.dated = Some(self.date(now));
@@ -202,7 +254,7 @@ impl Receipt {
         if let Some(saved) = version.files.get(name)
             && self.order(name, version, now) == Order::Same
             // It may have come again, after another that is still on its way.
-            && (self.origin != Origin::Found || self.date(now) <= saved.dated)
+            && (self.is_timed(now) || self.latest(now) <= saved.dated)
         {
             (self.origin, self.dated) = (Origin::Saved, Some(saved.dated.min(self.date(now))));
         }
@@ -249,6 +301,24 @@ impl Receipt {
 
     fn is_former(&self, name: &str, version: &Version) -> bool {
         (self.digest).is_some_and(|it| self.earlier.contains(&it) || version.had(name, it))
+    }
+
+    /// Whether the folder's file has kept the date that it had.
+    pub fn is_of(&self, arrival: &Arrival) -> bool {
+        self.modified == arrival.stamp
+    }
+
+    fn is_timed(&self, now: Now) -> bool {
+        use Origin::*;
+        !matches!(self.origin, Found | Left | Copied | Untimed | Unclocked)
+            && self.latest(now) == self.date(now)
+    }
+
+    /// For one that was found, and is known to be no part of a restore. It counts though its bytes are not new.
+    pub fn note_left(&mut self) {
+        if self.origin == Origin::Found {
+            self.origin = Origin::Left;
+        }
     }
 
     fn is_inherited(&self) -> bool {
@@ -323,10 +393,13 @@ impl Receipt {
         let is_sure = match self.origin {
             Saved => true,
             Watched => !(is_former && is_older),
+            Left => !is_older,
             Found | Inherited { .. } => !(is_former || is_older || is_copy),
-            Copied | Untimed | Replaced => false,
+            Copied | Untimed | Unclocked | Replaced => false,
         };
-        let is_new = is_sure || self.origin == Untimed && !is_former && !is_older;
+        let is_new = is_sure
+            || self.origin == Unclocked && !(is_former && is_older)
+            || self.origin == Untimed && !is_former && !is_older;
         let knew = self.after == Some(saved.until) || self.sure_after(now) > Some(saved.until);
         Delivery {
             id: !saved.id,

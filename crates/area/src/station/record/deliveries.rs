@@ -10,10 +10,12 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::station::inputs::absence;
+use crate::station::inputs::{FORECAST, absence};
 
 /// Files that were put in the folder within this time of each other may have come in one copy.
 const TOGETHER: Duration = Duration::from_secs(10);
+/// A local copy takes less from one file to the next. A slower one can only cause a conflict.
+const APART: Duration = Duration::from_millis(20);
 
 pub type Log = BTreeMap<String, Logged>;
 
@@ -43,7 +45,7 @@ pub struct Circumstances {
     pub id: u64,
     /// Whether this copy runs the area, or did when it stopped. It then obeys any file, as one alone does.
     pub rules: bool,
-    /// The date that it bears, by the registry's time.
+    /// The date that it bears, by the registry's time. If it [`trails_copy`], that is when it came.
     pub date: Timestamp,
     /// As [`is_part_of_copy`].
     pub is_copy: bool,
@@ -70,12 +72,26 @@ pub fn is_part_of_copy(log: &Log, arrivals: &Arrivals, name: &str) -> bool {
         && needed.clone().any(|it| is_near(it.1.placed))
 }
 
+/// Whether a list was written, or placed, clearly after the rest of a copied folder, and so may have come by itself.
+pub fn trails_copy(arrivals: &Arrivals, name: &str, time: SystemTime) -> bool {
+    let mut needed = arrivals
+        .iter()
+        .filter(|it| absence(it.0) == Absence::Mistaken);
+    // A forecast may have come since, too.
+    absence(name) == Absence::Meaningful
+        && needed.all(|(name, it)| it.placed + APART < time || name == FORECAST && it.placed > time)
+}
+
 impl Logged {
     /// A start finds every file anew. One whose bytes are the same keeps its place in the order, unless it
     /// has come again by itself.
     pub fn is_news(&self, arrival: &Arrival, is_copy: bool) -> bool {
         let is_same = arrival.content == self.arrival.content;
         !(is_same && arrival.way == Way::Found && (is_copy || arrival.stamp == self.arrival.stamp))
+    }
+
+    pub fn has_had(&self, content: Content) -> bool {
+        matches!(content, Content::File(it) if self.last.has_had(Some(it)) || self.in_force.has_had(Some(it)))
     }
 
     /// Logs a delivery, which has yet to be dated. Returns whether it may have been sent as early as its stamp says.
@@ -93,7 +109,7 @@ impl Logged {
         new.recall(&self.in_force);
         new.recall(&self.last);
         let (is_found, is_first) = (arrival.way == Way::Found, self.last == Delivery::default());
-        let is_former = self.last.has_had(new.digest) || self.in_force.has_had(new.digest);
+        let is_former = self.has_had(arrival.content);
         // A file that was prepared beforehand looks like a sender's late retry, or one that was put back.
         let sent = arrival
             .between

@@ -24,7 +24,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 pub use account::{Account, Unseen};
-pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy};
+pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy, trails_copy};
 use gain::Gains;
 pub use gauges::{CLOCK_ERROR, Gauges};
 pub use journal::Journal;

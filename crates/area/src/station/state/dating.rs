@@ -9,9 +9,11 @@ use jiff::{SignedDuration, Timestamp};
 use summary::Digest;
 
 use super::{State, Witnessed, is_witnessed};
-use crate::station::clock::{Answers, Bounds, Now};
+use crate::station::clock::{Answers, Bounds, Now, TOLERANCE};
 use crate::station::inputs::{FORECAST, Inputs, absence};
-use crate::station::record::{Circumstances, Entry, Log, Logged, Recall, Record, is_part_of_copy};
+use crate::station::record::{
+    Circumstances, Entry, Log, Logged, Recall, Record, is_part_of_copy, trails_copy,
+};
 
 const MISSED: &str = "the other copy has had a newer one: start that copy, or deliver it again";
 const CONFLICT: &str =
@@ -28,6 +30,8 @@ pub struct Dating {
     files: Files,
     /// The registry's time, once most replicas have agreed on it.
     bounds: Option<Bounds>,
+    /// Whether that may have been ahead when the log was dated.
+    was_ahead: bool,
     /// By id, each that has yet to be dated by such a time.
     undated: BTreeMap<u64, Span>,
     /// What the active copy has in force.
@@ -62,7 +66,10 @@ impl Dating {
     }
 
     pub fn take_time(&mut self, answers: &Answers, now: Now) {
-        self.bounds = answers.bounds(now).or(self.bounds);
+        if let Some(new) = answers.bounds(now) {
+            let old = self.bounds.replace(new);
+            self.was_ahead |= old.is_none_or(|it| it.latest(now) > new.latest(now) + TOLERANCE);
+        }
         self.is_due = true;
     }
 
@@ -127,7 +134,16 @@ impl Dating {
             let is_credible = bounds.bear_out(now) && logged.arrival.placed <= now.files;
             let found =
                 (logged.last.until == Timestamp::MAX && is_credible).then_some(logged.last.id);
+            let had_come =
+                (self.was_ahead && is_credible && logged.arrival.content != Content::Missing)
+                    .then(|| (logged.last.id, bounds.at(placed, now)));
             for it in [&mut logged.last, &mut logged.in_force] {
+                if let Some((id, [early, late])) = had_come
+                    && id == it.id
+                    && it.from > late + TOLERANCE
+                {
+                    it.from = early;
+                }
                 let span = self.undated.get(&it.id).copied();
                 if let Some((from, until)) =
                     span.or((found == Some(it.id)).then_some((None, placed)))
@@ -141,6 +157,7 @@ impl Dating {
                 it.has_come_by(bounds.latest(now));
             }
         }
+        self.was_ahead &= !bounds.bear_out(now);
         if bounds.still_hold(now) {
             self.undated.clear();
         }
@@ -211,11 +228,16 @@ impl State {
         let is_found = |it: &Logged| {
             it.arrival.content == Content::File(inputs.forecast) && it.arrival.follows_gap
         };
-        self.record
-            .recall
-            .forecast()
-            .is_some_and(|it| it != inputs.forecast)
+        !self.follows_directly(self.record.recall.forecast(), inputs)
             && self.dating.log.get(FORECAST).is_some_and(is_found)
+    }
+
+    /// Whether the forecast in force is the `last` one, or is known to have taken its place.
+    pub(super) fn follows_directly(&self, last: Option<Digest>, inputs: &Inputs) -> bool {
+        let is_next =
+            |it: &Arrival| (it.content, it.replaced) == (Content::File(inputs.forecast), last);
+        last.is_none_or(|it| it == inputs.forecast)
+            || self.revision.arrivals.get(FORECAST).is_some_and(is_next)
     }
 
     /// Logs whatever the revision is the first to show. One copy alone does too, since it may get another.
@@ -247,6 +269,7 @@ impl State {
     fn log_arrival(&mut self, name: &str, mut arrival: Arrival, is_copy: bool, is_first: bool) {
         let (now, own) = (self.now, &mut self.dating);
         let logged = own.log.entry(name.into()).or_default();
+        let trails = |time| trails_copy(&self.revision.arrivals, name, time);
         let is_gone = matches!(arrival.content, Content::Removed | Content::Missing);
         if arrival.way == Way::Imposed {
             logged.last = own.shipped.get(name).cloned().unwrap_or_default();
@@ -264,7 +287,7 @@ impl State {
                 .filter(|_| stands)
                 .unwrap_or_default();
             return logged.arrival = Arrival::MISSING;
-        } else if logged.is_news(&arrival, is_copy) {
+        } else if logged.is_news(&arrival, is_copy && !trails(arrival.stamp)) {
             let unique = (
                 name,
                 arrival,
@@ -274,10 +297,14 @@ impl State {
             );
             let unique = Digest::of(&postcard::to_stdvec(&unique).unwrap_or_default());
             let rules = self.role.is_confirmed || own.has_ruled;
+            let date = match trails(arrival.placed) && !logged.has_had(arrival.content) {
+                true => arrival.placed,
+                false => arrival.stamp,
+            };
             let known = Circumstances {
                 id: u64::from_le_bytes(*unique.0.first_chunk().expect("it is longer")),
                 rules,
-                date: self.horizon.clock.date(arrival.stamp.min(now.files), now),
+                date: self.horizon.clock.date(date.min(now.files), now),
                 is_copy,
             };
             let may_be_late = logged.note(arrival, known);

@@ -169,7 +169,7 @@ impl State {
         }
         // Others may have come and gone unseen, and changed a row that this one has dropped.
         let inputs = state.revision.value.as_ref().ok();
-        let has_new_forecast = forecast.zip(inputs).is_some_and(|it| it.0 != it.1.forecast);
+        let has_new_forecast = inputs.is_some_and(|it| !state.follows_directly(forecast, it));
         if start.is_behind || has_new_forecast {
             state.forget_rows();
         }

@@ -77,8 +77,14 @@ impl State {
     pub(super) fn mirror(&mut self, entries: Vec<Entry>) {
         if self.is_waiting() {
             self.role.was_mirrored = true;
+            // Its own config may have a new tie before the other's does.
+            let mut added = self.record.added_ties.clone();
+            added.retain(|tie| self.config.ties.iter().any(|it| it.tie == *tie));
             let shared = entries.into_iter().filter(|it| !it.is_local());
             shared.for_each(|it| self.note(it));
+            if !added.is_subset(&self.record.added_ties) {
+                self.note(Entry::AddedTies(&added | &self.record.added_ties));
+            }
         }
     }
 

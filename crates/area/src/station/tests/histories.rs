@@ -22,8 +22,6 @@ struct Copy {
     least: usize,
     /// Its inputs and its state, and what `least` was then.
     backup: Option<(Backup, Backup, usize)>,
-    /// After a restore with new dates, nothing shows that one of these came again before the start.
-    restored: Vec<Vec<u8>>,
 }
 
 struct History {
@@ -76,7 +74,6 @@ impl History {
                 is_paused: false,
                 least: 0,
                 backup: None,
-                restored: Vec::new(),
             }
         };
         let mut history = Self {
@@ -169,7 +166,6 @@ impl History {
         let copy = &mut self.copies[at];
         let is_start = !std::mem::replace(&mut copy.is_running, true);
         copy.is_paused = false;
-        copy.restored.clear();
         if is_start {
             copy.rig.restart_with(&copy.rig.station.config.clone());
             copy.rig.station.hear_inputs(&self.witness.0);
@@ -228,8 +224,7 @@ impl History {
         for at in to {
             let copy = &mut self.copies[*at];
             rename_in(&copy.path(), text.as_bytes(), is_prepared.then_some(made));
-            let is_unseen = copy.restored.iter().any(|it| it == text.as_bytes());
-            copy.least = if is_unseen { 0 } else { self.sent.len() };
+            copy.least = self.sent.len();
         }
         self.sent.push((Some(text), made));
     }
@@ -307,15 +302,6 @@ impl History {
             _ => match &copy.backup {
                 Some((inputs, state, least)) => {
                     inputs.restore(first);
-                    let logged = copy
-                        .rig
-                        .inbox
-                        .snapshot()
-                        .files
-                        .get(LIST)
-                        .map(|it| it.bytes.to_vec());
-                    let known = [logged, fs::read(copy.path()).ok()].into_iter().flatten();
-                    copy.restored.extend(known.filter(|_| !first));
                     second.then(|| state.restore(first));
                     (copy.is_running, copy.least) = (false, if second { *least } else { 0 });
                     format!("is restored, with dates: {first}, with state: {second}")
@@ -386,4 +372,9 @@ fn two_copies_use_the_last_delivery_or_hold() {
 #[test]
 fn with_no_fault_two_copies_never_hold() {
     play(2, false);
+}
+
+#[tokio::test]
+async fn a_list_that_is_found_at_a_start_is_not_misordered() {
+    History::new(697, 2).await.play(true).await;
 }

@@ -183,8 +183,6 @@ async fn a_forecast_that_rolls_on_before_the_verification_costs_nothing() {
         plant.forecast(1);
         assert!(plant.rig.inbox.snapshot().refused.is_empty());
         if is_restarted {
-            // Unless the journal has this forecast, another may have come between the two.
-            plant.rig.guard();
             plant.start();
         }
         assert_eq!(plant.receive(schedule).await, Verdict::Passed);

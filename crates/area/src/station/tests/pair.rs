@@ -86,18 +86,17 @@ fn packs(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
 async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
     let standby = Rig::new();
     standby.put("outages.csv", "id\nfarm");
-    let copies = Copies::new(Rig::with_readings(), standby).await;
-    // Nothing outdates it while the active copy has had no list.
+    std::thread::sleep(DELAY);
+    let active = Rig::with_readings();
+    active.put("outages.csv", "id");
+    let copies = Copies::new(active, standby).await;
+    // Files are stamped by a coarser clock.
+    std::thread::sleep(Duration::from_millis(20));
+    let newer = METER.replace("-1.5", "-1.4");
+    copies.standby.put("meter.csv", &newer);
     copies
         .ship_until(|it| it.inbox.snapshot().files.contains_key("charge.csv"))
         .await;
-    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
-    // Files are stamped by a coarser clock.
-    std::thread::sleep(Duration::from_millis(20));
-    copies.active.put("outages.csv", "id");
-    let newer = METER.replace("-1.5", "-1.4");
-    copies.standby.put("meter.csv", &newer);
-    copies.ship_until(|it| outages(it).unwrap() == "id").await;
 
     let Copies {
         active, standby, ..
@@ -108,6 +107,24 @@ async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
     assert_eq!(
         *standby.inbox.snapshot().files["meter.csv"].bytes,
         *newer.as_bytes()
+    );
+}
+
+#[tokio::test]
+async fn a_list_that_only_the_standby_ever_had_stays_until_the_other_gets_one() {
+    let standby = Rig::new();
+    standby.put("outages.csv", FARM_IS_OUT);
+    let copies = Copies::new(Rig::with_readings(), standby).await;
+    copies
+        .ship_until(|it| it.inbox.snapshot().files.contains_key("charge.csv"))
+        .await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+    std::thread::sleep(Duration::from_millis(20));
+    copies.active.put("outages.csv", "id");
+    copies.ship_until(|it| outages(it).unwrap() == "id").await;
+    assert_eq!(
+        copies.standby.read("state/replaced/outages.csv"),
+        FARM_IS_OUT
     );
 }
 

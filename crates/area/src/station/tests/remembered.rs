@@ -265,3 +265,32 @@ async fn a_kill_before_the_inputs_are_saved_brings_back_no_older_row() {
     assert!(plant.is_scheduled(0));
     assert!(plant.loading(0, false) < 1.0);
 }
+
+#[tokio::test]
+async fn a_stop_costs_the_running_row_only_if_another_forecast_may_have_changed_it() {
+    use inbox::sender::next_moment;
+    for (has_another, is_stamped_anew) in [(false, false), (true, false), (true, true)] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.pass_fallback(1.5).await;
+        plant.go_to(0, 1.0);
+        plant.rig.guard();
+        // The station takes no step from here on, so its journal has neither forecast.
+        let folder = plant.rig.folder.path().to_owned();
+        if has_another {
+            plant.load.insert(0, 2.5);
+            plant.forecast(0);
+            next_moment(&folder);
+        }
+        plant.forecast(1);
+        for file in folder
+            .read_dir()
+            .unwrap()
+            .flatten()
+            .filter(|_| is_stamped_anew)
+        {
+            fs::set_permissions(file.path(), file.metadata().unwrap().permissions()).unwrap();
+        }
+        plant.kill_and_restart();
+        assert_eq!(plant.orders(0).is_empty(), has_another, "{is_stamped_anew}");
+    }
+}

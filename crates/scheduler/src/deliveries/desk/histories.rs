@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 use super::tests::{fill, outage};
 use super::*;
+use crate::deliveries::marking::Marking;
 use crate::inputs::OUTAGES;
 
 struct Scheduler {
@@ -21,9 +22,8 @@ struct Scheduler {
     inbox: Option<Arc<Inbox<Desk>>>,
     is_paused: bool,
     is_cut_off: bool,
-    /// After a restore with new dates, nothing shows that the list in force came again before the start.
-    is_redated: bool,
     saved: Receipts,
+    marking: Marking,
     backup: Option<(Backup, Backup, Receipts)>,
 }
 
@@ -67,11 +67,11 @@ impl History {
             fill(&folder);
             Scheduler {
                 state: folder.with_extension("state"),
+                marking: Marking::new(&folder),
                 folder,
                 inbox: None,
                 is_paused: false,
                 is_cut_off: false,
-                is_redated: false,
                 saved: Receipts {
                     is_new: true,
                     ..Receipts::default()
@@ -103,8 +103,11 @@ impl History {
 
     fn wake(&mut self, at: usize) {
         let it = &mut self.schedulers[at];
-        (it.is_paused, it.is_cut_off, it.is_redated) = (false, false, false);
+        (it.is_paused, it.is_cut_off) = (false, false);
         let desk = Desk::new(it.saved.clone(), self.time.clone());
+        if it.inbox.is_none() {
+            it.marking = Marking::new(&it.folder);
+        }
         it.inbox
             .get_or_insert_with(|| Inbox::unwatched(&it.folder, &it.state, desk));
     }
@@ -143,6 +146,7 @@ impl History {
             is_in_touch.then(|| self.settle(&inbox));
             inbox.sync().unwrap();
             self.schedulers[at].saved = inbox.reader().state().receipts.clone();
+            self.schedulers[at].marking.follow(&inbox.snapshot());
             let Some(last) = &mut self.last else { continue };
             let stands = self.registry.version.files[OUTAGES].digest == last.digest;
             let receipt = self.schedulers[at].saved.own.get(OUTAGES);
@@ -192,8 +196,6 @@ impl History {
             at,
             was_saved: false,
         });
-        self.last
-            .take_if(|_| it.is_redated && in_force == Some(bytes));
         self.tell(format!("{at} gets {row:?} in way {way}"));
     }
 
@@ -232,7 +234,7 @@ impl History {
                 "gets a late retry of the first list".into()
             }
             (6..9, Some((inputs, state, receipts))) => {
-                (it.inbox, it.is_redated) = (None, !first);
+                it.inbox = None;
                 inputs.restore(first);
                 if second {
                     state.restore(first);
@@ -301,9 +303,11 @@ fn the_last_delivery_stands_or_raises_an_alarm() {
     });
 }
 
-/// An open bug: `journal/bugs/found-file-misordered.md`.
 #[test]
-#[should_panic(expected = "was lost")]
-fn a_list_that_is_found_under_a_wrong_clock_outranks_no_later_one() {
-    History::new(351).play(true);
+fn a_list_that_is_found_at_a_start_is_not_misordered() {
+    std::thread::scope(|scope| {
+        for seed in [314, 351, 826] {
+            scope.spawn(move || History::new(seed).play(true));
+        }
+    });
 }

@@ -1,8 +1,10 @@
 //! A real folder, while the registry takes nothing.
 
 use std::fs;
+use std::path::Path;
 
 use inbox::Inbox;
+use inbox::sender::{Backup, next_moment, rename_in};
 use synthetic::transmission::{Demand, generate};
 use tempfile::TempDir;
 
@@ -14,7 +16,7 @@ pub fn outage(row: u32) -> Vec<u8> {
 }
 
 /// Makes a folder with a whole set of inputs.
-pub fn fill(folder: &std::path::Path) {
+pub fn fill(folder: &Path) {
     let demands = ["a", "b", "c"].map(|area| Demand {
         area: area.into(),
         peak_mva: 20.0,
@@ -143,4 +145,64 @@ fn an_unknown_file_is_a_delivery_only_if_the_stopped_folder_kept_its_other_dates
             );
         }
     }
+}
+
+/// Whether the outage of `row` comes into force, if the marked folder changes after that of 1 has ended.
+fn is_applied(row: u32, is_stopped: bool, change: impl Fn(&Path, &Backup)) -> bool {
+    let (root, watched) = settled();
+    let (before, live) = (watched.reader().state().clone(), root.path().join("live"));
+    let start = |before: State| {
+        let desk = Desk::new(before.receipts, Time::default());
+        desk.learn(before.shared);
+        Inbox::unwatched(&live, &root.path().join("state"), desk)
+    };
+    drop(watched);
+    let mut inbox = start(before);
+    inbox::mark::renew(&live).unwrap();
+    let backup = Backup::of(std::slice::from_ref(&live));
+    inbox.deliver(OUTAGES, b"element,row,from,until\n").unwrap();
+    save(inbox.reader());
+    inbox::mark::renew(&live).unwrap();
+    next_moment(root.path());
+    change(&live, &backup);
+    if is_stopped {
+        let before = inbox.reader().state().clone();
+        inbox = start(before);
+    }
+    // A file that is written in place must stand for a moment.
+    for _ in 0..2 {
+        inbox.scan();
+        std::thread::sleep(Duration::from_millis(150));
+    }
+    save(inbox.reader());
+    let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
+    let is_applied = *state.shared.set.files[OUTAGES].bytes == outage(row);
+    assert_eq!(state.having(Order::Conflict, now).count() == 0, is_applied);
+    is_applied
+}
+
+#[test]
+fn a_whole_export_is_a_delivery_and_a_whole_restore_is_not() {
+    for (row, is_stopped, is_in_place) in [(1, false, true), (3, true, true), (3, true, false)] {
+        let export = |live: &Path, _: &Backup| {
+            for path in [CASE, "interfaces.csv", OUTAGES].map(|it| live.join(it)) {
+                let bytes = match path.ends_with(OUTAGES) {
+                    true => outage(row),
+                    false => fs::read(&path).unwrap(),
+                };
+                match is_in_place {
+                    true => fs::write(path, bytes).unwrap(),
+                    false => rename_in(&path, &bytes, None),
+                }
+            }
+        };
+        assert!(is_applied(row, is_stopped, export), "{row} {is_in_place}");
+    }
+    assert!(!is_applied(1, true, |_, backup| backup.restore(false)));
+}
+
+#[test]
+fn an_outage_that_comes_again_during_a_stop_is_applied() {
+    let send = |live: &Path, _: &Backup| rename_in(&live.join(OUTAGES), &outage(1), None);
+    assert!(is_applied(1, true, send));
 }

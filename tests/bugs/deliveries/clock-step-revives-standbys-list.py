@@ -1,0 +1,51 @@
+"""Promise 9: a successor uses no list older than one that its predecessor told the registry of.
+
+The replicas' clocks are 30 s fast. The standby is cut off, and both copies get an empty outage list.
+The standby goes down, and the clocks are set right. The active copy restarts, and gets the outage
+of battery x. Later it fails, and the standby takes over. With --control no clock is wrong.
+"""
+
+import time
+
+from harness import CONTROL, main
+from harness.pair import Pair
+from harness.plant import battery
+from harness.shims import shift_clock
+
+
+def check():
+    x = Pair([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0})
+    x.read()
+    x.pass_gate(0)
+    x.go_to(0, 1)
+    x.read()
+    set_clocks = lambda seconds: [shift_clock(x, n, seconds) for n in x.members]
+    x.fail("b")
+    x.stop(*x.members)
+    set_clocks(0 if CONTROL else 30)
+    x.start(*x.members)
+    x.leader()
+    x.boot("b")
+    x.wait_in_step("b")
+    x.links.cut(["a"], ["b"])
+    x.deliver("a", "outages.csv", "id\n")
+    time.sleep(0.3)
+    x.deliver("b", "outages.csv", "id\n")
+    time.sleep(2)
+    x.fail("b")
+    set_clocks(0)
+    x.stop("a")
+    x.boot("a")
+    time.sleep(6)
+    x.plant.out.add("x")
+    x.deliver("area", "outages.csv", "id\nx\n")
+    time.sleep(25)
+    x.show("with the outage")
+    x.fail("a")
+    x.boot("b")
+    x.read()
+    x.wait_followed("b")
+    return x.judge("b", 0)
+
+
+main(check)
