@@ -50,5 +50,5 @@ By reading, a successor heeded only the witness, and not a shipment that it was 
 
 ## What can't be known
 
-- After a restore that gives new dates, a list that comes within 10 s and before the start is part of the copy, if the log or the registry has those bytes in force. The histories leave that out.
+- After a restore that gives new dates, an area's list that comes again within 20 ms is part of the copy.
 - A delivery that only a lost disk had is lost.

@@ -4,8 +4,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 
 | part | lead | from |
 | --- | --- | --- |
-| Standby | An input stays dated too late if its process ended on a fast clock, and the next learns the time only after that date | Reading |
-| | Soon after a start, a standby's alarm twice named a proof that had just been removed | Seen |
 | Inputs | `import` read a `time` column of `01.06.2027 00:00` as German time outside SimBench, let a column with no offset overrule a zoned index, and took hourly rows under `Time` for quarter-hours | Seen once each |
 | Registry | A leader's memory grew from 33 to 63 MB over cycles 940 to 2,400, and had not levelled off | Seen |
 | Scheduler | `study --save` takes an area's limits from its present enrolment | Reading |
@@ -23,8 +21,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Gateway | It drops its oldest meter samples at 4,000, which are the paid ones. An area drops a gateway's backlog if a later reading stands | Reading |
 | | A source with `name` is dialled in the clear if there is no `[tls]` | Seen |
 | Payments | A buyer from before the upgrade from 0.4.0 can fill the seller's gaps. A statement after a whole fleet's backfill is unmeasured | Reading |
-| Deliveries | A process that gets no inotify instance can miss that its folder was restored | Seen once |
-| | A scheduler's `meter.csv` with no reading in the period before is ignored with no alarm | Reading |
 | Area | The syncs of the meter log and the inbox have no deadline. Nothing removes its files in `/dev/shm` | Reading |
 | | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Scheduler | On national grids, the stopgap takes cores and memory from the first solve | Reading |

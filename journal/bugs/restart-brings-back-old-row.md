@@ -10,5 +10,5 @@ State: fixed. Rank 1.
 - **Test:** `a_kill_before_the_inputs_are_saved_brings_back_no_older_row` in `crates/area/src/station/tests/remembered.rs`, and `a_copy_that_has_missed_a_forecast_keeps_no_row_of_its_older_one` in `pair.rs` beside it.
 - **Shown again** by a model tester, on `7cef2689`: Two forecasts came while the area was down, or its syncs stalled. It went back to the row from before both, at 147%. A start kept its rows though the forecast had changed.
 - **Fix:** Rows are forgotten when a forecast comes into force that came while the area was down, or paused for 10 s.
-- **Cost:** If that forecast lacks the running period, the period has no outputs.
+- **Cost:** If that forecast lacks the running period, the period has no outputs, unless [it is known to be the only one](restart-over-roll-holds.md).
 - **Test:** `tests/bugs/deliveries/restart-brings-back-old-row.py`.

@@ -11,5 +11,5 @@ State: fixed. Rank 2.
 - **Test:** The last two in `crates/scheduler/src/deliveries/receipt/tests.rs`, and `a_folder_that_is_refilled_between_two_looks_loses_no_list` in `crates/inbox/tests`.
 - **Shown again** by a model tester, on `7cef2689`: `cp -r` of an old folder over a running scheduler's put 127 MVA on a line that was out. Any file that was seen to come was a delivery.
 - **Fix:** A list that is written in place loses no rows. If all the required files are written in place together, the folder counts as copied, and a former content in it conflicts.
-- **Cost:** A file that is written in place waits another 0.1 s. A scheduler that gets no inotify instance goes by dates, which can miss such a copy.
+- **Cost:** A file that is written in place waits another 0.1 s. A scheduler that gets no inotify instance goes by its folder's [mark](../folder-evidence.md).
 - **Test:** `tests/bugs/deliveries/restored-folder-undoes-delivery.py`.

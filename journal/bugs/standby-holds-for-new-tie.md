@@ -1,10 +1,10 @@
 # standby-holds-for-new-tie
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester.
 - **How it showed:** A standby took over between the configs' change and `add-tie`, and held. 0.4.0 holds too.
-- **Cause:** By reading, the active copy's record replaces the standby's note that the tie is new.
-- **Fix:** None was tried.
+- **Cause:** The active copy's record replaced the standby's note that the tie is new.
+- **Fix:** The standby keeps its own notes beside those that it is shipped.
 - **Cost:** None.
-- **Test:** `tests/bugs/outputs/standby-holds-for-new-tie.py`, an expected failure.
+- **Test:** `tests/bugs/outputs/standby-holds-for-new-tie.py`.

@@ -41,3 +41,7 @@ def slow_disk(processes, who, sync_ms, is_exact=False):
 
 def bad_sector(processes, who, inode, offset):
     _preload(processes, who, "bad_sector", "BAD_SECTOR").write_text(f"{inode} {offset}")
+
+
+def no_inotify(processes, who):
+    _preload(processes, who, "no_inotify", "NO_INOTIFY")
