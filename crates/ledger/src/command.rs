@@ -105,6 +105,9 @@ pub enum Command {
     Publish(Publish, Particulars),
     Skip(Skip),
     Certify(crate::Certify),
+    /// A scheduler's skip.
+    CatchUp(Skip),
+    Redate(crate::Redate),
 }
 
 /// Opens cycle 1.

@@ -13,11 +13,12 @@ use crate::{
 
 impl Ledger {
     /// Puts the area's own reading in an application that is older. Whoever held a revoked area's
-    /// key may have written that, so there the application stands.
+    /// key may have dated that ahead, so there it counts from when it came.
     pub(crate) fn sparing_reading(&self, mut enrol: Enrol) -> Result<Enrol, Refusal> {
         let limits = self.check_application(&enrol)?;
         if let Some(area) = self.areas.get(&enrol.area)
-            && area.standing != Standing::Revoked
+            && (area.standing != Standing::Revoked
+                || self.read_at(&enrol.area) > Some(enrol.fallback.metered_at))
             && self.has_reading(&enrol.area)
             && area.fallback.metered_at > enrol.fallback.metered_at
             && area.fallback.check_within(&limits).is_ok()

@@ -18,7 +18,7 @@ use crate::{
 /// so those come to an end. But a tie between two areas on fallback could switch for ever, so there
 /// are only this many refreezes for that alone.
 pub const MAX_REFREEZES: u32 = 2;
-/// No order moves a cycle back, so a skip may take it only this far past the clock. Areas take a cycle
+/// Nothing undoes an administrator's skip, so one may end only this far past the clock. Areas take a cycle
 /// that is further off for a trial's.
 const MOST_AHEAD: SignedDuration = SignedDuration::from_hours(24);
 const MOST_AHEAD_IN_TRIAL: SignedDuration = SignedDuration::from_hours(24 * 3653);
@@ -72,19 +72,15 @@ impl Cycle {
     }
 }
 
-impl Begin {
-    /// No order moves a cycle back, but a rehearsal may be for another season's forecasts.
-    pub fn check_start(&self, now: Timestamp) -> Result<(), Refusal> {
-        let most = MOST_AHEAD_IN_TRIAL;
-        require!(
-            self.start.duration_since(now) < most,
-            Malformed,
-            "there would be no schedule until {}, and the first cycle must start within {} days",
-            self.start,
-            most.as_hours() / 24
-        );
-        Ok(())
-    }
+/// A trial may be for another season's forecasts.
+pub fn check_first_start(start: Timestamp, now: Timestamp) -> Result<(), Refusal> {
+    require!(
+        start.duration_since(now) < MOST_AHEAD_IN_TRIAL,
+        Malformed,
+        "there would be no schedule until {start}, and the first cycle must start within {} days",
+        MOST_AHEAD_IN_TRIAL.as_hours() / 24
+    );
+    Ok(())
 }
 
 /// A cycle that is over.
@@ -154,11 +150,7 @@ impl Ledger {
             Malformed,
             "a cycle needs 1 to {MAX_PERIODS} periods"
         );
-        require!(
-            begin.start.subsec_nanosecond() == 0,
-            Malformed,
-            "a cycle must start on a whole second"
-        );
+        check_whole_second(begin.start)?;
         self.settings = begin.settings;
         self.open(1, begin.start, step);
         Ok(Reply::Done)
@@ -404,7 +396,7 @@ impl Ledger {
         self.end(cycle, None, next, step)
     }
 
-    fn end(
+    pub(crate) fn end(
         &mut self,
         cycle: Cycle,
         schedule: Option<Published>,
@@ -445,6 +437,15 @@ impl Ledger {
         let detail = format!("cycle {number} opened, for the periods from {start}");
         self.cycle_revision = step.announce(EventKind::Opened, detail);
     }
+}
+
+pub(crate) fn check_whole_second(start: Timestamp) -> Result<(), Refusal> {
+    require!(
+        start.subsec_nanosecond() == 0,
+        Malformed,
+        "a cycle must start on a whole second"
+    );
+    Ok(())
 }
 
 fn next_start(cycle: &Cycle, advance: u32) -> Result<Timestamp, Refusal> {

@@ -23,6 +23,7 @@ mod owed;
 mod presence;
 mod published;
 mod record;
+mod redate;
 mod renewal;
 mod revocation;
 mod snapshot;
@@ -44,7 +45,7 @@ pub use bounds::check_summary;
 pub use checks::{MAX_ALARMS, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
 pub use command::*;
 pub use frozen::{Frozen, FrozenArea, check_setpoints};
-pub use gate::{Cycle, Ended, MAX_REFREEZES};
+pub use gate::{Cycle, Ended, MAX_REFREEZES, check_first_start};
 pub use horizon::{Audit, Extent, Horizon, Mark, Move};
 pub use inputs::{BY_ADMIN, Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
 pub use lineage::{Certify, Descendant};
@@ -52,6 +53,7 @@ pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
 pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
+pub use redate::{Opening, Redate};
 pub use renewal::Renewed;
 pub use revocation::{RevokeAll, describe_certificate};
 pub use submit::MAX_BYTES_PER_CYCLE;
@@ -113,6 +115,7 @@ struct SinceV7 {
     /// How many of the present cycle's refreezes count towards [`MAX_REFREEZES`].
     minor_refreezes: u32,
     lineages: lineage::Lineages,
+    calendar: redate::Calendar,
 }
 
 impl Ledger {
@@ -185,6 +188,8 @@ impl Ledger {
                 self.check_advance(&skip, step)?;
                 self.skip(skip, step)
             }
+            Command::CatchUp(skip) => self.catch_up(skip, step),
+            Command::Redate(order) => self.redate(order, step),
             Command::Seal(shelves, before) => Self::seal(shelves, before, step),
             Command::Move(made) => self.take_move(made, step),
             Command::NoteAudit(audit) => self.note_audit(audit),

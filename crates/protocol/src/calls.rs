@@ -7,8 +7,8 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
     AddReadings, AddTie, AreaView, Begin, Claim, Close, Declare, Delay, Ended, Enrol, Event,
-    Frozen, Inputs, Line, NoteInputs, Overview, RemoveTie, Report, Revoke, RevokeAll, SetAlarms,
-    SetStanding, Skip, Stamp, Start, Switch, Terms, Verification, Version, Withdraw,
+    Frozen, Inputs, Line, NoteInputs, Overview, Redate, RemoveTie, Report, Revoke, RevokeAll,
+    SetAlarms, SetStanding, Skip, Stamp, Start, Switch, Terms, Verification, Version, Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -88,6 +88,7 @@ calls! {
     Close(Close) -> Frozen;
     Publish(Offer) -> Done;
     Skip(Skip) -> Done;
+    Redate(Redate) -> Done;
     Ping(Ping) -> Health;
     ListRevocations(ListRevocations) -> Revocations;
     Renew(Renew) -> Certified;

@@ -230,6 +230,7 @@ structs! {
     FileChange = FileChange { content, dated }
     Delay = DelayRequest { cycle, seconds, cause }
     Skip = SkipRequest { cycle, advance, cause }
+    Redate = RedateRequest { cycle, start, cause }
     Begin = BeginRequest { start, settings }
     Revoke = RevokeRequest { serial, expires, note, notice }
     RevokeAll = RevokeAllRequest { identity, issued_before, keep, keep_issued, note, notice }

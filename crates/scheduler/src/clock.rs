@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Cycle, Delay, Overview, Skip};
+use ledger::{Cycle, Delay, Overview, Redate, Skip};
 use protocol::{Client, Error};
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
@@ -156,6 +156,17 @@ impl Clock {
             advance: behind.ceil().max(1.0) as u32,
             cause,
         }
+    }
+
+    /// Goes back to the first period whose gate leaves the areas time, if the cycle is later than that.
+    pub(crate) fn redate(&self, cycle: &Cycle, now: Timestamp) -> Option<Redate> {
+        let ahead = self.due(cycle).duration_since(now + PREPARATION);
+        let periods = ahead.div_duration_f64(PERIOD) as i32;
+        (self.cycle_s.is_none() && periods > 0).then(|| Redate {
+            cycle: cycle.number,
+            start: cycle.start - PERIOD * periods,
+            cause: "the replicas' clocks were ahead".into(),
+        })
     }
 
     /// When the gate closes, unless it is delayed.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::OptionFuture;
 use jiff::Timestamp;
 use ledger::{Cycle, Frozen, Overview, Rule};
 use protocol::Client;
@@ -151,12 +152,33 @@ impl Gate {
 
     async fn keep_time(&self, cycle: &Cycle) -> anyhow::Result<Infallible> {
         if let Some(clock) = &self.clock {
-            match clock.close_gate(&self.client, &self.time, cycle).await {
+            let closed = tokio::select! {
+                closed = clock.close_gate(&self.client, &self.time, cycle) => closed,
+                never = self.undo_leaps(clock, cycle) => match never {},
+            };
+            match closed {
                 Err(error) if matches!(error.rule(), Some(Rule::Cycle | Rule::GateClosed)) => {}
                 closed => closed.context("can't close the gate")?,
             }
         }
         pending().await
+    }
+
+    /// Only the registry knows whether a wrong clock put the cycle so far ahead, or an administrator.
+    async fn undo_leaps(&self, clock: &Clock, cycle: &Cycle) -> Infallible {
+        loop {
+            let order = clock.redate(cycle, self.time.now().await);
+            let client = self.client.giving_up_after(SKIP_PATIENCE);
+            match OptionFuture::from(order.map(|it| client.call(it))).await {
+                Some(Ok(_)) => tracing::warn!("went back to periods that wrong clocks had skipped"),
+                Some(Err(error)) if error.rule() == Some(Rule::Limits) => {
+                    let text = format!("the replicas' clocks have gone back, but {error}");
+                    self.alarms.fail(PUBLISHING, text);
+                }
+                _ => self.alarms.clear(PUBLISHING),
+            }
+            sleep(SKIP_PATIENCE).await;
+        }
     }
 
     /// Returns once the cycle has ended.
@@ -182,7 +204,7 @@ impl Gate {
         // How far to skip depends on when the registry hears of it, so each try works that out anew.
         while self.client.overview().await?.cycle.number == cycle.number {
             let skip = clock.skip(cycle, self.time.now().await, cause.clone());
-            // No order opens an earlier cycle again.
+            // Going back again would cost a cycle, and every area its summary.
             if skip.advance > 1 && self.time.has_leapt() {
                 let text = "the replicas' clocks have leapt ahead: it waits to see if that lasts";
                 self.alarms.fail(PUBLISHING, text.into());

@@ -89,11 +89,8 @@ impl Meters {
         }
     }
 
-    /// A mean can rest on readings of the period before, and of the two after.
-    fn reopened(&self, cycle: u64, start: Timestamp) -> Filed {
-        let early = (self.filed_early).range(before(start, 1)..=before(start, -2));
-        let first = early.fold(cycle.saturating_sub(1), |first, it| first.min(*it.1));
-        Filed::Reopened(first..=cycle + 2)
+    pub(crate) fn reopen_from(&mut self, start: Timestamp) {
+        (self.areas.values_mut()).for_each(|it| it.verdicts.forget_from(start));
     }
 }
 
@@ -316,6 +313,17 @@ impl Ledger {
         Some(present.number - back as u64)
     }
 
+    /// A mean can rest on readings of the period before, and of the two after.
+    fn reopened(&self, cycle: u64, start: Timestamp, present: &Cycle) -> Filed {
+        let ends = [1, -2].map(|it| before(start, it));
+        let [first, last] = ends.map(|it| self.cycle_of(it, present).unwrap_or(cycle));
+        let early = self.v7.meters.filed_early.range(ends[0]..=ends[1]);
+        let first = early.fold(first.min(cycle.saturating_sub(1)), |first, it| {
+            first.min(*it.1)
+        });
+        Filed::Reopened(first..=last.max(cycle + 2))
+    }
+
     fn file_rows(
         &mut self,
         id: &str,
@@ -357,7 +365,7 @@ impl Ledger {
                 cycle,
                 area: id.into(),
                 start,
-                mean: mean.map_or_else(|| self.v7.meters.reopened(cycle, start), Filed::Made),
+                mean: mean.map_or_else(|| self.reopened(cycle, start, present), Filed::Made),
             }));
             let meter = self.v7.meters.areas.get_mut(id).expect("it has a meter");
             if let Some(mean) = mean.filter(|_| Some(start) > meter.last_summed) {

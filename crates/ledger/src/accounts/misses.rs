@@ -44,6 +44,10 @@ pub(super) struct Verdicts {
 }
 
 impl Verdicts {
+    pub fn forget_from(&mut self, start: Timestamp) {
+        self.periods.split_off(&start);
+    }
+
     /// The first period whose readings the ledger needs. Those before the last that met its setpoint
     /// have no bearing on the alarm.
     pub fn open_from(&self, running: Timestamp) -> Timestamp {
@@ -78,6 +82,10 @@ impl Run {
 }
 
 impl Misses {
+    pub fn forget_from(&mut self, start: Timestamp) {
+        self.awaited.retain(|it| it.0 < start);
+    }
+
     pub fn expect(&mut self, start: Timestamp, target: Target, drift_mva: f64) {
         if self.awaited.len() == AWAITED {
             self.awaited.pop_front();

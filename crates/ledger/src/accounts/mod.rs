@@ -100,6 +100,14 @@ struct Account {
     misses: Misses,
 }
 
+impl Accounts {
+    /// Later cycles will cover the periods from `start` on.
+    pub(crate) fn reopen_from(&mut self, start: Timestamp) {
+        self.starts.iter_mut().for_each(|it| *it = start.min(*it));
+        (self.areas.values_mut()).for_each(|it| it.misses.forget_from(start));
+    }
+}
+
 impl Ledger {
     /// The first cycle that has accounts, and its start.
     pub fn accounts_since(&self) -> Option<(u64, Timestamp)> {

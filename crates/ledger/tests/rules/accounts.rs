@@ -1,6 +1,7 @@
 //! Metered means, the alarm on a miss that lasts, and payments.
 
 mod joins;
+mod redating;
 
 use flexgate_ledger::*;
 use jiff::SignedDuration;
@@ -460,6 +461,17 @@ fn the_later_of_a_held_areas_reading_and_its_application_stands() {
     story.set_standing(Standing::Held);
     for (seconds, mw) in [(0, 3.4), (120, 1.0)] {
         story.enrol_again(None, seconds);
+        assert_eq!(story.ledger.view("a").unwrap().status.fallback[0], mw);
+    }
+}
+
+#[test]
+fn a_revoked_areas_reading_stands_only_if_it_came_after_its_application() {
+    for (read, applied, mw) in [(-60, -120, 3.4), (-60, -30, 1.0), (600, 30, 1.0)] {
+        let mut story = Story::new();
+        story.read(&[row(read, 3.4)]);
+        story.set_standing(Standing::Revoked);
+        story.enrol_again(None, applied);
         assert_eq!(story.ledger.view("a").unwrap().status.fallback[0], mw);
     }
 }

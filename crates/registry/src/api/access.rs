@@ -17,7 +17,7 @@ fn roles(method: Method) -> &'static [Role] {
         Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
         Publish => &[Scheduler],
-        DeliverInputs | Delay | Close | Skip => &[Scheduler, Admin],
+        DeliverInputs | Delay | Close | Skip | Redate => &[Scheduler, Admin],
         // These hold every area's price, and the transmission grid.
         ReadFrozen | ReadInputs => &[Scheduler, Admin, Viewer],
         // These show an area or an operator only its own areas, except for schedules.

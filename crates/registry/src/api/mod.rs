@@ -13,6 +13,7 @@ mod renewal;
 mod revocation;
 mod schedulers;
 mod schedules;
+mod skips;
 mod statements;
 mod upkeep;
 mod writes;
@@ -132,7 +133,8 @@ impl<'a> Visit<'a> {
             Method::Delay => run(body, move |call| self.commit(call, Command::Delay)),
             Method::Close => run(body, move |call| self.close(call)),
             Method::Publish => run(body, move |call| self.publish(call)),
-            Method::Skip => run(body, move |call| self.commit(call, Command::Skip)),
+            Method::Skip => run(body, move |call| self.skip(call)),
+            Method::Redate => run(body, move |call| self.redate(call)),
             Method::Ping => run(body, move |call| self.ping(call)),
             Method::ListRevocations => run(body, move |call| self.list_revocations(call)),
             Method::Renew => run(body, move |call| self.renew(call)),

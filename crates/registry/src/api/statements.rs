@@ -1,9 +1,10 @@
 //! Statements, a page at a time.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 
 use jiff::Timestamp;
-use ledger::{Booking, Record, Shelf};
+use ledger::{Booking, Line, Opening, Record, Shelf};
 use protocol::calls::{ReadStatement, Statement};
 use protocol::{Error, Identity, Role, Span};
 use summary::PERIOD;
@@ -12,9 +13,6 @@ use super::Visit;
 
 /// A page has the periods for this many lines of the whole fleet, since all of those are searched.
 const PAGE_LINES: usize = 40_000;
-
-/// A cycle's number and its start.
-type Mark = (u64, Timestamp);
 
 impl Visit<'_> {
     pub async fn read_statement(self, call: ReadStatement) -> Result<Statement, Error> {
@@ -34,12 +32,19 @@ impl Visit<'_> {
             let unbegun = || Error::NotFound("the exchange has not begun".into());
             let present = ledger.cycle().map(|it| (it.number, it.start));
             let present = present.ok_or_else(unbegun)?;
-            let first = ledger.accounts_since().unwrap_or(present);
-            Ok::<_, Error>((first, present, ledger.area_ids().count(), owner))
+            Ok::<_, Error>((
+                ledger.stretches(),
+                present,
+                ledger.area_ids().count(),
+                owner,
+            ))
         });
-        let (first, present, areas, owner) = bounds?;
+        let (stretches, present, areas, owner) = bounds?;
+        let first = stretches
+            .iter()
+            .fold(present.1, |first, it| first.min(it.start.1));
         let [since, end] = [call.since, call.until].map(|time| {
-            let span = present.1.duration_since(time.clamp(first.1, present.1));
+            let span = present.1.duration_since(time.clamp(first, present.1));
             present.1 - PERIOD * (span.as_secs() / PERIOD.as_secs()) as i32
         });
         let periods = periods_between(since, end).min(PAGE_LINES.div_ceil(areas.max(1)) as u64);
@@ -53,22 +58,49 @@ impl Visit<'_> {
             };
             may_read && call.area.as_ref().is_none_or(|area| *area == it.area)
         };
-        let mut lines = Vec::new();
-        if periods > 0 {
-            let cycle = self.cycle_at(since, first, present).await?;
-            let records = self.accounts(cycle, cycle + periods - 1, is_shown).await?;
-            lines = ledger::statement(&records, since..until, is_shown);
+        // Where the exchange has gone back, a period's last schedule stands.
+        let mut standing = BTreeMap::<_, Vec<Line>>::new();
+        let is_scheduled = |lines: &[Line]| lines[0].setpoint.is_some();
+        for stretch in stretches {
+            let lines = self.lines_of(stretch, since..until, &is_shown).await?;
+            for later in lines.chunk_by(|a, b| a.start == b.start) {
+                let earlier = standing.get(&later[0].start);
+                if is_scheduled(later) || earlier.is_none_or(|it| !is_scheduled(it)) {
+                    standing.insert(later[0].start, later.into());
+                }
+            }
         }
         Ok(Statement {
             since,
             until,
-            lines,
+            lines: standing.into_values().flatten().collect(),
             more: until < end,
         })
     }
 
+    async fn lines_of(
+        self,
+        Range { start: first, end }: Range<Opening>,
+        span: Range<Timestamp>,
+        is_shown: impl Fn(&Booking) -> bool + Copy,
+    ) -> Result<Vec<Line>, Error> {
+        let span = span.start.max(first.1)..span.end.min(end.1);
+        if span.is_empty() {
+            return Ok(Vec::new());
+        }
+        let cycle = self.cycle_at(span.start, first, end).await?;
+        let next = end.0.min(cycle + periods_between(span.start, span.end));
+        let records = self.accounts(cycle, next - 1, is_shown).await?;
+        Ok(ledger::statement(&records, span, is_shown))
+    }
+
     /// Each cycle takes a period or more, so only skips leave anything to search.
-    async fn cycle_at(self, time: Timestamp, first: Mark, present: Mark) -> Result<u64, Error> {
+    async fn cycle_at(
+        self,
+        time: Timestamp,
+        first: Opening,
+        present: Opening,
+    ) -> Result<u64, Error> {
         let back = present.0.saturating_sub(periods_between(time, present.1));
         let mut low = back.max(first.0);
         let mut high = (first.0 + periods_between(first.1, time)).min(present.0 - 1);

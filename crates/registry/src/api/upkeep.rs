@@ -25,7 +25,7 @@ impl Visit<'_> {
 
     pub async fn begin(self, begin: Begin) -> Result<Done, Error> {
         // Not the ledger's own rule, since earlier releases' logs must replay.
-        begin.check_start(self.replica.clock.agreed())?;
+        ledger::check_first_start(begin.start, self.replica.clock.agreed())?;
         self.commit(begin, Command::Begin).await
     }
 

@@ -33,6 +33,12 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// The exchange goes back if wrong clocks had taken it ahead.
+    pub fn note_open(&mut self, open: &Setting) {
+        self.cycle.take_if(|it| it.0 > open.start + PERIOD);
+        self.note(open);
+    }
+
     pub fn note(&mut self, setting: &Setting) {
         let is_news = self.cycle.is_none_or(|(start, periods)| {
             setting.start > start || setting.start == start && setting.periods != periods
@@ -153,7 +159,9 @@ impl Arrivals {
                 .in_future(rows, start)
                 .unwrap_or(format!("{METER} has no reading")));
         };
-        if start.duration_since(time) > LONGEST_PROJECTION {
+        // Wrong clocks may have put the cycle far ahead, and it is readings of the present that show it.
+        let is_present = self.known.is_live && self.now.duration_since(time).abs() <= PERIOD * 2;
+        if start.duration_since(time) > LONGEST_PROJECTION && !is_present {
             return Err(format!(
                 "{METER}: the last reading is from {time}, over 2 hours before the first period"
             ));

@@ -245,7 +245,14 @@ impl State {
                 lacks_proof,
             } => self.hear(*setting, lacks_proof),
             Event::Opened(setting) if self.horizon.cycle.is_none() || self.is_waiting() => {
-                self.horizon.note(&setting);
+                match self
+                    .viewed
+                    .as_ref()
+                    .is_some_and(|it| it.start == setting.start)
+                {
+                    true => self.horizon.note_open(&setting),
+                    false => self.horizon.note(&setting),
+                }
                 self.drop_reported_switches(&setting);
             }
             Event::Opened(_) => {}
@@ -372,7 +379,7 @@ impl State {
 
     /// Ties switch and cycles open while the agent is at work on an older view.
     fn take_view(&mut self, setting: Setting) {
-        self.horizon.note(&setting);
+        self.horizon.note_open(&setting);
         if self
             .viewed
             .iter()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
-use ledger::{Begin, Settings};
+use ledger::{Begin, Redate, Settings};
 use protocol::calls::{AddReplica, ForceJoin, Form, RemoveReplica};
 use protocol::{Client, Error, Member};
 
@@ -67,7 +67,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Founding {
-    /// When the first cycle's first period starts [default: the quarter-hour after next]
+    /// When the first cycle's first period starts. Until its gate closes, repeat `form` to change it [default: the quarter-hour after next]
     #[arg(long, value_name = "TIME")]
     start: Option<Timestamp>,
     /// How many periods each cycle covers
@@ -151,6 +151,23 @@ impl Founding {
         match client.overview().await {
             // An earlier run may have stopped at either step.
             Ok(overview) if self.start.is_none() && overview.settings == self.settings() => {}
+            Ok(overview)
+                if overview.settings == self.settings() && overview.cycle.start != start =>
+            {
+                let (cycle, cause) = (overview.cycle.number, "it was formed again".into());
+                match client
+                    .call(Redate {
+                        cycle,
+                        start,
+                        cause,
+                    })
+                    .await
+                {
+                    // After the first gate it can only be a repeat.
+                    Err(Error::Refused(_)) if cycle > 1 => {}
+                    moved => _ = moved.context("the exchange has already begun")?,
+                }
+            }
             Ok(_) | Err(Error::NotFound(_)) => {
                 let settings = self.settings();
                 client.call(Begin { start, settings }).await?;

@@ -1,0 +1,143 @@
+//! Going back to periods that a wrong clock, or a mistyped date, has passed over.
+//!
+//! A cycle's start never changes. The open cycle ends with no periods, and the next starts earlier.
+
+use std::ops::Range;
+
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use summary::PERIOD;
+
+use crate::checks::check_text;
+use crate::gate::check_whole_second;
+use crate::outcome::require;
+use crate::record::Step;
+use crate::{Close, EventKind, Ledger, Outcome, Refusal, Reply, Rule, Skip};
+
+const GAPS_KEPT: usize = 16;
+/// How long after the time that is asked for a gap may begin. The leap has used up a period or two.
+const GAP_WITHIN: SignedDuration = SignedDuration::from_hours(1);
+
+/// Ends an open cycle with no schedule, and opens the next for another time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Redate {
+    pub cycle: u64,
+    /// Once a gate has closed, it stands for the first period from then on that a scheduler passed over.
+    pub start: Timestamp,
+    pub cause: String,
+}
+
+/// A cycle's number and its start.
+pub type Opening = (u64, Timestamp);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Calendar {
+    /// The periods that schedulers have passed over, oldest first.
+    gaps: Vec<Range<Timestamp>>,
+    /// Each cycle that was given up, and the next one's start.
+    turns: Vec<(Opening, Timestamp)>,
+}
+
+impl Ledger {
+    /// Whether any cycle has come as far as its gate.
+    pub fn has_had_a_gate(&self) -> bool {
+        let ended = self.last_ended.as_ref().map_or(0, |it| it.cycle.number);
+        self.frozen.is_some() || ended > self.v7.calendar.turns.len() as u64
+    }
+
+    /// The stretches of ended cycles that have accounts, oldest first. Within each, starts only rise.
+    pub fn stretches(&self) -> Vec<Range<Opening>> {
+        let Some(present) = self.cycle.as_ref().map(|it| (it.number, it.start)) else {
+            return Vec::new();
+        };
+        let (mut first, mut all) = (self.accounts_since().unwrap_or(present), Vec::new());
+        for &(given_up, next) in &self.v7.calendar.turns {
+            if given_up.0 >= first.0 {
+                all.extend(Some(first..given_up).filter(|it| !it.is_empty()));
+                first = (given_up.0 + 1, next);
+            }
+        }
+        all.push(first..present);
+        all
+    }
+
+    /// A scheduler's skip. It rests on the clock, unlike an administrator's, so it can be undone.
+    pub(crate) fn catch_up(&mut self, skip: Skip, step: &mut Step) -> Outcome {
+        self.check_advance(&skip, step)?;
+        let reply = self.skip(skip, step)?;
+        if let (Reply::Done, Some(last), Some(next)) = (&reply, &self.last_ended, &self.cycle) {
+            let (gap, gaps) = (
+                last.cycle.start + PERIOD..next.start,
+                &mut self.v7.calendar.gaps,
+            );
+            gaps.extend(Some(gap).filter(|it| !it.is_empty()));
+            gaps.drain(..gaps.len().saturating_sub(GAPS_KEPT));
+        }
+        Ok(reply)
+    }
+
+    /// When the next cycle would start, or `None` for a repeat.
+    pub fn check_redate(
+        &self,
+        order: &Redate,
+        now: Timestamp,
+    ) -> Result<Option<Timestamp>, Refusal> {
+        check_text(&order.cause)?;
+        check_whole_second(order.start)?;
+        let is_near = |start: Timestamp| {
+            (SignedDuration::ZERO..=GAP_WITHIN).contains(&start.duration_since(order.start))
+        };
+        let Calendar { gaps, turns } = &self.v7.calendar;
+        if (turns.last()).is_some_and(|&((cycle, _), next)| cycle == order.cycle && is_near(next)) {
+            return Ok(None);
+        }
+        let cycle = self.present(order.cycle)?;
+        require!(cycle.closed_at.is_none(), GateClosed, "the gate has closed");
+        if !self.has_had_a_gate() {
+            return Ok(Some(order.start));
+        }
+        require!(
+            cycle.start.duration_since(order.start).as_secs() % PERIOD.as_secs() == 0,
+            Malformed,
+            "no period starts at {}",
+            order.start
+        );
+        let gap = gaps.iter().find(|it| order.start < it.end);
+        let Some(start) = gap
+            .map(|it| it.start.max(order.start))
+            .filter(|it| is_near(*it))
+        else {
+            let cause = format_args!("no scheduler passed over the period of {}", order.start);
+            return Err(Rule::Cycle.refuse(cause));
+        };
+        require!(start > now, Cycle, "the period of {start} has begun");
+        // Clocks that have fallen behind look just like ones that were ahead, but the meters have their own.
+        let areas = self.overview(|_| true).into_iter().flat_map(|it| it.areas);
+        let read = areas.filter(|it| it.standing.may_call() && self.has_reading(&it.area));
+        let (past, ahead): (Vec<_>, Vec<_>) = read.partition(|it| it.metered_at > start);
+        require!(
+            past.len() <= ahead.len(),
+            Limits,
+            "most areas have meter readings from after {start}, so that period has passed"
+        );
+        Ok(Some(start))
+    }
+
+    pub(crate) fn redate(&mut self, order: Redate, step: &mut Step) -> Outcome {
+        let Some(next) = self.check_redate(&order, step.at)? else {
+            return Ok(Reply::Repeat);
+        };
+        self.close(Close { cycle: order.cycle }, u32::MAX, step)?;
+        let frozen = self.frozen.take().expect("the gate has closed");
+        let detail = format!("skipped, to go on from {next}: {}", order.cause);
+        step.announce(EventKind::Skipped, detail);
+        self.book(&frozen, &[], next.min(frozen.cycle.start), step);
+        self.accounts.reopen_from(next);
+        self.v7.meters.reopen_from(next);
+        let Calendar { gaps, turns } = &mut self.v7.calendar;
+        turns.push(((order.cycle, frozen.cycle.start), next));
+        gaps.iter_mut().for_each(|it| it.end = it.end.min(next));
+        gaps.retain(|it| !it.is_empty());
+        self.end(frozen.cycle, None, next, step)
+    }
+}

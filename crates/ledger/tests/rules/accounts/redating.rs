@@ -1,0 +1,68 @@
+//! Going back to periods that were passed over.
+
+use super::*;
+
+impl Story {
+    fn catch_up(&mut self, advance: u32) {
+        let (cycle, cause) = (self.close(), String::new());
+        self.apply(Command::CatchUp(Skip {
+            cycle,
+            advance,
+            cause,
+        }));
+    }
+
+    /// Periods count from the first cycle's. Gives the open one.
+    fn redate(&mut self, cycle: u64, period: i32) -> Result<i64, Rule> {
+        let (start, cause) = (START + PERIOD * period, String::new());
+        let entry = Entry::new(
+            START,
+            Command::Redate(Redate {
+                cycle,
+                start,
+                cause,
+            }),
+        );
+        (self.ledger.apply(entry, &mut self.records)).map_err(|it| it.rule)?;
+        let open = self.ledger.cycle().unwrap().start;
+        Ok(open.duration_since(START).as_secs() / PERIOD.as_secs())
+    }
+}
+
+#[test]
+fn only_what_a_scheduler_passed_over_is_opened_again() {
+    let mut story = Story::new();
+    story.cycle(None, [1.0, 0.0], None);
+    story.skip(9);
+    assert_eq!(story.redate(3, 5), Err(Rule::Cycle));
+    story.catch_up(90);
+    story.cycle(None, [1.0, 0.0], None);
+    assert_eq!(story.redate(5, 2), Err(Rule::Cycle));
+    assert_eq!(story.redate(5, 100), Err(Rule::Cycle));
+    assert_eq!([story.redate(5, 9), story.redate(5, 9)], [Ok(11); 2]);
+    assert_eq!(story.redate(6, 20), Err(Rule::Cycle));
+    let at = |cycle, period| (cycle, START + PERIOD * period);
+    assert_eq!(
+        story.ledger.stretches(),
+        [at(1, 0)..at(5, 101), at(6, 11)..at(6, 11)]
+    );
+}
+
+#[test]
+fn clocks_that_fall_behind_the_meters_open_nothing_again() {
+    let mut story = Story::new();
+    story.catch_up(20);
+    story.read(&[row(19 * 900, 1.0)]);
+    assert_eq!(story.redate(2, 5), Err(Rule::Limits));
+}
+
+#[test]
+fn the_first_start_can_be_changed_until_a_gate_has_closed() {
+    let mut story = Story::new();
+    assert_eq!(
+        [story.redate(1, 9000), story.redate(2, -4)],
+        [Ok(9000), Ok(-4)]
+    );
+    story.skip(1);
+    assert_eq!(story.redate(4, 8), Err(Rule::Cycle));
+}
