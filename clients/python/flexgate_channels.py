@@ -25,6 +25,10 @@ ASK_EVERY_S = 30.0
 ASK_PATIENCE_S = 3.0
 # A certificate is issued this long after its "not before" date.
 BACKDATED = timedelta(days=1)
+# The two kinds of cluster. A rehearsal's identity begins with its kind.
+LIVE, REHEARSAL = "live", "rehearsal"
+# The serial numbers that say which revocation their issuer knew of. Later ones are higher.
+AWARE = range(0x7AFE_C0DE << 96, 0x7AFE_C0DF << 96)
 
 
 class Expectation(grpc.UnaryUnaryClientInterceptor):  # type: ignore[misc]  # grpcio has no types.
@@ -33,13 +37,15 @@ class Expectation(grpc.UnaryUnaryClientInterceptor):  # type: ignore[misc]  # gr
     A rehearsal, or a replica that was rolled back to former members, then turns the call away.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, is_for_rehearsal: bool = False) -> None:
+        self._is_for_rehearsal = is_for_rehearsal
         self._cluster, self._is_pinned = "", False
         self._members = 0, 0
 
     def learn(self, answers: list[calls.Health], asked: int) -> None:
         """Takes the cluster of most of those `asked`, for good. In doubt, the earliest era's."""
-        serving = [it for it in answers if it.serving and (it.era or it.members_since)]
+        meant = [it for it in answers if it.cluster.startswith(REHEARSAL) == self._is_for_rehearsal]
+        serving = [it for it in meant if it.serving and (it.era or it.members_since)]
         serving.sort(key=lambda it: (it.era, it.members_since))
         clusters = [it.cluster for it in serving]
         if clusters and not self._is_pinned:
@@ -58,7 +64,8 @@ class Expectation(grpc.UnaryUnaryClientInterceptor):  # type: ignore[misc]  # gr
         request: object,
     ) -> grpc.Future:
         era, since = self._members
-        metadata = [("flexgate-cluster", self._cluster), ("flexgate-members", f"{era}.{since}")]
+        cluster = self._cluster or (REHEARSAL if self._is_for_rehearsal else LIVE)
+        metadata = [("flexgate-cluster", cluster), ("flexgate-members", f"{era}.{since}")]
         metadata[:0] = client_call_details.metadata or ()
         answer = continuation(client_call_details._replace(metadata=metadata), request)
         if client_call_details.method.endswith(("/Ping", "/Heartbeat")):
@@ -77,7 +84,7 @@ class Expectation(grpc.UnaryUnaryClientInterceptor):  # type: ignore[misc]  # gr
 class Channels:
     """One gRPC channel for each replica that is in use."""
 
-    def __init__(self, addresses: list[str], keys: Path) -> None:
+    def __init__(self, addresses: list[str], keys: Path, is_for_rehearsal: bool = False) -> None:
         authority, identity = keys / "ca.pem", keys / "identity.pem"
         own = identity.read_bytes()
         self._credentials = grpc.ssl_channel_credentials(authority.read_bytes(), own, own)
@@ -90,7 +97,7 @@ class Channels:
             raise ValueError(f"{authority} is not the certificate of a flexgate authority")
         self._authority_key = key
         self._addresses = addresses
-        self._expectation = Expectation()
+        self._expectation = Expectation(is_for_rehearsal)
         self._open: dict[str, tuple[x509.Certificate, grpc.Channel]] = {}
         self._notices: dict[str, x509.CertificateRevocationList] = {}
         self._asked_at = -float("inf")
@@ -167,8 +174,11 @@ def revokes(notice: x509.CertificateRevocationList, certificate: x509.Certificat
     [uri] = scope.full_name or []
     *_, replica, kept = uri.value.split(":")
     [name] = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    issued = certificate.not_valid_before_utc + BACKDATED
+    least = notice.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number
+    until = notice.last_update_utc
+    if least in AWARE and serial not in range(least, AWARE.stop):
+        until = notice.next_update_utc or until
     return (
-        name.value == bytes.fromhex(replica).decode()
-        and kept != f"{serial:x}"
-        and certificate.not_valid_before_utc + BACKDATED < notice.last_update_utc
+        name.value == bytes.fromhex(replica).decode() and kept != f"{serial:x}" and issued < until
     )

@@ -57,7 +57,8 @@ class Client:
         table = tomllib.loads(Path(config).read_text(encoding="utf-8"))["registry"]
         self._addresses = list(table["replicas"])
         random.shuffle(self._addresses)
-        self._channels = Channels(self._addresses, Path(config).parent / table["identity"])
+        keys = Path(config).parent / table["identity"]
+        self._channels = Channels(self._addresses, keys, table.get("rehearsal", False))
         self._home = 0
         self._timeout_s = timeout_s
 

@@ -120,7 +120,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
     let mut door = None;
     if let Some(Standby { listen, peer }) = config.standby.clone() {
         let link = Arc::new(Link::new(&config.registry.identity)?);
-        door = Some((link.clone(), Listener::bind(&listen).await?));
+        door = Some((link.clone(), Listener::bind(&listen).await?, peer.clone()));
         around.other = Some(Remote {
             link,
             address: peer,
@@ -154,7 +154,10 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
     let counter = telecontrol::Counter::new(station.clone(), inbox.clone());
     let answer_other = async {
         match &door {
-            Some((link, listener)) => link.serve(listener, |it| counter.answer(it)).await,
+            Some((link, listener, peer)) => tokio::select! {
+                never = link.serve(listener, |it| counter.answer(it)) => never,
+                never = link.keep_renewed(peer) => never,
+            },
             None => std::future::pending().await,
         }
     };

@@ -129,6 +129,7 @@ impl Layout {
             identity: Credentials(folder.join(KEYS)),
             history: Some(self.own_history()),
             sync_history: self.is_durable,
+            rehearsal: false,
         }
     }
 
@@ -144,6 +145,7 @@ impl Layout {
             identity: Credentials(KEYS.into()),
             history: None,
             sync_history: false,
+            rehearsal: false,
         };
         let config = toml::to_string(&BTreeMap::from([("registry", registry)]))?;
         files::replace(&self.admin_config(), config)?;
@@ -201,6 +203,7 @@ impl Layout {
             identity: Credentials(KEYS.into()),
             history: Some(format!("../../history/{}.jsonl", self.stem(node)).into()),
             sync_history: self.is_durable,
+            rehearsal: false,
         }
     }
 

@@ -108,6 +108,7 @@ pub enum Command {
     /// A scheduler's skip.
     CatchUp(Skip),
     Redate(crate::Redate),
+    Sweep(crate::Sweep),
 }
 
 /// Opens cycle 1.

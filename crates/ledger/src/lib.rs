@@ -55,7 +55,9 @@ pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
 pub use redate::{Opening, Redate};
 pub use renewal::Renewed;
-pub use revocation::{RevokeAll, describe_certificate};
+pub use revocation::{
+    RANDOM_SERIAL_BITS, RevokeAll, Sweep, describe_certificate, serials_aware_of,
+};
 pub use submit::MAX_BYTES_PER_CYCLE;
 pub use terms::{ForecastError, Limits, MAX_PRICE, Terms};
 pub use tie::{Sighting, Spell, Tie};
@@ -116,6 +118,8 @@ struct SinceV7 {
     minor_refreezes: u32,
     lineages: lineage::Lineages,
     calendar: redate::Calendar,
+    /// [`Sweep::unaware_before`], by identity and by the order's time.
+    revocation_reaches: BTreeMap<String, BTreeMap<jiff::Timestamp, jiff::Timestamp>>,
 }
 
 impl Ledger {
@@ -156,6 +160,7 @@ impl Ledger {
             Command::SetStanding(change, seen) => self.change_standing(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
             Command::RevokeAll(order) => self.revoke_all(order, step),
+            Command::Sweep(sweep) => self.sweep(sweep, step),
             Command::Certify(certify) => self.certify(certify, step),
             Command::Renew(renewed) => self.renew(renewed, step),
             Command::Note(note) => {

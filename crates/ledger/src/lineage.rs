@@ -15,8 +15,8 @@ use crate::{Ledger, Outcome, Renewed, Reply};
 
 /// Of one certificate, for lost replies.
 const UNUSED_KEPT: usize = 8;
-/// How long after a restore the renewals that it lost are taken in again.
-const RECALLED_FOR: SignedDuration = SignedDuration::from_hours(30 * 24);
+/// How long after a restore a lost renewal with no endorsement may first be shown.
+const TOLERATED_FOR: SignedDuration = SignedDuration::from_hours(30 * 24);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Certify {
@@ -24,6 +24,10 @@ pub enum Certify {
     Renew(Descendant, Option<Digest>),
     /// A caller has shown it.
     Use(Descendant),
+    /// The same for one that a restore lost, and that its holder's first key has endorsed.
+    Recall(Descendant),
+    /// Only its signer vouches for it, as for a client of 0.4.0. It never counts as recorded.
+    Tolerate(Descendant),
     /// A caller has shown a certificate whose date of issue is still to come.
     NoteEarly { identity: String, serial: String },
 }
@@ -42,6 +46,7 @@ pub(crate) struct Lineages {
     by_serial: BTreeMap<String, Lineage>,
     /// The latest era, and the time before which renewals may have gone unrecorded.
     gap: Option<(u64, Timestamp)>,
+    tolerated: BTreeSet<Digest>,
     /// By identity, the serial numbers that a revocation by date could miss.
     early: BTreeMap<String, BTreeSet<String>>,
 }
@@ -138,11 +143,19 @@ impl Ledger {
             || (self.renewals.get(serial).into_iter().flatten()).any(|it| it.0 == digest)
     }
 
-    /// Whether a restore, or an earlier release, may lately have dropped the record of it.
+    /// Whether a restore, or an earlier release, may have dropped the record of it.
     pub fn may_have_lost(&self, renewal: &Descendant, now: Timestamp) -> bool {
         let gap = self.gap(renewal.era, now);
         renewal.renewed.expires.duration_since(gap) <= renewal.life
-            && now.duration_since(gap) < RECALLED_FOR
+    }
+
+    pub fn may_tolerate(&self, renewal: &Descendant, now: Timestamp) -> bool {
+        let gap = self.gap(renewal.era, now);
+        self.may_have_lost(renewal, now) && now.duration_since(gap) < TOLERATED_FOR
+    }
+
+    pub fn tolerates(&self, renewal: Digest) -> bool {
+        self.v7.lineages.tolerated.contains(&renewal)
     }
 
     pub fn early_certificates(&self, identity: &str) -> impl Iterator<Item = &String> {
@@ -162,7 +175,9 @@ impl Ledger {
     pub(crate) fn certify(&mut self, command: Certify, step: &mut Step) -> Outcome {
         match command {
             Certify::Renew(new, replaces) => self.renew_in_line(&new, replaces, step),
-            Certify::Use(used) => self.note_use(&used, step),
+            Certify::Use(used) => self.note_use(&used, false, step),
+            Certify::Recall(used) => self.note_use(&used, true, step),
+            Certify::Tolerate(used) => self.tolerate(&used, step),
             Certify::NoteEarly { identity, serial } => {
                 self.v7
                     .lineages
@@ -200,15 +215,22 @@ impl Ledger {
         self.keep_lineage(new, lineage, step)
     }
 
-    fn note_use(&mut self, used: &Descendant, step: &mut Step) -> Outcome {
+    fn tolerate(&mut self, used: &Descendant, step: &mut Step) -> Outcome {
+        let (renewed, all) = (&used.renewed, &mut self.v7.lineages.tolerated);
+        if all.insert(renewed.digest) {
+            renewed.announce(step);
+        }
+        self.keep_lineage(used, self.lineage_of(renewed, step), step)
+    }
+
+    fn note_use(&mut self, used: &Descendant, is_endorsed: bool, step: &mut Step) -> Outcome {
         let renewed @ Renewed { serial, digest, .. } = &used.renewed;
         if self.is_in_use(serial, *digest) {
             return Ok(Reply::Repeat);
         }
         if !self.has_renewal(serial, *digest) {
-            self.check_certificate(&renewed.signer)?;
             require!(
-                self.may_have_lost(used, step.at),
+                is_endorsed && self.may_have_lost(used, step.at),
                 Revoked,
                 "this renewal of certificate {serial} is not on record"
             );
@@ -311,11 +333,18 @@ mod tests {
     }
 
     #[test]
-    fn an_unrecorded_renewal_is_taken_in_only_from_before_a_recent_restore() {
-        for (signed_on, shown_on, is_taken) in [(9, 11, true), (11, 12, false), (9, 41, false)] {
+    fn an_unrecorded_renewal_is_taken_in_only_if_endorsed_and_from_before_a_restore() {
+        for (signed_on, shown_on, is_tolerated) in [(9, 11, true), (11, 12, false), (9, 41, false)]
+        {
             let (ledger, used) = (&mut Ledger::default(), signed("lost", signed_on));
-            assert_eq!(takes(ledger, shown_on, Certify::Use(used)), is_taken);
-            assert_eq!(ledger.renewals().count(), usize::from(is_taken));
+            assert_eq!(ledger.may_tolerate(&used, day(shown_on)), is_tolerated);
+            assert!(takes(ledger, shown_on, Certify::Tolerate(used.clone())));
+            assert!(!takes(ledger, shown_on, Certify::Use(used.clone())));
+            assert_eq!(ledger.renewals().count(), 0);
+            assert_eq!(
+                takes(ledger, shown_on, Certify::Recall(used)),
+                signed_on < 10
+            );
         }
     }
 }

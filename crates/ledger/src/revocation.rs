@@ -1,5 +1,7 @@
 //! Revoking all of an identity's certificates, whether or not anyone has a list of them.
 
+use std::ops::Range;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -26,10 +28,36 @@ pub struct RevokeAll {
     pub notice: Option<String>,
 }
 
+/// An order with its whole reach. A certificate's date is by its issuer's clock, which may have been
+/// ahead. So one that is dated before `unaware_before` stands only if its issuer knew of the order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sweep {
+    pub order: RevokeAll,
+    pub unaware_before: Option<Timestamp>,
+}
+
+/// The first 32 bits of a serial number whose next 36 give the last revocation that its issuer knew of.
+const AWARE: u128 = 0x7afe_c0de;
+pub const RANDOM_SERIAL_BITS: u32 = 60;
+
+/// The serial numbers of certificates whose issuer knew of an order of that time.
+pub fn serials_aware_of(order: Timestamp) -> Range<u128> {
+    let second = order.as_second().clamp(0, (1 << 36) - 1) as u128;
+    AWARE << 96 | second << RANDOM_SERIAL_BITS..(AWARE + 1) << 96
+}
+
 impl RevokeAll {
     /// Whether it revokes this certificate of its identity.
-    pub fn covers(&self, serial: &str, issued: Timestamp) -> bool {
-        issued < self.issued_before && self.keep.as_deref() != Some(serial)
+    pub fn covers(
+        &self,
+        serial: &str,
+        issued: Timestamp,
+        unaware_before: Option<Timestamp>,
+    ) -> bool {
+        let aware = serials_aware_of(self.issued_before);
+        let is_aware = u128::from_str_radix(serial, 16).is_ok_and(|it| aware.contains(&it));
+        (issued < self.issued_before || Some(issued) < unaware_before && !is_aware)
+            && self.keep.as_deref() != Some(serial)
     }
 }
 
@@ -39,8 +67,27 @@ pub fn describe_certificate(serial: &str, issued: Timestamp, identity: &str) -> 
 }
 
 impl Ledger {
-    pub fn identity_revocations(&self) -> impl Iterator<Item = &RevokeAll> {
-        self.revoked_identities.values().flatten()
+    pub fn identity_revocations(&self) -> impl Iterator<Item = Sweep> {
+        self.revoked_identities.values().flatten().map(|it| Sweep {
+            order: it.clone(),
+            unaware_before: self.reach_of(it),
+        })
+    }
+
+    fn reach_of(&self, order: &RevokeAll) -> Option<Timestamp> {
+        let reaches = self.v7.revocation_reaches.get(&order.identity)?;
+        reaches.get(&order.issued_before).copied()
+    }
+
+    pub(crate) fn sweep(&mut self, sweep: Sweep, step: &mut Step) -> Outcome {
+        let (identity, at) = (sweep.order.identity.clone(), sweep.order.issued_before);
+        let reply = self.revoke_all(sweep.order, step)?;
+        if let Some(until) = sweep.unaware_before {
+            let reaches = self.v7.revocation_reaches.entry(identity).or_default();
+            let reach = reaches.entry(at).or_insert(until);
+            *reach = until.max(*reach);
+        }
+        Ok(reply)
     }
 
     pub(crate) fn check_certificate(&self, certificate: &str) -> Result<(), Refusal> {
@@ -60,7 +107,7 @@ impl Ledger {
 
     fn is_covered(&self, identity: &str, serial: &str, issued: Timestamp) -> bool {
         let mut orders = self.revoked_identities.get(identity).into_iter().flatten();
-        orders.any(|it| it.covers(serial, issued))
+        orders.any(|it| it.covers(serial, issued, self.reach_of(it)))
     }
 
     /// Orders add up, so a later one never spares what an earlier one revoked.

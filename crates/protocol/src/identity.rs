@@ -135,25 +135,27 @@ impl Caller {
         ))
     }
 
-    /// Whether it is one of those two.
-    pub(crate) fn is_denial(cause: &str) -> bool {
-        cause
-            .trim_start_matches("this renewal of ")
-            .starts_with("certificate ")
-    }
-
     /// Reads a certificate, without checking who signed it.
     pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
         let (_, certificate) = X509Certificate::from_der(der)?;
+        let mut holder = Self::as_named(&certificate)?.trace(&certificate, der)?;
+        let endorser = crate::pki::endorser_of(&certificate, &holder)?;
+        if let Some(renewal) = &mut holder.renewal {
+            renewal.endorser = endorser;
+        }
+        Ok(holder)
+    }
+
+    /// As if the authority had signed it.
+    pub(crate) fn as_named(certificate: &X509Certificate) -> anyhow::Result<Self> {
         let valid_from = Timestamp::from_second(certificate.validity().not_before.timestamp())?;
-        let plain = Self {
+        Ok(Self {
             issued: valid_from.checked_add(crate::pki::BACKDATED)?,
             identity: Identity::from_subject(certificate.subject())?,
             serial: certificate.serial.to_str_radix(16),
             expires: Timestamp::from_second(certificate.validity().not_after.timestamp())?,
             renewal: None,
-        };
-        plain.trace(&certificate, der)
+        })
     }
 }
 
@@ -188,19 +190,16 @@ impl Credentials {
         self.0.join("first.pem")
     }
 
-    /// The key that the last renewal replaced.
-    pub(crate) fn previous_identity(&self) -> PathBuf {
-        self.0.join("previous.pem")
-    }
-
-    /// The file of an earlier key of the same line, if that is still in force. 0.4.0 kept only an area's first.
-    pub(crate) fn forerunner(&self) -> Option<PathBuf> {
-        let own = self.holder().ok()?;
-        let stands = |it: Caller| {
-            it.serial == own.serial && (crate::clock::now()..own.expires).contains(&it.expires)
-        };
-        let mut files = [self.previous_identity(), self.first_identity()].into_iter();
-        files.find(|it| crate::pki::read_certificate(it).is_ok_and(stands))
+    /// The file of the earliest key that it still has of its present certificate.
+    pub(crate) fn oldest_identity(&self) -> anyhow::Result<PathBuf> {
+        let own = self.holder()?;
+        let first = crate::pki::read_certificate(&self.first_identity());
+        Ok(
+            match own.renewal.is_some() && first.is_ok_and(|it| it.serial == own.serial) {
+                true => self.first_identity(),
+                false => self.identity(),
+            },
+        )
     }
 
     /// Whose they are.

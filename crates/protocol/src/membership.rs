@@ -9,7 +9,7 @@ const OTHER_CLUSTER: &str = "the client is of another cluster";
 /// What a client asks of the replica that it calls.
 #[derive(Clone, Debug, Default)]
 pub struct Expected {
-    /// As [`Health::cluster`] has it. Any will do if this is empty.
+    /// As [`Health::cluster`] has it, or only its kind. Any will do if this is empty.
     pub cluster: String,
     pub members: Membership,
 }
@@ -17,16 +17,34 @@ pub struct Expected {
 impl Expected {
     /// The request metadata that carries the cluster.
     pub(crate) const HEADER: &str = "flexgate-cluster";
+    /// The two kinds of cluster. A rehearsal's identity begins with its kind.
+    pub const REHEARSAL: &str = "rehearsal";
+    pub(crate) const LIVE: &str = "live";
+
+    pub(crate) fn kind_of(cluster: &str) -> &'static str {
+        match cluster.starts_with(Self::REHEARSAL) {
+            true => Self::REHEARSAL,
+            false => Self::LIVE,
+        }
+    }
 
     /// A replica that has entered no cluster has nothing to mislead a client with.
     pub fn check_cluster(&self, own: Option<impl ToString>) -> Result<(), Error> {
         let theirs = &self.cluster;
-        match own.map(|it| it.to_string()) {
-            Some(own) if !theirs.is_empty() && own != *theirs => Err(Error::Unavailable(format!(
-                "{OTHER_CLUSTER} ({theirs}) than this replica ({own})"
-            ))),
-            _ => Ok(()),
+        let own = own.map_or_else(String::new, |it| it.to_string());
+        let kind = Self::kind_of(&own);
+        if own.is_empty() || ["", kind, &own].contains(&theirs.as_str()) {
+            return Ok(());
         }
+        let advice = match kind == Self::kind_of(theirs) {
+            true => "",
+            false => {
+                ": a rehearsal's clients, and no others, have `rehearsal = true` in `[registry]`"
+            }
+        };
+        Err(Error::Unavailable(format!(
+            "{OTHER_CLUSTER} ({theirs}) than this replica ({own}){advice}"
+        )))
     }
 
     /// A replica that hasn't caught up may only have yet to apply its own log.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use ledger::{Ledger, RevokeAll};
+use ledger::{Ledger, Sweep};
 use summary::Digest;
 
 use crate::{Caller, read_serial};
@@ -27,7 +27,7 @@ struct State {
 struct List {
     /// Each with the authority's notice, if it has one.
     serials: BTreeMap<String, Option<String>>,
-    identities: BTreeMap<String, Vec<RevokeAll>>,
+    identities: BTreeMap<String, Vec<Sweep>>,
     /// The renewals that the log had by its last revocation.
     recorded: HashSet<Digest>,
 }
@@ -55,8 +55,8 @@ impl Revoked {
         self.write().known.insert(serial, notice);
     }
 
-    pub fn insert_all(&self, order: &RevokeAll) {
-        self.write().known.insert_all(order);
+    pub fn insert_all(&self, sweep: Sweep) {
+        self.write().known.insert_all(sweep);
     }
 
     /// Takes in the revocations of a committed state.
@@ -87,7 +87,10 @@ impl Revoked {
     pub fn notices(&self) -> Vec<String> {
         let known = &self.read().known;
         let orders = known.identities.values().flatten();
-        let notices = known.serials.values().chain(orders.map(|it| &it.notice));
+        let notices = known
+            .serials
+            .values()
+            .chain(orders.map(|it| &it.order.notice));
         notices.flatten().cloned().collect()
     }
 
@@ -105,9 +108,14 @@ impl List {
         let named = || self.identities.get(&holder.identity.to_string());
         let orders = (!self.identities.is_empty()).then(named).flatten();
         self.serials.contains_key(&holder.serial)
-            || (orders.into_iter().flatten()).any(|it| it.covers(&holder.serial, holder.issued))
-            || (holder.renewal.as_ref())
-                .is_some_and(|it| !self.recorded.contains(&it.digest) && self.contains(&it.signer))
+            || (orders.into_iter().flatten()).any(|it| {
+                it.order
+                    .covers(&holder.serial, holder.issued, it.unaware_before)
+            })
+            || holder.renewal.as_ref().is_some_and(|it| {
+                let is_recorded = |digest| self.recorded.contains(&digest);
+                !is_recorded(it.digest) && !it.is_endorsed(is_recorded) && self.contains(&it.signer)
+            })
     }
 
     fn insert(&mut self, serial: String, notice: Option<String>) {
@@ -115,10 +123,13 @@ impl List {
         *known = notice.or(known.take());
     }
 
-    fn insert_all(&mut self, order: &RevokeAll) {
-        let orders = self.identities.entry(order.identity.clone()).or_default();
-        if !orders.contains(order) {
-            orders.push(order.clone());
+    fn insert_all(&mut self, sweep: Sweep) {
+        let orders = self
+            .identities
+            .entry(sweep.order.identity.clone())
+            .or_default();
+        if !orders.contains(&sweep) {
+            orders.push(sweep);
         }
     }
 
@@ -130,6 +141,6 @@ impl List {
                 self.insert(serial, revoke.notice.clone());
             }
         }
-        (ledger.identity_revocations()).for_each(|order| self.insert_all(order));
+        (ledger.identity_revocations()).for_each(|it| self.insert_all(it));
     }
 }

@@ -233,7 +233,6 @@ structs! {
     Redate = RedateRequest { cycle, start, cause }
     Begin = BeginRequest { start, settings }
     Revoke = RevokeRequest { serial, expires, note, notice }
-    RevokeAll = RevokeAllRequest { identity, issued_before, keep, keep_issued, note, notice }
 
     Done = Done {}
     Health = Health {
@@ -241,7 +240,6 @@ structs! {
         schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
         time_is_doubtful, era, members_since, scheduler_alarms, horizon, store_alarms, cluster
     }
-    ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices, health }
     Renew = RenewRequest { request }
     Certified = Certified { certificates }
@@ -306,6 +304,9 @@ extended! {
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;
     AddTie = AddTieRequest { tie, feeder, neighbour } + seen: Option<u64>;
     RemoveTie = RemoveTieRequest { tie, note } + seen: Option<u64>;
+    ListRevocations = ListRevocationsRequest {} + renews: bool;
+    RevokeAll = RevokeAllRequest { identity, issued_before, keep, keep_issued, note, notice }
+        + unaware_before: Option<Timestamp>;
     Close = CloseRequest { cycle } + delay_s: Option<u32>;
     AddReplica = AddReplicaRequest { id, address } + seen: Option<u64>;
     RemoveReplica = RemoveReplicaRequest { id } + seen: Option<u64>;

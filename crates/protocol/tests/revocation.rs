@@ -85,6 +85,7 @@ impl Cluster {
             identity: self.issue("area:a"),
             history: None,
             sync_history: false,
+            rehearsal: false,
         };
         Client::connect(&connection).unwrap()
     }
@@ -150,7 +151,7 @@ async fn a_notice_for_a_whole_replica_covers_its_earlier_certificates_but_the_on
     let cluster = Cluster::new().await;
     let issue = |identity| cluster.issue(identity).holder().unwrap();
     let (other, kept, stolen) = (issue("replica:2"), issue("replica:1"), issue("replica:1"));
-    let mut order = ledger::RevokeAll {
+    let order = ledger::RevokeAll {
         identity: "replica:1".into(),
         issued_before: stolen.issued + Duration::from_secs(1),
         keep: Some(kept.serial.clone()),
@@ -158,8 +159,12 @@ async fn a_notice_for_a_whole_replica_covers_its_earlier_certificates_but_the_on
         note: String::new(),
         notice: None,
     };
-    order.notice = cluster.authority.notice_of(&order).unwrap();
-    let (revoked, notice) = (Revoked::default(), order.notice.unwrap());
+    let sweep = ledger::Sweep {
+        order: order.clone(),
+        unaware_before: None,
+    };
+    let notice = cluster.authority.notice_of(&sweep).unwrap();
+    let (revoked, notice) = (Revoked::default(), notice.unwrap());
     pki::read_notice(&cluster.replicas[1].1, &notice, &revoked).unwrap();
     let next = Caller {
         issued: order.issued_before,
@@ -172,6 +177,41 @@ async fn a_notice_for_a_whole_replica_covers_its_earlier_certificates_but_the_on
         replica.notices.lock().unwrap().push(notice.clone());
     }
     assert!(!cluster.trusts_first(&cluster.client()).await);
+}
+
+#[tokio::test]
+async fn a_sweep_covers_a_certificate_that_is_dated_ahead_unless_its_issuer_knew_of_it() {
+    for (keep, expected) in [
+        (None, [true, true, false]),
+        (Some("1"), [true, false, false]),
+    ] {
+        let cluster = Cluster::new().await;
+        let issue = |hours| {
+            let holder = cluster.issue("replica:1").holder().unwrap();
+            let issued = holder.issued + Duration::from_hours(hours);
+            Caller { issued, ..holder }
+        };
+        let (now, early, far) = (issue(0).issued, issue(1), issue(48));
+        let order = ledger::RevokeAll {
+            identity: "replica:1".into(),
+            issued_before: now,
+            keep: keep.map(Into::into),
+            keep_issued: None,
+            note: String::new(),
+            notice: None,
+        };
+        let unaware_before = cluster.authority.note_revocation(&order).ok();
+        let notice = cluster.authority.notice_of(&ledger::Sweep {
+            order,
+            unaware_before,
+        });
+        let revoked = Revoked::default();
+        pki::read_notice(&cluster.replicas[1].1, &notice.unwrap().unwrap(), &revoked).unwrap();
+        assert_eq!(
+            [early, far, issue(1)].map(|it| revoked.contains(&it)),
+            expected
+        );
+    }
 }
 
 #[tokio::test]

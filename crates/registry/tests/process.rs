@@ -72,6 +72,7 @@ async fn a_replica_is_healthy_only_once_formed_and_keeps_its_folder_to_itself() 
         identity: identity.unwrap(),
         history: None,
         sync_history: false,
+        rehearsal: false,
     });
     let admin = admin.unwrap();
     let member = |id| Member {

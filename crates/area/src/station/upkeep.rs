@@ -24,7 +24,8 @@ impl Station {
         loop {
             if let Ok(holder) = self.config.registry.identity.holder() {
                 let end = holder.expires;
-                let is_near = holder.is_ending(protocol::clock::now());
+                let now = protocol::clock::now();
+                let is_near = holder.ends_soon(now) && holder.is_overdue(now);
                 let text =
                     format!("its certificate ends at {end}, and then it can't reach the registry");
                 self.warn("certificate", is_near.then_some(text));

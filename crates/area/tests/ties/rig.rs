@@ -281,6 +281,7 @@ impl Rig {
             identity: Credentials("unused".into()),
             history: None,
             sync_history: false,
+            rehearsal: false,
         };
         let mut config = Config::new(folder.into(), folder.join(self.state), unused);
         config.ties = ties;

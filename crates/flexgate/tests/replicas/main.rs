@@ -125,6 +125,7 @@ impl Cluster {
             identity: self.keys(identity),
             history: None,
             sync_history: false,
+            rehearsal: false,
         };
         Client::connect(&connection).unwrap().giving_up_after(LIMIT)
     }

@@ -32,6 +32,7 @@ impl Cluster {
             identity: keys.clone(),
             history: None,
             sync_history: false,
+            rehearsal: false,
         };
         Client::connect(&connection).unwrap().giving_up_after(LIMIT)
     }

@@ -53,6 +53,9 @@ pub struct Connection {
     /// several machines turns it on (`journal/many-machines.md`).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub sync_history: bool,
+    /// Whether a rehearsal is meant. Its addresses may once have been the live cluster's, so they can't say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rehearsal: bool,
 }
 
 impl Connection {
@@ -70,6 +73,7 @@ impl Connection {
             identity: Credentials(folder.join(connection.identity.0)),
             history: (connection.history).map(|file| folder.join(file)),
             sync_history: connection.sync_history,
+            rehearsal: connection.rehearsal,
         })
     }
 }

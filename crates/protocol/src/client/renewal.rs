@@ -7,10 +7,9 @@ use rand::seq::SliceRandom;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::SILENCE;
 use crate::calls::{Call, Certified, Message, Renew};
 use crate::pki::Successor;
-use crate::{Credentials, Error, Expected, Grpc, Revoked};
+use crate::{Credentials, Expected, Grpc};
 
 /// How long each replica has.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -53,27 +52,4 @@ pub async fn renew_if_due(
         }
     }
     Err(failure)
-}
-
-/// Replaces a renewal that a restore may have lost, by showing the key from before it. A cluster that
-/// has the renewal in use refuses that key a second line, and a revocation covers both.
-pub async fn renew_anew(
-    credentials: Credentials,
-    revoked: Revoked,
-    seen: Expected,
-    address: &str,
-) -> Result<()> {
-    let prepare = move || {
-        let grpc = Grpc::as_before(&credentials, SILENCE)?.refusing(revoked);
-        anyhow::Ok((grpc, Successor::new(&credentials)?))
-    };
-    let (grpc, successor) = spawn_blocking(prepare).await??;
-    let request = successor.request.clone();
-    let call = grpc.call_having_seen(seen, address, Renew::METHOD, Renew { request }.encode());
-    let late = |_| Error::Unavailable(format!("{address} didn't answer in time"));
-    let (reply, _) = timeout(PATIENCE, call).await.map_err(late)??;
-    let answer = Certified::decode(reply)?.certificates;
-    spawn_blocking(move || successor.install_anew(&answer)).await??;
-    tracing::warn!("the registry had lost its certificate's renewal, so it has renewed again");
-    Ok(())
 }

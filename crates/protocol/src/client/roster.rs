@@ -33,6 +33,8 @@ pub struct Roster {
     is_inherited: bool,
     #[serde(default)]
     routes: BTreeMap<u64, Route>,
+    #[serde(default)]
+    is_for_rehearsal: bool,
 }
 
 /// The ways to one member.
@@ -55,8 +57,10 @@ impl Roster {
     /// of another cluster that the same key is used with, such as a rehearsal.
     ///
     /// A config file with other addresses may mean another cluster, so that is then found anew.
-    pub fn resume(configured: &[String], saved: Vec<Self>) -> Self {
+    pub fn resume(configured: &[String], is_for_rehearsal: bool, mut saved: Vec<Self>) -> Self {
+        saved.retain(|it| it.is_for_rehearsal == is_for_rehearsal);
         let mut fresh = Self {
+            is_for_rehearsal,
             configured: configured.iter().map(|it| (it.clone(), None)).collect(),
             members: configured.to_vec(),
             ..Self::default()
@@ -82,14 +86,27 @@ impl Roster {
     /// Whether the other need no longer be saved.
     pub fn replaces(&self, other: &Self) -> bool {
         let is_apart = other.is_pinned && other.cluster != self.cluster;
-        self.has_config_of(other) || (self.shares_an_address(other) && !is_apart)
+        self.is_for_rehearsal == other.is_for_rehearsal
+            && (self.has_config_of(other) || (self.shares_an_address(other) && !is_apart))
     }
 
     pub fn expected(&self) -> Expected {
+        let cluster = Some(&*self.cluster).filter(|it| !it.is_empty());
         Expected {
-            cluster: self.cluster.clone(),
+            cluster: cluster.unwrap_or(self.kind()).into(),
             members: self.seen,
         }
+    }
+
+    fn kind(&self) -> &'static str {
+        match self.is_for_rehearsal {
+            true => Expected::REHEARSAL,
+            false => Expected::LIVE,
+        }
+    }
+
+    fn is_of_its_kind(&self, health: &Health) -> bool {
+        health.cluster.is_empty() || Expected::kind_of(&health.cluster) == self.kind()
     }
 
     fn has_config_of(&self, other: &Self) -> bool {
@@ -118,7 +135,7 @@ impl Roster {
     fn of_most<'a>(&self, answers: &'a [Answer]) -> Option<&'a Answer> {
         answers.iter().find(|(_, one)| {
             let fellows = answers.iter().filter(|it| it.1.cluster == one.cluster);
-            self.is_majority(fellows.map(|it| &it.0))
+            self.is_of_its_kind(one) && self.is_majority(fellows.map(|it| &it.0))
         })
     }
 
@@ -136,13 +153,13 @@ impl Roster {
     pub fn forget_if_replaced(&mut self, answers: &[Answer]) {
         let others = answers
             .iter()
-            .filter(|it| it.1.serving && !it.1.cluster.is_empty());
+            .filter(|it| it.1.serving && !it.1.cluster.is_empty() && self.is_of_its_kind(&it.1));
         if self.is_pinned
             && answers.iter().all(|it| it.1.cluster != self.cluster)
             && self.are_most_members(others.map(|it| &it.0))
         {
             let configured = Vec::from_iter(self.configured.keys().cloned());
-            *self = Self::resume(&configured, Vec::new());
+            *self = Self::resume(&configured, self.is_for_rehearsal, Vec::new());
         }
     }
 
@@ -155,7 +172,8 @@ impl Roster {
             self.choose_cluster(answers);
         }
         let is_own = |it: &&Answer| {
-            it.1.cluster == self.cluster || it.1.cluster.is_empty() || self.cluster.is_empty()
+            let may_be = it.1.cluster.is_empty() || self.cluster.is_empty();
+            it.1.cluster == self.cluster || may_be && self.is_of_its_kind(&it.1)
         };
         let (own, foreign): (Vec<_>, Vec<_>) = answers.iter().partition(is_own);
         let holders = own.iter().map(|(at, it)| (at, Some(it.id)));
@@ -251,7 +269,10 @@ impl Roster {
         let is_former = (self.reached.get(&theirs.era)).is_some_and(|&it| theirs.since < it);
         // A replica that has just started has applied nothing yet.
         let may_go_back = self.is_configured(address) && theirs != Membership::default();
-        health.serving && !is_former && (theirs >= self.seen || may_go_back)
+        health.serving
+            && self.is_of_its_kind(health)
+            && !is_former
+            && (theirs >= self.seen || may_go_back)
     }
 }
 
@@ -265,7 +286,7 @@ mod tests {
     }
 
     fn roster(configured: &str) -> Roster {
-        Roster::resume(&addresses(configured), Vec::new())
+        Roster::resume(&addresses(configured), false, Vec::new())
     }
 
     /// The answer of a serving replica, whose address ends with its number. Member N is at `rN`.
@@ -339,10 +360,27 @@ mod tests {
     }
 
     #[test]
+    fn only_a_client_that_asks_for_a_rehearsal_gets_one() {
+        let rehearsal = of("rehearsal-1", 5, "r1 r2 r3", &[1, 2, 3]);
+        let live = of("1", 1, "r1 r2 r3", &[1, 2, 3]);
+        let (mut new, mut sleeper) = (roster("r1 r2 r3"), roster("r1 r2 r3"));
+        hear_all(&mut sleeper, &live);
+        assert_eq!(hear_all(&mut sleeper, &rehearsal), "1");
+        assert_eq!(hear_all(&mut new, &rehearsal), Expected::LIVE);
+        assert!(new.expected().check_cluster(Some("rehearsal-1")).is_err());
+        assert_eq!(hear_all(&mut new, &live), "1");
+
+        let mut meant = Roster::resume(&addresses("r1 r2 r3"), true, vec![sleeper]);
+        assert_eq!(hear_all(&mut meant, &live), Expected::REHEARSAL);
+        assert!(meant.expected().check_cluster(Some("1")).is_err());
+        assert_eq!(hear_all(&mut meant, &rehearsal), "rehearsal-1");
+    }
+
+    #[test]
     fn a_rehearsal_at_every_configured_address_takes_no_client() {
         let mut roster = roster("r1 r2 r3");
         hear_all(&mut roster, &of("live", 1, "r2 r3", &[4, 5, 6]));
-        let mut roster = Roster::resume(&addresses("r1 r2 r3"), vec![roster]);
+        let mut roster = Roster::resume(&addresses("r1 r2 r3"), false, vec![roster]);
         let rehearsal = of("rehearsal", 5, "r1 r2 r3", &[1, 2, 3]);
         assert_eq!(hear_all(&mut roster, &rehearsal), "live");
         assert_eq!(
@@ -350,7 +388,7 @@ mod tests {
             (1, &addresses("r4 r5 r6"))
         );
 
-        let mut meant = Roster::resume(&addresses("r1 r2"), vec![roster.clone()]);
+        let mut meant = Roster::resume(&addresses("r1 r2"), false, vec![roster.clone()]);
         hear_all(&mut meant, &of("live", 1, "r4 r5", &[4, 5, 6]));
         assert_eq!(hear_all(&mut meant, &rehearsal), "rehearsal");
         assert!(!meant.replaces(&roster));
@@ -431,7 +469,8 @@ mod tests {
     fn a_saved_roster_counts_only_for_a_config_file_that_shares_an_address() {
         let mut saved = roster("r1 r2");
         learn(&mut saved, &[says("r1", (1, 9), &[1, 4])]);
-        let resume = |configured| Roster::resume(&addresses(configured), vec![saved.clone()]);
+        let resume =
+            |configured| Roster::resume(&addresses(configured), false, vec![saved.clone()]);
         assert_eq!(resume("r1 r2"), saved);
         assert_eq!(resume("r2 r3").addresses(), addresses("r2 r3 r1 r4"));
         assert_eq!(resume("spare1"), roster("spare1"));

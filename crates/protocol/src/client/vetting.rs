@@ -15,10 +15,10 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::renewal::{renew_anew, renew_if_due};
+use super::renewal::renew_if_due;
 use super::roster::Roster;
 use super::{Connection, SILENCE};
-use crate::calls::{Call, Heartbeat, ListRevocations, Message, Ping, Revocations};
+use crate::calls::{Call, ForceJoin, Heartbeat, ListRevocations, Message, Ping, Revocations, With};
 use crate::memo::Memo;
 use crate::{
     Caller, Credentials, Error, Expected, Flow, Grpc, Health, Membership, Revoked, Transport, pki,
@@ -54,8 +54,6 @@ struct Enquirer {
     renews: bool,
     /// Why a renewal last failed, so that each cause is logged once.
     unrenewed: Mutex<String>,
-    /// When it last replaced a renewal that the registry had lost.
-    recovered_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 /// A replica that has told of its revocations.
@@ -78,11 +76,14 @@ impl Vetted {
             grpc: dialler()?,
             credentials: connection.identity.clone(),
             revoked,
-            roster: Mutex::new(Roster::resume(&connection.replicas, memo.read())),
+            roster: Mutex::new(Roster::resume(
+                &connection.replicas,
+                connection.rehearsal,
+                memo.read(),
+            )),
             memo,
             renews,
             unrenewed: Mutex::default(),
-            recovered_at: Default::default(),
         };
         Ok(Self {
             enquirer: Arc::new(enquirer),
@@ -162,12 +163,12 @@ impl Transport for Vetted {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
             self.ask_if_due().await;
-            let (grpc, seen) = (&self.enquirer.grpc, self.enquirer.roster().expected());
-            let sent = Instant::now();
-            let reply = match grpc.call_having_seen(seen, address, method, request).await {
-                Err(Error::Denied(cause)) => Err(self.enquirer.appeal(address, cause, sent).await),
-                reply => reply,
-            };
+            let (grpc, mut seen) = (&self.enquirer.grpc, self.enquirer.roster().expected());
+            // An override is for the one replica that the administrator has named.
+            if method == ForceJoin::METHOD && seen.cluster == Expected::LIVE {
+                seen.cluster.clear();
+            }
+            let reply = grpc.call_having_seen(seen, address, method, request).await;
             let (reply, _) = reply.inspect_err(|error| self.ask_if_turned_away(error))?;
             if matches!(method, Ping::METHOD | Heartbeat::METHOD) {
                 self.ask_if_changed(&Health::decode(reply.clone())?);
@@ -209,7 +210,10 @@ impl Enquirer {
     }
 
     async fn contact(self: Arc<Self>, address: String) -> Result<Arc<Contact>, Error> {
-        let (seen, request) = (Expected::default(), ListRevocations {}.encode());
+        let (seen, request) = (
+            Expected::default(),
+            With(ListRevocations {}, self.renews).encode(),
+        );
         let call = (self.grpc).call_having_seen(seen, &address, ListRevocations::METHOD, request);
         let (reply, holder) = call.await?;
         let Revocations { notices, health } = Revocations::decode(reply)?;
@@ -261,23 +265,6 @@ impl Enquirer {
                 tracing::warn!("its certificate has not been renewed: {cause}");
             }
         }
-    }
-
-    /// Turns the denial of a call into a cause to try again, if an earlier key can mend it.
-    async fn appeal(&self, address: &str, cause: String, sent: Instant) -> Error {
-        if !Caller::is_denial(&cause) || self.credentials.forerunner().is_none() {
-            return Error::Denied(cause);
-        }
-        let mut recovered_at = self.recovered_at.lock().await;
-        if *recovered_at < Some(sent) {
-            let (keys, seen) = (self.credentials.clone(), self.roster().expected());
-            match Box::pin(renew_anew(keys, self.revoked.clone(), seen, address)).await {
-                Ok(()) => *recovered_at = Some(Instant::now()),
-                Err(error) if error.downcast_ref().is_some_and(Error::is_transient) => {}
-                Err(_) => return Error::Denied(cause),
-            }
-        }
-        Error::Unavailable(cause)
     }
 
     async fn health_of(&self, contact: Contacting) -> Option<(String, Health)> {

@@ -19,7 +19,7 @@ use tokio_rustls::TlsConnector;
 use super::dates::Dates;
 use super::names::{Names, Resolver};
 use super::socket::{Gauge, Socket, prepare};
-use super::tls::{Keys, Reloading, holder};
+use super::tls::{Reloading, holder};
 use crate::pki::SERVER_NAME;
 use crate::{Caller, Credentials, Error, Expected, Flow, Revoked, Transport};
 
@@ -77,23 +77,8 @@ impl<C: Carrier> Dialler<C> {
     /// A connection whose far end shows no life for `silence` is dropped, with the calls on it.
     /// The next call dials again.
     pub fn new(credentials: &Credentials, silence: Duration) -> Result<Self> {
-        Self::showing(credentials, silence, |keys| keys.client(C::PROTOCOL))
-    }
-
-    /// One that shows the certificate from before the last renewal.
-    pub(crate) fn as_before(credentials: &Credentials, silence: Duration) -> Result<Self> {
-        Self::showing(credentials, silence, |keys| {
-            keys.forerunner()?.client(C::PROTOCOL)
-        })
-    }
-
-    fn showing(
-        credentials: &Credentials,
-        silence: Duration,
-        build: fn(Keys) -> Result<ClientConfig>,
-    ) -> Result<Self> {
         Ok(Self {
-            tls: Reloading::new(credentials, build)?,
+            tls: Reloading::new(credentials, |keys| keys.client(C::PROTOCOL))?,
             names: Names::of(credentials),
             silence,
             revoked: Revoked::default(),

@@ -27,14 +27,18 @@ use rustls::{
 use summary::Digest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::renewed::CallerVerifier;
 use super::tls::{Keys, Reloading, provider};
-use crate::{Caller, Credentials, Error, Transport};
+use crate::{Caller, Credentials, Error, Transport, pki};
 
 const PROTOCOL: &[u8] = b"flexgate-pair-3";
+/// A connection under this name carries at most an identity file, for a copy that couldn't renew.
+const KEYS_PROTOCOL: &[u8] = b"flexgate-keys-1";
+const LOOK_AT_KEYS_EVERY: Duration = Duration::from_secs(10);
 /// Begins an address that is the path of a socket.
 pub const LOCAL: &str = "unix:";
 const PIECE_BYTES: usize = 64 << 10;
@@ -54,6 +58,7 @@ const OTHER_KEYS: &str = "the two copies have different certificates";
 /// One copy's end. Each method has a connection of its own, so that a large call holds up no small one.
 pub struct Link {
     area: String,
+    credentials: Credentials,
     tls: Reloading<Settings>,
     idle: Mutex<BTreeMap<(String, &'static str), Idle>>,
 }
@@ -68,6 +73,7 @@ impl Link {
     pub fn new(credentials: &Credentials) -> Result<Self> {
         Ok(Self {
             area: credentials.holder()?.identity.name,
+            credentials: credentials.clone(),
             tls: Reloading::new(credentials, settings)?,
             idle: Mutex::default(),
         })
@@ -84,7 +90,11 @@ impl Link {
             let tls = self.tls.current();
             let stream = limited(tls.1.accept(stream)).await?;
             let [theirs, own] = passwords(tls.2, stream.get_ref().1)?;
+            let is_for_keys = stream.get_ref().1.alpn_protocol() == Some(KEYS_PROTOCOL);
             let mut stream = greet(Box::new(stream), own, theirs).await?;
+            if is_for_keys {
+                return self.take_keys(receive(&mut stream).await?).await;
+            }
             loop {
                 let request = receive(&mut stream).await?;
                 let is_current = Arc::ptr_eq(&tls, &self.tls.current());
@@ -93,6 +103,45 @@ impl Link {
             }
         };
         listener.for_each(converse).await
+    }
+
+    /// Gives this copy's key to the one at `address` whenever that has failed to renew its own. The
+    /// registry can't tell a copy on an old disk from a thief, but the config file names its address.
+    pub async fn keep_renewed(&self, address: &str) -> Infallible {
+        loop {
+            sleep(LOOK_AT_KEYS_EVERY).await;
+            if let Err(error) = self.offer_keys(address).await {
+                tracing::debug!("the other copy's certificate is unknown: {error:#}");
+            }
+        }
+    }
+
+    async fn offer_keys(&self, address: &str) -> Result<()> {
+        let (tls, keys) = (self.tls.current(), self.credentials.clone());
+        let read = move || anyhow::Ok((keys.holder()?, pki::read_private(&keys.identity())?));
+        let (holder, identity) = spawn_blocking(read).await??;
+        if holder.renewal.is_none() {
+            return Ok(());
+        }
+        let stream = dial(address, &self.area).await?;
+        let connector = tls.0.with_alpn(vec![KEYS_PROTOCOL.into()]);
+        let stream = limited(connector.connect("pair".try_into()?, stream)).await?;
+        let other = super::tls::holder(stream.get_ref().1)?;
+        // That is after it was due to renew, and before anyone is warned.
+        if other.left_at(crate::clock::now()) < other.life() / 3 && other.expires < holder.expires {
+            let [own, theirs] = passwords(tls.2, stream.get_ref().1)?;
+            let mut stream = greet(Box::new(stream), own, theirs).await?;
+            send(&mut stream, identity.as_bytes()).await?;
+        }
+        Ok(())
+    }
+
+    async fn take_keys(&self, identity: Bytes) -> Result<()> {
+        let keys = self.credentials.clone();
+        let adopt = move || pki::Successor::adopt(&keys, str::from_utf8(&identity)?);
+        let until = spawn_blocking(adopt).await??.expires;
+        tracing::info!(%until, "took over the other copy's renewal");
+        Ok(())
     }
 
     async fn exchange(&self, address: &str, method: &'static str, request: &[u8]) -> Result<Bytes> {
@@ -277,7 +326,7 @@ fn settings(keys: Keys) -> Result<Settings> {
         .with_client_cert_verifier(same)
         .with_single_cert(chain, key)?;
     client.alpn_protocols = vec![PROTOCOL.into()];
-    server.alpn_protocols = vec![PROTOCOL.into()];
+    server.alpn_protocols = vec![PROTOCOL.into(), KEYS_PROTOCOL.into()];
     Ok((Arc::new(client).into(), Arc::new(server).into(), secret))
 }
 

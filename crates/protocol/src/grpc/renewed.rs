@@ -13,6 +13,7 @@ use rustls::{
 use webpki::{EndEntityCert, KeyUsage};
 
 use super::tls::provider;
+use crate::pki::Endorser;
 use crate::{Caller, pki};
 
 #[derive(Debug)]
@@ -36,11 +37,18 @@ impl ClientCertVerifier for CallerVerifier {
         signers: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
+        let renewal = Caller::from_certificate(certificate)
+            .ok()
+            .and_then(|it| it.renewal);
+        if let Some(Endorser { holder, der }) = renewal.as_ref().and_then(|it| it.endorser.as_ref())
+            && holder.renewal.is_none()
+        {
+            let then = UnixTime::since_unix_epoch(holder.issued.as_duration().unsigned_abs());
+            self.usual.verify_client_cert(der, &[], then)?;
+        }
         // This takes a renewal too, if 0.4.0 certified its signer.
         let usual = self.usual.verify_client_cert(certificate, signers, now);
-        let is_renewal =
-            || Caller::from_certificate(certificate).is_ok_and(|it| it.renewal.is_some());
-        if usual.is_ok() || !is_renewal() {
+        if usual.is_ok() || renewal.is_none() {
             return usual;
         }
         let (roots, purpose) = (&self.roots.roots, KeyUsage::required(pki::PURPOSE_DER));

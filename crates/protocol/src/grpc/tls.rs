@@ -96,15 +96,6 @@ impl Keys {
         }
     }
 
-    /// Those that these are a renewal of.
-    pub fn forerunner(self) -> Result<Self> {
-        let file = self
-            .credentials
-            .forerunner()
-            .context("it has no earlier key")?;
-        Self::read(&self.credentials, &file)
-    }
-
     fn read(credentials: &Credentials, identity: &Path) -> Result<Self> {
         let identity = pki::read_private(identity)?;
         let authority = pki::read(&credentials.authority())?;

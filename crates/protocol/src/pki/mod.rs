@@ -3,6 +3,7 @@
 //! A private key never leaves the folder that made it: [`request`] there, [`Authority::sign`] at
 //! the authority, then [`accept`] back there. Rotation is the same three steps.
 
+mod endorsement;
 mod renewal;
 mod revocation;
 
@@ -23,6 +24,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
 use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
 
+pub use endorsement::Endorser;
+pub(crate) use endorsement::endorser_of;
 pub(crate) use renewal::PURPOSE_DER;
 pub use renewal::{Renewal, Successor, can_asker_verify, renew};
 pub use revocation::read_notice;
@@ -131,14 +134,13 @@ impl Authority {
             !life.is_zero() && life <= DAY * AUTHORITY_VALID_DAYS,
             "a certificate lasts from a minute to {AUTHORITY_VALID_DAYS} days"
         );
-        let mut params = subject(identity, life)?;
+        let (mut params, serial) = (subject(identity, life)?, self.new_serial(identity)?);
+        params.serial_number = Some(SerialNumber::from_slice(&serial.to_be_bytes()));
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if identity.role == Role::Replica {
             let usages = &mut params.extended_key_usages;
             usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             // By requiring the second name, a client that can't see certificates can pin this one.
-            let serial: u128 = rand::random();
-            params.serial_number = Some(SerialNumber::from_slice(&serial.to_be_bytes()));
             for name in [SERVER_NAME.into(), format!("{serial:x}.{SERVER_NAME}")] {
                 let name = rcgen::SanType::DnsName(name.try_into()?);
                 params.subject_alt_names.push(name);

@@ -18,6 +18,7 @@ use summary::Digest;
 use x509_parser::prelude::{FromDer, X509Certificate};
 use x509_parser::x509::X509Name;
 
+use super::endorsement::{Endorser, carry_over, endorse};
 use super::{
     Authority, BACKDATED, DEFAULT_LIFE, PRIVATE, blocks, certifies, decode, is_signed, new_key,
     read, read_key, read_request, request_for, subject, system_time, write,
@@ -32,6 +33,9 @@ const ORIGIN: [u64; 4] = [2, 5, 4, 46];
 const PURPOSE: [u64; 3] = [2, 25, 6_129_483_170_592_837_461];
 pub(crate) const PURPOSE_DER: &[u8] = &[105, 213, 136, 147, 142, 253, 255, 175, 158, 85];
 
+/// How long before its end someone is told of a certificate that nothing renews.
+const NOTICE: Duration = Duration::from_hours(30 * 24);
+
 /// More than a renewal writes.
 const ROOM_BYTES: usize = 16 << 10;
 
@@ -43,6 +47,17 @@ pub struct Renewal {
     pub digest: Digest,
     /// The end of the authority's own.
     first_end: Timestamp,
+    #[serde(skip)]
+    pub endorser: Option<Endorser>,
+}
+
+impl Renewal {
+    /// Whether its holder has signed for it, with a key that is beyond doubt.
+    pub fn is_endorsed(&self, is_recorded: impl Fn(Digest) -> bool) -> bool {
+        let stands =
+            |it: &Endorser| (it.holder.renewal.as_ref()).is_none_or(|it| is_recorded(it.digest));
+        self.endorser.as_ref().is_some_and(stands)
+    }
 }
 
 impl Caller {
@@ -67,14 +82,16 @@ impl Caller {
         self.is_renewable() && self.left_at(now) < self.life() / 2
     }
 
-    /// Whether someone should be told that it will end.
-    pub fn is_ending(&self, now: Timestamp) -> bool {
-        const NOTICE: Duration = Duration::from_hours(30 * 24);
-        let is_overdue = self.renewal.is_none() || self.left_at(now) < self.life() / 4;
-        is_overdue && self.left_at(now) < NOTICE
+    pub fn ends_soon(&self, now: Timestamp) -> bool {
+        self.left_at(now) < NOTICE
     }
 
-    fn left_at(&self, now: Timestamp) -> Duration {
+    /// Whether a process that renews it should have done so by now. Some can never be renewed.
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        !self.is_renewable() || self.left_at(now) < self.life() / 4
+    }
+
+    pub(crate) fn left_at(&self, now: Timestamp) -> Duration {
         self.expires
             .duration_since(now)
             .try_into()
@@ -99,6 +116,7 @@ impl Caller {
                 signer,
                 digest,
                 first_end,
+                endorser: None,
             })),
             ..first
         })
@@ -173,11 +191,18 @@ pub fn renew(
     let issuer = Issuer::from_ca_cert_pem(&renewer, own_key)?;
     let mut params = naming_origin(caller, until)?;
     (params.extended_key_usages).push(ExtendedKeyUsagePurpose::ClientAuth);
+    (params.custom_extensions).extend(carry_over(request)?);
     let signed = params.signed_by(&key, &issuer)?;
-    Ok((
-        signed.pem() + &renewer,
-        Caller::from_certificate(signed.der())?,
-    ))
+    let holder = Caller::from_certificate(signed.der())?;
+    let endorser = holder.renewal.as_ref().and_then(|it| it.endorser.as_ref());
+    if let Some(first) = endorser.filter(|it| it.holder.renewal.is_none()) {
+        let authority = decode(&read(&replica.authority())?)?;
+        ensure!(
+            is_signed(&first.der, &authority)?,
+            "the authority didn't certify its first key"
+        );
+    }
+    Ok((signed.pem() + &renewer, holder))
 }
 
 /// Whether the program that made a request can verify the answer, as an area's other copy must.
@@ -210,23 +235,26 @@ impl Successor {
         let (replaces, key) = (credentials.holder()?, new_key()?);
         Ok(Self {
             credentials: credentials.clone(),
-            request: request_for(&replaces.identity, &key)?,
+            request: request_for(&replaces.identity, &key)? + &endorse(credentials, &key)?,
             replaces,
             key,
         })
     }
 
+    /// Takes over the key and the renewal in the identity file of an area's other copy.
+    pub(crate) fn adopt(credentials: &Credentials, identity: &str) -> Result<Caller> {
+        let answer = identity
+            .find("-----BEGIN CERTIFICATE")
+            .context("it has no certificate")?;
+        let successor = Self {
+            key: KeyPair::from_pem(identity)?,
+            ..Self::new(credentials)?
+        };
+        successor.install(&identity[answer..])
+    }
+
     /// A wrong answer must not cost the key that works.
     pub fn install(&self, answer: &str) -> Result<Caller> {
-        self.put(answer, true)
-    }
-
-    /// In place of a renewal that the registry has lost, which can vouch for no other.
-    pub(crate) fn install_anew(&self, answer: &str) -> Result<Caller> {
-        self.put(answer, false)
-    }
-
-    fn put(&self, answer: &str, keeps_old: bool) -> Result<Caller> {
         let [certificate, renewer] = blocks(answer)[..] else {
             anyhow::bail!("it should hold a certificate, followed by its signer's");
         };
@@ -248,13 +276,13 @@ impl Successor {
             self.credentials.holder()? == *old,
             "another certificate has been installed meanwhile"
         );
-        let replaced = read(&self.credentials.identity())?;
-        if keeps_old {
-            write(&self.credentials.previous_identity(), &replaced, PRIVATE)?;
-        }
-        // An area's two copies know each other by it.
-        if old.renewal.is_none() && old.identity.role == Role::Area {
-            write(&self.credentials.first_identity(), replaced, PRIVATE)?;
+        // It endorses every later key, and an area's two copies know each other by it.
+        let (oldest, first) = (
+            self.credentials.oldest_identity()?,
+            self.credentials.first_identity(),
+        );
+        if oldest != first {
+            write(&first, read(&oldest)?, PRIVATE)?;
         }
         let identity = format!("{}{certificate}\n{renewer}\n", self.key.serialize_pem());
         write(&self.credentials.identity(), identity, PRIVATE)?;

@@ -3,11 +3,12 @@
 //! The registry refuses revoked callers, but only clients can refuse a revoked replica. They can't
 //! take a replica's word for it, or a stolen key could revoke all the others.
 
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use ledger::{Revoke, RevokeAll};
+use ledger::{RANDOM_SERIAL_BITS, Revoke, RevokeAll, Sweep, serials_aware_of};
 use rcgen::{
     CertificateRevocationListParams, CrlDistributionPoint, CrlIssuingDistributionPoint,
     KeyIdMethod, RevokedCertParams, SerialNumber,
@@ -17,11 +18,12 @@ use rustls::pki_types::pem::PemObject;
 use x509_parser::extensions::{DistributionPointName, GeneralName, ParsedExtension};
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
-use super::{AUTHORITY_VALID_DAYS, Authority, DAY, decode, read, system_time};
+use super::{AUTHORITY_VALID_DAYS, Authority, DAY, PUBLIC, decode, read, system_time, write};
 use crate::{Caller, Credentials, Identity, Revoked, Role};
 
 /// A list can name only serial numbers, so one for a whole replica says so as its distribution
-/// point: this, the replica's name in hex, a colon, and any serial number that is spared.
+/// point: this, the replica's name in hex, a colon, and any serial number that is spared. A sweep
+/// ends at its next update, and its number is the least serial number that knows of it.
 const WHOLE_REPLICA: &str = "flexgate:replica:";
 
 impl Authority {
@@ -46,8 +48,42 @@ impl Authority {
         })
     }
 
+    /// Notes the order, so that the identity's later certificates show that they are. Returns how far
+    /// it should reach among those that don't: a rotation only to those that are valid by now.
+    pub fn note_revocation(&self, order: &RevokeAll) -> Result<Timestamp> {
+        let (identity, at) = (order.identity.parse()?, order.issued_before);
+        let latest = self.last_revocation(&identity)?.map_or(at, |it| it.max(at));
+        write(
+            &self.note_of(&identity),
+            format!("{latest} {identity}\n"),
+            PUBLIC,
+        )?;
+        Ok(at + DAY * order.keep.as_ref().map_or(AUTHORITY_VALID_DAYS, |_| 1))
+    }
+
+    pub(super) fn new_serial(&self, identity: &Identity) -> Result<u128> {
+        let random: u128 = rand::random();
+        let aware = |it| serials_aware_of(it).start + random % (1 << RANDOM_SERIAL_BITS);
+        Ok(self.last_revocation(identity)?.map_or(random, aware))
+    }
+
+    fn last_revocation(&self, identity: &Identity) -> Result<Option<Timestamp>> {
+        let file = self.note_of(identity);
+        if !file.try_exists()? {
+            return Ok(None);
+        }
+        let time = read(&file)?.split(' ').next().unwrap_or_default().parse();
+        time.map(Some).with_context(|| file.display().to_string())
+    }
+
+    fn note_of(&self, identity: &Identity) -> PathBuf {
+        let name = summary::Digest::of(identity.to_string().as_bytes());
+        self.folder.join(format!("revoked/{name}"))
+    }
+
     /// The notice for an order that revokes all of a replica's certificates.
-    pub fn notice_of(&self, order: &RevokeAll) -> Result<Option<String>> {
+    pub fn notice_of(&self, sweep: &Sweep) -> Result<Option<String>> {
+        let order = &sweep.order;
         let Identity { role, name } = order.identity.parse()?;
         if role != Role::Replica {
             return Ok(None);
@@ -55,6 +91,11 @@ impl Authority {
         let keep = order.keep.as_deref().unwrap_or_default();
         let uris = vec![format!("{WHOLE_REPLICA}{}:{keep}", hex::encode(name))];
         let mut list = empty_list(system_time(order.issued_before)?);
+        if let Some(until) = sweep.unaware_before {
+            let least = serials_aware_of(order.issued_before).start;
+            list.crl_number = SerialNumber::from_slice(&least.to_be_bytes());
+            list.next_update = system_time(until)?.into();
+        }
         list.issuing_distribution_point = Some(CrlIssuingDistributionPoint {
             distribution_point: CrlDistributionPoint { uris },
             scope: None,
@@ -87,13 +128,22 @@ pub fn read_notice(credentials: &Credentials, notice: &str, revoked: &Revoked) -
     }
     if let Some((name, keep)) = whole_replica(&list) {
         let name = String::from_utf8(hex::decode(name)?)?;
-        revoked.insert_all(&RevokeAll {
+        let order = RevokeAll {
             identity: Identity::new(Role::Replica, name).to_string(),
             issued_before: Timestamp::from_second(list.last_update().timestamp())?,
             keep: (!keep.is_empty()).then(|| keep.to_owned()),
             keep_issued: None,
             note: String::new(),
             notice: None,
+        };
+        let least = serials_aware_of(order.issued_before).start.into();
+        let until = list
+            .next_update()
+            .filter(|_| list.crl_number() == Some(&least));
+        let until = until.map(|it| Timestamp::from_second(it.timestamp()));
+        revoked.insert_all(Sweep {
+            order,
+            unaware_before: until.transpose()?,
         });
     }
     Ok(())

@@ -123,6 +123,7 @@ impl Site {
             identity: self.issue(role, name)?,
             history: None,
             sync_history: false,
+            rehearsal: false,
         })
     }
 

@@ -26,7 +26,8 @@ impl Visit<'_> {
         self.check_certificate()?;
         let identity = &self.caller.identity;
         // `status` asks with a scheduler's certificate too, perhaps because that has died.
-        let is_alive = alarms.is_some() && identity.role == Role::Scheduler;
+        let is_alive =
+            alarms.is_some() && identity.role == Role::Scheduler && self.is_vouched_for();
         let scheduler = is_alive.then_some(&*identity.name);
         let schedulers = self.replica.peek(|ledger| {
             let last = ledger.last_ended().and_then(|it| it.schedule.as_ref());
@@ -65,7 +66,13 @@ impl Visit<'_> {
     }
 
     /// Any caller may have these, since a client needs them before it can trust a replica.
-    pub async fn list_revocations(self, _: ListRevocations) -> Result<Revocations, Error> {
+    pub async fn list_revocations(
+        self,
+        With(_, renews): With<ListRevocations, bool>,
+    ) -> Result<Revocations, Error> {
+        if renews {
+            self.replica.vitals.endings.note_renewer(self.caller);
+        }
         let notices = self.replica.revoked.notices();
         let health = Some(self.replica.vitals.health_with_every_address());
         Ok(Revocations { notices, health })

@@ -36,6 +36,10 @@ impl Visit<'_> {
         }
         let renewal = holder.renewal.as_ref().expect("a replica signed it");
         let replaces = self.caller.renewal.as_ref().map(|it| it.digest);
+        let is_recorded = |old| self.replica.peek(|it| it.has_renewal(&holder.serial, old));
+        if !replaces.is_none_or(is_recorded) && !self.is_endorsed(renewal) {
+            return Err(self.caller.denial_as_unrecorded());
+        }
         let renew = Certify::Renew(self.describe(&holder, renewal)?, replaces);
         self.commit(renew, Command::Certify).await?;
         Ok(Certified { certificates })
@@ -66,24 +70,61 @@ impl Visit<'_> {
         Ok(())
     }
 
-    /// Any replica's key can sign a renewal, so only the log shows that the registry did.
+    /// Any replica's key can sign a renewal, so only the log, or its holder's first key, shows that it is true.
     async fn note_use(self, renewal: &Renewal) -> Result<(), Error> {
+        if self.is_tolerated(renewal) {
+            return Ok(());
+        }
         self.check_holder().await?;
         let (serial, now) = (&self.caller.serial, self.replica.clock.agreed());
-        if self.replica.peek(|it| it.is_in_use(serial, renewal.digest)) {
+        if self.replica.peek(|it| it.is_in_use(serial, renewal.digest))
+            || self.is_tolerated(renewal)
+        {
             return Ok(());
         }
         let used = self.describe(self.caller, renewal)?;
-        let stands = |ledger: &Ledger| {
-            ledger.has_renewal(serial, renewal.digest)
-                || (now < renewal.signer.expires && ledger.may_have_lost(&used, now))
-        };
-        if !self.replica.peek(stands) {
+        let command = if self
+            .replica
+            .peek(|it| it.has_renewal(serial, renewal.digest))
+        {
+            Certify::Use(used)
+        } else if self.is_endorsed(renewal) && self.replica.peek(|it| it.may_have_lost(&used, now))
+        {
+            Certify::Recall(used)
+        } else if self.is_by_a_member(renewal)
+            && self.replica.peek(|it| it.may_tolerate(&used, now))
+        {
+            Certify::Tolerate(used)
+        } else {
             return Err(self.caller.denial_as_unrecorded());
-        }
-        self.commit(Certify::Use(used), Command::Certify)
-            .await
-            .map(drop)
+        };
+        self.commit(command, Command::Certify).await.map(drop)
+    }
+
+    /// By this replica's own state, for a call that can't wait for a leader.
+    pub fn is_vouched_for(self) -> bool {
+        self.caller.renewal.as_ref().is_none_or(|it| {
+            self.replica
+                .peek(|ledger| ledger.has_renewal(&self.caller.serial, it.digest))
+                || self.is_endorsed(it)
+                || self.is_tolerated(it)
+        })
+    }
+
+    fn is_endorsed(self, renewal: &Renewal) -> bool {
+        let serial = &self.caller.serial;
+        renewal.is_endorsed(|digest| self.replica.peek(|it| it.has_renewal(serial, digest)))
+    }
+
+    fn is_tolerated(self, renewal: &Renewal) -> bool {
+        self.replica.peek(|it| it.tolerates(renewal.digest)) && self.is_by_a_member(renewal)
+    }
+
+    /// Such a key could as well write the log.
+    fn is_by_a_member(self, Renewal { signer, .. }: &Renewal) -> bool {
+        let mut members = self.replica.node.log.addresses().into_keys();
+        self.replica.clock.agreed() < signer.expires
+            && members.any(|id| id.to_string() == signer.identity.name)
     }
 
     /// An operator that has sold all its areas still needs a certificate, for its statements.

@@ -1,8 +1,8 @@
 //! An administrator's revocations. One that could match no certificate is refused.
 
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Command, Ledger, Revoke, RevokeAll};
-use protocol::calls::Done;
+use ledger::{Command, Ledger, Revoke, RevokeAll, Sweep};
+use protocol::calls::{Done, With};
 use protocol::{Error, Identity, read_serial};
 
 use super::Visit;
@@ -18,7 +18,10 @@ impl Visit<'_> {
         self.commit(order, Command::Revoke).await
     }
 
-    pub async fn revoke_all(self, mut order: RevokeAll) -> Result<Done, Error> {
+    pub async fn revoke_all(
+        self,
+        With(mut order, unaware_before): With<RevokeAll, Option<Timestamp>>,
+    ) -> Result<Done, Error> {
         order.identity.parse::<Identity>().map_err(Error::invalid)?;
         order.keep = order.keep.as_deref().map(read_serial).transpose()?;
         let now = self.replica.clock.agreed();
@@ -32,7 +35,11 @@ impl Visit<'_> {
         let mut early = self.read(|ledger| Ok(early(ledger))).await?;
         // Its own caller's goes last.
         early.sort_by_key(|it| *it == self.caller.serial);
-        self.commit(order.clone(), Command::RevokeAll).await?;
+        let sweep = Sweep {
+            order: order.clone(),
+            unaware_before,
+        };
+        self.commit(sweep, Command::Sweep).await?;
         for serial in early
             .into_iter()
             .filter(|it| order.keep.as_ref() != Some(it))

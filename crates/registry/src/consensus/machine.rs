@@ -135,7 +135,7 @@ impl Machine {
                 let mut records = Vec::new();
                 let revokes = matches!(
                     proposal.0.command,
-                    Command::Revoke(_) | Command::RevokeAll(_)
+                    Command::Revoke(_) | Command::RevokeAll(_) | Command::Sweep(_)
                 );
                 let outcome = state.ledger.apply(proposal.0, &mut records);
                 if revokes {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use protocol::Expected;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
@@ -34,7 +35,8 @@ impl Name {
 )]
 pub struct ClusterId {
     pub name: Name,
-    /// Drawn when the cluster was formed, or 0 if an earlier release formed it.
+    /// Drawn when the cluster was formed, or 0 if an earlier release formed it. Only a rehearsal's is
+    /// otherwise even.
     draw: u64,
 }
 
@@ -46,7 +48,14 @@ impl ClusterId {
 
     /// Each replica is restored by itself, so this can't be drawn.
     pub fn of_a_rehearsal(self) -> Self {
-        Self::minted(Name::hash(&self.name.0.to_le_bytes()), self.draw)
+        Self {
+            name: Name::hash(&self.name.0.to_le_bytes()),
+            draw: (self.draw | 2) & !1,
+        }
+    }
+
+    fn is_rehearsal(self) -> bool {
+        self.is_minted() && self.draw.is_multiple_of(2)
     }
 
     pub fn is_minted(self) -> bool {
@@ -67,6 +76,9 @@ impl From<Name> for ClusterId {
 
 impl fmt::Display for ClusterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_rehearsal() {
+            write!(f, "{}-", Expected::REHEARSAL)?;
+        }
         write!(f, "{:016x}", self.name.0 as u64 ^ self.draw)
     }
 }

@@ -129,6 +129,7 @@ impl Exchange {
             identity,
             history: None,
             sync_history: false,
+            rehearsal: false,
         };
         let client = Client::connect(&connection).unwrap();
         client.giving_up_after(Duration::from_secs(60))

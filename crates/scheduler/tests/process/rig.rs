@@ -169,6 +169,7 @@ impl Rig {
                 .unwrap(),
             history: None,
             sync_history: false,
+            rehearsal: false,
         }
     }
 }

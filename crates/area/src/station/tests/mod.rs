@@ -110,6 +110,7 @@ impl Rig {
             identity: Credentials("unused".into()),
             history: None,
             sync_history: false,
+            rehearsal: false,
         };
         let mut config = Config::new(folder.path().into(), folder.path().join("state"), registry);
         config.archive = Some(folder.path().join("archive"));

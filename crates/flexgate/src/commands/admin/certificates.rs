@@ -4,11 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
-use ledger::{RevokeAll, SetStanding, Standing};
+use ledger::{RevokeAll, SetStanding, Standing, Sweep};
+use protocol::calls::With;
 use protocol::pki::{self, Authority};
 use protocol::{Caller, Client, Connection, Credentials, Grpc, Identity, Role};
 
@@ -173,7 +174,7 @@ impl Revocation {
             let mut rest = all_until_now(identity, note).await?;
             rest.keep = kept.as_ref().map(|it| it.serial.clone());
             rest.keep_issued = kept.as_ref().map(|it| it.issued);
-            rest.notice = authority.notice_of(&rest)?;
+            let rest = sweep(&authority, rest)?;
             // Nothing may be revoked until the registry accepts the one to keep. Replicas of an
             // earlier release don't know this call, and still take the others.
             let sent = match kept {
@@ -196,6 +197,10 @@ impl Revocation {
                 Some(outcome) => outcome?,
                 None => client.call(rest).await?,
             };
+            println!(
+                "sign its next certificate with {}, or a copy made from now on",
+                self.ca.display()
+            );
             // A misspelt name must not pass for a success.
             ensure!(
                 is_known,
@@ -206,6 +211,25 @@ impl Revocation {
             Ok(())
         })
     }
+}
+
+/// A folder that can't be written must not hold up a revocation.
+fn sweep(authority: &Authority, order: RevokeAll) -> Result<With<RevokeAll, Option<Timestamp>>> {
+    let reach = authority.note_revocation(&order).inspect_err(|error| {
+        eprintln!("it will miss any certificate that is dated ahead and not on record: {error:#}");
+    });
+    let sweep = Sweep {
+        order,
+        unaware_before: reach.ok(),
+    };
+    let notice = authority.notice_of(&sweep)?;
+    Ok(With(
+        RevokeAll {
+            notice,
+            ..sweep.order
+        },
+        sweep.unaware_before,
+    ))
 }
 
 async fn put_on_fallback(client: &Client, area: &str, note: &str) -> Result<()> {
