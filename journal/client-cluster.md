@@ -17,7 +17,14 @@ with no rival in sight, the choice is kept beside the key. Until then the earlie
 | **Also let go when another cluster serves at most members' addresses, and none of its own answers** | Chosen. A rehearsal runs where members *were* |
 | Put the identity in each config | 380 edits, and a new step for every operator |
 
-A client that slept while most replicas were replaced can't tell a rehearsal on the old machines from a cluster that was formed again. Nor can a new client with such a config.
+A client that slept while most replicas were replaced could not tell a rehearsal on the old machines from a cluster that was formed again. Nor could a new client with such a config.
+So a rehearsal's identity now says what it is.
+
+| a client takes a rehearsal | why not, or why |
+| --- | --- |
+| If it is at every configured address | An old config, whose three machines all rehearse, is the very config that the rehearsal's own clients have |
+| If no configured address was ever a member's | Snapshots keep no former addresses, and a client may come through a gateway |
+| **If its config says `rehearsal = true`** | Chosen. Such a client in turn takes no live cluster. `force-join` needs no such line, since it names its replica |
 
 ## Members that move
 

@@ -35,7 +35,7 @@ The authorities that exist also forbid any intermediate, by their path length. r
 
 At first a record was needed only once its signer was revoked, so that a lagging or restored replica refused no honest area. That let a retired replica's key make any client, and a copied key renew itself for ever.
 
-A replica now catches up before it judges a renewal that it doesn't know, and logs each one's first use. One that a restore lost is taken in again for 30 days, if it is dated before that restore.
+A replica now catches up before it judges a renewal that it doesn't know, and logs each one's first use.
 
 | against a copied key | why not, or why |
 | --- | --- |
@@ -51,11 +51,29 @@ It does let a caller name the purpose that a whole chain must have, so signers h
 
 ## A lost renewal
 
-A restore can lose a renewal whose signer has since been revoked. Only the chosen design was built.
+A restore can lose a renewal whose signer has since been revoked.
 
 | option | why not, or why |
 | --- | --- |
 | Take it in though its signer is revoked | A stolen replica's key could make any client for 30 days |
 | Start the clients before repeating the revocations | Stolen keys work meanwhile, and a client that is down is still locked out |
 | Go back to the earlier key when denied | One false denial, as from a rehearsal, would end the true line |
-| **Show the earlier key, and renew again** | Chosen. A thief of a replica lacks that key, a revocation covers both, and a cluster that has the line refuses a second |
+| Take it in for 30 days, unless its signer is revoked | Built, and replaced. A replica's key could make a client that outlasted its revocation |
+| Show the earlier key, and renew again | Built, and replaced. That key may have ended, or be lost too, and a pair's second copy was refused a line |
+| **Let the renewal carry its holder's endorsement** | Chosen. The client signs each new key with the one that the authority certified, which no replica has. Any TLS client can then show it, with no call of its own |
+
+0.4.0 kept only an area's first key. Another client's oldest is then a renewal, which endorses if the log has it.
+A lost renewal with no endorsement is tolerated while its signer is a member with a valid certificate, since that key could as well write the log. It is never recorded.
+
+## Certificates that are dated ahead
+
+Take two certificates from a copy of the authority's folder: one signed a minute before a revocation by a clock an hour fast, and one signed 59 minutes after it by a right clock. They can have the same bytes.
+So either both stand or neither does.
+
+| option | why not, or why |
+| --- | --- |
+| Refuse a certificate until its date | It works an hour later |
+| Revoke those that the registry has seen early | Built, and kept for orders through the API. It misses an unused one |
+| **Revoke both, and mark the true replacement** | Chosen. `revoke` notes its time in the folder, and later serial numbers carry it. Log entries and notices already have the serial number |
+
+A rotation is routine, and two administrators may each have a folder. So `--keep` reaches only a day ahead, which covers every certificate that is valid by then.
