@@ -22,14 +22,14 @@ pub mod web;
 mod wire;
 
 pub use calls::{Health, Member, Span, Submission};
-pub use client::{Client, Connection, History, Session, Survey};
+pub use client::{Client, Connection, History, Session, Survey, Vetted};
 pub use error::Error;
 pub use grpc::{Grpc, Resolver, Trunk, pair, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};
 pub use membership::{Expected, Membership};
 pub use revoked::Revoked;
 pub use room::Room;
-pub use transport::{Admission, Flow, Handler, Transport};
+pub use transport::{Admission, Answer, Flow, Handler, Transport};
 
 #[allow(clippy::large_enum_variant)]
 mod pb {

@@ -37,7 +37,7 @@ impl Memo {
             change(&mut after);
             match after == before {
                 true => Ok(()),
-                false => pki::write_private(&self.0, &serde_json::to_vec_pretty(&after)?),
+                false => pki::write(&self.0, serde_json::to_vec_pretty(&after)?, pki::PRIVATE),
             }
         };
         if let Err(error) = save() {

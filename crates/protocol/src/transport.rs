@@ -1,11 +1,16 @@
 //! The two ends of a call, with no sockets in sight.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use jiff::Timestamp;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{Caller, Error, Expected};
+
+/// A reply, and whose it is if a certificate has shown that.
+pub type Answer = (Bytes, Option<Arc<Caller>>);
 
 /// Makes one attempt at a call. It may hang; dropping the future abandons the attempt.
 pub trait Transport: Send + Sync + 'static {
@@ -26,6 +31,17 @@ pub trait Transport: Send + Sync + 'static {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         self.call(address, method, request)
+    }
+
+    /// As [`Self::call`], but a replica turns it away unless it is as `expected`.
+    fn call_expecting<'a>(
+        &'a self,
+        _expected: Expected,
+        address: &'a str,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Answer, Error>> {
+        Box::pin(async move { Ok((self.call(address, method, request).await?, None)) })
     }
 
     /// What has crossed the connection to `address`, if there is one.

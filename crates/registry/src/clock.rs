@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use jiff::Timestamp;
+use protocol::Credentials;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -55,6 +56,8 @@ pub struct Clock {
     pub own: Arc<WallClock>,
     /// When the cycle opened that its log had at the start. [`FirstTime`] judges certificates by it.
     pub last_logged: OnceLock<Timestamp>,
+    /// The replica's own, if it has any.
+    pub keys: OnceLock<Credentials>,
     agreed: Mutex<Reading>,
     /// When another replica last told its time, or there was none to ask.
     compared: Mutex<Option<Instant>>,
@@ -69,6 +72,7 @@ impl Clock {
         Self {
             own,
             last_logged: OnceLock::new(),
+            keys: OnceLock::new(),
             agreed,
             compared,
             is_doubtful: true.into(),
@@ -125,7 +129,15 @@ impl Clock {
         let is_alone = is_only_voter || calls.is_empty();
         let answers: Vec<_> = calls.filter_map(std::future::ready).take(2).collect().await;
         let own = Reading::of((self.own)());
-        let stand_in = if is_alone { own } else { *self.reading() };
+        let last = *self.reading();
+        let stand_in = match answers[..] {
+            _ if is_alone => own,
+            // The other has just accepted this replica's certificate, so that breaks a tie.
+            [only] if self.is_doubtful() && self.has_expired(last) && !self.has_expired(only) => {
+                only
+            }
+            _ => last,
+        };
         let other = |index| answers.get(index).copied().unwrap_or(stand_in);
         let mut times = [own, other(0), other(1)].map(Reading::now);
         times.sort_unstable();
@@ -135,8 +147,13 @@ impl Clock {
             let agrees =
                 |it: &Reading| it.now().duration_since(times[1]).unsigned_abs() < AGREEMENT;
             self.is_doubtful
-                .store(!is_alone && !answers.iter().any(agrees), Relaxed);
+                .store(!is_only_voter && !answers.iter().any(agrees), Relaxed);
         }
+    }
+
+    fn has_expired(&self, by: Reading) -> bool {
+        let holder = self.keys.get().and_then(|it| it.holder().ok());
+        holder.is_some_and(|it| it.expires < by.now())
     }
 
     fn compared(&self) -> MutexGuard<'_, Option<Instant>> {

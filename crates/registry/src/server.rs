@@ -86,6 +86,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         retention,
     })
     .await?;
+    replica.clock.keys.get_or_init(|| config.identity.clone());
     clock.get_or_init(|| replica.clock.clone());
     if let Some(address) = config.metrics {
         let given_up = config.payloads_given_up.unwrap_or(0);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use protocol::{Caller, Error, Transport};
+use protocol::{Answer, Caller, Error, Expected, Transport};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::oneshot;
@@ -25,6 +25,7 @@ pub struct Arrival {
     pub from: String,
     pub to: String,
     pub caller: Caller,
+    pub expected: Expected,
     pub method: &'static str,
     pub body: Bytes,
 }
@@ -198,6 +199,29 @@ struct Socket(SharedNetwork, Caller, String);
 
 impl Transport for Socket {
     fn call<'a>(&'a self, to: &'a str, method: &'static str, body: Bytes) -> BoxFuture<'a, Reply> {
+        self.send(Expected::default(), to, method, body)
+    }
+
+    fn call_expecting<'a>(
+        &'a self,
+        expected: Expected,
+        to: &'a str,
+        method: &'static str,
+        body: Bytes,
+    ) -> BoxFuture<'a, Result<Answer, Error>> {
+        let reply = self.send(expected, to, method, body);
+        reply.map(|it| Ok((it?, None))).boxed()
+    }
+}
+
+impl Socket {
+    fn send(
+        &self,
+        expected: Expected,
+        to: &str,
+        method: &'static str,
+        body: Bytes,
+    ) -> BoxFuture<'static, Reply> {
         let (from, to) = (self.2.clone(), to.to_owned());
         let (reply, answer) = oneshot::channel();
         let mut network = self.0.lock();
@@ -207,6 +231,7 @@ impl Transport for Socket {
             from: from.clone(),
             to: to.clone(),
             caller: self.1.clone(),
+            expected,
             method,
             body,
         };

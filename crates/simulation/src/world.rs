@@ -117,6 +117,9 @@ pub(crate) struct Running {
 /// A simulated exchange. Its processes are `registry-N`, `scheduler-N` and `aN`.
 pub struct World {
     pub random: ChaCha8Rng,
+    /// With these in its config, a new client finds the members as a real one does. Otherwise it calls
+    /// every machine, and names no cluster.
+    pub clients_list: Option<Vec<String>>,
     pub(crate) network: SharedNetwork,
     pub(crate) machines: BTreeMap<String, Machine>,
     pub(crate) sites: BTreeMap<String, BoxSite>,
@@ -169,6 +172,7 @@ impl World {
                 reserve_bytes: RESERVE_BYTES,
             },
             random,
+            clients_list: None,
         }
     }
 
@@ -193,6 +197,10 @@ impl World {
             name,
             Caller::simulated(Identity::new(role, identity_on(name))),
         );
+        if let Some(listed) = self.clients_list.clone() {
+            let vetted = Arc::new(protocol::Vetted::over(socket, &listed));
+            return Client::new(vetted, listed, Some(history), seed);
+        }
         let addresses = (1..=self.replicas + 1).map(replica_name).collect();
         Client::new(socket, addresses, Some(history), seed)
     }
@@ -534,6 +542,7 @@ impl World {
             call,
             to,
             caller,
+            expected,
             method,
             body,
             ..
@@ -556,7 +565,7 @@ impl World {
         let (server, network) = (running.server.clone(), self.network.clone());
         let handler = running.process.spawn(async move {
             let (_, front) = server.get().expect("it was checked on arrival");
-            let reply = match front.admit(&caller, method) {
+            let reply = match (front.check(&expected)).and_then(|()| front.admit(&caller, method)) {
                 Ok(_admission) => front.handle(&caller, method, body).await,
                 Err(error) => Err(error),
             };

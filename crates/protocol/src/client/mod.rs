@@ -34,7 +34,7 @@ pub use survey::Survey;
 use crate::calls::{Call, Message, Offer, With};
 use crate::{Credentials, Error, Transport};
 use retry::Replicas;
-use vetting::Vetted;
+pub use vetting::Vetted;
 
 /// Generous, since pings already move calls away from a silent replica.
 const SILENCE: Duration = Duration::from_secs(6);

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use crate::calls::{Call, Certified, Message, Renew};
 use crate::pki::Successor;
-use crate::{Credentials, Expected, Grpc};
+use crate::{Credentials, Expected, Transport};
 
 /// How long each replica has.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// Does nothing until the certificate is due. The replicas check that by their own time.
 pub async fn renew_if_due(
     credentials: Credentials,
-    grpc: &Grpc,
+    transport: &dyn Transport,
     seen: Expected,
     mut members: Vec<String>,
 ) -> Result<()> {
@@ -37,7 +37,7 @@ pub async fn renew_if_due(
     members.shuffle(&mut rand::rng());
     let mut failure = anyhow!("no replica answered in time");
     for address in &members {
-        let call = grpc.call_having_seen(seen.clone(), address, Renew::METHOD, request.clone());
+        let call = transport.call_expecting(seen.clone(), address, Renew::METHOD, request.clone());
         match timeout(PATIENCE, call).await {
             Ok(Ok((reply, _))) => {
                 let answer = Certified::decode(reply)?.certificates;

@@ -381,7 +381,8 @@ mod tests {
         let mut roster = roster("r1 r2 r3");
         hear_all(&mut roster, &of("live", 1, "r2 r3", &[4, 5, 6]));
         let mut roster = Roster::resume(&addresses("r1 r2 r3"), false, vec![roster]);
-        let rehearsal = of("rehearsal", 5, "r1 r2 r3", &[1, 2, 3]);
+        // As 0.4.0 made one.
+        let rehearsal = of("unmarked", 5, "r1 r2 r3", &[1, 2, 3]);
         assert_eq!(hear_all(&mut roster, &rehearsal), "live");
         assert_eq!(
             (roster.seen.era, &roster.members),
@@ -390,7 +391,7 @@ mod tests {
 
         let mut meant = Roster::resume(&addresses("r1 r2"), false, vec![roster.clone()]);
         hear_all(&mut meant, &of("live", 1, "r4 r5", &[4, 5, 6]));
-        assert_eq!(hear_all(&mut meant, &rehearsal), "rehearsal");
+        assert_eq!(hear_all(&mut meant, &rehearsal), "unmarked");
         assert!(!meant.replaces(&roster));
     }
 

@@ -32,13 +32,15 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// After an idle spell this long, a call waits for the answers, as the first does.
 const STALE_AFTER: Duration = Duration::from_secs(50);
 
+const MEMO: &str = "members-1";
+
 /// Ready once a majority has answered, or has been waited for.
 type Enquiry = Shared<BoxFuture<'static, ()>>;
 
 /// A transport that learns of revocations and members, and renews its certificate, for as long as it is used.
 pub struct Vetted {
     enquirer: Arc<Enquirer>,
-    apart: Grpc,
+    apart: Arc<dyn Transport>,
     /// When the replicas were last asked, and the last enquiry that calls must wait for.
     asked: Mutex<Option<(Instant, Enquiry)>>,
     /// The last news of other members that set off an enquiry.
@@ -46,11 +48,11 @@ pub struct Vetted {
 }
 
 struct Enquirer {
-    grpc: Grpc,
-    credentials: Credentials,
+    transport: Arc<dyn Transport>,
+    /// `None` for a transport without TLS.
+    credentials: Option<Credentials>,
     revoked: Revoked,
     roster: Mutex<Roster>,
-    memo: Memo,
     renews: bool,
     /// Why a renewal last failed, so that each cause is logged once.
     unrenewed: Mutex<String>,
@@ -59,7 +61,7 @@ struct Enquirer {
 /// A replica that has told of its revocations.
 struct Contact {
     address: String,
-    holder: Arc<Caller>,
+    holder: Option<Arc<Caller>>,
     health: Option<Health>,
 }
 
@@ -67,30 +69,36 @@ type Contacting = Shared<BoxFuture<'static, Option<Arc<Contact>>>>;
 
 impl Vetted {
     pub fn new(connection: &Connection, renews: bool) -> anyhow::Result<Self> {
-        let memo = Memo::new(&connection.identity, "members-1");
-        let revoked = Revoked::default();
-        let dialler =
-            || anyhow::Ok(Grpc::new(&connection.identity, SILENCE)?.refusing(revoked.clone()));
-        let apart = dialler()?;
-        let enquirer = Enquirer {
-            grpc: dialler()?,
-            credentials: connection.identity.clone(),
-            revoked,
-            roster: Mutex::new(Roster::resume(
-                &connection.replicas,
-                connection.rehearsal,
-                memo.read(),
-            )),
-            memo,
-            renews,
-            unrenewed: Mutex::default(),
+        let (keys, revoked) = (&connection.identity, Revoked::default());
+        let dialler = || {
+            anyhow::Ok(Arc::new(
+                Grpc::new(keys, SILENCE)?.refusing(revoked.clone()),
+            ))
         };
-        Ok(Self {
+        let saved = Memo::new(keys, MEMO).read();
+        let roster = Roster::resume(&connection.replicas, connection.rehearsal, saved);
+        let enquirer = Enquirer {
+            credentials: Some(keys.clone()),
+            revoked: revoked.clone(),
+            renews,
+            ..Enquirer::new(dialler()?, roster)
+        };
+        Ok(Self::of(enquirer, dialler()?))
+    }
+
+    /// One with no keys, which only follows the cluster's members.
+    pub fn over(transport: Arc<dyn Transport>, configured: &[String]) -> Self {
+        let roster = Roster::resume(configured, false, Vec::new());
+        Self::of(Enquirer::new(transport.clone(), roster), transport)
+    }
+
+    fn of(enquirer: Enquirer, apart: Arc<dyn Transport>) -> Self {
+        Self {
             enquirer: Arc::new(enquirer),
             apart,
             asked: Mutex::default(),
             rumour: Mutex::default(),
-        })
+        }
     }
 
     fn ask_if_due(&self) -> Enquiry {
@@ -163,12 +171,15 @@ impl Transport for Vetted {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
             self.ask_if_due().await;
-            let (grpc, mut seen) = (&self.enquirer.grpc, self.enquirer.roster().expected());
+            let (transport, mut seen) =
+                (&self.enquirer.transport, self.enquirer.roster().expected());
             // An override is for the one replica that the administrator has named.
             if method == ForceJoin::METHOD && seen.cluster == Expected::LIVE {
                 seen.cluster.clear();
             }
-            let reply = grpc.call_having_seen(seen, address, method, request).await;
+            let reply = transport
+                .call_expecting(seen, address, method, request)
+                .await;
             let (reply, _) = reply.inspect_err(|error| self.ask_if_turned_away(error))?;
             if matches!(method, Ping::METHOD | Heartbeat::METHOD) {
                 self.ask_if_changed(&Health::decode(reply.clone())?);
@@ -185,13 +196,13 @@ impl Transport for Vetted {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
             let seen = self.enquirer.roster().expected();
-            let call = self.apart.call_having_seen(seen, address, method, request);
+            let call = self.apart.call_expecting(seen, address, method, request);
             Ok(call.await?.0)
         })
     }
 
     fn flow(&self, address: &str) -> Option<Flow> {
-        self.enquirer.grpc.flow(address)
+        self.enquirer.transport.flow(address)
     }
 
     fn members(&self) -> Option<Vec<String>> {
@@ -200,6 +211,17 @@ impl Transport for Vetted {
 }
 
 impl Enquirer {
+    fn new(transport: Arc<dyn Transport>, roster: Roster) -> Self {
+        Self {
+            transport,
+            credentials: None,
+            revoked: Revoked::default(),
+            roster: Mutex::new(roster),
+            renews: false,
+            unrenewed: Mutex::default(),
+        }
+    }
+
     fn roster(&self) -> MutexGuard<'_, Roster> {
         self.roster.lock().expect("no holder panics")
     }
@@ -214,11 +236,14 @@ impl Enquirer {
             Expected::default(),
             With(ListRevocations {}, self.renews).encode(),
         );
-        let call = (self.grpc).call_having_seen(seen, &address, ListRevocations::METHOD, request);
+        let call =
+            (self.transport).call_expecting(seen, &address, ListRevocations::METHOD, request);
         let (reply, holder) = call.await?;
         let Revocations { notices, health } = Revocations::decode(reply)?;
         for notice in notices {
-            if let Err(error) = pki::read_notice(&self.credentials, &notice, &self.revoked) {
+            if let Some(keys) = &self.credentials
+                && let Err(error) = pki::read_notice(keys, &notice, &self.revoked)
+            {
                 tracing::warn!(address, "a revocation is ignored: {error:#}");
             }
         }
@@ -252,12 +277,12 @@ impl Enquirer {
     }
 
     async fn renew(&self) {
-        if !self.renews {
+        let Some(keys) = self.credentials.clone().filter(|_| self.renews) else {
             return;
-        }
+        };
         let roster = self.roster().clone();
         let (seen, members) = (roster.expected(), roster.members);
-        let renewal = renew_if_due(self.credentials.clone(), &self.grpc, seen, members);
+        let renewal = renew_if_due(keys, &*self.transport, seen, members);
         if let Err(error) = renewal.await {
             let cause = format!("{error:#}");
             let last = &mut *self.unrenewed.lock().expect("no holder panics");
@@ -268,12 +293,14 @@ impl Enquirer {
     }
 
     async fn health_of(&self, contact: Contacting) -> Option<(String, Health)> {
-        let contact = contact.await.filter(|it| !self.revoked.shuns(&it.holder))?;
+        let contact = contact
+            .await
+            .filter(|it| !it.holder.iter().any(|it| self.revoked.shuns(it)))?;
         let health = match contact.health.clone() {
             Some(health) => health,
             // A replica that has yet to be upgraded.
             None => {
-                let reply = (self.grpc).call(&contact.address, Ping::METHOD, Ping {}.encode());
+                let reply = (self.transport).call(&contact.address, Ping::METHOD, Ping {}.encode());
                 let reply = timeout(ASK_EVERY, reply).await.ok()?;
                 reply.and_then(Health::decode).ok()?
             }
@@ -285,9 +312,9 @@ impl Enquirer {
         let mut roster = self.roster();
         let before = roster.clone();
         change(&mut roster);
-        if *roster != before {
-            let own = self.clone();
-            tokio::task::spawn_blocking(move || own.memo.update(|saved| own.replace_in(saved)));
+        if let Some(keys) = self.credentials.as_ref().filter(|_| *roster != before) {
+            let (own, memo) = (self.clone(), Memo::new(keys, MEMO));
+            tokio::task::spawn_blocking(move || memo.update(|saved| own.replace_in(saved)));
         }
     }
 

@@ -112,7 +112,7 @@ impl<C: Carrier> Dialler<C> {
 
     /// One attempt, which a replica turns away unless it is as the client has `seen`. It also
     /// says who answered.
-    pub(crate) async fn call_having_seen(
+    async fn call_having_seen(
         &self,
         seen: Expected,
         address: &str,
@@ -180,6 +180,17 @@ impl<C: Carrier> Transport for Dialler<C> {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         let call = self.call_having_seen(Expected::default(), address, method, request);
         call.map_ok(|it| it.0).boxed()
+    }
+
+    fn call_expecting<'a>(
+        &'a self,
+        expected: Expected,
+        address: &'a str,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<crate::Answer, Error>> {
+        let call = self.call_having_seen(expected, address, method, request);
+        call.map_ok(|(reply, holder)| (reply, Some(holder))).boxed()
     }
 
     fn flow(&self, address: &str) -> Option<Flow> {

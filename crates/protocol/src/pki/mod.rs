@@ -41,7 +41,7 @@ const AUTHORITY_VALID_DAYS: u32 = 30 * 365;
 pub const DAY: Duration = Duration::from_hours(24);
 /// How long before its issue a certificate is valid, for a machine whose clock is behind.
 pub(crate) const BACKDATED: Duration = DAY;
-const PRIVATE: u32 = 0o600;
+pub(crate) const PRIVATE: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
 /// A folder with the authority's key, and a copy of every certificate that it has signed.
@@ -346,7 +346,7 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
 }
 
 /// Writes a key or a certificate. Root may do so for a service's user, who must still read it.
-fn write(path: &Path, bytes: impl AsRef<[u8]>, mode: u32) -> Result<()> {
+pub(crate) fn write(path: &Path, bytes: impl AsRef<[u8]>, mode: u32) -> Result<()> {
     replace(path, bytes.as_ref(), mode, user_of(path))
 }
 

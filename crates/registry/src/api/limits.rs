@@ -56,7 +56,13 @@ impl Limits {
         };
         let permit = self.with_allowance(identity, |allowance| {
             let permit = allowance.calls.clone().try_acquire_owned().ok();
-            let permit = permit.filter(|_| allowance.tokens > 0.0);
+            // An area that keeps repeating a large upload must not pass for dead.
+            let credit = if method == Method::Heartbeat {
+                BURST_TOKENS
+            } else {
+                0.0
+            };
+            let permit = permit.filter(|_| allowance.tokens + credit > 0.0);
             let permit = permit.ok_or_else(|| Error::over_limit(identity))?;
             allowance.tokens -= cost(method);
             Ok::<_, Error>(permit)
@@ -131,4 +137,14 @@ fn cost(method: Method) -> f64 {
         Ping | Heartbeat | ListRevocations | Watch | WatchFleet | Receive | ReadSetpoints => 1.0,
         _ => 10.0,
     }
+}
+
+#[test]
+fn uploads_that_use_up_an_allowance_stop_no_heartbeat() {
+    let (limits, area) = (Limits::default(), Identity::new(Role::Area, "a"));
+    while limits.admit(&area, Method::Submit).is_ok() {
+        limits.charge(&area, Use::RequestBytes(MAX_SUMMARY_BYTES));
+    }
+    assert!(limits.admit(&area, Method::Heartbeat).is_ok());
+    assert!((0..10_000).any(|_| limits.admit(&area, Method::Heartbeat).is_err()));
 }

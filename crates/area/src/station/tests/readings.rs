@@ -163,15 +163,16 @@ async fn a_certificate_that_is_near_its_end_is_warned_of() {
     config.registry.identity = Credentials(rig.folder.path().join("keys"));
     let (keys, identity) = (&config.registry.identity, "area:a".parse().unwrap());
     let authority = pki::Authority::create(&rig.folder.path().join("authority")).unwrap();
-    for (days, is_near) in [(90, false), (20, true)] {
+    // The area has yet to renew one of 20 days, but the last is overdue.
+    let second = std::time::Duration::from_secs(1);
+    for (life, is_near) in [
+        (pki::DAY * 90, false),
+        (pki::DAY * 20, false),
+        (second, true),
+    ] {
         let request = pki::request(keys, &identity).unwrap();
-        pki::accept(
-            keys,
-            &authority
-                .sign(&request, &identity, pki::DAY * days)
-                .unwrap(),
-        )
-        .unwrap();
+        pki::accept(keys, &authority.sign(&request, &identity, life).unwrap()).unwrap();
+        std::thread::sleep(second * is_near.into());
         let station = rig.machine.start(&config).station;
         _ = futures::poll!(std::pin::pin!(station.watch_certificate()));
         assert_eq!(
