@@ -19,7 +19,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
 | Ties | `simulate --plant --rough --standby --first 10580 --seeds 1` ends with a disputed tie and no outputs. The successor may report an old switch again | Seen |
 | Gateway | It drops its oldest meter samples at 4,000, which are the paid ones. An area drops a gateway's backlog if a later reading stands | Reading |
-| | A source with `name` is dialled in the clear if there is no `[tls]` | Seen |
 | Payments | A buyer from before the upgrade from 0.4.0 can fill the seller's gaps. A statement after a whole fleet's backfill is unmeasured | Reading |
 | Area | The syncs of the meter log and the inbox have no deadline. Nothing removes its files in `/dev/shm` | Reading |
 | | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |

@@ -112,8 +112,7 @@ pub struct Source {
     /// The name in its certificate. Default: the host of its address.
     pub name: Option<String>,
     /// Whether it has no TLS, though the gateway does.
-    #[serde(default)]
-    pub plain: bool,
+    pub plain: Option<bool>,
 }
 
 impl Config {
@@ -183,6 +182,11 @@ impl Config {
         }
         for (place, source) in self.sources.iter().enumerate() {
             ensure!(!source.addresses.is_empty(), "a source has no address");
+            ensure!(
+                self.tls.is_some() || source.plain.unwrap_or(source.name.is_none()),
+                "the source at {} is to show a certificate: add a [tls] table, or give it plain = true",
+                source.addresses[0]
+            );
             for &station in source.stations.iter().flatten() {
                 let is_own = self.source_of(station) == Some(place);
                 ensure!(is_own, "two sources list station {station}");

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use area::telecontrol::{Picture, PointId, PointReading, Readings, Receipt, Switchgear};
+use area::telecontrol::{
+    DevicePoint, Picture, PointId, PointReading, Readings, Receipt, Switchgear,
+};
 use jiff::Timestamp;
 
 use crate::Config;
@@ -51,6 +53,7 @@ pub struct Courier {
     gateway: String,
     pub gauges: Vec<Gauge>,
     pub dropped: Vec<PointId>,
+    pub devices: Vec<DevicePoint>,
     pub rules: Rules,
     meter_every_s: i64,
     charge_every_s: i64,
@@ -68,6 +71,7 @@ impl Courier {
             gateway: gateway.into(),
             gauges,
             dropped: Vec::new(),
+            devices: Vec::new(),
             rules,
             meter_every_s: config.meter_every_s.into(),
             charge_every_s: config.charge_every_s.into(),
@@ -230,6 +234,7 @@ impl Courier {
             gateway: self.gateway.clone(),
             points: self.of_lot(Lot::Switchgear).filter_map(reading).collect(),
             dropped: self.dropped.clone(),
+            devices: self.devices.clone(),
             stores: Vec::from_iter(self.of_lot(Lot::Charges).map(|it| it.1.point.name.clone())),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use area::telecontrol::Picture;
+use area::telecontrol::{DevicePoint, Picture};
 use grid::PERIOD;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
@@ -16,7 +16,7 @@ use crate::copies::{Copies, LEASE};
 use crate::courier::{Courier, Parcel};
 use crate::gauge::{Gauge, Rules};
 use crate::image::Image;
-use crate::points::{Order, Output, Point, Points, Signal};
+use crate::points::{Input, Order, Output, Point, Points, Signal};
 use crate::view::View;
 use crate::wire::asdu::Object;
 
@@ -41,7 +41,7 @@ pub struct Area {
     picture: Option<Arc<Picture>>,
     periods: [PeriodKey; 2],
     pub complaint: Option<String>,
-    /// The devices whose outputs have a row in the points file, unless no such row is used.
+    /// The devices whose outputs have a row in the points file, unless no setpoint or output is used.
     commanded: Option<HashSet<String>>,
 }
 
@@ -88,6 +88,25 @@ impl Area {
     }
 }
 
+/// Those that a new network could give to another device. An id with no colon is the operator's own.
+fn device_points(points: &[&Point]) -> Vec<DevicePoint> {
+    let mut lowest = BTreeMap::new();
+    for point in points.iter().filter(|it| it.name.contains(':')) {
+        let is_input = point.signal.is_input();
+        if point.signal == Signal::In(Input::Charge) || !is_input && point.signal.needs_name() {
+            let address = (point.station, point.address);
+            let known = lowest.entry((&point.name, is_input)).or_insert(address);
+            *known = address.min(*known);
+        }
+    }
+    let point = |((id, is_input), address): ((&String, _), _)| DevicePoint {
+        id: id.clone(),
+        is_input,
+        address,
+    };
+    lowest.into_iter().map(point).collect()
+}
+
 impl Hub {
     /// `name` tells it from its areas' other gateways.
     pub fn share(
@@ -107,12 +126,11 @@ impl Hub {
         }
         let mut commanded = HashMap::<_, (bool, HashSet<_>)>::new();
         for point in &points.all {
-            if let Signal::Out(Output::Order { order, .. }) = point.signal
-                && matches!(order, Order::Device { .. })
-            {
+            if let Signal::Out(Output::Order { order, .. }) = point.signal {
                 let (is_used, devices) = commanded.entry(&point.area).or_default();
-                *is_used |= point.is_used;
-                devices.insert(point.name.clone());
+                let is_device = matches!(order, Order::Device { .. });
+                *is_used |= point.is_used && (is_device || matches!(order, Order::Setpoint { .. }));
+                devices.extend(is_device.then(|| point.name.clone()));
             }
         }
         let (mut areas, mut inputs, mut numbered) = (Vec::new(), HashMap::new(), Vec::new());
@@ -126,6 +144,7 @@ impl Hub {
             let unused = all.iter().filter(|it| it.area == *id && !it.is_used);
             let mut courier = Courier::new(name, gauges, rules.clone(), config);
             courier.dropped = unused.filter_map(Point::id).collect();
+            courier.devices = device_points(&points);
             areas.push(Area {
                 id: id.clone(),
                 copies: copies(id),
@@ -242,6 +261,15 @@ impl Hub {
         let time = time.round(jiff::Unit::Millisecond).unwrap_or(time);
         bell.notify_one();
         courier.gauges[gauge].take(object, is_asked, (now, time), &courier.rules)
+    }
+
+    pub fn believes(&self, station: u16, address: u32, now: Instant) -> bool {
+        (self.inputs.get(&(station, address))).is_some_and(|&(area, gauge)| {
+            let Area {
+                copies, courier, ..
+            } = &self.areas[area];
+            (courier.gauges[gauge].reading(copies.time(now), &courier.rules)).is_ok()
+        })
     }
 
     /// What was just taken may have waited since `since`.

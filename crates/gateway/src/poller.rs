@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 
 use crate::hub::Shared;
 use crate::wire::Application;
-use crate::wire::asdu::{Asdu, Header, WHOLE_STATION, cause, kind, quality};
+use crate::wire::asdu::{Asdu, Header, WHOLE_STATION, cause, kind};
 
 /// It asks one station at a time, to spare the source's queue, and moves on from one that is silent this long.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -93,10 +93,10 @@ impl Application for Poller<'_> {
             let is_scan = is_asked || matches!(cause, cause::CYCLIC | cause::BACKGROUND);
             let mut hub = self.hub.lock();
             for object in message.objects()? {
-                if object.quality & (quality::INVALID | quality::NOT_TOPICAL) == 0 {
+                must_ask |= hub.take(station, object, is_scan, now);
+                if hub.believes(station, object.address, now) {
                     self.rounds = 0;
                 }
-                must_ask |= hub.take(station, object, is_scan, now);
                 // It must not pass for later than what another gateway read meanwhile.
                 if let Some([since, _]) = self.pause {
                     hub.backdate(station, object.address, since);

@@ -55,7 +55,7 @@ pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;
 pub use edition::{Basis, Edition, Validity};
-pub use elements::{Bindings, Elements, Identity, Reference, Renumbering};
+pub use elements::{Bindings, DeviceIds, Elements, Identity, Reference, Renumbering};
 pub use error::{Error, Problem, Problems, Result, some_of};
 pub use exchange::ExchangeLimits;
 pub use fill::least_fill;

@@ -57,7 +57,7 @@ async fn connect(
     tls: Option<&TlsConnector>,
 ) -> Result<Box<dyn Stream>> {
     let socket = tuned(TcpStream::connect(address).await?)?;
-    let Some(tls) = tls.filter(|_| !source.plain) else {
+    let Some(tls) = tls.filter(|_| source.plain != Some(true)) else {
         return Ok(Box::new(socket));
     };
     let host = address.rsplit_once(':').map_or(address, |it| it.0);

@@ -282,3 +282,55 @@ fn stations_are_asked_in_turn_and_again_when_one_restarts() {
     assert_eq!(asked(31, "4601 0400 0200 000000 00"), [2]);
     assert_eq!(asked(60, ""), [1]);
 }
+
+#[test]
+fn a_server_is_left_unless_it_gives_a_good_value_that_is_mapped() {
+    for (object, is_kept) in [
+        ("060000 01", true),
+        ("840300 01", false),
+        ("060000 11", false),
+    ] {
+        let (rig, every) = (Rig::new(), Duration::from_secs(1));
+        let mut poller = Poller::new(&rig.hub, &[1], every, rig.now);
+        poller.has_spare = true;
+        for now in (0..4).map(|it| rig.now + every * it) {
+            poller.give(now);
+            let answer = Asdu::parse(&bytes(&format!("0101 1400 0100 {object}")));
+            poller.take(answer.unwrap(), now).unwrap();
+        }
+        assert_eq!(poller.check().is_ok(), is_kept, "{object}");
+    }
+}
+
+#[test]
+fn a_source_that_is_to_show_a_certificate_needs_tls() {
+    for (name, plain, is_sound) in [
+        (None, None, true),
+        (Some("scada"), Some(true), true),
+        (Some("scada"), None, false),
+        (None, Some(false), false),
+    ] {
+        let source = crate::config::Source {
+            addresses: vec!["scada:2404".into()],
+            stations: None,
+            name: name.map(String::from),
+            plain,
+        };
+        let config = Config {
+            areas: vec!["areas".into()],
+            sources: vec![source],
+            ..Config::default()
+        };
+        assert_eq!(config.check().is_ok(), is_sound, "{name:?} {plain:?}");
+    }
+}
+
+#[test]
+fn a_setpoint_is_invalid_while_any_device_has_no_row() {
+    let unused = |count| String::from_iter((0..count).map(|it| format!("a,p,d{it},,,,0\n")));
+    for count in [0, DEVICES - 1, DEVICES] {
+        let mut rig = Rig::with_rows(&unused(count));
+        rig.after(0);
+        assert_eq!(rig.has_outputs(), count == DEVICES, "{count}");
+    }
+}

@@ -43,7 +43,11 @@ struct Rig {
 impl Rig {
     fn new() -> Self {
         let devices = (0..DEVICES).map(|it| format!("a,p,d{it},1,{},,\n", 100 + it));
-        let text = POINTS.to_owned() + &String::from_iter(devices);
+        Self::with_rows(&String::from_iter(devices))
+    }
+
+    fn with_rows(rows: &str) -> Self {
+        let text = POINTS.to_owned() + rows;
         let points = Points::parse("", text.as_bytes()).unwrap();
         let origin = (Instant::now(), "2027-06-01T12:00:00Z".parse().unwrap());
         let copies = |_: &str| Copies::new(2, 0, origin);

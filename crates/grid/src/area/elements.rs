@@ -7,7 +7,9 @@ use super::{Area, DEVICES};
 use crate::circuit::{Circuit, Link};
 use crate::elements::{BusLimits, Buses, Element, Label, lost_limits};
 use crate::error::quoted;
-use crate::{Device, Elements, ExchangeLimits, Identity, Reference, Renumbering};
+use crate::{
+    Device, DeviceIds, Elements, ExchangeLimits, Identity, Kind, Profile, Reference, Renumbering,
+};
 
 /// What an area's live lists name.
 #[derive(Default)]
@@ -38,7 +40,8 @@ impl Area {
     }
 
     /// Refuses unless each reference that stood beside the `earlier` files, and still does, means what it meant
-    /// there: the buses in `devices.csv`, `regulators`, `locked`, and what the live lists name `then` and `now`.
+    /// there: the buses in `devices.csv`, `regulators`, `locked`, the flexible devices' ids, and what the live lists name
+    /// `then` and `now`.
     pub fn check_references(
         &self,
         earlier: &Self,
@@ -61,6 +64,10 @@ impl Area {
                     )
                 })?;
         }
+
+        let mut ids = earlier.device_ids();
+        ids.follow(&renumbering);
+        ids.check_kept(&self.device_ids())?;
 
         let check_branches = |[then, now]: [&BTreeSet<Reference>; 2]| {
             let (old, new) = (earlier.branches(), self.branches());
@@ -177,23 +184,54 @@ impl Area {
 
     /// Those whose id is an index or a row of a network file. Any other id is the operator's own, and can't move.
     pub fn numbered_devices(&self) -> Elements {
+        self.numbered(|_| true)
+    }
+
+    /// The flexible ones among those.
+    pub fn device_ids(&self) -> DeviceIds {
+        DeviceIds::new(self.numbered(|it| it.kind != Kind::Load))
+    }
+
+    /// Takes `ids` along to the numbers that their buses have here, if they are those of the `earlier` files.
+    pub fn follow_devices(&self, earlier: &Self, ids: &mut DeviceIds) {
+        if ids.has_same_devices(&earlier.device_ids()) {
+            ids.follow(&Renumbering::between(&earlier.buses(), &self.buses()));
+        }
+    }
+
+    fn numbered(&self, counts: impl Fn(&Device) -> bool) -> Elements {
         let element = |device: &Device| {
             let name = self.circuit.device_names.get(&device.id);
             let label = Label {
                 id: device.id.clone(),
                 name: name.cloned().unwrap_or_default(),
             };
-            let figures = [device.power.re, device.s_max, device.energy_max];
+            // A store's saved power is only its plan of the moment.
+            let power = if device.kind.is_store() {
+                device.p_max
+            } else {
+                device.power.re
+            };
+            let figures = [
+                power,
+                device.s_max,
+                device.energy_max,
+                mark(&device.profile),
+            ];
             Element::new(label, self.circuit.nodes[device.node].number, &figures)
         };
-        let devices = self.devices.iter().filter(|it| is_numbered(&it.id));
+        let devices = self
+            .devices
+            .iter()
+            .filter(|it| counts(it) && is_numbered(&it.id));
         Elements::new("device", devices.map(element))
     }
 
     /// Names the ratings and other limits that an `earlier` network file had and this one lacks.
     pub fn lost_limits(&self, earlier: &Self) -> Option<String> {
         let [then, now] = [earlier, self].map(|it| (it.branches(), bus_limits(&it.circuit)));
-        let mut lost = lost_limits(then, now);
+        let renumbering = Renumbering::between(&earlier.buses(), &self.buses());
+        let mut lost = lost_limits(then, now, &renumbering);
         for (axis, key) in ExchangeLimits::KEYS.into_iter().enumerate() {
             let [then, now] = [earlier, self].map(|it| it.circuit.exchange.ranges[axis]);
             let has_lost = |end: usize| then[end].is_finite() && now[end].is_infinite();
@@ -207,6 +245,16 @@ impl Area {
         }
         (!lost.is_empty()).then(|| lost.join("; "))
     }
+}
+
+/// A profile as a figure, since `import` leaves nothing else to tell like devices at one bus apart.
+fn mark(profile: &Profile) -> f64 {
+    /// A prime that an `f32` holds exactly.
+    const MODULUS: u32 = 16_777_213;
+    let Profile::Named(name) = profile else {
+        return 0.0;
+    };
+    f64::from((name.bytes()).fold(0, |sum, it| (sum << 8 | u32::from(it)) % MODULUS))
 }
 
 fn is_numbered(id: &str) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{Element, Elements};
+use super::{Element, Elements, Renumbering};
 use crate::error::some_of;
 
 /// A rating that grows this many times is a placeholder, such as 9900 MVA or 99999 kA.
@@ -15,13 +15,16 @@ pub(crate) type BusLimits = BTreeMap<u64, [bool; 2]>;
 pub(crate) fn lost_limits(
     earlier: (&Elements, BusLimits),
     now: (&Elements, BusLimits),
+    renumbering: &Renumbering,
 ) -> Vec<String> {
+    let followed = |(number, had): (&u64, &[bool; 2])| Some((renumbering.number(*number)?, *had));
+    let limited = BusLimits::from_iter(earlier.1.iter().filter_map(followed));
     let has_lost = |(number, has): &(&u64, &[bool; 2])| {
-        (earlier.1.get(number)).is_some_and(|had| (0..2).any(|end| had[end] && !has[end]))
+        (limited.get(number)).is_some_and(|had| (0..2).any(|end| had[end] && !has[end]))
     };
     let buses = now.1.iter().filter(has_lost);
     let buses = Vec::from_iter(buses.map(|it| format!("bus {}", it.0)));
-    let branches = now.0.lost_ratings(earlier.0);
+    let branches = now.0.lost_ratings(earlier.0, renumbering);
     let lists = [
         ("branches have lost their ratings", branches),
         ("buses have lost a voltage limit", buses),
@@ -37,10 +40,13 @@ type Ratings = Vec<(f32, usize)>;
 
 impl Elements {
     /// Each set of twins, with their ratings from the highest down. None counts as the highest.
-    fn ratings(&self) -> HashMap<(&str, &[u64]), Ratings> {
+    fn ratings(&self, renumbering: &Renumbering) -> HashMap<(&str, Vec<u64>), Ratings> {
         let mut sets = HashMap::<_, Vec<_>>::new();
         for (at, it) in self.all.iter().enumerate() {
-            let set = sets.entry((it.table(), &it.buses[..])).or_default();
+            let numbers = it.buses.iter().map(|it| renumbering.number(*it));
+            let mut buses = numbers.collect::<Option<Vec<_>>>().unwrap_or_default();
+            buses.sort_unstable();
+            let set = sets.entry((it.table(), buses)).or_default();
             set.push((rating(it), at));
         }
         for set in sets.values_mut() {
@@ -49,9 +55,12 @@ impl Elements {
         sets
     }
 
-    pub(crate) fn lost_ratings(&self, earlier: &Self) -> Vec<String> {
-        let (then, now) = (earlier.ratings(), self.ratings());
-        // Buses may have been numbered afresh, so those of a table that went are matched with those that came.
+    pub(crate) fn lost_ratings(&self, earlier: &Self, renumbering: &Renumbering) -> Vec<String> {
+        let (then, now) = (
+            earlier.ratings(renumbering),
+            self.ratings(&Renumbering::default()),
+        );
+        // Some buses may not have been found again, so those of a table that went are matched with those that came.
         let mut strays = HashMap::<_, [Ratings; 2]>::new();
         for (side, [own, other]) in [[&then, &now], [&now, &then]].into_iter().enumerate() {
             for (key, set) in own.iter().filter(|it| !other.contains_key(it.0)) {

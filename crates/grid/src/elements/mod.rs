@@ -4,6 +4,7 @@
 //! next file, or a fresh index, must not point them at other equipment.
 
 mod bindings;
+mod device_ids;
 mod losses;
 mod reference;
 mod renumbering;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::quoted;
 pub use bindings::Bindings;
+pub use device_ids::DeviceIds;
 pub(crate) use losses::{BusLimits, lost_limits};
 pub use reference::Reference;
 pub(crate) use renumbering::Buses;

@@ -70,11 +70,16 @@ impl Case {
     /// Names the ratings and voltage limits that an `earlier` case had and this one lacks.
     pub fn lost_limits(&self, earlier: &Self) -> Option<String> {
         let [then, now] = [earlier, self].map(|it| it.elements(Part::Branches));
-        let mut lost = lost_limits((&then, earlier.bus_limits()), (&now, self.bus_limits()));
+        let renumbering = self.renumbering(earlier);
+        let mut lost = lost_limits(
+            (&then, earlier.bus_limits()),
+            (&now, self.bus_limits()),
+            &renumbering,
+        );
         if lost.is_empty() {
             let emergency = self
                 .emergency_ratings()
-                .lost_ratings(&earlier.emergency_ratings());
+                .lost_ratings(&earlier.emergency_ratings(), &renumbering);
             lost.extend((!emergency.is_empty()).then(|| {
                 format!(
                     "branches have lost their emergency ratings: {}",
@@ -82,7 +87,6 @@ impl Case {
                 )
             }));
         }
-        let renumbering = self.renumbering(earlier);
         let mut had = earlier.other_limits(&renumbering);
         let mut sites = BTreeMap::<_, Vec<_>>::new();
         for (key, has) in self.other_limits(&Renumbering::default()) {

@@ -292,3 +292,68 @@ fn a_unit_that_starts_or_stops_loses_no_limit_and_hides_no_loss() {
     assert_eq!(lost("mpc.gen(1, 8) = 0; mpc.gen(2, 8) = 1;"), None);
     assert!(lost("mpc.gen(1, 4) = 9999;").is_some());
 }
+
+/// Flexible plants, by their names, buses and saved powers.
+fn plants(all: &[(&str, u64, f64)]) -> Area {
+    let add = |net: Net, (name, bus, mw): &(_, _, _)| {
+        net.with(
+            "sgen",
+            json!({"name": name, "bus": bus, "p_mw": mw, "controllable": true}),
+        )
+    };
+    all.iter().fold(town(), add).area().area()
+}
+
+#[test]
+fn a_flexible_device_keeps_its_id_through_ordinary_changes_and_passes_it_to_no_other() {
+    let named = [("Farm", 1, 2.0), ("Barn", 1, 1.0), ("Mill", 3, 1.0)];
+    let unnamed = [("", 1, 2.0), ("", 1, 1.0), ("", 3, 0.7)];
+    for (then, now, is_kept) in [
+        (
+            named,
+            &[("Farm", 3, 0.5), ("Barn", 1, 2.0), ("Mill", 1, 2.0)][..],
+            true,
+        ),
+        (named, &[("Farm PV", 1, 0.5), ("Barn", 1, 0.2)], true),
+        (unnamed, &[("", 1, 1.0), ("", 1, 0.5), ("", 3, 0.35)], true),
+        (
+            unnamed,
+            &[("", 1, 0.0), ("", 1, 0.0), ("", 3, 0.0), ("", 1, 0.0)],
+            true,
+        ),
+        (unnamed, &[("", 1, 2.0), ("", 3, 1.0), ("", 3, 0.7)], true),
+        (unnamed, &[("", 1, 0.3)], true),
+        (named, &[("Barn", 1, 2.0), ("Farm", 1, 1.0)], false),
+        (named, &[("Barn", 1, 0.3)], false),
+        (named, &[named[0], named[1], ("Quarry", 2, 1.0)], false),
+        (unnamed, &[("", 1, 1.0), ("", 1, 2.0), ("", 3, 0.7)], false),
+        (unnamed, &[("", 1, 0.2), ("", 3, 0.1)], false),
+    ] {
+        let verdict = follows(&plants(now), &plants(&then));
+        assert_eq!(verdict.is_ok(), is_kept, "{now:?}: {verdict:?}");
+    }
+}
+
+#[test]
+fn imported_twins_are_told_apart_by_their_profiles() {
+    let [then, now] = [[0, 1], [1, 0]].map(|[a, b]| {
+        let mut sample = town().area();
+        sample.devices =
+            format!("id,bus,kind,p_mw,profile\nsgen:{a},1,solar,1,sun\nsgen:{b},1,solar,1,east\n");
+        sample.profiles = "time,sun,east\n2027-06-01T12:00:00Z,1,0.5\n".into();
+        sample.area()
+    });
+    assert!(follows(&now, &then).is_err());
+}
+
+#[test]
+fn a_limit_follows_its_branch_or_bus_to_another_number() {
+    let spurs = "mpc.branch(2, 6) = 0; mpc.bus(3, 12) = 2; mpc.branch(3, 3) = 0.07;";
+    let traded = format!(
+        "{spurs} mpc.bus(3, 1) = 4; mpc.bus(4, 1) = 3; mpc.branch(2, 2) = 4; mpc.branch(3, 2) = 3;"
+    );
+    let lost = |code: &str| case(&format!("{traded}{code}")).lost_limits(&case(spurs));
+    assert_eq!(lost(""), None);
+    let hidden = lost("mpc.branch(2, 6) = 9; mpc.branch(3, 6) = 0;");
+    assert!(hidden.is_some_and(|it| it.ends_with("ratings: bus:2-3")));
+}

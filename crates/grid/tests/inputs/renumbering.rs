@@ -127,6 +127,21 @@ fn no_export_moves_a_reference_of_any_kind_unnoticed() {
             }
         }
         let nets = [then.net(), now.net()];
+        let [old, new] =
+            (nets.clone()).map(|it| it.set("sgen", "controllable", true).area().area());
+        let verdict = crate::references::follows(&new, &old);
+        if !now.rows.starts_with(&then.rows) {
+            assert!(
+                verdict.is_err(),
+                "seed {seed}: outputs, in {now:?} after {then:?}"
+            );
+        } else if now.buses.is_sorted() || now.naming == then.naming {
+            assert_eq!(
+                verdict,
+                Ok(()),
+                "seed {seed}: outputs, in {now:?} after {then:?}"
+            );
+        }
         for kind in KINDS {
             let serial = random.random_range(1..count);
             let [old, new] = [&then, &now].map(|it| it.text(kind, serial));

@@ -12,6 +12,7 @@ mod journal;
 mod lists;
 mod orders;
 mod recall;
+mod wiring;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -31,6 +32,7 @@ pub use journal::Journal;
 pub use lists::awaited_lists;
 pub use orders::{Duty, Orders, Schedule};
 pub use recall::{Figures, Model, Recall};
+pub use wiring::Wiring;
 
 use super::clock::Clock;
 use super::inputs::Switch;
@@ -83,6 +85,7 @@ pub struct Record {
     pub news: News,
     pub pins: Pins,
     pub points: Arc<Points>,
+    pub wiring: Arc<Wiring>,
     /// A cycle's start, and how many bytes of its quota are used.
     pub quota: (Timestamp, u64),
     pub refusals: Refusals,
@@ -144,6 +147,7 @@ pub enum Entry {
     OwnSwitches(Vec<Switch>),
     News(News),
     AddedTies(BTreeSet<String>),
+    Wiring(Arc<Wiring>),
 }
 
 impl Entry {
@@ -173,6 +177,7 @@ impl Default for Record {
             news: News::new(),
             pins: Pins::new(),
             points: Arc::default(),
+            wiring: Arc::default(),
             quota: Default::default(),
             refusals: Refusals::new(),
             heard: None,
@@ -214,6 +219,7 @@ impl Record {
             Entry::Pins(pins) => self.pins = pins,
             Entry::AddedTies(ties) => self.added_ties = ties,
             Entry::Points(points) => self.points = points,
+            Entry::Wiring(wiring) => self.wiring = wiring,
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
@@ -255,6 +261,7 @@ impl Record {
             Entry::News(self.news.clone()),
             Entry::Pins(self.pins.clone()),
             Entry::Points(self.points.clone()),
+            Entry::Wiring(self.wiring.clone()),
             Entry::AddedTies(self.added_ties.clone()),
             Entry::Switches(self.switches.clone()),
             Entry::Quota(self.quota.0, self.quota.1),

@@ -9,6 +9,7 @@ mod booking;
 mod course;
 mod dating;
 mod desk;
+mod device_ids;
 mod messages;
 mod outlook;
 mod pins;

@@ -78,9 +78,11 @@ impl State {
         meant.chain(pins.values_mut()).for_each(follow);
         self.note(Entry::Pins(pins));
         self.note(Entry::Points(points.into()));
+        self.rewire(|it| now.area.follow_devices(&then.area, &mut it.ids));
     }
 
     pub(super) fn check_pins(&mut self, inputs: &Inputs) {
+        self.take_device_ids(inputs);
         let switched = (inputs.switched.iter()).map(|it| (SWITCHING.to_owned(), it.clone()));
         let ties = (self.config.ties.iter()).map(|it| (user_of(it), it.branch.clone()));
         let standing = Vec::from_iter(switched.chain(ties));

@@ -208,6 +208,8 @@ impl State {
         } else if read_at < switched {
             // The neighbour's orders are unknown.
             "and its tie has switched since"
+        } else if read_at < self.record.wiring.changes.get(&store.id).map(|it| it.1) {
+            "before that id was this store's"
         } else if is_anywhere {
             "and nothing recorded what it was told since"
         } else {

@@ -68,6 +68,7 @@ impl State {
             return;
         }
         self.date_rows();
+        self.take_device_points(told);
         let believed = told.points.iter().filter(|it| it.is_believed);
         let believed = believed.map(|it| it.id.clone()).collect();
         (self.switchyard.heard).insert(told.gateway.clone(), (self.now.steady, believed));
@@ -229,6 +230,7 @@ impl State {
                  good state, or once with the others' `used` at 0"
             ));
         }
+        self.check_device_points()?;
         let doubt = self.switchyard.outcome.doubt.clone();
         doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
     }
@@ -270,6 +272,10 @@ impl State {
     /// A `charge.csv` that leaves such a store out says nothing of it.
     pub(super) fn has_charge_point(&self, store: &str) -> bool {
         self.switchyard.stores.values().any(|it| it.contains(store))
+    }
+
+    pub(super) fn hears_gateway(&self, name: &str) -> bool {
+        self.switchyard.heard.contains_key(name)
     }
 
     pub(super) fn is_vouched_for(&self, id: &PointId) -> bool {

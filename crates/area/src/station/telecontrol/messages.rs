@@ -45,7 +45,7 @@ pub enum Readings {
 }
 
 /// Every breaker, outage and tie that one gateway has a point for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Switchgear {
     /// Tells it from the area's other gateways, and outlasts a restart.
     pub gateway: String,
@@ -54,6 +54,18 @@ pub struct Switchgear {
     pub dropped: Vec<PointId>,
     /// The stores whose charge it reads.
     pub stores: Vec<String>,
+    /// Its charge points, and one of the output points of each device.
+    #[serde(default)]
+    pub devices: Vec<DevicePoint>,
+}
+
+/// This is also stored in the area's journal.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DevicePoint {
+    pub id: String,
+    pub is_input: bool,
+    /// Its station's and its own.
+    pub address: (u16, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -45,6 +45,7 @@ impl Station {
         readings: &[(String, Timestamp, f64)],
     ) -> Receipt {
         inbox.scan();
+        self.step(|state| state.check_device_points())?;
         let ((_, date), revision) = (self.dates()?, inbox.snapshot());
         let mut stores = BTreeMap::from_iter(
             (revision.value.as_ref()?.charges.rows())

@@ -4,7 +4,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::station::telecontrol::{PointId, PointKind, PointReading, PointState, Switchgear};
+use crate::station::telecontrol::{
+    DevicePoint, PointId, PointKind, PointReading, PointState, Switchgear,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -49,6 +51,7 @@ impl Rig {
             gateway,
             points,
             stores: Vec::new(),
+            devices: Vec::new(),
             dropped: Vec::new(),
         };
         self.station.post.send(Event::Points(told.into()));
@@ -219,6 +222,7 @@ fn a_move_that_cannot_be_saved_leaves_no_day_and_is_not_acknowledged() {
     let told = Arc::new(Switchgear {
         gateway: "g".into(),
         stores: Vec::new(),
+        devices: Vec::new(),
         dropped: Vec::new(),
         points,
     });
@@ -283,4 +287,61 @@ fn only_a_closing_reports_a_feeder_and_a_contradiction_leaves_no_day() {
     assert!(reported().is_empty());
     rig.tell_one(PointKind::Tie, "t", true);
     assert_eq!(reported(), ["a"]);
+}
+
+#[test]
+fn a_store_that_takes_anothers_id_gets_neither_its_points_nor_its_reading() {
+    let mut plant = plant::Plant::new([1.0; 2], [0.0; 2]);
+    let usual = plant.rig.read("devices.csv");
+    let deliver = |rig: &Rig, row: &str| {
+        rig.wait(SECOND);
+        rig.put("devices.csv", &format!("{usual}\n{row}"));
+        rig.guard();
+    };
+    let wire = |rig: &Rig, address| {
+        let point = DevicePoint {
+            id: "storage:0".into(),
+            is_input: false,
+            address: (1, address),
+        };
+        let told = Switchgear {
+            gateway: "g".into(),
+            devices: vec![point],
+            ..Switchgear::default()
+        };
+        rig.station.post.send(Event::Points(told.into()));
+        rig.guard();
+    };
+    let read = |plant: &plant::Plant| {
+        plant.rig.wait(SECOND);
+        let row = format!("time,id,mwh\n{},storage:0,1", plant.now());
+        plant.rig.put("charge.csv", &row);
+    };
+    let is_idle = |plant: &plant::Plant| {
+        let study = plant.rig.study(&plant.registry).study;
+        study.map(|it| it.day.idle.contains(&"storage:0".into()))
+    };
+    let [mill, yard] =
+        ["2,battery,1,0,,2", "3,battery,2,0,,4"].map(|it| format!("storage:0,{it},0.5,,,"));
+    deliver(&plant.rig, &mill);
+    wire(&plant.rig, 7);
+    read(&plant);
+    ["", &mill]
+        .into_iter()
+        .for_each(|it| deliver(&plant.rig, it));
+    assert_eq!(is_idle(&plant), Ok(false));
+
+    deliver(&plant.rig, &yard);
+    assert!(is_idle(&plant).unwrap_err().contains("would become"));
+    ["", &yard]
+        .into_iter()
+        .for_each(|it| deliver(&plant.rig, it));
+    plant.rig.restart();
+    assert!(is_idle(&plant).unwrap_err().contains("address 7"));
+    wire(&plant.rig, 7);
+    assert!(is_idle(&plant).unwrap_err().contains("address 7"));
+    wire(&plant.rig, 8);
+    assert_eq!(is_idle(&plant), Ok(true));
+    read(&plant);
+    assert_eq!(is_idle(&plant), Ok(false));
 }

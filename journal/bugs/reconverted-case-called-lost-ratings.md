@@ -1,0 +1,10 @@
+# reconverted-case-called-lost-ratings
+
+State: fixed. Rank 1.
+
+- **Found by:** a model tester, on `f5d75711`.
+- **How it showed:** A grid that was converted again was refused for a rating that it never had, while its new `interfaces.csv` entered. The area was scheduled at the wrong bus.
+- **Cause:** Ratings and voltage limits were compared by bus numbers, without following the buses.
+- **Fix:** They follow their buses, at areas too. That also finds a loss that a renumbering hid.
+- **Cost:** None.
+- **Test:** `a_limit_follows_its_branch_or_bus_to_another_number`, in grid's `references.rs`.
