@@ -13,6 +13,7 @@
 //! It makes no choice that a prover could make otherwise, so evidence need hold only the claim. It may gain
 //! ways to confirm a claim, but must never lose one: archives depend on that.
 
+mod appeal;
 mod claim;
 mod devices;
 mod energy;
@@ -29,6 +30,7 @@ mod skeleton;
 use grid::Period;
 use summary::columns::Layout;
 
+pub use appeal::Appeal;
 pub use claim::{Cells, Claim, Witness};
 use energy::{Energy, Role};
 use network::Network;
@@ -90,8 +92,7 @@ impl<'a> Verifier<'a> {
         let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
         let attempt = |skeleton: &Skeleton, parts: u32, effort: Effort, tube: &mut Tube| {
             let each =
-                (0..parts).map(|part| {
-                    let shares = [part, part + 1].map(|it| f64::from(it) / f64::from(parts));
+                retries::shares(parts).map(|shares| {
                     Blends::new((day, &self.network), period, skeleton, &witnesses, shares)?
                         .confirm(needs_drift, effort, tube)
                 });

@@ -14,17 +14,31 @@ const PATIENCE: u32 = 3;
 /// Proves some cells over so many parts of the band, starting from the tube that held last.
 type Attempt<'a, T> = &'a dyn Fn(&Skeleton, u32, Effort, &mut Tube) -> Result<T, Setback>;
 
+/// Each of so many parts of the band, as shares of the way up it.
+pub fn shares(parts: u32) -> impl Iterator<Item = [f64; 2]> {
+    (0..parts).map(move |part| [part, part + 1].map(|it| f64::from(it) / f64::from(parts)))
+}
+
 /// Each course starts afresh, so a new one loses nothing that another confirms. Gives the first one's cause.
 pub fn persist<T>(skeleton: &Skeleton, has_knees: bool, attempt: Attempt<T>) -> Result<T, Cause> {
-    let course = |blames_stars, patience| {
-        let mut own = skeleton.clone();
-        own.blames_stars = blames_stars;
-        follow(own, has_knees, patience, attempt)
-    };
-    course(false, PATIENCE).or_else(|cause| {
-        let by_band = has_knees.then(|| course(false, 0).ok()).flatten();
-        by_band.or_else(|| course(true, PATIENCE).ok()).ok_or(cause)
+    let course = |patience| follow(skeleton.clone(), has_knees, [patience, MOST_TRIES], attempt);
+    course(PATIENCE).or_else(|cause| {
+        let by_band = || has_knees.then(|| course(0).ok()).flatten();
+        let found = last_resort(skeleton, has_knees, MOST_FOR_STARS, attempt).ok();
+        found.or_else(by_band).ok_or(cause)
     })
+}
+
+/// The first so many `tries` of that course.
+pub fn last_resort<T>(
+    skeleton: &Skeleton,
+    has_knees: bool,
+    tries: u32,
+    attempt: Attempt<T>,
+) -> Result<T, Cause> {
+    let mut own = skeleton.clone();
+    own.is_last_resort = true;
+    follow(own, has_knees, [PATIENCE, tries], attempt)
 }
 
 /// Shorter edges have tighter bounds, so each try halves those that the last one blamed. Where it
@@ -32,11 +46,10 @@ pub fn persist<T>(skeleton: &Skeleton, has_knees: bool, attempt: Attempt<T>) -> 
 fn follow<T>(
     mut skeleton: Skeleton,
     has_knees: bool,
-    patience: u32,
+    [patience, most]: [u32; 2],
     attempt: Attempt<T>,
 ) -> Result<T, Cause> {
     let (mut effort, mut parts, mut halvings, mut spent) = (Effort::Usual, 1, 0, 0);
-    let most = [MOST_TRIES, MOST_FOR_STARS][usize::from(skeleton.blames_stars)];
     let mut tubes = <[Tube; 2]>::default();
     loop {
         let tube = &mut tubes[effort as usize];
@@ -66,6 +79,6 @@ fn a_period_that_needs_only_its_band_cut_fine_is_confirmed_though_it_blames_edge
         32 => Ok(()),
         _ => Err(Cause::NearCollapse.at([[0, 1]].into())),
     };
-    assert!(follow(skeleton.clone(), true, PATIENCE, &attempt).is_err());
+    assert!(follow(skeleton.clone(), true, [PATIENCE, MOST_TRIES], &attempt).is_err());
     assert_eq!(persist(&skeleton, true, &attempt), Ok(()));
 }

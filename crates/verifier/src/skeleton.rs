@@ -23,8 +23,8 @@ pub struct Skeleton {
     pub edges: BTreeMap<[usize; 2], Star>,
     /// Each witness as a blend of the given ones. Up to 52 halvings deep, its weights are exact.
     pub weights: Vec<BTreeMap<usize, f64>>,
-    /// Whether a witness that fails has its edges blamed. Its own terms take their gains over its star, which halving shrinks.
-    pub blames_stars: bool,
+    /// Whether errors are followed outwards from each limit that fails, and a witness that fails has its edges blamed.
+    pub is_last_resort: bool,
     /// Each edge that was halved, in turn, with its middle.
     halved: Vec<([usize; 2], usize)>,
 }
@@ -52,6 +52,16 @@ impl Skeleton {
         Ok(skeleton)
     }
 
+    /// One witness, with nothing round it.
+    pub fn lone() -> Self {
+        let mut skeleton = Self {
+            weights: vec![[(0, 1.0)].into()],
+            ..Self::default()
+        };
+        skeleton.join(vec![vec![0]]);
+        skeleton
+    }
+
     /// The cells then hold the same blends as before. `None` if there are no edges, or the cells grow too many.
     pub fn halve(&mut self, edges: Edges) -> Option<()> {
         let mut cells = edges.first().map(|_| self.cells.clone())?;
@@ -63,15 +73,15 @@ impl Skeleton {
             self.halved.push((edge, self.weights.len()));
             cut(&mut cells, (edge, self.weights.len()));
             self.weights.push(weights);
-            (cells.len() <= MOST_CELLS[usize::from(self.blames_stars)]).then_some(())?;
+            (cells.len() <= MOST_CELLS[usize::from(self.is_last_resort)]).then_some(())?;
         }
         self.join(cells);
         Some(())
     }
 
-    /// The edges to blame for the witnesses that fail.
+    /// The edges to blame for the witnesses that fail. Their own terms take their gains over their stars, which halving shrinks.
     pub fn blamed_for(&self, fails: impl Fn(&usize) -> bool) -> Edges {
-        let edges = self.edges.keys().filter(|_| self.blames_stars);
+        let edges = self.edges.keys().filter(|_| self.is_last_resort);
         edges.filter(|it| it.iter().any(&fails)).copied().collect()
     }
 

@@ -16,6 +16,7 @@
 //! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
 //! gets the same bits. `reference` mirrors it in plain `f64` for the tests. Start with the `verifier` crate.
 
+mod appeal;
 mod deviations;
 mod enclosure;
 mod error;
@@ -62,6 +63,8 @@ pub struct Prover<'a> {
     space: Enclosure,
     /// Whether that holds a proof whose room hasn't been asked for.
     has_room: bool,
+    /// What every witness in it has been pulled by already.
+    least_pull: f64,
     /// The model in full and its own space, once [`Self::confirm`] has needed them.
     in_full: Option<Box<(Model<'a>, Enclosure)>>,
 }
@@ -72,6 +75,7 @@ impl<'a> Prover<'a> {
             model,
             space: Enclosure::default(),
             has_room: false,
+            least_pull: 0.0,
             in_full: None,
         }
     }
@@ -101,6 +105,7 @@ impl<'a> Prover<'a> {
         };
         self.has_room = false;
         for pull in LEAST_PULLS {
+            self.least_pull = pull;
             if let Some(proof) = attempt(&mut self.space, claim, outputs, &|_| pull)? {
                 self.has_room = model.day.forecast_error != Default::default();
                 let again = self.prove_halfway(claim, outputs, &proof, pull);

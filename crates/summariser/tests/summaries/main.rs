@@ -14,6 +14,7 @@ mod forecast_error;
 mod hard_cases;
 mod interface;
 mod judge;
+mod last_resort;
 mod lattice;
 mod machines;
 mod outer;

@@ -132,6 +132,17 @@ impl Gains {
         along * *scale + Interval::within(up(blur * y_f.size())) - y_w * *eta
     }
 
+    /// A typical γ₀, and all of a row's y_l but Re(γ₀* y_F).
+    pub fn split_loss(&self, bus: usize, y_f: Region, y_w: Interval) -> (Complex, Interval) {
+        let RowGains { scale, blur, eta } = &self.rows[bus];
+        let u = hull(&self.u[bus * self.states..][..self.states], |u| u).disc();
+        let gamma = (u * *scale).widened(*blur);
+        (
+            gamma.centre,
+            Interval::within(up(gamma.radius * y_f.size())) - y_w * *eta,
+        )
+    }
+
     /// Holds the 1/ν* of a mesh's bus.
     pub fn turn(&self, (mesh, place): (usize, usize)) -> Disc {
         self.meshes[mesh][place].turn.disc

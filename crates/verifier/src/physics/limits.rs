@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use grid::Limit;
 
+use super::outwards::Outwards;
 use super::sweep::Deviation;
 use super::tube::Tube;
 use super::{Blends, ByTerm};
@@ -102,19 +103,36 @@ impl<'a> Blends<'a> {
     }
 
     /// Names a limit that some blend may break, if there is one.
-    pub fn keeps_limits(&self, watched: &Watched, effects: &ByTerm<Effect>) -> Result<(), Setback> {
+    pub fn keeps_limits(
+        &self,
+        watched: &Watched,
+        effects: &ByTerm<Effect>,
+        sharper: Option<&Outwards>,
+    ) -> Result<(), Setback> {
         let voltages = watched
             .voltages
             .iter()
             .enumerate()
             .map(|(place, &(bus, side))| {
-                let added = effects.map(|it| outwards(side, it.voltages[place]));
+                let mut added = effects.map(|it| outwards(side, it.voltages[place]));
                 let limit = [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side];
-                (limit, self.keeps_voltage(bus, side, &added))
+                let verdict = self.keeps_voltage(bus, side, &added).or_else(|edges| {
+                    let (sharper, sign) = (sharper.ok_or(edges)?, outwards(side, 1.0.into()));
+                    for (&k, errors) in &mut added.errors {
+                        for (kind, own) in errors.iter_mut().enumerate() {
+                            *own = own.meet(sharper.bound((k, kind), bus, (Disc::ZERO, sign)));
+                        }
+                    }
+                    self.keeps_voltage(bus, side, &added)
+                });
+                (limit, verdict)
             });
         let currents = watched.ratings.iter().enumerate().map(|(place, rating)| {
             let y = effects.map(|it| it.ratings[place]);
-            let keeps = |y: &ByTerm<_>| self.keeps_current(rating, y);
+            let keeps = |y: &ByTerm<_>| {
+                self.keeps_current(rating, y, None)
+                    .or_else(|edges| self.keeps_current(rating, y, Some(sharper.ok_or(edges)?)))
+            };
             let verdict = keeps(&y).or_else(|edges| {
                 let outcomes = self.outcomes(rating, &y).ok_or(edges)?;
                 outcomes.iter().try_for_each(keeps)
@@ -159,6 +177,7 @@ impl<'a> Blends<'a> {
         &self,
         rating: &Rating,
         y: &ByTerm<(Region, Interval)>,
+        sharper: Option<&Outwards>,
     ) -> Result<(), Edges> {
         let mut flows = vec![[Disc::ZERO; 2]; self.skeleton.weights.len()];
         let mut doubts = vec![Region::default(); self.skeleton.weights.len()];
@@ -169,6 +188,22 @@ impl<'a> Blends<'a> {
             flows[k] = [0, 1].map(|end| own(end) + centre);
         }
         let along = |flow: Disc, y: Region| 2.0 * y.along(flow.conj()).high;
+        // How much less 2Re(A_j* doubt_k) - y_w is, once the loads' error moves flow and voltage together.
+        let spared = |j: usize, k: usize, end: usize| {
+            let (Some(sharper), RatedFlow::Branch(alpha)) = (sharper, rating.flow) else {
+                return 0.0;
+            };
+            let ([loads, plants], twice) = (y.errors[&k], flows[j][end].conj() * 2.0);
+            let weights = (twice * alpha, (twice * rating.beta).re() - 1.0);
+            let centre = (loads.0 + plants.0 + y.misfits.0).centre;
+            let rest = plants.0 + y.misfits.0 + Disc::of(-centre).into();
+            let together =
+                sharper.bound((k, 0), rating.frame, weights) + along(flows[j][end], rest);
+            max(
+                (-together + along(flows[j][end], doubts[k]) - loads.1.low).low,
+                0.0,
+            )
+        };
         // What a term adds, where `beside` is its share of the rest of |y|².
         let added = |star: &Star, (y, y_w): (Region, Interval), beside: f64| {
             let each = star
@@ -188,6 +223,7 @@ impl<'a> Blends<'a> {
             let excess = |end: usize| {
                 let w = y_w + self.states[&k][end].squares[rating.frame];
                 flows[k][end].norm_sqr() - w + along(flows[k][end], doubts[k]) + up(size * size)
+                    - spared(k, k, end)
             };
             cover(
                 [0, 1].map(excess),
@@ -197,7 +233,10 @@ impl<'a> Blends<'a> {
         let c = |[j, k]: [usize; 2], star: &Star, end: usize| {
             // 2Re(A* doubt) is itself a quadratic, in which each end's flow meets the other's doubt.
             let across = |j: usize, k: usize| {
-                Interval::of(along(flows[j][end], doubts[k])) - along(flows[k][end], doubts[k])
+                Interval::of(along(flows[j][end], doubts[k]))
+                    - along(flows[k][end], doubts[k])
+                    - spared(j, k, end)
+                    + spared(k, k, end)
             };
             let own = y.edges[&[j, k]][end];
             let added = added(star, own, 2.0 * of_vertices + 0.5 * own.0.size());

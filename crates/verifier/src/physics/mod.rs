@@ -6,6 +6,7 @@ mod estimate;
 mod exchange;
 mod gains;
 mod limits;
+mod outwards;
 mod relief;
 mod responses;
 mod saturation;
@@ -28,6 +29,7 @@ use estimate::estimate;
 pub use exchange::{Exchange, Exchanges};
 use gains::Gains;
 use limits::{Effect, Watched};
+use outwards::Outwards;
 use state::{Misfits, State};
 pub use sweep::Effort;
 use sweep::{Deviation, Sweeper};
@@ -161,7 +163,9 @@ impl<'a> Blends<'a> {
             *tube = Tube::default();
             cause.at(self.longest_edges())
         })?;
-        self.keeps_limits(&watched, &effects)?;
+        let outwards =
+            (self.skeleton.is_last_resort).then(|| Outwards::new(self, (tube, &sweeper)));
+        self.keeps_limits(&watched, &effects, outwards.as_ref())?;
         let drawn = |ends: &[State; 2]| {
             let own = |&busbar: &usize| ends.each_ref().map(|it| Disc::of(it.f[busbar]).into());
             self.network.busbars.iter().map(own).collect()

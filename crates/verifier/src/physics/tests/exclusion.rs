@@ -82,6 +82,15 @@ impl Case {
 
 #[test]
 fn a_limit_that_any_blend_breaks_is_named_and_one_with_room_is_confirmed() {
+    assert_limits_are_sharp(false);
+}
+
+#[test]
+fn so_it_is_in_the_last_resort() {
+    assert_limits_are_sharp(true);
+}
+
+fn assert_limits_are_sharp(is_last_resort: bool) {
     let (mut tried, mut between, mut confirmed) = (0, 0, 0);
     for seed in (0..900).filter(|it| it % 40 > 0) {
         let (mut case, mut random) = Case::new(seed);
@@ -94,8 +103,12 @@ fn a_limit_that_any_blend_breaks_is_named_and_one_with_room_is_confirmed() {
             branch,
         ][random.random_range(0..4)];
         let verdict = |case: &Case| {
-            case.with_blends(|it| it.confirm(false, case.effort, &mut Default::default()))
-                .map(drop)
+            let mut skeleton = crate::Skeleton::new(&case.cells)?;
+            skeleton.is_last_resort = is_last_resort;
+            case.with_part((&skeleton, [0.0, 1.0]), |it| {
+                it.confirm(false, case.effort, &mut Default::default())
+            })
+            .map(drop)
         };
         if verdict(&case).is_err() {
             continue;

@@ -3,6 +3,7 @@
 mod cases;
 mod exclusion;
 mod halving;
+mod outwards;
 mod regulators;
 mod solutions;
 mod steps;

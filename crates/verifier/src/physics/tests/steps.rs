@@ -133,7 +133,7 @@ fn an_edge_that_breaks_a_limit_at_either_end_of_the_band_is_blamed() {
                 misfits: none,
             };
             y.edges.get_mut(&[0, 1]).unwrap()[end].1 = Interval::of(-100.0);
-            let verdict = blends.keeps_current(&blends.network.ratings[0], &y);
+            let verdict = blends.keeps_current(&blends.network.ratings[0], &y, None);
             assert_eq!(verdict, Err([[0, 1]].into()));
         }
     });
@@ -277,7 +277,7 @@ fn a_star_has_every_witness_of_a_blend_in_which_its_term_has_weight() {
 /// The deviations are made up, and as large as the limit lets them be.
 #[test]
 fn a_confirmed_current_holds_for_any_sum_of_its_deviations() {
-    assert_currents_hold(|blends, rating, y| blends.keeps_current(rating, y).is_ok());
+    assert_currents_hold(|blends, rating, y| blends.keeps_current(rating, y, None).is_ok());
 }
 
 #[test]

@@ -1,0 +1,95 @@
+//! Where forecast error leaves a centre no room by this prover's bounds, the verifier's sharper ones may find some.
+//!
+//! The limits that it misses are then waived here, and only guide the pulls. The proof stands only if the verifier
+//! confirms every limit for the pulled witnesses. The tube and the exchange are still this prover's.
+
+use grid::{Period, widen};
+use num_complex::Complex32;
+use verifier::{Appeal, Cells, Witness};
+
+use super::skeleton::Skeleton;
+use super::{CENTRE, Outputs, Proof, Prover, Unproven};
+
+/// The room that the centre is taken to have at a waived limit, in turn, as a share of what it misses that by.
+const ROOMS: [f32; 5] = [1.0, 0.25, 0.06, 0.015, 0.001];
+/// The verifier gains nothing inside a mesh, and takes minutes on a large one.
+const MOST_LOOPS: usize = 50;
+
+impl Prover<'_> {
+    /// [`Self::prove`] for the period with this `index`. In a model of [last resort](super::Model::as_last_resort), it may appeal.
+    pub fn prove_period<const N: usize>(
+        &mut self,
+        (index, period): (usize, &Period),
+        outputs: Outputs,
+        (faces, poles): (&[[usize; N]], &[usize]),
+    ) -> Result<Proof, Unproven> {
+        match self.prove(period, outputs, faces, poles) {
+            Err(refusal @ Unproven::Centre { .. }) => self
+                .appeal((index, period), outputs, (faces, poles))
+                .ok_or(refusal),
+            found => found,
+        }
+    }
+
+    fn appeal<const N: usize>(
+        &mut self,
+        period: (usize, &Period),
+        outputs: Outputs,
+        (faces, poles): (&[[usize; N]], &[usize]),
+    ) -> Option<Proof> {
+        let (model, day, appeal) = (self.model, self.model.day, self.model.appeal.as_ref()?);
+        (day.network.branches.len() < day.network.buses.len() + MOST_LOOPS).then_some(())?;
+        let (skeleton, refusing) = (&Skeleton::new(faces, poles), self.space.judge.clone());
+        let is_lone = skeleton.vertices == [CENTRE];
+        let triangles = faces
+            .iter()
+            .filter(|_| !is_lone)
+            .map(|it| it[..].try_into().ok());
+        let triangles: Vec<[usize; 3]> = triangles.collect::<Option<_>>()?;
+        let mut given = |slot: usize| {
+            [0, 1].map(|end| {
+                let mut own = vec![Complex32::ZERO; day.devices.len()];
+                outputs(slot, end, &mut own);
+                own
+            })
+        };
+        let centre = given(CENTRE);
+        for &room in &ROOMS[..if is_lone { 1 } else { ROOMS.len() }] {
+            let mut judge = refusing.clone();
+            judge.waive(room)?;
+            let quadratics = judge.quadratics(
+                (skeleton, &self.space.witnesses),
+                &self.space.tube.watchlist,
+            );
+            let odds = quadratics.ok()?.odds(&skeleton.edges).ok()?;
+            let proof = Proof::new(
+                model,
+                skeleton,
+                &self.space.exchanges(model, skeleton),
+                &odds,
+            )
+            .with_pulls(|_| self.least_pull);
+            let witness = |(slot, place): (usize, &Option<usize>)| {
+                let slot = place.map_or(CENTRE, |_| slot);
+                let (own, pull) = (given(slot), proof.vertex(slot).pull);
+                let pulled = |(&own, &central)| widen(own) * (1.0 - pull) + widen(central) * pull;
+                Witness {
+                    outputs: [0, 1]
+                        .map(|end| own[end].iter().zip(&centre[end]).map(pulled).collect()),
+                    energy_use: 0.0,
+                    nudge_mva: Default::default(),
+                }
+            };
+            let cells = Cells {
+                witnesses: skeleton.places.iter().enumerate().map(witness).collect(),
+                triangles: triangles.clone(),
+                poles: poles.to_vec(),
+            };
+            let appeal = appeal.get_or_init(|| Appeal::new(day).ok()).as_ref()?;
+            if appeal.confirm(day, period, &cells).is_ok() {
+                return Some(proof);
+            }
+        }
+        None
+    }
+}
