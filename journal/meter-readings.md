@@ -37,7 +37,31 @@ Now a row carries when its file was delivered, by the registry's clock as the ar
 | A counter in each copy | It goes back with the disk, and two copies' can't be compared |
 | Each correction names the figure that it replaces | A copy that missed the wrong row can't correct it |
 
-One copy's corrections are ordered whatever its clock does. Two different rows for one date, each given to only one copy, are ordered only as well as those copies know the time.
+One copy's corrections are ordered whatever its clock does. The fallback follows the row that stands.
+
+## When a row came
+
+At first it was dated once, by whatever the area then took for the time. We guessed that clocks are seldom wrong just when a correction comes. But a copy that is cut off or has just started is the one that misses corrections.
+
+| option | why, or why not |
+| --- | --- |
+| Never believe a jump until it is confirmed | A paused machine's jump is real, and its corrections would lose |
+| Send each row's age, and let the ledger date it | A call that is held up makes its rows newer |
+| Save it undated, and date it back from the replicas' next answer | Built. It can't be sent before then anyway |
+
+Two cases have no evidence to go by. Undated rows from before a reboot are dated by the machine's clock, and no later than the boot. And if most replicas' clocks go back, deliveries to different copies within that step may be misordered.
+
+## Rows that a file repeats
+
+A feed may send a growing file every 10 s, and an operator may repeat a row to overrule the other copy's. The two look alike. We weighed these on paper.
+
+| option | why, or why not |
+| --- | --- |
+| Send every repeat | A day's growing file makes 37 million rows |
+| The registry tells areas which dates were corrected | It can't compare closed periods' rows, so two copies would answer each other for ever |
+| Send repeats only after the copies were out of touch | Built. In step, each is shipped the other's files, so a repeat is already news at one of them |
+
+A start counts as out of touch, since the disk may be old. An allowance of a row a second bounds the cost while a standby stays down.
 
 ## The standby
 
@@ -50,4 +74,7 @@ One file for each hour is replaced whole. An appended log would write less, but 
 
 ## The upgrade
 
-Only sums are known of the periods that 0.4.0 metered. They keep its rule, the running one included, so an upgrade changes no mean. Its gaps follow the new rule.
+Only sums are known of the periods that 0.4.0 metered. They keep its rule, the running one included. Its gaps follow the new rule.
+
+A sum can't be joined with rows, since nothing says which of them it has. Nor may just any rows replace it: an upgraded area reads its last file again, and that may begin in mid-period.
+So it gives way only to rows that leave no longer gap at either end than between them, and only once one of those was delivered after the upgrade. An upgrade alone changes no mean.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use disk::SimulatedDisk;
-use flexgate_area::agent::{MeterLog, MeterRows, Outlet};
+use flexgate_area::agent::{MeterLog, MeterRows, Outlet, Source, Tick};
 use jiff::{SignedDuration, Timestamp};
 use ledger::*;
 use rand::{Rng, SeedableRng};
@@ -23,7 +23,7 @@ struct Copy {
 impl Copy {
     fn on(disk: SimulatedDisk) -> Self {
         let disk = Arc::new(disk);
-        let log = MeterLog::open(disk.clone());
+        let log = MeterLog::open(disk.clone(), "boot");
         Self { disk, log }
     }
 
@@ -38,7 +38,11 @@ struct World {
     copies: [Copy; 2],
     active: usize,
     stamp: Stamp,
+    /// How many rows have been.
+    sent: usize,
     now: i64,
+    /// How fast each copy's clock is.
+    errors: [i64; 2],
 }
 
 impl World {
@@ -54,7 +58,9 @@ impl World {
                 incarnation: 0,
                 counter: 0,
             },
+            sent: 0,
             now: 0,
+            errors: [0; 2],
         };
         world.apply(Command::Begin(Begin {
             start: START,
@@ -91,12 +97,20 @@ impl World {
     /// As a `PUT` that gets its 200.
     fn deliver(&self, copy: usize, rows: &[(i64, f64)]) {
         let rows = MeterRows::from_iter(rows.iter().map(|&(at, mw)| (time(at), [mw, 0.0])));
-        let now = time(self.now);
-        self.copies[copy].log.add(rows, now, now);
-        self.copies[copy].log.save().unwrap();
+        let log = &self.copies[copy].log;
+        log.add(rows, Source::Sent, SignedDuration::ZERO, self.tick(copy));
+        log.save().unwrap();
+    }
+
+    fn tick(&self, copy: usize) -> Tick {
+        Tick {
+            steady: SignedDuration::from_secs(self.now),
+            wall: time(self.now + self.errors[copy]),
+        }
     }
 
     fn send(&mut self, copy: usize) {
+        (self.copies[copy].log).tell_time(self.tick(copy), time(self.now));
         loop {
             let view = self.ledger.view("a").unwrap();
             let outlet = Outlet {
@@ -108,6 +122,7 @@ impl World {
                 return;
             };
             self.stamp.counter += 1;
+            self.sent += batch.len();
             let stamp = (copy == self.active).then(|| self.stamp.clone());
             self.apply(match stamp {
                 Some(stamp) if last.at == time(self.now) => {
@@ -301,4 +316,61 @@ fn a_reading_from_a_clock_that_jumped_gives_way() {
         world.send(0);
     }
     world.assert_integral(&rows, "a jump");
+}
+
+/// Each correction reaches one copy, which may be cut off, restarted, and on a clock that jumps.
+#[test]
+fn no_wrong_clock_undoes_a_correction() {
+    for seed in 0..100 {
+        let (mut world, mut dice) = (World::new(), ChaCha8Rng::seed_from_u64(seed));
+        let mut rows = Vec::new();
+        while rows.len() < 120 || world.now % 900 <= 60 {
+            world.now += dice.random_range(1..=6) * 10;
+            rows.push((world.now, dice.random()));
+            let recent = rows.len().saturating_sub(4)..rows.len();
+            let (copy, index) = (dice.random_range(0..2), dice.random_range(recent));
+            rows[index].1 = dice.random();
+            world.deliver(copy, &[rows[index], rows[rows.len() - 1]]);
+            match dice.random_range(0..12) {
+                0 | 1 => world.errors[copy] = dice.random_range(-200..200),
+                2 => world.copies[copy].lose_power(),
+                3 => world.take_over(copy),
+                4 | 5 => world.send(copy),
+                _ => {}
+            }
+        }
+        (0..2).for_each(|copy| world.send(copy));
+        world.assert_integral(&rows, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_repeated_row_corrects_the_other_copys() {
+    let mut world = World::new();
+    for (now, copy, mw) in [(900, 0, 1.0), (910, 1, 2.0), (920, 0, 1.0)] {
+        world.now = now;
+        world.deliver(copy, &[(900, mw)]);
+        world.copies[copy].log.note_apart(world.tick(copy));
+        world.send(copy);
+        assert_eq!(world.ledger.view("a").unwrap().status.fallback[0], mw);
+    }
+    world.assert_integral(&[(900, 1.0)], "a repeat");
+}
+
+#[test]
+fn a_growing_file_costs_nothing_in_step_and_a_row_a_second_apart() {
+    for (is_apart, most) in [(false, 361), (true, 361 + 2400 + 3600 + 360)] {
+        let mut world = World::new();
+        let rows = Vec::from_iter((1..=360).map(|it| (10 * it, it as f64)));
+        for count in 1..=rows.len() {
+            world.now += 10;
+            world.deliver(0, &rows[..count]);
+            if is_apart {
+                world.copies[0].log.note_apart(world.tick(0));
+            }
+            world.send(0);
+        }
+        assert!(world.sent <= most, "{}", world.sent);
+        world.assert_integral(&rows, "a growing file");
+    }
 }

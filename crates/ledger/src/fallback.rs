@@ -107,6 +107,17 @@ impl Ledger {
         })
     }
 
+    /// Gives the declared reading the figure of a later delivery with the same date.
+    pub(crate) fn correct_reading(&mut self, id: &str, figure: [f64; 2], step: &mut Step) {
+        let is_whole = self.readings.get(id).is_some_and(|it| it.is_whole);
+        let area = self.areas.get_mut(id).expect("it is enrolled");
+        if is_whole && std::mem::replace(&mut area.fallback.base, figure) != figure {
+            let ([p, q], dated) = (figure, area.fallback.metered_at);
+            let detail = format!("corrected the reading of {dated} to {p:.3} MW and {q:.3} Mvar");
+            area.tell(id, step, EventKind::Declared, detail);
+        }
+    }
+
     fn admit_fallback(
         &self,
         id: &str,

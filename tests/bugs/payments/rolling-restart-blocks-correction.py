@@ -4,27 +4,14 @@ The feed goes to every copy that runs, and the registry has all 15 readings. Tha
 Its correction goes to both copies 35 minutes after the period. `--control` hands over, but restarts neither.
 """
 
-import shutil
 import signal
 
-from harness import CONTROL, TOP, Stuck, free_port, iso, main, unix, until
-from harness.books import Paid
+from harness import CONTROL, TOP, Stuck, iso, main, unix, until
+from harness.twins import COPIES, Twins
 
 
 def check():
-    site, doors = Paid(), {"area": free_port(), "twin": free_port()}
-    site.stop("area", how=signal.SIGTERM)
-    shutil.copytree(TOP / "area/keys", TOP / "twin/keys")
-    (TOP / "twin/input").mkdir()
-    for name, other in ("area", "twin"), ("twin", "area"):
-        pair = f'listen = "127.0.0.1:{doors[name]}"\npeer = "127.0.0.1:{doors[other]}"\n'
-        site.configure(
-            name, f'folder = "input"\nstate = "state"\n{site.listeners(name)}[standby]\n{pair}'
-        )
-    site.start("area")
-    site.expect("a start", lambda: site.view("t").status.incarnation > 1 and site.has_summary("t"))
-    site.start("twin")
-    site.expect("a standby", lambda: site.view("t").status.has_standby)
+    site = Twins()
     asked = round(site.asked(site.pass_gate(0))[0], 6)
 
     def send(copies, readings):
@@ -37,7 +24,7 @@ def check():
 
     for minute in range(1, 16):
         site.go_to(0, minute)
-        send(doors.keys() & site.running, {minute: 1.9 if minute == 12 else asked})
+        send(site.running.keys() & COPIES, {minute: 1.9 if minute == 12 else asked})
         if minute == 6:
             site.flexgate("handover", TOP / "area")
         standby = "twin" if minute < 6 else "area"
@@ -47,8 +34,8 @@ def check():
             site.start(standby)
             site.expect("a standby", lambda it=standby: site.health(it)[0] == 200)
     site.go_to(0, 50)
-    send(doors, {50: 1})
-    send(doors, {12: asked, 50.01: 1})
+    send(COPIES, {50: 1})
+    send(COPIES, {12: asked, 50.01: 1})
     holds = until(lambda: abs(float(site.statement()[0]["metered_mw"]) - asked) < 1e-5, 40, 2)
     line = site.statement()[0]
     return bool(holds), (

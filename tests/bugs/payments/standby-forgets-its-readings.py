@@ -6,31 +6,18 @@ The operator then hands over, as docs/standby.md says.
 The battery idles in minute 8. With --control the feed reaches both throughout.
 """
 
-import shutil
-import signal
 import time
 
-from harness import CONTROL, TOP, Stuck, free_port, iso, main, unix
-from harness.books import Paid, due, show
+from harness import CONTROL, TOP, Stuck, iso, main, unix
+from harness.books import due, show
 from harness.formats import meter_text
+from harness.twins import COPIES, Twins
 
 IDLE = (1.001002, 0.002)
 
 
 def check():
-    site, doors = Paid(), {"area": free_port(), "twin": free_port()}
-    site.stop("area", how=signal.SIGTERM)
-    shutil.copytree(TOP / "area/keys", TOP / "twin/keys")
-    (TOP / "twin/input").mkdir()
-    for name, other in ("area", "twin"), ("twin", "area"):
-        pair = f'listen = "127.0.0.1:{doors[name]}"\npeer = "127.0.0.1:{doors[other]}"\n'
-        site.configure(
-            name, f'folder = "input"\nstate = "state"\n{site.listeners(name)}[standby]\n{pair}'
-        )
-    site.start("area")
-    site.expect("a start", lambda: site.view("t").status.incarnation > 1 and site.has_summary("t"))
-    site.start("twin")
-    site.expect("a standby", lambda: site.view("t").status.has_standby)
+    site = Twins()
     asked, sent = site.asked(site.pass_gate(0)), []
     for minute in range(1, 16):
         if minute == 10:
@@ -38,7 +25,7 @@ def check():
         site.go_to(0, minute)
         p_mw, q_mvar = IDLE if minute == 8 else asked
         text = meter_text(iso(site.at(0, minute)), f"{p_mw:.6f}", f"{q_mvar:.6f}")
-        for name in doors if CONTROL or not 2 <= minute <= 8 else ["twin"]:
+        for name in COPIES if CONTROL or not 2 <= minute <= 8 else ["twin"]:
             if (answer := site.put(name, "meter.csv", text, 20))[0] != 200:
                 raise Stuck(f"PUT meter.csv at {name} answered {answer}")
         sent.append(p_mw)

@@ -4,29 +4,16 @@ Both copies get a wrong mean. The standby is down for its correction, returns, a
 With --control it is down for the wrong mean too.
 """
 
-import shutil
 import signal
 import time
 
-from harness import CONTROL, TOP, Stuck, free_port, iso, main
-from harness.books import Paid
+from harness import CONTROL, TOP, Stuck, iso, main
 from harness.formats import meter_text
+from harness.twins import Twins
 
 
 def check():
-    site, doors = Paid(), {"area": free_port(), "twin": free_port()}
-    site.stop("area", how=signal.SIGTERM)
-    shutil.copytree(TOP / "area/keys", TOP / "twin/keys")
-    (TOP / "twin/input").mkdir()
-    for name, other in ("area", "twin"), ("twin", "area"):
-        pair = f'listen = "127.0.0.1:{doors[name]}"\npeer = "127.0.0.1:{doors[other]}"\n'
-        site.configure(
-            name, f'folder = "input"\nstate = "state"\n{site.listeners(name)}[standby]\n{pair}'
-        )
-    site.start("area")
-    site.expect("a start", lambda: site.view("t").status.incarnation > 1 and site.has_summary("t"))
-    site.start("twin")
-    site.expect("a standby", lambda: site.view("t").status.has_standby)
+    site = Twins()
     asked = site.asked(site.pass_gate(0))
     site.gate(1)
     site.go_to(1)

@@ -79,15 +79,21 @@ impl<S: Site> Agent<'_, S> {
         let Some(log) = self.site.meter_log() else {
             return std::future::pending().await;
         };
-        let (mut changes, mut pause) = (self.site.changes(), PAUSES[0]);
+        let (mut changes, mut due, mut pause) = (self.site.changes(), log.due(), PAUSES[0]);
         loop {
             changes.mark_unchanged();
+            due.mark_unchanged();
             if self.send_batch(log).await? {
                 sleep(pause).await;
                 pause = (3 * pause).min(PAUSES[1]);
             } else {
                 pause = PAUSES[0];
-                changes.changed().await.ok();
+                tokio::select! {
+                    biased;
+                    _ = changes.changed() => {}
+                    // As a rule a fallback takes them along meanwhile.
+                    _ = due.changed() => sleep(PAUSES[0]).await,
+                }
             }
         }
     }
@@ -138,6 +144,7 @@ pub(super) async fn send_while_waiting(
 impl MeterLog {
     /// A retired area can make no other call, but is still paid for its last periods.
     pub async fn send_last(&self, area: &str, client: &Client) {
+        self.guess_dates();
         // It can't learn how far the registry has got.
         let outlet = Outlet {
             start: Timestamp::MIN,

@@ -22,7 +22,7 @@ use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
 pub use confine::Confine;
-pub use meter_log::{MeterLog, MeterRows, Outlet};
+pub use meter_log::{MeterLog, MeterRows, Outlet, Source, Tick};
 pub(crate) use site::next_gate;
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};

@@ -267,6 +267,7 @@ impl Station {
                 self.post.send(Event::Time(answers.clone()));
             }
         }
+        self.tell_meter_log(&answers);
         // An area with nothing to send would not notice otherwise.
         let cause = match answers.times.is_empty() {
             true => "no replica answers it",

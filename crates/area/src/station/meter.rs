@@ -8,12 +8,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use grid::{Conditions, Day};
+use inbox::Way;
 use ledger::Fallback;
 
-use super::Station;
+use super::clock::{Answers, Now};
 use super::inputs::{self, Inputs, METER, Reader, Reading, Revision};
 use super::state::{Event, State, TICK};
-use crate::agent::{Setting, Site};
+use super::{Station, lock};
+use crate::agent::{Setting, Site, Source, Tick};
 use crate::turns::Urgency;
 
 /// How far the stated errors can move the exchange in the day's first period, losses aside.
@@ -30,24 +32,71 @@ pub(super) fn drift_mva(day: &Day) -> f64 {
 impl Reader {
     /// They count even while the other files are bad.
     pub(super) fn log_readings(&self, revision: &Revision) {
+        let Some(file) = revision.files.get(METER) else {
+            return;
+        };
+        if lock(&self.logged).replace(file.clone()).as_ref() == Some(file) {
+            return;
+        }
         let rows = match &revision.value {
             Ok(inputs) => inputs.meter.clone(),
             Err(_) => inputs::meter(&revision.files).unwrap_or_default(),
         };
-        let Some(file) = revision.files.get(METER) else {
-            return;
+        let source = match revision.arrivals.get(METER).map(|it| it.way) {
+            Some(Way::Watched) => Source::Sent,
+            Some(Way::Imposed) => Source::Shipped,
+            Some(Way::Found) | None => Source::Found,
         };
-        let (clock, at) = (self.horizon.borrow().clock, (self.clocks)());
-        let now = clock.latest(at);
-        let age = clock.sighting(file.delivered, at).first_age();
-        self.meter_log.add(rows, now - age, now);
+        let (clock, now) = (self.horizon.borrow().clock, (self.clocks)());
+        let age = clock
+            .time(now)
+            .duration_since(clock.date(file.delivered, now));
+        self.meter_log.add(rows, source, age, now.into());
+    }
+}
+
+impl From<Now> for Tick {
+    fn from(now: Now) -> Self {
+        let (steady, wall) = (now.on_boot_clock(now.files), now.wall);
+        Self { steady, wall }
     }
 }
 
 impl Station {
+    /// If the replicas don't agree, the readings go by the same time as all else.
+    pub(super) fn tell_meter_log(&self, answers: &Answers) {
+        let (clock, now) = (self.horizon.borrow().clock, self.now());
+        let told = answers.bounds(now).map(|it| {
+            let [earliest, latest] = it.at(Tick::from(now).steady, now);
+            now.wall.clamp(earliest, latest)
+        });
+        let is_own = answers.is_served && answers.lag().is_none() && clock.is_sure(now);
+        if let Some(time) = told.or(is_own.then(|| clock.time(now))) {
+            self.meter_log.tell_time(now.into(), time);
+        }
+    }
+
+    fn seek_time(&self) {
+        if self.config.trial {
+            let now = self.now();
+            self.meter_log.tell_time(now.into(), now.wall);
+        } else if self.meter_log.awaits_time() {
+            self.ask_time.notify_one();
+        }
+    }
+
+    /// Gives the readings that await the time a chance to go along with the next fallback.
+    pub(super) async fn date_meter_log(&self) {
+        self.seek_time();
+        if self.meter_log.awaits_time() {
+            self.compare_clocks().await;
+        }
+    }
+
     /// A `PUT` saves its own readings. This is for the files that are dropped in the folder.
     pub(super) async fn keep_readings_saved(self: &Arc<Self>) -> Infallible {
         loop {
+            self.seek_time();
             let failure = self.blocking(|it| it.meter_log.save()).await.err();
             self.fault("readings", failure.clone());
             match failure {

@@ -431,8 +431,9 @@ impl Site for Arc<Station> {
 
     async fn fallback(&self, setting: &Setting) -> Option<Fallback> {
         let setting = self.own(setting);
-        self.blocking(move |station| station.metered(&setting))
-            .await
+        let fallback = self.blocking(move |it| it.metered(&setting)).await;
+        self.date_meter_log().await;
+        fallback
     }
 
     fn meter_log(&self) -> Option<&crate::agent::MeterLog> {

@@ -22,7 +22,7 @@ use crate::{Cycle, Declare, EventKind, Ledger, Limits, Outcome, Record, Reply, R
 /// month's statement is where a gap is noticed.
 const CYCLES_OPEN: usize = 6 * 672;
 
-/// Readings for the accounts alone. They leave the fallback as it is.
+/// Readings for the accounts alone. They change the fallback only by correcting its own reading.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AddReadings {
     pub area: String,
@@ -55,6 +55,8 @@ pub(super) enum Filed {
     Made(Mean),
     /// It must be made from the readings that are filed under these cycles.
     Reopened(RangeInclusive<u64>),
+    /// The same for a period that may have a sum, which stands unless readings have come since that time.
+    Upgraded(RangeInclusive<u64>, Timestamp),
 }
 
 impl Metered {
@@ -62,7 +64,7 @@ impl Metered {
     pub fn rests_on(&self) -> Option<RangeInclusive<u64>> {
         match &self.mean {
             Filed::Made(_) => None,
-            Filed::Reopened(cycles) => Some(cycles.clone()),
+            Filed::Reopened(cycles) | Filed::Upgraded(cycles, _) => Some(cycles.clone()),
         }
     }
 }
@@ -118,13 +120,22 @@ enum Force {
 impl Ledger {
     pub(crate) fn declare_metered(
         &mut self,
-        declare: Declare,
+        mut declare: Declare,
         is_whole: bool,
         metering: Metering,
         step: &mut Step,
     ) -> Outcome {
         let (id, at) = (&declare.stamp.area.clone(), declare.fallback.metered_at);
         let is_fresh = declare.stamp.counter > self.area(id)?.fallback_counter;
+        // A successor or an old disk may have missed its correction.
+        let own = metering.earlier.iter().rfind(|it| is_whole && it.at == at);
+        if let Some((figure, accepted)) = self.usable_row(id, at)
+            && own
+                .and_then(|it| it.accepted)
+                .is_some_and(|it| it < accepted)
+        {
+            declare.fallback.base = figure;
+        }
         let whole = is_whole.then_some(declare.fallback.base);
         let outcome = self.declare(declare, is_whole, step);
         let (newest, force) = match &outcome {
@@ -142,6 +153,13 @@ impl Ledger {
         self.take_readings(id, readings, force, step).and(outcome)
     }
 
+    /// The figure that stands for that date, if it could be a fallback, and when it was accepted.
+    fn usable_row(&self, id: &str, at: Timestamp) -> Option<([f64; 2], Timestamp)> {
+        let row = self.v7.meters.areas.get(id)?.rows.get(&at)?;
+        let limits = self.areas[id].terms.limits();
+        row.figure.filter(|it| limits.admit(it)).zip(row.accepted)
+    }
+
     /// A reading with a date that can't be taken fails the call, but holds up no other.
     pub(crate) fn add_readings(&mut self, mut add: AddReadings, step: &mut Step) -> Outcome {
         let owed_until = self.owes_readings_until(&add.area);
@@ -156,10 +174,18 @@ impl Ledger {
         let until = owed_until.unwrap_or(Timestamp::MAX);
         add.readings.retain(|it| it.at <= until);
         let force = add.stamp.map_or(Force::Fills, |_| Force::Corrects);
+        let declared = self.areas[&add.area].fallback.metered_at;
+        let has_declared = owed_until.is_none() && add.readings.iter().any(|it| it.at == declared);
         let reply = match is_fresh {
             true => self.take_readings(&add.area, add.readings, force, step)?,
             false => Reply::Repeat,
         };
+        if let Some((figure, _)) = self
+            .usable_row(&add.area, declared)
+            .filter(|_| has_declared)
+        {
+            self.correct_reading(&add.area, figure, step);
+        }
         if let Some(newest) = newest {
             self.check_reached("a meter reading is dated", newest, step)?;
             require!(
@@ -229,12 +255,13 @@ impl Ledger {
             let last_summed = self.meter(id).last_summed;
             self.finish_sum(id, last_summed, &readings, &present, step);
         }
-        let new = self.rows_of(id, &readings, force, step.at);
+        let new = self.rows_of(id, &readings, force, &present, step.at);
 
         // Neither a wrong date nor a wrong clock alone may end the running period. A trial's time is its cycle's.
         let now = (self.areas[id].fallback.metered_at).min(step.at.max(before(present.start, 2)));
         let running = period_of(now, present.start).unwrap_or(now);
         let meter = self.meter(id);
+        meter.upgraded.get_or_insert(step.at);
         let wrong = meter.withdraw_after(wrong_after, present.start);
         let new = meter.add(new, present.start);
         let newest = meter.rows.keys().next_back().map_or(now, |it| *it);
@@ -261,12 +288,14 @@ impl Ledger {
         id: &str,
         readings: &[MeterReading],
         force: Force,
+        present: &Cycle,
         now: Timestamp,
     ) -> Rows {
         let limits = self.areas[id].terms.limits();
         let meter = self.meter(id);
         let unstated = (force != Force::Fills).then_some(now.max(meter.last_accepted));
-        let is_past = |it: &Timestamp| it.duration_since(now) <= CLOCK_TOLERANCE;
+        // Areas go by most of the replicas' clocks, and the leader's may be slow.
+        let is_past = |it: &Timestamp| *it <= present.latest_time(now);
         let rows = readings.iter().map(|it| {
             let row = Row {
                 figure: Some(it.exchange).filter(|it| limits.could_meter(*it)),
@@ -314,14 +343,14 @@ impl Ledger {
     }
 
     /// A mean can rest on readings of the period before, and of the two after.
-    fn reopened(&self, cycle: u64, start: Timestamp, present: &Cycle) -> Filed {
+    fn behind(&self, cycle: u64, start: Timestamp, present: &Cycle) -> RangeInclusive<u64> {
         let ends = [1, -2].map(|it| before(start, it));
         let [first, last] = ends.map(|it| self.cycle_of(it, present).unwrap_or(cycle));
         let early = self.v7.meters.filed_early.range(ends[0]..=ends[1]);
         let first = early.fold(first.min(cycle.saturating_sub(1)), |first, it| {
             first.min(*it.1)
         });
-        Filed::Reopened(first..=last.max(cycle + 2))
+        first..=last.max(cycle + 2)
     }
 
     fn file_rows(
@@ -361,11 +390,17 @@ impl Ledger {
             let Some(cycle) = self.cycle_of(start, present) else {
                 continue;
             };
+            let meter = &self.v7.meters.areas[id];
+            let upgraded = meter.upgraded.filter(|_| Some(start) <= meter.last_summed);
             step.records.push(Record::Metered(Metered {
                 cycle,
                 area: id.into(),
                 start,
-                mean: mean.map_or_else(|| self.reopened(cycle, start, present), Filed::Made),
+                mean: match (upgraded, mean) {
+                    (Some(since), _) => Filed::Upgraded(self.behind(cycle, start, present), since),
+                    (None, Some(mean)) => Filed::Made(mean),
+                    (None, None) => Filed::Reopened(self.behind(cycle, start, present)),
+                },
             }));
             let meter = self.v7.meters.areas.get_mut(id).expect("it has a meter");
             if let Some(mean) = mean.filter(|_| Some(start) > meter.last_summed) {

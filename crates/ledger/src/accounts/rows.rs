@@ -72,7 +72,11 @@ pub enum Mean {
 /// it, if that comes within about a period. Otherwise its last one stands for the rest.
 pub(super) fn mean(rows: &Rows, start: Timestamp) -> Mean {
     let end = before(start, -1);
-    let counts = |it: &(&Timestamp, &Row)| !is_overwritten(rows, *it.0, it.1);
+    let restated = restated(rows, start);
+    let counts = |&(at, row): &(&Timestamp, &Row)| {
+        let is_sample = at.subsec_nanosecond() != 0;
+        !(is_sample && row.accepted < restated || is_overwritten(rows, *at, row))
+    };
     let Some((&last, last_row)) = rows.range(..=end).rfind(counts) else {
         return Mean::Unread;
     };
@@ -88,7 +92,41 @@ pub(super) fn mean(rows: &Rows, start: Timestamp) -> Mean {
         return Mean::Unread;
     }
     let own = rows.range((Excluded(start), Included(end))).filter(counts);
-    let mut spans = own.chain([(&end, closing.map_or(last_row, |it| it.1))]);
+    integral(
+        start,
+        own.chain([(&end, closing.map_or(last_row, |it| it.1))]),
+    )
+}
+
+/// The mean of a period that log version 6 summed, by that version's rule, if readings have come
+/// `since` and are all of its own. Those behind the sum are unknown, so a part can't be joined with them.
+pub(super) fn sum_again(rows: &Rows, start: Timestamp, since: Timestamp) -> Option<[f64; 2]> {
+    let end = before(start, -1);
+    let own = Vec::from_iter(rows.range((Excluded(start), Included(end))));
+    let (first, last) = (own.first()?, own.last()?);
+    let steps = own.windows(2).map(|it| it[1].0.duration_since(*it[0].0));
+    let edge = (first.0.duration_since(start)).max(end.duration_since(*last.0));
+    let is_whole = restated(rows, start).is_some()
+        || (steps.max()).is_some_and(|step| edge <= step && step <= PERIOD / 3);
+    let is_news = own.iter().any(|it| it.1.accepted > Some(since));
+    match integral(start, own.iter().copied().chain([(&end, last.1)])) {
+        Mean::Of(mean) if is_whole && is_news => Some(mean),
+        _ => None,
+    }
+}
+
+/// When the earlier of the readings at a period's very start and end was accepted. Together they replace
+/// the samples from before that, since nobody can name a gateway's dates.
+fn restated(rows: &Rows, start: Timestamp) -> Option<Timestamp> {
+    let [first, last] = [start, before(start, -1)].map(|at| rows.get(&at)?.accepted);
+    first.min(last)
+}
+
+/// Each row stands until its date.
+fn integral<'a>(
+    start: Timestamp,
+    mut spans: impl Iterator<Item = (&'a Timestamp, &'a Row)>,
+) -> Mean {
     let sum = spans.try_fold((start, [0.0; 2]), |(since, sum), (&until, row)| {
         let share = until.duration_since(since).div_duration_f64(PERIOD);
         let figure = row.figure?;

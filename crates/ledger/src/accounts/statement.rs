@@ -9,7 +9,7 @@ use summary::PERIOD;
 
 use super::Booking;
 use super::meters::Filed;
-use super::rows::{Mean, Rows, join, mean};
+use super::rows::{Mean, Rows, join, mean, sum_again};
 use crate::{Record, Verdict};
 
 /// One area in one period.
@@ -93,11 +93,14 @@ pub fn statement(
             for it in booked.areas.iter().filter(|it| is_shown(it)) {
                 let verdict = verdicts.get(&(cycle, &it.area)).copied();
                 let key = (cycle, &it.area, start);
+                let rows = rows.entry(&it.area).or_default();
                 let mean = match (sums.get(&key), means.get(&key)) {
-                    // Its readings are unknown, so no others can be joined with them.
+                    (Some(sum), Some(Filed::Upgraded(_, since))) => {
+                        Mean::Of(sum_again(rows, start, *since).unwrap_or(*sum))
+                    }
                     (Some(sum), _) => Mean::Of(*sum),
                     (_, Some(Filed::Made(mean))) => *mean,
-                    (_, Some(Filed::Reopened(_))) => mean(rows.entry(&it.area).or_default(), start),
+                    (_, Some(_)) => mean(rows, start),
                     (None, None) => Mean::Unread,
                 };
                 lines.push(it.line(cycle, start, verdict, mean));

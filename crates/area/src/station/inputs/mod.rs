@@ -119,6 +119,8 @@ pub struct Reader {
     pub(super) horizon: watch::Receiver<Horizon>,
     pub(super) post: Post,
     pub(super) meter_log: Arc<crate::agent::MeterLog>,
+    /// The last file that it was given.
+    pub(super) logged: Mutex<Option<inbox::File>>,
     /// Of the last new file of each name. One that is refused may be taken after the clock has been set.
     pub(super) sightings: Mutex<BTreeMap<&'static str, Sighting>>,
     /// The settings that were seen last, and the file that they name. Every look at the folder needs it.

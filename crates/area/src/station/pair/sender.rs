@@ -96,6 +96,10 @@ impl Station {
                 if self.status.borrow().waiting.is_some() {
                     self.check_updates(pair);
                 }
+                let now = self.now();
+                if lock(&pair.updated_at).is_none_or(|it| now.steady > it + 2 * UPDATE_EVERY) {
+                    self.meter_log.note_apart(now.into());
+                }
                 _ = timeout(TICK, roles.changed()).await;
                 continue;
             };
@@ -105,6 +109,7 @@ impl Station {
                     self.warn(STANDBY, pair.trouble());
                     if pair.lacks_update() {
                         self.post.send(Event::Received(None));
+                        self.meter_log.note_apart(self.now().into());
                     }
                     sleep(TICK).await;
                 }

@@ -8,6 +8,7 @@ use inbox::Inbox;
 use jiff::Timestamp;
 
 use super::Receipt;
+use crate::agent::Source;
 use crate::station::inputs::{self, CHARGE, METER, Reading};
 use crate::station::record::CLOCK_ERROR;
 use crate::station::{Reader, Station};
@@ -34,6 +35,10 @@ impl Station {
                 |(time, [p, q]): Reading| [Cell::Time(time), Cell::Number(p), Cell::Number(q)];
             let rows = rows.into_iter().map(row);
             inbox.deliver(METER, &table(["time", "p_mw", "q_mvar"], rows))?;
+        } else {
+            let (log, age) = (&self.meter_log, jiff::SignedDuration::ZERO);
+            log.add(rows, Source::Backlog, age, self.now().into());
+            log.save()?;
         }
         Ok(Vec::new())
     }

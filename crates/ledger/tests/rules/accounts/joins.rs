@@ -81,3 +81,61 @@ fn a_retired_area_may_send_its_last_readings_unless_it_was_revoked() {
         assert_eq!(story.means()[0], Some(if is_revoked { 3.0 } else { 1.0 }));
     }
 }
+
+impl Story {
+    /// The area was given these that many seconds after the start.
+    fn read_as_of(&mut self, seconds: i64, rows: &[(f64, f64)]) {
+        let reading = |&(at, mw): &(f64, f64)| MeterReading {
+            at: START + SignedDuration::from_secs_f64(at),
+            exchange: [mw, 0.0],
+            accepted: Some(START + SignedDuration::from_secs(seconds)),
+        };
+        let last = rows[rows.len() - 1];
+        let mut command = self.declaration(&[row(last.0 as i64, last.1)], Command::Declare);
+        if let Command::Declare(.., metering) = &mut command {
+            metering.earlier = rows.iter().map(reading).collect();
+        }
+        self.apply(command);
+    }
+}
+
+#[test]
+fn a_copy_that_missed_a_correction_leaves_the_fallback_corrected() {
+    let mut story = passed(1);
+    for (accepted, mw, stands) in [(1, 1.9, 1.9), (2, 0.9, 0.9), (1, 1.9, 0.9), (3, 1.9, 1.9)] {
+        story.read_as_of(accepted, &[(60.0, mw)]);
+        assert_eq!(story.ledger.view("a").unwrap().status.fallback[0], stands);
+    }
+}
+
+#[test]
+fn rows_at_both_ends_of_a_period_replace_its_samples() {
+    for (wrong, newest) in [(9.0, 1800.0), (9e3, 1800.0), (9e3, 18_000.0)] {
+        let mut story = passed(20);
+        let samples = [(100.5, wrong), (449.5, wrong), (1349.5, 4.0), (1800.0, 4.0)];
+        story.read_as_of(1, &[&samples[..], &[(newest, 4.0)]].concat());
+        story.read_as_of(2, &[(900.0, 2.0), (newest, 4.0)]);
+        assert_ne!(story.means()[0], Some(2.0));
+        story.read_as_of(3, &[(0.0, 0.0), (900.0, 2.0), (newest, 4.0)]);
+        assert_eq!(story.means()[..2], [Some(2.0), Some(4.0)]);
+    }
+}
+
+#[test]
+fn a_sum_from_before_an_upgrade_gives_way_only_to_a_whole_new_delivery() {
+    let mut story = passed(6);
+    story.read_v6(&[row(60, 1.0), row(5400, 0.0)]);
+    let minutes = (1..=15).map(|it| (f64::from(60 * it), f64::from(it)));
+    let rows = Vec::from_iter(minutes.chain([(5400.0, 0.0)]));
+    story.read_as_of(1, &rows[1..]);
+    assert_eq!(story.means()[0], Some(1.0));
+    story.read_as_of(2, &rows);
+    assert_eq!(story.means()[0], Some(8.0));
+
+    let mut story = passed(6);
+    story.read_v6(&[row(60, 1.0), row(5400, 0.0)]);
+    story.read_as_of(-1, &rows);
+    assert_eq!(story.means()[0], Some(1.0));
+    story.read_as_of(1, &[(0.0, 0.0), (900.0, 0.0), (5400.0, 0.0)]);
+    assert_eq!(story.means()[0], Some(7.0));
+}

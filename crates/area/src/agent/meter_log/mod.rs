@@ -3,15 +3,19 @@
 //! Each hour's readings are one file of the state folder. Only [`MeterLog::save`] waits for the disk,
 //! so a slow one holds up no fallback.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
+mod book;
+mod timing;
+
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use disk::{Disk, Format};
 use jiff::{SignedDuration, Timestamp};
 use ledger::MeterReading;
-use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
+
+use book::{Book, Row, Stored};
+pub use timing::Tick;
 
 const FOLDER: &str = "meter";
 const FORMAT: Format = Format {
@@ -22,8 +26,6 @@ const FORMAT: Format = Format {
 const KEPT: SignedDuration = SignedDuration::from_hours(8 * 24);
 /// Files that are dated closer than this are taken in the order in which they are seen.
 const DATING_ERROR: SignedDuration = SignedDuration::from_secs(1);
-/// How far ahead a meter's clock may be.
-const METER_AHEAD: SignedDuration = SignedDuration::from_mins(1);
 /// This many rows take a tenth of the area's allowance of writes.
 pub(super) const BATCH: usize = 2400;
 
@@ -35,30 +37,22 @@ pub struct MeterLog {
     /// Held while files are written.
     saving: Mutex<()>,
     changed: Notify,
+    /// Changes when there may be more to send.
+    due: watch::Sender<()>,
 }
 
-#[derive(Default)]
-struct Book {
-    rows: BTreeMap<Timestamp, Row>,
-    unsent: BTreeSet<Timestamp>,
-    /// The hours whose files are out of date.
-    unsaved: BTreeSet<Timestamp>,
-    /// The rows that were added last. A file that grows brings them again.
-    last_added: MeterRows,
-    /// The latest date that had come by then.
-    reached: Option<Timestamp>,
+/// How some rows came.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    /// Their file was seen to be delivered to this copy.
+    Sent,
+    /// It may be a copy of an earlier one.
+    Found,
+    /// The other copy has passed it on.
+    Shipped,
+    /// They are a gateway's, and the file in force has later ones.
+    Backlog,
 }
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Row {
-    exchange: [f64; 2],
-    /// It goes with the row, so that sending it again, from any copy or old disk, undoes no correction.
-    accepted: Timestamp,
-    /// The date of the registry's fallback once it had this row. A registry with no later one may lack it.
-    sent_under: Option<Timestamp>,
-}
-
-type Stored = Vec<(Timestamp, Row)>;
 
 /// How far the registry has got.
 #[derive(Clone, Copy)]
@@ -71,61 +65,60 @@ pub struct Outlet {
 
 impl MeterLog {
     /// It writes nothing. It blocks.
-    pub fn open(disk: Arc<dyn Disk>) -> Self {
+    pub fn open(disk: Arc<dyn Disk>, boot: &str) -> Self {
         let lost = |error: &_| tracing::error!(%error, "some saved meter readings are lost");
-        let mut book = Book::default();
-        for name in disk.list(FOLDER).inspect_err(lost).unwrap_or_default() {
-            if name.parse::<i64>().is_ok()
-                && let Ok(Some(rows)) =
-                    (FORMAT.load::<Stored>(&*disk, &format!("{FOLDER}/{name}"))).inspect_err(lost)
-            {
-                rows.into_iter().for_each(|(at, row)| book.put(at, row));
-            }
-        }
-        book.unsaved.clear();
+        let names = disk.list(FOLDER).inspect_err(lost).unwrap_or_default();
+        let hours = names.iter().filter(|it| it.parse::<i64>().is_ok());
+        let files = hours.filter_map(|name| {
+            let file = FORMAT.load::<Stored>(&*disk, &format!("{FOLDER}/{name}"));
+            file.inspect_err(lost).ok()?
+        });
         Self {
-            disk,
-            book: book.into(),
+            disk: disk.clone(),
+            book: Book::new(boot, files).into(),
             saving: Mutex::default(),
             changed: Notify::new(),
+            due: watch::Sender::default(),
         }
     }
 
-    /// Takes one delivery's rows. Known ones that are dated after both these and `now` were wrong.
-    pub fn add(&self, rows: MeterRows, delivered: Timestamp, now: Timestamp) {
-        let reached = now + METER_AHEAD;
+    /// Takes the rows of a delivery that came `age` ago.
+    pub fn add(&self, rows: MeterRows, source: Source, age: SignedDuration, now: Tick) {
+        self.edit(|book| book.add(rows, source, age, now));
+    }
+
+    /// The other copy may be given files that this one never sees.
+    pub fn note_apart(&self, now: Tick) {
+        self.edit(|book| book.note_apart(now));
+    }
+
+    /// Gives it the registry's time.
+    pub fn tell_time(&self, now: Tick, time: Timestamp) {
+        self.edit(|book| book.tell_time(now, time));
+    }
+
+    pub fn awaits_time(&self) -> bool {
+        !lock(&self.book).undated.is_empty()
+    }
+
+    /// For a copy that will never be told the time.
+    pub(super) fn guess_dates(&self) {
+        self.edit(|book| book.date_all(Timestamp::MAX));
+    }
+
+    fn edit(&self, edit: impl FnOnce(&mut Book)) {
         let book = &mut *lock(&self.book);
-        let Some(&last) = rows.keys().next_back() else {
-            return;
-        };
-        let wrong = book.rows.range((Excluded(last.max(reached)), Unbounded));
-        for at in Vec::from_iter(wrong.map(|it| *it.0)) {
-            book.remove(at);
+        edit(book);
+        if !book.unsent.is_empty() {
+            self.due.send_replace(());
         }
-        for (&at, &exchange) in &rows {
-            let accepted = match book.rows.get(&at) {
-                _ if book.last_added.get(&at) == Some(&exchange) => continue,
-                // A start reads the last file again.
-                Some(known) if book.reached.is_none() && known.exchange == exchange => continue,
-                // An old file has come back.
-                Some(known) if delivered + DATING_ERROR < known.accepted.min(now) => continue,
-                // A clock that has gone back must not put a correction before what it corrects.
-                Some(known) => delivered.max(known.accepted + SignedDuration::from_nanos(1)),
-                None => delivered,
-            };
-            book.put(
-                at,
-                Row {
-                    exchange,
-                    accepted,
-                    sent_under: None,
-                },
-            );
-        }
-        (book.last_added, book.reached) = (rows, Some(reached));
-        if !book.unsaved.is_empty() {
+        if !book.unsaved.is_empty() && book.unsent.len() + book.undated.len() > 0 {
             self.changed.notify_one();
         }
+    }
+
+    pub(super) fn due(&self) -> watch::Receiver<()> {
+        self.due.subscribe()
     }
 
     /// The oldest readings that the registry lacks.
@@ -203,7 +196,7 @@ impl MeterLog {
                 return Ok(());
             };
             let path = format!("{FOLDER}/{}", hour.as_second());
-            let saved = match rows.is_empty() {
+            let saved = match rows.0.is_empty() && rows.1.is_empty() {
                 true => self.disk.remove(&path),
                 false => FORMAT.save(&*self.disk, &path, &rows),
             };
@@ -213,46 +206,6 @@ impl MeterLog {
             }
         }
     }
-}
-
-impl Book {
-    fn put(&mut self, at: Timestamp, row: Row) {
-        self.remove(at);
-        self.rows.insert(at, row);
-        self.unsent.extend(row.sent_under.is_none().then_some(at));
-    }
-
-    fn remove(&mut self, at: Timestamp) {
-        self.rows.remove(&at);
-        self.unsent.remove(&at);
-        self.unsaved.insert(hour_of(at));
-    }
-
-    fn readings<'a>(&self, dates: impl Iterator<Item = &'a Timestamp>) -> Vec<MeterReading> {
-        let rows = dates.filter_map(|at| self.rows.get_key_value(at));
-        Vec::from_iter(rows.map(|(&at, row)| MeterReading {
-            at,
-            exchange: row.exchange,
-            accepted: Some(row.accepted),
-        }))
-    }
-
-    fn take_unsaved(&mut self) -> Option<(Timestamp, Stored)> {
-        let hour = self.unsaved.pop_first()?;
-        let rows = self
-            .rows
-            .range(hour..)
-            .take_while(|it| hour_of(*it.0) == hour);
-        let rows = rows.map(|(at, it)| (*at, *it));
-        Some((hour, rows.collect()))
-    }
-}
-
-fn hour_of(at: Timestamp) -> Timestamp {
-    let into = at
-        .as_nanosecond()
-        .rem_euclid(SignedDuration::from_hours(1).as_nanos());
-    Timestamp::from_nanosecond(at.as_nanosecond() - into).unwrap_or(Timestamp::MIN)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -1,0 +1,224 @@
+//! Which of the rows that this copy has been given stand, and which the registry lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use jiff::{SignedDuration, Timestamp};
+use ledger::MeterReading;
+use serde::{Deserialize, Serialize};
+
+use super::timing::{Arrival, Tick, Timing};
+use super::{BATCH, DATING_ERROR, MeterRows, Source};
+
+/// How far ahead a meter's clock may be.
+const METER_AHEAD: SignedDuration = SignedDuration::from_mins(1);
+/// In the long run, rows that a file only repeats are sent again at one in this time.
+const PER_REPEAT: SignedDuration = SignedDuration::from_secs(1);
+
+pub struct Book {
+    pub rows: BTreeMap<Timestamp, Row>,
+    pub unsent: BTreeSet<Timestamp>,
+    /// Those that can't yet be ordered against any others.
+    pub undated: BTreeMap<Timestamp, Undated>,
+    /// The hours whose files are out of date.
+    pub unsaved: BTreeSet<Timestamp>,
+    /// The latest date that has come.
+    pub reached: Option<Timestamp>,
+    timing: Timing,
+    /// The last file's rows. One that grows brings them again.
+    last: Option<MeterRows>,
+    /// When those were sent to this copy, unless all bear that date.
+    repeated: Option<Arrival>,
+    /// Whether the registry may have had other rows in their place, from the other copy or a later disk.
+    is_apart: bool,
+    /// Until when the repeats so far use up their allowance, by the boot clock.
+    spent_until: SignedDuration,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    pub exchange: [f64; 2],
+    /// It goes with the row, so that sending it again, from any copy or old disk, undoes no correction.
+    pub accepted: Timestamp,
+    /// The date of the registry's fallback once it had this row. A registry with no later one may lack it.
+    pub sent_under: Option<Timestamp>,
+}
+
+type Undated = ([f64; 2], Arrival);
+
+/// One hour's file.
+pub type Stored = (Vec<(Timestamp, Row)>, Vec<(Timestamp, Undated)>);
+
+impl Book {
+    pub fn new(boot: &str, files: impl Iterator<Item = Stored>) -> Self {
+        let mut book = Self {
+            rows: BTreeMap::new(),
+            unsent: BTreeSet::new(),
+            undated: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            reached: None,
+            timing: Timing::new(boot),
+            last: None,
+            repeated: None,
+            is_apart: true,
+            spent_until: SignedDuration::ZERO,
+        };
+        for (rows, undated) in files {
+            rows.into_iter().for_each(|(at, row)| book.put(at, row));
+            book.undated.extend(undated);
+        }
+        book.unsaved.clear();
+        book
+    }
+
+    pub fn add(&mut self, rows: MeterRows, source: Source, age: SignedDuration, now: Tick) {
+        let (arrival, time) = (self.timing.arrival(age, now), self.timing.time(now));
+        // A start reads the last file again.
+        let is_copy = source == Source::Shipped || source == Source::Found && self.last.is_none();
+        for (&at, &exchange) in &rows {
+            let is_repeat = self.last.as_ref().and_then(|it| it.get(&at)) == Some(&exchange);
+            if !(is_repeat || is_copy && self.figure(at) == Some(exchange)) {
+                self.take(at, (exchange, arrival));
+            }
+        }
+        if let Some(&newest) = rows
+            .keys()
+            .next_back()
+            .filter(|_| source != Source::Backlog)
+        {
+            if let (true, Some(arrival), Some(last)) =
+                (self.is_apart, self.repeated, self.last.take())
+            {
+                let gone = last.into_iter().filter(|it| !rows.contains_key(&it.0));
+                gone.for_each(|(at, exchange)| self.take(at, (exchange, arrival)));
+            }
+            self.last = Some(rows);
+            self.repeated = (source == Source::Sent).then_some(arrival);
+            self.renew(now);
+            if let Some(time) = time {
+                self.remove_after(newest.max(time + METER_AHEAD));
+            }
+        }
+        self.settle(now);
+    }
+
+    pub fn note_apart(&mut self, now: Tick) {
+        self.is_apart = true;
+        self.renew(now);
+        self.settle(now);
+    }
+
+    pub fn tell_time(&mut self, now: Tick, time: Timestamp) {
+        self.timing.tell(now, time);
+        self.renew(now);
+        self.settle(now);
+    }
+
+    fn figure(&self, at: Timestamp) -> Option<[f64; 2]> {
+        let undated = self.undated.get(&at).map(|it| it.0);
+        undated.or(self.rows.get(&at).map(|it| it.exchange))
+    }
+
+    fn take(&mut self, at: Timestamp, row: Undated) {
+        if !(self.undated.get(&at)).is_some_and(|it| row.1.is_well_before(&it.1)) {
+            self.undated.insert(at, row);
+            self.unsaved.insert(hour_of(at));
+        }
+    }
+
+    /// While the copies are in step, each sees the other's files, so a repeat can have nothing to correct.
+    fn renew(&mut self, now: Tick) {
+        let is_due = self.is_apart && self.spent_until <= now.steady + PER_REPEAT * BATCH as i32;
+        if let Some(arrival) = self.repeated.take_if(|_| is_due) {
+            let rows = self.last.clone().unwrap_or_default();
+            self.spent_until = self.spent_until.max(now.steady) + PER_REPEAT * rows.len() as i32;
+            (rows.into_iter()).for_each(|(at, exchange)| self.take(at, (exchange, arrival)));
+            self.is_apart = false;
+        }
+    }
+
+    /// Those that are dated after both the newest file's and the present were wrong.
+    fn remove_after(&mut self, date: Timestamp) {
+        let later = (Excluded(date), Unbounded);
+        let undated = self.undated.extract_if(later, |_, _| true).map(|it| it.0);
+        for at in Vec::from_iter(undated.chain(self.rows.range(later).map(|it| *it.0))) {
+            self.remove(at);
+        }
+    }
+
+    fn settle(&mut self, now: Tick) {
+        if let Some(time) = self.timing.time(now) {
+            self.reached = Some(time + METER_AHEAD);
+            self.date_all(time);
+        }
+    }
+
+    pub fn date_all(&mut self, time: Timestamp) {
+        for (at, (exchange, arrival)) in std::mem::take(&mut self.undated) {
+            let delivered = self.timing.date(&arrival);
+            let accepted = match self.rows.get(&at) {
+                // An old file has come back.
+                Some(known) if delivered + DATING_ERROR < known.accepted.min(time) => {
+                    self.unsaved.insert(hour_of(at));
+                    continue;
+                }
+                // A clock that has gone back must not put a correction before what it corrects.
+                Some(known) => delivered.max(known.accepted + SignedDuration::from_nanos(1)),
+                None => delivered,
+            };
+            let row = Row {
+                exchange,
+                accepted,
+                sent_under: None,
+            };
+            self.put(at, row);
+        }
+    }
+
+    pub fn put(&mut self, at: Timestamp, row: Row) {
+        self.remove(at);
+        self.rows.insert(at, row);
+        self.unsent.extend(row.sent_under.is_none().then_some(at));
+    }
+
+    pub fn remove(&mut self, at: Timestamp) {
+        self.rows.remove(&at);
+        self.unsent.remove(&at);
+        self.unsaved.insert(hour_of(at));
+    }
+
+    pub fn readings<'a>(&self, dates: impl Iterator<Item = &'a Timestamp>) -> Vec<MeterReading> {
+        let reading = |&at| {
+            let dated = self.rows.get(&at).map(|it| (it.exchange, it.accepted));
+            // It must replace no other until its time is known.
+            let undated = || Some((self.undated.get(&at)?.0, Timestamp::UNIX_EPOCH));
+            let (exchange, accepted) = dated.or_else(undated)?;
+            Some(MeterReading {
+                at,
+                exchange,
+                accepted: Some(accepted),
+            })
+        };
+        dates.filter_map(reading).collect()
+    }
+
+    pub fn take_unsaved(&mut self) -> Option<(Timestamp, Stored)> {
+        let hour = self.unsaved.pop_first()?;
+        Some((
+            hour,
+            (of_hour(&self.rows, hour), of_hour(&self.undated, hour)),
+        ))
+    }
+}
+
+fn of_hour<T: Copy>(rows: &BTreeMap<Timestamp, T>, hour: Timestamp) -> Vec<(Timestamp, T)> {
+    let rows = rows.range(hour..).take_while(|it| hour_of(*it.0) == hour);
+    rows.map(|(at, it)| (*at, *it)).collect()
+}
+
+fn hour_of(at: Timestamp) -> Timestamp {
+    let into = at
+        .as_nanosecond()
+        .rem_euclid(SignedDuration::from_hours(1).as_nanos());
+    Timestamp::from_nanosecond(at.as_nanosecond() - into).unwrap_or(Timestamp::MIN)
+}

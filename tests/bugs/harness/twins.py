@@ -1,0 +1,38 @@
+"""The paid area of `harness.books`, with a standby called `twin`."""
+
+import shutil
+import signal
+
+from harness import TOP, Stuck, free_port, iso
+from harness.books import Paid
+
+COPIES = "area", "twin"
+
+
+class Twins(Paid):
+    def __init__(self):
+        super().__init__()
+        doors = {name: free_port() for name in COPIES}
+        self.stop("area", how=signal.SIGTERM)
+        shutil.copytree(TOP / "area/keys", TOP / "twin/keys")
+        (TOP / "twin/input").mkdir()
+        for name, other in COPIES, COPIES[::-1]:
+            peer = self.links.address(name, other, doors[other])
+            head = f'folder = "input"\nstate = "state"\n{self.listeners(name)}[standby]\n'
+            head += f'listen = "127.0.0.1:{doors[name]}"\npeer = "{peer}"\n'
+            self.configure(name, head, addresses=self.addresses(through=name))
+        self.start("area")
+        self.expect("a start", lambda: self.incarnation() > 1 and self.has_summary("t"))
+        self.start("twin")
+        self.expect("a standby", lambda: self.view("t").status.has_standby)
+
+    def incarnation(self):
+        return self.view("t").status.incarnation
+
+    def give(self, copies, *readings):
+        """PUTs (time, MW) rows, each of which must be acknowledged."""
+        text = "time,p_mw,q_mvar\n" + "".join(f"{iso(at)},{mw:.6f},0\n" for at, mw in readings)
+        for name in copies:
+            self.expect(f"{name}'s port", lambda name=name: self.health(name)[0])
+            if (answer := self.put(name, "meter.csv", text, 20))[0] != 200:
+                raise Stuck(f"PUT meter.csv at {name} answered {answer}")
