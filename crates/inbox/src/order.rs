@@ -75,7 +75,7 @@ impl Delivery {
         Order::Conflict
     }
 
-    fn knows(&self, other: &Self) -> bool {
+    pub fn knows(&self, other: &Self) -> bool {
         self.knew.contains(&other.id)
     }
 

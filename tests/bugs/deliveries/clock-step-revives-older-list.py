@@ -3,7 +3,7 @@
 Scheduler 1 starts out of touch, on a clock that is 40 s fast. It is sent an empty outage list (202).
 Later scheduler 2 is sent an outage (200). The clock is then set right, and the link returns.
 With --replicas, the replicas' clocks are fast instead, until just before the outage is sent, and
-nothing restarts. With --control no clock is wrong.
+nothing restarts, but for scheduler 1 with --restart. With --control no clock is wrong.
 """
 
 import sys
@@ -39,6 +39,9 @@ def check():
     time.sleep(2)
     set_clocks(0)
     time.sleep(2)
+    if "--restart" in sys.argv:
+        c.stop(one)
+        c.start(one)
     c.links.heal(reset=True)
     time.sleep(8)
     flows = c.first_flows(c.gate())

@@ -3,8 +3,10 @@
 The replicas' clocks are 30 s fast. The standby is cut off, and both copies get an empty outage list.
 The standby goes down, and the clocks are set right. The active copy restarts, and gets the outage
 of battery x. Later it fails, and the standby takes over. With --control no clock is wrong.
+With --restamped the standby's list bears a late stamp too, as if its own clock had been fast.
 """
 
+import sys
 import time
 
 from harness import CONTROL, main
@@ -41,6 +43,8 @@ def check():
     x.deliver("area", "outages.csv", "id\nx\n")
     time.sleep(25)
     x.show("with the outage")
+    if "--restamped" in sys.argv:
+        (x.folder("b") / "input/outages.csv").chmod(0o644)
     x.fail("a")
     x.boot("b")
     x.read()

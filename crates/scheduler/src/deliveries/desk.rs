@@ -67,13 +67,15 @@ pub struct State {
 impl Desk {
     pub fn new(mut receipts: Receipts, time: Time) -> Self {
         receipts.own.values_mut().for_each(Receipt::doubt_clock);
+        let now = Now(protocol::clock::now(), SystemTime::now());
+        let seen_at = |(name, it): (&String, &Receipt)| Some((name.clone(), it.seen_at(now)?));
         let set = Snapshot::of(Files::new(), Err("the registry has no inputs yet".into()));
         let version = ledger::Inputs::default();
         let state = State {
             files: None,
             has_opened: false,
             arrivals: BTreeMap::new(),
-            unchecked: BTreeMap::new(),
+            unchecked: receipts.own.iter().filter_map(seen_at).collect(),
             receipts,
             shared: Shared { version, set }.into(),
             reader: InputReader::default(),

@@ -214,11 +214,10 @@ impl Receipt {
         }
     }
 
-    /// When a new one came by the clock that can't be set, if it was seen to.
+    /// When it came by the clock that can't be set, if it was seen to.
     pub fn seen_at(&self, now: Now) -> Option<Instant> {
         let age = now.1.duration_since(self.came_at).unwrap_or_default();
-        (Instant::now().checked_sub(age))
-            .filter(|_| self.origin == Origin::Watched && self.dated.is_none())
+        (Instant::now().checked_sub(age)).filter(|_| self.origin == Origin::Watched)
     }
 
     /// The replicas have told the time, `age` after it came by a clock that can't be set. If that moves
@@ -231,8 +230,14 @@ impl Receipt {
         let dated = *self.dated.get_or_insert(found);
         let error = dated.duration_since(found).unsigned_abs();
         if error > CLOCK_ERROR {
-            let last = self.came_at + error;
-            self.dated = Some(dated.min(found));
+            let from = dated.min(found);
+            let last = self.came_at
+                + self
+                    .latest(now)
+                    .max(found)
+                    .duration_since(from)
+                    .unsigned_abs();
+            self.dated = Some(from);
             self.unseen.insert(0, last..last);
         }
     }

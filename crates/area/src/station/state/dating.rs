@@ -32,6 +32,8 @@ pub struct Dating {
     bounds: Option<Bounds>,
     /// Whether that may have been ahead when the log was dated.
     was_ahead: bool,
+    /// Those that were dated before this process began, or the time went back. No such date wins by itself.
+    unsure: BTreeSet<u64>,
     /// By id, each that has yet to be dated by such a time.
     undated: BTreeMap<u64, Span>,
     /// What the active copy has in force.
@@ -49,10 +51,18 @@ pub struct Dating {
 /// When a delivery was sent, if that is known, and when it had come, by the boot clock.
 type Span = (Option<SignedDuration>, SignedDuration);
 
+fn dated(log: &Log) -> BTreeSet<u64> {
+    let all = log.values().flat_map(|it| [&it.last, &it.in_force]);
+    all.filter(|it| it.until < Timestamp::MAX)
+        .map(|it| it.id)
+        .collect()
+}
+
 impl Dating {
     pub fn new(record: &Record, is_behind: bool) -> Self {
         Self {
             log: Log::clone(&record.deliveries),
+            unsure: dated(&record.deliveries),
             has_ruled: !is_behind && !record.is_foreign && record.writer > 0,
             is_due: true,
             ..Self::default()
@@ -68,7 +78,11 @@ impl Dating {
     pub fn take_time(&mut self, answers: &Answers, now: Now) {
         if let Some(new) = answers.bounds(now) {
             let old = self.bounds.replace(new);
-            self.was_ahead |= old.is_none_or(|it| it.latest(now) > new.latest(now) + TOLERANCE);
+            let is_set_back = old.is_some_and(|it| it.latest(now) > new.latest(now) + TOLERANCE);
+            self.was_ahead |= old.is_none() || is_set_back;
+            if is_set_back {
+                self.unsure = dated(&self.log);
+            }
         }
         self.is_due = true;
     }
@@ -408,7 +422,20 @@ impl State {
             let cause = match logged.in_force.order(&seen) {
                 Order::Earlier => MISSED,
                 Order::Conflict => CONFLICT,
-                Order::Later => continue,
+                Order::Later if logged.in_force.knows(&seen) || seen.until == Timestamp::MIN => {
+                    continue;
+                }
+                Order::Later if own.unsure.contains(&logged.in_force.id) => CONFLICT,
+                Order::Later => {
+                    // While its date is sure, note what that shows.
+                    if own.bounds.is_some_and(|it| it.still_hold(self.now)) {
+                        if logged.last == logged.in_force {
+                            logged.last.follow(&seen);
+                        }
+                        logged.in_force.follow(&seen);
+                    }
+                    continue;
+                }
                 Order::Same => {
                     if logged.last == logged.in_force {
                         logged.last.join(&seen);
