@@ -50,5 +50,5 @@ By reading, a successor heeded only the witness, and not a shipment that it was 
 
 ## What can't be known
 
-- After a restore that gives new dates, an area's list that comes again within 20 ms is part of the copy.
+- After a restore that gives new dates, an area's list that comes again within 20 ms, and twenty of the copy's own steps, is part of the copy.
 - A delivery that only a lost disk had is lost.

@@ -21,7 +21,7 @@ The link is made only once the journal has that forecast's rows, so it also cove
 | Keep the rows after a short stop | Two forecasts fit in any stop. The scripts' stops are 2 s and 4 s |
 | Keep them if the other rows are unchanged | In the harmful script they are |
 | Outputs that are safe under every row | Nothing bounds a row that was never seen |
-| **A hard link** | Exact to 1 ms, and where it fails the area holds |
+| **A hard link** | Exact to [one tick of the clock](bugs/queued-forecasts-pass-for-one.md), and where it fails the area holds |
 
 `chown -R` stamps both files at once too, so an empty file beside them must be untouched. The link's name has its inode and time of birth, so a copy doesn't pass for it.
 
@@ -37,3 +37,5 @@ The link is made only once the journal has that forecast's rows, so it also cove
 
 The first form required a file to be newer than the present mark. The export's unchanged files renewed the mark while its list was still waiting to stand, so the script still failed.
 A running scheduler now goes by the time since which it has always found a sound mark.
+
+It also vouched for too much: [markless-backup-undoes-outage](bugs/markless-backup-undoes-outage.md).

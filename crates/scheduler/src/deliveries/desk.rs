@@ -27,6 +27,10 @@ pub struct Receipts {
     pub is_new: bool,
     pub own: BTreeMap<String, Receipt>,
     pub seen: BTreeMap<String, Sighting>,
+    /// What the folder held before its first mark. A backup may bring those back and leave the mark sound.
+    /// They have a file of their own.
+    #[serde(skip)]
+    pub unmarked: Option<Vec<Digest>>,
 }
 
 /// One version of the registry's inputs.
@@ -198,10 +202,6 @@ impl State {
                 .values()
                 .any(|it| it.stamp == *at && it.follows_mark)
         });
-        // Not even a backup that lacks the mark would leave a required file alone.
-        let has_stayed = receipts.iter().any(|(name, it)| {
-            self.reader.absence(name) == Absence::Mistaken && it.is_of(&arrival(name))
-        });
         let before = self.files.replace(files.clone()).unwrap_or_default();
         for (name, file) in files.iter().filter(|it| before.get(it.0) != Some(it.1)) {
             let (last, seen) = (receipts.get(name), self.receipts.seen.get(name).copied());
@@ -217,13 +217,10 @@ impl State {
                 }
                 arrival = Arrival::at(Content::File(digest), inbox::Way::Found, file.delivered);
             }
-            let mut receipt = Receipt::of_file(file, arrival, last, seen, since);
-            if has_stayed
-                && arrival.follows_mark
-                && last.is_none_or(|it| it.digest != receipt.digest)
-            {
-                receipt.note_left();
-            }
+            let was_here = last.is_some_and(|it| it.contents().contains(&digest));
+            arrival.follows_mark &= (was_here || !known.had(name, digest))
+                && (self.receipts.unmarked.as_ref()).is_some_and(|it| !it.contains(&digest));
+            let receipt = Receipt::of_file(file, arrival, last, seen, since);
             if last != Some(&receipt) {
                 self.unchecked.remove(name);
                 self.unchecked
@@ -232,6 +229,8 @@ impl State {
             receipts.insert(name.clone(), receipt);
         }
         Receipt::doubt(receipts, &copied_at);
+        (self.receipts.unmarked)
+            .get_or_insert_with(|| receipts.values().flat_map(Receipt::contents).collect());
         let is_gone =
             |name: &String, it: &mut Receipt| it.digest.is_some() && !files.contains_key(name);
         for (name, last) in Vec::from_iter(receipts.extract_if(.., is_gone)) {

@@ -39,6 +39,11 @@ const FORMAT: Format = Format {
     name: "receipts of inputs",
     version: 1,
 };
+const UNMARKED: &str = "unmarked";
+const UNMARKED_FORMAT: Format = Format {
+    name: "inputs from before the mark",
+    version: 1,
+};
 /// A disk that hangs must not hold up the schedule.
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a scheduler with no usable files of its own asks the registry for some.
@@ -73,7 +78,7 @@ impl Deliveries {
         time: Time,
     ) -> anyhow::Result<Self> {
         let loaded = RealDisk::open(state).and_then(|disk| FORMAT.load(&disk, RECEIPTS));
-        let receipts = match loaded {
+        let mut receipts = match loaded {
             Ok(Some(receipts)) => receipts,
             // Until 0.3.0 a scheduler kept its files, but no receipts.
             Ok(None) if inbox::has_saved(state) => Receipts::default(),
@@ -87,6 +92,8 @@ impl Deliveries {
                 new
             }
         };
+        let unmarked = RealDisk::open(state).and_then(|disk| UNMARKED_FORMAT.load(&disk, UNMARKED));
+        receipts.unmarked = unmarked.ok().flatten();
         let inbox = Inbox::open(folder, state, Desk::new(receipts, time.clone()));
         let deliveries = Self {
             inbox,
@@ -409,5 +416,10 @@ impl Deliveries {
 }
 
 fn save(state: &Path, receipts: &Receipts) -> std::io::Result<()> {
-    FORMAT.save(&RealDisk::open(state)?, RECEIPTS, receipts)
+    let disk = RealDisk::open(state)?;
+    FORMAT.save(&disk, RECEIPTS, receipts)?;
+    match &receipts.unmarked {
+        Some(it) if !state.join(UNMARKED).exists() => UNMARKED_FORMAT.save(&disk, UNMARKED, it),
+        _ => Ok(()),
+    }
 }

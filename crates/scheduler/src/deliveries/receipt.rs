@@ -61,8 +61,6 @@ enum Origin {
     Untimed,
     /// The registry has had it, and then another with an earlier date.
     Replaced,
-    /// It was found, but is new, in a folder that is known not to have been restored.
-    Left,
     /// It is surely a delivery, but only this machine's clock timed it, and in an earlier process.
     Unclocked,
 }
@@ -173,7 +171,7 @@ impl Receipt {
         })
     }
 
-    fn contents(&self) -> Vec<Digest> {
+    pub fn contents(&self) -> Vec<Digest> {
         let contents = self.digest.iter().chain(&self.earlier);
         contents.take(EARLIER_KEPT).copied().collect()
     }
@@ -188,7 +186,7 @@ impl Receipt {
         if self.origin == Origin::Unclocked {
             self.dated = self.dated.or(Some(self.date(now).max(now.0)));
         }
-        if matches!(self.origin, Origin::Found | Origin::Left)
+        if self.origin == Origin::Found
             && self.digest.is_some()
             && self.dated.is_none()
             && (!is_clock_right || self.came_at > now.1)
@@ -244,7 +242,7 @@ impl Receipt {
 
     /// For one that an earlier process never dated. The clock may have been set since it came.
     pub fn doubt_clock(&mut self) {
-        if self.dated.is_none() && matches!(self.origin, Origin::Watched | Origin::Left) {
+        if self.dated.is_none() && self.origin == Origin::Watched {
             self.origin = Origin::Unclocked;
         }
     }
@@ -308,22 +306,10 @@ impl Receipt {
         (self.digest).is_some_and(|it| self.earlier.contains(&it) || version.had(name, it))
     }
 
-    /// Whether the folder's file has kept the date that it had.
-    pub fn is_of(&self, arrival: &Arrival) -> bool {
-        self.modified == arrival.stamp
-    }
-
     fn is_timed(&self, now: Now) -> bool {
         use Origin::*;
-        !matches!(self.origin, Found | Left | Copied | Untimed | Unclocked)
+        !matches!(self.origin, Found | Copied | Untimed | Unclocked)
             && self.latest(now) == self.date(now)
-    }
-
-    /// For one that was found, and is known to be no part of a restore. It counts though its bytes are not new.
-    pub fn note_left(&mut self) {
-        if self.origin == Origin::Found {
-            self.origin = Origin::Left;
-        }
     }
 
     fn is_inherited(&self) -> bool {
@@ -398,7 +384,6 @@ impl Receipt {
         let is_sure = match self.origin {
             Saved => true,
             Watched => !(is_former && is_older),
-            Left => !is_older,
             Found | Inherited { .. } => !(is_former || is_older || is_copy),
             Copied | Untimed | Unclocked | Replaced => false,
         };

@@ -14,8 +14,10 @@ use crate::station::inputs::{FORECAST, absence};
 
 /// Files that were put in the folder within this time of each other may have come in one copy.
 const TOGETHER: Duration = Duration::from_secs(10);
-/// A local copy takes less from one file to the next. A slower one can only cause a conflict.
+/// A local copy takes less from one file to the next.
 const APART: Duration = Duration::from_millis(20);
+/// One step of a slower copy may take so many times as long as another.
+const UNEVENNESS: u32 = 20;
 
 pub type Log = BTreeMap<String, Logged>;
 
@@ -80,6 +82,19 @@ pub fn trails_copy(arrivals: &Arrivals, name: &str, time: SystemTime) -> bool {
     // A forecast may have come since, too.
     absence(name) == Absence::Meaningful
         && needed.all(|(name, it)| it.placed + APART < time || name == FORECAST && it.placed > time)
+}
+
+/// How long a copy may have taken to its next file, going by its quickest step.
+pub fn slack_of_copy(arrivals: &Arrivals) -> Duration {
+    let needed = arrivals
+        .iter()
+        .filter(|it| absence(it.0) == Absence::Mistaken);
+    let mut placed = Vec::from_iter(needed.map(|it| it.1.placed));
+    placed.sort();
+    let steps = placed
+        .windows(2)
+        .filter_map(|it| it[1].duration_since(it[0]).ok());
+    TOGETHER.min(steps.min().unwrap_or_default() * UNEVENNESS)
 }
 
 impl Logged {

@@ -25,7 +25,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 pub use account::{Account, Unseen};
-pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy, trails_copy};
+pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy, slack_of_copy, trails_copy};
 use gain::Gains;
 pub use gauges::{CLOCK_ERROR, Gauges};
 pub use journal::Journal;

@@ -12,7 +12,7 @@ use super::{State, Witnessed, is_witnessed};
 use crate::station::clock::{Answers, Bounds, Now, TOLERANCE};
 use crate::station::inputs::{FORECAST, Inputs, absence};
 use crate::station::record::{
-    Circumstances, Entry, Log, Logged, Recall, Record, is_part_of_copy, trails_copy,
+    Circumstances, Entry, Log, Logged, Recall, Record, is_part_of_copy, slack_of_copy, trails_copy,
 };
 
 const MISSED: &str = "the other copy has had a newer one: start that copy, or deliver it again";
@@ -301,7 +301,10 @@ impl State {
                 .filter(|_| stands)
                 .unwrap_or_default();
             return logged.arrival = Arrival::MISSING;
-        } else if logged.is_news(&arrival, is_copy && !trails(arrival.stamp)) {
+        } else if logged.is_news(
+            &arrival,
+            is_copy && !trails(arrival.stamp - slack_of_copy(&self.revision.arrivals)),
+        ) {
             let unique = (
                 name,
                 arrival,

@@ -147,7 +147,8 @@ fn an_unknown_file_is_a_delivery_only_if_the_stopped_folder_kept_its_other_dates
     }
 }
 
-/// Whether the outage of `row` comes into force, if the marked folder changes after that of 1 has ended.
+/// Whether the outage of `row` comes into force, if the marked folder changes after those of 1 and 2 have ended.
+/// The first was there before the mark.
 fn is_applied(row: u32, is_stopped: bool, change: impl Fn(&Path, &Backup)) -> bool {
     let (root, watched) = settled();
     let (before, live) = (watched.reader().state().clone(), root.path().join("live"));
@@ -160,6 +161,8 @@ fn is_applied(row: u32, is_stopped: bool, change: impl Fn(&Path, &Backup)) -> bo
     let mut inbox = start(before);
     inbox::mark::renew(&live).unwrap();
     let backup = Backup::of(std::slice::from_ref(&live));
+    inbox.deliver(OUTAGES, &outage(2)).unwrap();
+    save(inbox.reader());
     inbox.deliver(OUTAGES, b"element,row,from,until\n").unwrap();
     save(inbox.reader());
     inbox::mark::renew(&live).unwrap();
@@ -183,7 +186,12 @@ fn is_applied(row: u32, is_stopped: bool, change: impl Fn(&Path, &Backup)) -> bo
 
 #[test]
 fn a_whole_export_is_a_delivery_and_a_whole_restore_is_not() {
-    for (row, is_stopped, is_in_place) in [(1, false, true), (3, true, true), (3, true, false)] {
+    for (row, is_stopped, is_in_place) in [
+        (1, false, true),
+        (2, false, true),
+        (3, true, true),
+        (3, true, false),
+    ] {
         let export = |live: &Path, _: &Backup| {
             for path in [CASE, "interfaces.csv", OUTAGES].map(|it| live.join(it)) {
                 let bytes = match path.ends_with(OUTAGES) {
@@ -196,13 +204,11 @@ fn a_whole_export_is_a_delivery_and_a_whole_restore_is_not() {
                 }
             }
         };
-        assert!(is_applied(row, is_stopped, export), "{row} {is_in_place}");
+        assert_eq!(
+            is_applied(row, is_stopped, export),
+            row > 1,
+            "{row} {is_in_place}"
+        );
     }
     assert!(!is_applied(1, true, |_, backup| backup.restore(false)));
-}
-
-#[test]
-fn an_outage_that_comes_again_during_a_stop_is_applied() {
-    let send = |live: &Path, _: &Backup| rename_in(&live.join(OUTAGES), &outage(1), None);
-    assert!(is_applied(1, true, send));
 }

@@ -1,0 +1,39 @@
+"""docs/area.md: after a stop "the old row stands only if it was the only one". A variant of restart-brings-back-old-row.
+
+While the area is stopped, a sender renames in the two forecasts that it had queued, one straight after the other.
+The first raises the running period's load, and the second starts with the next. With `--control` they are 50 ms apart.
+"""
+
+import signal
+import time
+
+from harness import CONTROL, iso, main
+from harness.one_area import Site
+from harness.plant import battery
+
+
+def check():
+    x = Site([battery("x", 2, 4, 3)], {0: 2.5})
+    x.pass_gate(0)
+    x.go_to(0, 1)
+    x.read()
+    time.sleep(2)
+    x.stop("area", how=signal.SIGTERM)
+    x.load[0], folder = 3.5, x.folder("area") / "input"
+    for first in 0, 1:
+        lines = (f"{iso(x.at(n))},{x.load.get(n, 1.0)},0,0.5\n" for n in range(first, 130))
+        (folder / f".queued-{first}").write_text("time,factory,sun,half\n" + "".join(lines))
+    for first in 0, 1:
+        (folder / f".queued-{first}").rename(folder / "profiles.csv")
+        if CONTROL:
+            time.sleep(0.05)
+    x.start("area")
+    time.sleep(2)
+    x.read()
+    time.sleep(6)
+    return x.loading() < 1.001 or not x.orders(0), (
+        f"it tells {x.table('now.csv')}, the line is at {x.loading():.0%}; alarm {x.status('area')['alarm']}"
+    )
+
+
+main(check)

@@ -1,0 +1,57 @@
+"""A variant of old-backup-outranks-newer-inputs: the restore comes over a network, at 50 ms a file.
+
+The stopped standby's whole folder is restored by a copy that keeps no dates, as `scp -r` or `rsync -r`.
+It must take the active copy's newer list, and use it after a takeover. With `--control` the copy takes no time.
+"""
+
+import shutil
+import time
+
+from harness import CONTROL, TOP, main, say
+from harness.pair import Pair
+from harness.plant import battery
+
+
+def check():
+    stores = [battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)]
+    x = Pair(stores, load={0: 3.0}, files={"outages.csv": "id\n"})
+    x.read()
+    x.pass_gate(0)
+    x.go_to(0, 1)
+    x.read()
+    x.fail("b")
+    shutil.copytree(TOP / "b", TOP / "backup", ignore=shutil.ignore_patterns("*.socket"))
+    x.boot("b")
+    x.wait_in_step("b")
+    x.plant.out = {"y"}
+    x.deliver("area", "outages.csv", "id\ny\n")
+    time.sleep(8)
+    x.show("with y out")
+
+    x.fail("b")
+    shutil.rmtree(TOP / "b")
+    for old in [TOP / "backup", *sorted((TOP / "backup").rglob("*"))]:
+        new = TOP / "b" / old.relative_to(TOP / "backup")
+        new.mkdir() if old.is_dir() else shutil.copy(old, new)
+        if old.parent.name == "input" and not CONTROL:
+            time.sleep(0.05)
+    time.sleep(1)
+    x.boot("b")
+    time.sleep(8)
+    x.read()
+    for who in "ab":
+        say(
+            who,
+            "holds",
+            repr(x.held(who, "outages.csv")),
+            x.complaints(who),
+            list(x.status(who)["warnings"]),
+        )
+    x.fail("a")
+    x.wait_followed("b")
+    x.read()
+    holds, line = x.judge("b", 0)
+    return holds and x.loading() < 1.001, line
+
+
+main(check)
