@@ -382,3 +382,11 @@ def test_a_mat_file_keeps_its_buses_names():
     scipy.io.savemat("grid.mat", {"mpc": from_raw() | {"baseMVA": 100, "bus_name": names}})
     run("grid.mat")
     assert bus_names() == ["King''s Mill", ""]
+
+
+@pytest.mark.parametrize("unused", [0, 80])
+def test_a_plant_that_holds_its_voltage_is_saved_with_its_solved_q(unused):
+    grid = town()
+    grid.net.create_minmax_reactive_limits(id="plant", min_q=-9999, max_q=9999)
+    grid.net.update_generators(id="plant", target_q=unused)
+    assert from_xiidm(grid)["gen"][0, 3:5] == pytest.approx([5, 0], abs=0.2)

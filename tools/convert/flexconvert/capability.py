@@ -19,13 +19,14 @@ UNSTATED_MVAR = 9999
 
 class Curves:
     def __init__(self, source: Source) -> None:
+        self._saved = source.saved_mvar
         self._points: dict[str, list[list[float]]] = defaultdict(list)
         for it in source.rows("reactive_capability_curve_points"):
             self._points[it["id"]].append([it["p"], it["min_q"], it["max_q"]])
 
     def _corners(self, row: Row, p_range: Range) -> tuple[Array, Array, Array]:
         """P, and the least and most Q there."""
-        points = sorted(self._points[row["id"]]) or [[0, *_box(row)]]
+        points = sorted(self._points[row["id"]]) or [[0, *_box(row, self._saved)]]
         p, low, high = np.clip(points, -LARGEST, LARGEST).T
         least, most = np.clip(p_range, -LARGEST, LARGEST)
         at = np.unique(np.clip([*p, least, most], least, most))
@@ -54,10 +55,11 @@ class Curves:
         raise Refusal(f"no straight edges fit inside the capability curve of {row['id']}")
 
 
-def _box(row: Row) -> Range:
+def _box(row: Row, saved_mvar: dict[str, float]) -> Range:
     """On a side with no limit, it is counted on for no more Q than it is saved with."""
     low, high = row["min_q"], row["max_q"]
-    saved = next((it for it in (row["target_q"], -row["q"]) if not np.isnan(it)), 0)
+    ordered = 0 if row.get("voltage_regulator_on") else row["target_q"]
+    saved = saved_mvar.get(row["id"], ordered if np.isnan(row["q"]) else -row["q"])
     return (
         low if low > -UNSTATED_MVAR else min(saved, 0, high),
         high if high < UNSTATED_MVAR else max(saved, 0, low),

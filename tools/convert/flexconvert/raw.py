@@ -172,6 +172,8 @@ def _read_limits(records: Records, source: Source) -> None:
         source.numbers[_id("bus", line)] = int(line.number("I"))
         limits = line.number("NVLO", math.nan), line.number("NVHI", math.nan)
         source.voltage_limits[_id("bus", line)] = limits
+    for line in records.firsts("generator"):
+        source.saved_mvar[_id("generator", line)] = line.number("QG")
     for line in records.firsts("branch"):
         source.ratings[_id("branch", line), ""] = _ratings(line)
     for first, _, *windings in records.sections["transformer"]:

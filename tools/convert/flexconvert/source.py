@@ -18,6 +18,7 @@ class Source:
     numbers: dict[str, int] = field(default_factory=dict)
     voltage_limits: dict[str, Range] = field(default_factory=dict)
     ratings: dict[tuple[str, str], Range] = field(default_factory=dict)
+    saved_mvar: dict[str, float] = field(default_factory=dict)
     idle_losses_mw: dict[str, float] = field(default_factory=dict)
 
     def rows(self, table: str, **options: bool) -> list[Row]:
