@@ -92,3 +92,20 @@ Those were tuned on grids where one takes milliseconds. On 12 of the periods, th
 | Lawful periods keep their warm starts from the first solve | They were solved again, for about 20 CPU-s |
 
 The published bound still says nothing there. Prices are negative in those periods, so it gives up all that losses could earn.
+
+## One region at a time
+
+A random start must hit every region's valley at once, so eight joined meshes [kept 32 MVA](bugs/distant-dispatch-missed.md). Each variant ran on 3 to 14 copies of five meshes.
+
+| variant | outcome |
+| --- | --- |
+| Keep the best start's prices, and draw again those near what it breaks | Mended most, but stalled on the eight copies. It can't build on a dispatch that no start beats |
+| Hold distant supplies at the best dispatch by a square cost, and draw prices near one violation | Chosen. One region is mended a batch |
+| That cost at 10⁻², 10⁻⁴, 10⁻⁵ and 10⁻⁶ of an overload's penalty | Of seven hard days, 4, 1, 1 and 0 kept 40 kVA. The neighbours must be able to move a little |
+| Draws a hundredth as large | No better |
+
+## Waiting for the search
+
+A large grid [kept an avoidable violation](bugs/hurried-solve-keeps-violation.md) with most of its time unused. Searching within the first solve would take the time of the solves for security and margins,
+as it once took the strict solve's. So the solve that followed publishing now begins before it, and the first schedule waits for it until a quarter of the deadline. With half, a cycle that is frozen again
+would have had its old schedule amended before the new one was sent.

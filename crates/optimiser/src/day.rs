@@ -7,17 +7,15 @@ use grid::Complex;
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::joint::Joint;
-use crate::network::{CLEAR_SHARE, Dispatch, Model, Site, weighed};
+use crate::network::{CLEAR_SHARE, Dispatch, Model, SLIGHT_SHARE, Site, weighed};
 use crate::ramp::{Slopes, Warm, join, join_afresh};
 use crate::secure::{dispatch_securely, dispatch_somehow, scout_plans};
 
 use crate::transmission::Conditions;
 use crate::{Area, Bus, Haste, Hurry, Offer, Rules, Transmission, Violations};
 
-/// No bound for the whole day can speak for a period with less than this share of its penalty.
-const SLIGHT_SHARE: f64 = 1e-3;
 /// The day's worst violation may be this multiple of what it was, since each solve rounds it anew.
-const AS_LARGE: f64 = 1.001;
+pub const AS_LARGE: f64 = 1.001;
 
 pub struct Day<'a> {
     pub crew: &'a Crew,
@@ -151,16 +149,19 @@ impl Candidate {
         // What stores only move to another period is no gain.
         let gain = other.penalty() - self.penalty();
         let is_less = pairs.any(|(own, other)| {
-            gain.min(other.penalty - own.penalty) > CLEAR_SHARE * other.penalty
+            gain.min(other.penalty - own.penalty) > own.gain_needed(other, CLEAR_SHARE)
         });
         self.is_balanced && (is_less || !other.is_balanced)
     }
 
-    /// The least fall in the cost that could be clearly less violation in some period, as far as a
+    /// The least fall in the cost that could be clearly less violation of some limit, as far as a
     /// solve can resolve it.
     pub fn clear_gain(&self) -> f64 {
-        let penalties = self.periods.iter().map(|it| it.penalty);
-        let least = penalties.filter(|it| *it > 0.0).reduce(f64::min);
+        let least = self
+            .periods
+            .iter()
+            .filter_map(Dispatch::least_penalty)
+            .reduce(f64::min);
         CLEAR_SHARE * least.unwrap_or(0.0).max(SLIGHT_SHARE * self.penalty())
     }
 

@@ -25,7 +25,9 @@ use crate::starts::Starts;
 use crate::straight;
 
 use crate::transmission::Conditions;
-use crate::{Area, Ending, Haste, Hurry, Leads, Offer, Outcome, Outlook, Rules, Transmission};
+use crate::{
+    Area, Ending, GridState, Haste, Hurry, Leads, Offer, Outcome, Outlook, Rules, Transmission,
+};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
 const BUSES_A_THREAD: usize = 20;
@@ -171,13 +173,15 @@ fn optimise_as_taught(
                     forget_concessions(grid, rules, &mut best.security.carried);
                 }
             }
-            if !grid.is_large()
-                && haste() == Haste::None
-                && losses.abandon((grid, rules), outlooks, &best.periods)
-            {
-                let next = once(outlooks).0;
-                if is_more_secure(&next, &best) {
-                    best = next;
+            for abandon in [Losses::abandon, Losses::abandon_short] {
+                if !grid.is_large()
+                    && haste() == Haste::None
+                    && abandon(&losses, (grid, rules), outlooks, &best.periods)
+                {
+                    let (next, lost, _) = once(outlooks);
+                    if is_more_secure(&next, &best) {
+                        (best, losses) = (next, lost);
+                    }
                 }
             }
             in_order_of_rank(rules, best, may_secure_more, haste, |weight, haste| {
@@ -210,9 +214,24 @@ pub fn is_more_secure(own: &Outcome, other: &Outcome) -> bool {
     is_as_lawful(own, other) && periods(own) < periods(other)
 }
 
+/// Neither at its worst nor over the day may it have clearly more violation.
 pub fn is_as_lawful(own: &Outcome, other: &Outcome) -> bool {
+    let total = |it: &Outcome| {
+        it.periods
+            .iter()
+            .map(GridState::total_violation)
+            .sum::<f64>()
+    };
+    let (rise, mut periods) = (
+        total(own) - total(other),
+        own.periods.iter().zip(&other.periods),
+    );
     own.ending != Ending::Failed
         && weighed(&own.violations) <= (1.0 + CLEAR_SHARE) * weighed(&other.violations)
+        && !periods.any(|(own, other)| {
+            other.clear_fall(own, CLEAR_SHARE)
+                < rise.min(own.total_violation() - other.total_violation())
+        })
 }
 
 fn lessen_violation(
@@ -228,6 +247,7 @@ fn lessen_violation(
         Haste::Utmost if can_publish => Haste::Spent,
         other => other,
     };
+    answer.is_search_put_off = true;
     if haste() >= Haste::Spent {
         return;
     }
@@ -253,7 +273,6 @@ fn lessen_violation(
     // On a large grid each further start takes as long as the day itself.
     let is_put_off = ordinary.grid.is_large() && !leads.is_at_leisure();
     let further: Hurry = &|| haste().max(if is_put_off { Haste::Some } else { Haste::None });
-    answer.is_search_put_off = is_put_off;
     starts.try_others(further);
     let (on_plan, unit) = (
         on_plan.as_ref().map(raised),
@@ -285,6 +304,7 @@ fn lessen_violation(
             break;
         }
     }
+    answer.is_search_put_off = further() > Haste::None;
     if has_followed {
         starts.leave_in(leads);
     }

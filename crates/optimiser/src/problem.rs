@@ -144,7 +144,7 @@ pub struct Outcome {
     pub security: Security,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
     pub doubtful_areas: Vec<usize>,
-    /// Whether it has a violation, and left further starts to a solve [at leisure](crate::Leads::at_leisure).
+    /// Whether it has a violation, and haste or its size left further starts to a solve [at leisure](crate::Leads::at_leisure).
     pub is_search_put_off: bool,
     /// If the plans have yet to be solved without margins, what they are forgiven for guards that are too tight.
     pub(crate) unpriced_plans: Option<f64>,
@@ -154,6 +154,11 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// Whether to take that of the same day [at leisure](crate::Leads::at_leisure), which must have no more violation.
+    pub fn gives_way_to(&self, searched: &Self) -> bool {
+        crate::least::is_as_lawful(searched, self)
+    }
+
     /// In order of period.
     pub fn each_violation(&self) -> impl Iterator<Item = Violation> {
         (0..).zip(&self.periods).flat_map(|(period, state)| {

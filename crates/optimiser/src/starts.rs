@@ -22,8 +22,8 @@ pub struct Starts<'a> {
     held: Candidate,
     exchanges: Vec<Vec<Complex>>,
     periods: Vec<Start<'a>>,
-    /// Each one's penalty before any further start.
-    first_penalties: Vec<f64>,
+    /// For each, the penalty under which a further start has gained something.
+    useful_penalties: Vec<f64>,
 }
 
 enum Start<'a> {
@@ -72,11 +72,13 @@ impl<'a> Starts<'a> {
         });
         let periods: Vec<_> = periods.into_iter().collect::<Option<_>>()?;
         let penalty = |start: &Start| match start {
-            Start::Searched(best) if best.0.is_balanced => best.0.penalty,
+            Start::Searched(best) if best.0.is_balanced => {
+                best.0.penalty - CLEAR_SHARE * best.0.least_penalty().unwrap_or(0.0)
+            }
             _ => f64::INFINITY,
         };
         Some(Self {
-            first_penalties: periods.iter().map(penalty).collect(),
+            useful_penalties: periods.iter().map(penalty).collect(),
             day,
             held,
             exchanges,
@@ -94,13 +96,11 @@ impl<'a> Starts<'a> {
 
     pub fn try_others(&mut self, haste: Hurry) {
         let (day, warmth) = (self.day, Joint::warmth(self.day));
-        self.improve(
-            || haste() == Haste::None,
-            |period, _, best| {
-                day.model
-                    .start_afresh(&day.outlooks[period], BARRIER_MW, warmth, best);
-            },
-        );
+        let has_time = || haste() == Haste::None;
+        self.improve(has_time, |period, _, best| {
+            day.model
+                .start_afresh(&day.outlooks[period], BARRIER_MW, warmth, best, &has_time);
+        });
         self.follow_better_twins(haste);
     }
 
@@ -108,7 +108,8 @@ impl<'a> Starts<'a> {
     pub fn look_afar(&mut self, held: Candidate, round: u64, haste: Hurry) -> bool {
         let held = held.apart(&self.day.model);
         let (day, exchanges) = (self.day, self.day.exchanges_with(&held.moved));
-        let found = distant_dispatches(day, &held, &exchanges, round, haste);
+        let known = |period| Some(self.searched().find(|it| it.0 == period)?.1);
+        let found = distant_dispatches(day, (&held, &exchanges), known, round, haste);
         if found.is_empty() {
             return false;
         }
@@ -118,6 +119,7 @@ impl<'a> Starts<'a> {
                 && exchanges[period] != self.exchanges[period]
             {
                 best.0 = held.periods[period].clone();
+                best.1.set_exchanges(exchanges[period].clone());
             }
         }
         (self.held, self.exchanges) = (held, exchanges);
@@ -162,8 +164,7 @@ impl<'a> Starts<'a> {
             |(period, best): (usize, &Solved)| (self.day.outlooks[period].owned(), best.1.save());
         // A large grid takes long to follow a lead, so that must be better than where it would end anyway.
         let is_useful = |(period, best): &(usize, &Solved)| {
-            !self.day.model.grid.is_large()
-                || best.0.penalty < (1.0 - CLEAR_SHARE) * self.first_penalties[*period]
+            !self.day.model.grid.is_large() || best.0.penalty < self.useful_penalties[*period]
         };
         leads.replace(
             self.day.model.grid.case(),
@@ -210,12 +211,12 @@ impl<'a> Starts<'a> {
         has_time: impl Fn() -> bool + Sync,
     ) {
         let (day, warmth) = (self.day, Joint::warmth(self.day));
-        self.improve(has_time, |period, exchanges, best| {
+        self.improve(&has_time, |period, exchanges, best| {
             if let Some(saved) = start(period) {
                 let start =
                     day.model
                         .restore(saved, &day.outlooks[period], exchanges.to_vec(), true);
-                keep_better(best, start.resume(warmth));
+                keep_better(best, start.resume_while(warmth, &has_time));
             }
         });
     }

@@ -28,6 +28,16 @@ pub struct Plan {
     pub unusable: Vec<String>,
 }
 
+impl Plan {
+    /// Takes the same day's plan with a whole search for less violation.
+    pub fn or_searched(self, searched: anyhow::Result<Self>) -> Self {
+        let searched = searched.ok();
+        searched
+            .filter(|it| self.outcome.gives_way_to(&it.outcome))
+            .unwrap_or(self)
+    }
+}
+
 /// Optimises over the frozen summaries. An area whose summary can't be used, or spoils the
 /// solve, gets its fallback.
 pub fn plan(
@@ -198,6 +208,7 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
         .chain(supplies::missed(inputs, frozen, outcome))
         .collect();
     let ending = match outcome.ending {
+        _ if outcome.is_search_put_off => summary::Ending::Unproven,
         Ending::Optimal => summary::Ending::Optimal,
         Ending::Stopped => summary::Ending::Stopped,
         Ending::Unproven | Ending::Failed => summary::Ending::Unproven,

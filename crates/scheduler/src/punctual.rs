@@ -15,12 +15,13 @@ const LAST_CALL: f64 = 3.6;
 
 /// The solve hurries after `time`, a quarter of all that it has. If it takes long, a `stopgap` is made ready beside it.
 ///
-/// If haste cut short a search for less violation, or a large grid put it off, the
-/// search goes on after the answer is sent, so that the next gate's solve has its leads.
+/// If haste cut short a search for less violation, or a large grid put it off, a second solve makes it. The first
+/// answer waits for that until `time` is up. The search goes on even then, so that the next gate's solve has its leads.
 pub fn solve_in_time<T: Send>(
     solve: impl Fn(Hurry) -> T,
     stopgap: impl FnOnce(Hurry) -> Option<T> + Send,
     is_unfinished: impl Fn(&T, bool) -> bool,
+    better: impl FnOnce(T, T) -> T + Send,
     (began, time): (Instant, Duration),
     sender: oneshot::Sender<T>,
     is_latest: &Weak<()>,
@@ -37,7 +38,7 @@ pub fn solve_in_time<T: Send>(
         let first = sender.write().expect("no holder panics").take();
         first.map(|it| it.send(answer)).is_some()
     };
-    let goes_on = std::thread::scope(|scope| {
+    let unfinished = std::thread::scope(|scope| {
         let (_running, ended) = channel::<()>();
         scope.spawn(move || {
             let lasts_until = |quarters| {
@@ -58,21 +59,40 @@ pub fn solve_in_time<T: Send>(
             }
         });
         let answer = solve(&|| haste(began, time));
-        let goes_on = is_unfinished(&answer, began.elapsed() >= time);
-        send(answer) && goes_on
+        let was_hurried = began.elapsed() >= time;
+        let goes_on = is_unfinished(&answer, was_hurried) && haste(began, time) < Haste::Cancelled;
+        let mut held = Some(answer);
+        held.take_if(|_| was_hurried || !goes_on).map(send);
+        goes_on.then_some(held)
     });
     let until_next = || match is_latest.strong_count() {
         0 => Haste::Cancelled,
         _ => Haste::None,
     };
-    if goes_on && until_next() == Haste::None {
-        solve(&until_next);
-    }
+    let Some(held) = unfinished else {
+        return;
+    };
+    std::thread::scope(|scope| {
+        let (searched, found) = channel();
+        scope.spawn(move || {
+            let first = held?;
+            Some(send(
+                match found.recv_timeout(time.saturating_sub(began.elapsed())) {
+                    Ok(second) => better(first, second),
+                    Err(_) => first,
+                },
+            ))
+        });
+        let second = (until_next() == Haste::None).then(|| solve(&until_next));
+        second
+            .filter(|_| until_next() == Haste::None)
+            .map(|it| searched.send(it));
+    });
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
+    use std::cell::{Cell, RefCell};
     use std::sync::Arc;
 
     use super::*;
@@ -93,6 +113,7 @@ mod tests {
             solve,
             |_| None,
             |(), was_hurried| is_violating && was_hurried,
+            |(), ()| (),
             (Instant::now(), time),
             sender,
             &is_latest,
@@ -109,6 +130,32 @@ mod tests {
     }
 
     #[test]
+    fn an_answer_waits_for_its_search_but_only_until_it_would_hurry() {
+        for (time_ms, is_endless, sent) in [(3_600_000, false, 2), (500, true, 1)] {
+            let (latest, count) = (Arc::new(()), Cell::new(0));
+            let (sender, mut result) = oneshot::channel();
+            let solve = |_: Hurry| {
+                count.update(|it| it + 1);
+                while is_endless && count.get() == 2 && result.is_empty() {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                count.get()
+            };
+            let time = (Instant::now(), Duration::from_millis(time_ms));
+            solve_in_time(
+                solve,
+                |_| None,
+                |_, _| true,
+                i32::max,
+                time,
+                sender,
+                &Arc::downgrade(&latest),
+            );
+            assert_eq!(result.try_recv(), Ok(sent));
+        }
+    }
+
+    #[test]
     fn a_solve_that_would_be_late_gives_way_to_the_stopgap_and_is_cancelled() {
         let (sender, mut result) = oneshot::channel();
         let endless = |haste: Hurry| {
@@ -122,6 +169,7 @@ mod tests {
             endless,
             |_| Some("stopgap"),
             |_, _| false,
+            |first, _| first,
             (began, time),
             sender,
             &Weak::new(),

@@ -171,6 +171,7 @@ impl Solver {
                     solve,
                     stopgap,
                     is_unfinished,
+                    |first, second| Ok(first?.or_searched(second)),
                     (began, time),
                     sender,
                     &is_latest,

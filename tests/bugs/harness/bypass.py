@@ -1,5 +1,7 @@
 """A made-up mesh with a weak path across it. It has a lawful dispatch, and local optima that aren't lawful."""
 
+import numpy as np
+
 from . import transmission
 from .script import HERE, Stuck
 from .secure_exchange import Exchange, state
@@ -10,8 +12,18 @@ def mesh():
 
 
 def replayed(case, voltages, outputs):
-    bus = {"none": case["bus"][0, 0]}
-    return transmission.Day(case, bus, [1]).replay(0, {"none": [0]}, voltages, outputs)
+    """Six decimals of voltage are 0.2 MVA across the path's coupler, so the balance gives the lost digits back."""
+    day = transmission.Day(case, {"none": case["bus"][0, 0]}, [1])
+
+    def replay(millionths):
+        return day.replay(0, {"none": [0]}, voltages + 1e-6 * millionths.view(complex), outputs)
+
+    size = 2 * len(voltages)
+    first = replay(np.zeros(size))
+    slopes = np.array([(replay(it).lacking - first.lacking).view(float) for it in np.eye(size)])
+    # Outputs are rounded too, and must not move what the balance barely depends on.
+    lost = np.linalg.lstsq(slopes.T, -first.lacking.view(float), rcond=1e-3)[0]
+    return replay(lost) if abs(lost).max() < 1 else first
 
 
 def first_schedule_is_lawful(case, extend):

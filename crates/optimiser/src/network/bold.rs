@@ -145,6 +145,7 @@ impl<'a, 'o> Bold<'a, 'o> {
                 AFRESH_MW * model.strictness,
                 warmth,
                 &mut best,
+                &|| true,
             );
         }
         best

@@ -27,10 +27,17 @@ const FIRST_DAMPING: f64 = 1e-4;
 
 impl<'a> GridIterate<'a> {
     /// Follows the barrier down from this one.
-    pub(super) fn descend(&mut self, mut barrier: f64, warm: &mut Warm<'a>) {
+    pub(super) fn descend(
+        &mut self,
+        mut barrier: f64,
+        warm: &mut Warm<'a>,
+        has_time: &dyn Fn() -> bool,
+    ) {
         self.least_damping = 0.0;
         let mut waited = 0;
-        for _ in 0..MOST_STEPS {
+        // A small grid's whole descent takes a moment.
+        let is_small = !self.is_large();
+        for _ in (0..MOST_STEPS).take_while(|_| is_small || has_time()) {
             let (gap, limits) = self.checked_step(barrier);
             let (cost, wanted_gap) = (self.cost(), self.wanted_gap());
             let (aim, left) = (barrier * limits as f64, (cost - self.lower_bound()).abs());

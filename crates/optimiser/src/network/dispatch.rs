@@ -5,7 +5,7 @@ use std::sync::Arc;
 use grid::Complex;
 use summary::Kind;
 
-use super::{Bold, GridIterate, GridState, Model};
+use super::{Bold, CLEAR_SHARE, GridIterate, GridState, Model};
 use crate::Haste;
 use crate::secure::Checked;
 use crate::transmission::Conditions;
@@ -19,10 +19,10 @@ const RESUMING_MW: f64 = 0.01;
 /// A warm start has this many times the barrier if penalties set its prices. The areas will move
 /// those far, and it would jam on the way.
 const STRAINED_WARMTH: f64 = 100.0;
+/// A supply that is held pays this share of an overload's penalty for each MW squared.
+const HOLDING: f64 = 1e-6;
 /// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
 pub const PENALTY_LEFT: f64 = 0.1;
-/// A period's violation is clearly less if it is less by this share.
-pub const CLEAR_SHARE: f64 = 0.01;
 
 /// The generation that carries one period.
 #[derive(Clone)]
@@ -131,7 +131,8 @@ impl Dispatch {
 
     pub fn is_better_than(&self, other: &Self) -> bool {
         // A proof counts only between violations that are much the same.
-        let is_close = (self.penalty - other.penalty).abs() <= CLEAR_SHARE * other.penalty;
+        let is_close = !self.violates_less_than(other, CLEAR_SHARE)
+            && !other.violates_less_than(self, CLEAR_SHARE);
         let rank = |it: &Self| (!it.is_balanced, is_close && !it.is_solved(), it.cost);
         self.cost.is_finite() && rank(self) < rank(other)
     }
@@ -161,9 +162,14 @@ impl<'a> Warm<'a> {
 }
 
 /// Where checked steps from `period` end.
-fn descend(mut period: GridIterate, barrier: f64, warmth: f64) -> Solved {
+fn descend<'a>(
+    mut period: GridIterate<'a>,
+    barrier: f64,
+    warmth: f64,
+    has_time: &dyn Fn() -> bool,
+) -> Solved<'a> {
     let mut warm = Warm::at(warmth);
-    period.descend(barrier, &mut warm);
+    period.descend(barrier, &mut warm, has_time);
     (period.dispatch(), warm.kept.unwrap_or(period))
 }
 
@@ -188,39 +194,53 @@ impl Model<'_> {
         mw: f64,
         warmth: f64,
         best: &mut Solved<'a>,
+        has_time: &dyn Fn() -> bool,
     ) {
         let barrier = mw * self.dearest_mwh;
         let flat = GridIterate::new(self, outlook, best.1.exchanges.clone(), barrier);
-        keep_better(best, descend(flat, barrier, warmth));
+        keep_better(best, descend(flat, barrier, warmth, has_time));
     }
 
     /// Finds the dispatch that other prices would give, and goes on from there at the true ones.
-    /// `tilt` gives what to add to each supply's price, as a share of an overload's penalty.
+    /// `tilt` takes each supply's bus, and gives what to add to its price, as a share of an overload's penalty.
+    /// The others are held near where they are in `origin`.
     pub fn start_afar(
         &self,
         outlook: &Conditions,
         exchanges: Vec<Complex>,
-        mut tilt: impl FnMut() -> f64,
+        (mut tilt, origin): (impl FnMut(usize) -> Option<f64>, Option<&GridIterate>),
         warmth: f64,
+        has_time: &dyn Fn() -> bool,
     ) -> Solved<'_> {
         let barrier = AFRESH_MW * self.dearest_mwh;
         let mut flat = GridIterate::new(self, outlook, exchanges, barrier);
-        for outputs in &mut flat.outputs {
-            outputs.tilt(self.money, || tilt() * self.penalties.overload_per_mva);
+        let penalty = self.penalties.overload_per_mva;
+        for (at, outputs) in flat.outputs.iter_mut().enumerate() {
+            let origin = origin.map_or(outputs.value, |it| it.outputs[at].value);
+            outputs.tilt(
+                self.money,
+                |bus| Some(tilt(bus)? * penalty),
+                origin,
+                HOLDING * penalty,
+            );
         }
-        let (_, mut afar) = descend(flat, barrier, RESUMING_MW);
+        let (_, mut afar) = descend(flat, barrier, RESUMING_MW, has_time);
         for outputs in &mut afar.outputs {
-            outputs.tilt(self.money, || 0.0);
+            outputs.tilt(self.money, |_| Some(0.0), outputs.value, 0.0);
         }
-        afar.resume(warmth)
+        afar.resume_while(warmth, has_time)
     }
 }
 
 impl<'a> GridIterate<'a> {
     /// Takes checked steps from here.
     pub fn resume(self, warmth: f64) -> Solved<'a> {
+        self.resume_while(warmth, &|| true)
+    }
+
+    pub fn resume_while(self, warmth: f64, has_time: &dyn Fn() -> bool) -> Solved<'a> {
         let barrier = RESUMING_MW * self.price_level();
-        descend(self, barrier, warmth)
+        descend(self, barrier, warmth, has_time)
     }
 
     /// Whether this barrier has fallen to so many MW at the period's prices.

@@ -9,6 +9,7 @@ mod flat;
 mod flow;
 mod guard;
 mod iterate;
+mod lesser;
 mod node;
 mod output;
 mod paths;
@@ -21,8 +22,9 @@ mod turn;
 mod wide;
 
 pub(crate) use bold::Bold;
-pub(crate) use dispatch::{CLEAR_SHARE, Dispatch, PENALTY_LEFT, Solved, keep_better};
+pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
+pub(crate) use lesser::{CLEAR_SHARE, SLIGHT_SHARE};
 pub(crate) use saved::Saved;
 pub(crate) use state::weighed;
 pub use state::{Breach, GridState};

@@ -115,8 +115,21 @@ impl<'a> Outputs<'a> {
     }
 
     /// Sets each supply's price to its own, and this much more.
-    pub fn tilt(&mut self, money: f64, mut extra: impl FnMut() -> f64) {
-        self.cost[1] = F64s(self.supplies.map(|it| it.cost[1] / money + extra()));
+    /// It takes each one's bus. One that gets no price is drawn to its `origin`, by `pull` times its distance squared.
+    pub fn tilt(
+        &mut self,
+        money: f64,
+        mut extra: impl FnMut(usize) -> Option<f64>,
+        origin: F64s,
+        pull: f64,
+    ) {
+        for (lane, supply) in self.supplies.iter().enumerate() {
+            let more = extra(supply.feeds[0].bus)
+                .map_or([-2.0 * pull * origin.0[lane], pull], |it| [it, 0.0]);
+            for power in [1, 2] {
+                self.cost[power].0[lane] = supply.cost[power] / money + more[power - 1];
+            }
+        }
     }
 
     /// Each output's own price, among the buses'.

@@ -80,6 +80,16 @@ fn equations(point: &Point, trial: &Trial) -> Equations {
         it.is_held[bus] = false;
     }
     it.weights.fill(0.0);
+    if let Some(bus) = point.converter {
+        // If it is cut off, any bus shows whether what is left had more than a slight balance.
+        let other = it
+            .is_live
+            .iter()
+            .position(|it| *it)
+            .filter(|_| outage.loses(bus));
+        other.inspect(|bus| it.is_held[*bus] = true);
+        it.weights[other.unwrap_or(bus)] = 1.0;
+    }
     for (row, unit) in point.units.iter().enumerate() {
         if let Some(unit) = unit.filter(|_| !outage.generators.contains(&row)) {
             it.weights[unit.bus] += unit.weights[trial.weighting];

@@ -3,11 +3,14 @@
 use grid::Complex;
 
 use super::jacobian::{Equations, Powers};
-use super::{Outage, Topology};
+use super::{Outage, Topology, newton};
 use crate::{GridState, Outlook, Role, Transmission};
 
 /// Stands in for a limit that is infinite.
 const MOST_OUTPUT: f64 = 1e6;
+/// The most that a DC line's power may change by. That isn't studied at its other end.
+const SLIGHT_MW: f64 = 1.0;
+const HALVINGS: usize = 6;
 
 pub struct Point<'a> {
     pub grid: &'a Transmission,
@@ -21,6 +24,8 @@ pub struct Point<'a> {
     /// How many generators hold each bus's voltage, and how many have a weight.
     holders: Vec<usize>,
     responders: usize,
+    /// If none has, the bus of a DC line's end, which then takes up a slight imbalance.
+    pub(super) converter: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +89,18 @@ impl<'a> Point<'a> {
             weights[unit.bus] += unit.weights[0];
             holders[unit.bus] += usize::from(unit.holds_voltage);
         }
+        let has_responder = weights.iter().any(|it| *it > 0.0);
+        let ends = (case.dc_lines.iter().enumerate())
+            .filter(|(row, it)| {
+                !has_responder && it.in_service && !outlook.dc_lines_out.contains(row)
+            })
+            .flat_map(|(_, it)| it.buses.into_iter().zip(it.q_ranges))
+            .filter_map(|(bus, mvar)| Some((grid.numbers[bus]?, mvar)));
+        let mut converter = None;
+        for (bus, [least, most]) in ends.filter(|it| topology.is_live[it.0]) {
+            weights[*converter.get_or_insert(bus)] = 1.0;
+            holders[bus] += usize::from(most > least);
+        }
         let mut voltages = vec![Complex::ONE; size];
         for (bus, voltage) in grid.numbers.iter().zip(&state.voltages) {
             if let Some(bus) = bus.filter(|bus| topology.is_live[*bus]) {
@@ -110,7 +127,29 @@ impl<'a> Point<'a> {
             voltages,
             equations,
             holders,
+            converter,
         }
+    }
+
+    /// Whether anything on the island can give this response.
+    pub(super) fn can_give(&self, mw: f64) -> bool {
+        self.converter.is_none() || mw.abs() <= SLIGHT_MW
+    }
+
+    /// The largest share of every bus's power at which a contingency that leaves no power flow would leave one.
+    pub fn share_that_outlasts(&self, contingency: usize) -> f64 {
+        let (mut share, mut step) = (0.0, 1.0);
+        for _ in 0..HALVINGS {
+            step /= 2.0;
+            let mut trial = self.trial(contingency);
+            let buses = (0..self.voltages.len()).filter(|it| self.keeps(trial.outage, *it));
+            let less = buses.map(|bus| (bus, (1.0 - share - step) * self.powers.drawn[bus]));
+            trial.drawn.extend(less);
+            if newton::solve(self, &trial, |_| Complex::ZERO, 0.0).is_some() {
+                share += step;
+            }
+        }
+        share
     }
 
     /// With their rows.
@@ -145,7 +184,7 @@ impl<'a> Point<'a> {
             outage,
             drawn: Vec::new(),
             released: Vec::new(),
-            weighting: usize::from(responders == self.responders),
+            weighting: usize::from(responders == self.responders && self.converter.is_none()),
             unweighted: Vec::new(),
         };
         for unit in lost().filter(|it| !outage.loses(it.bus)) {

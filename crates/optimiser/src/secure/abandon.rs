@@ -27,19 +27,53 @@ fn unsecured(checked: &Checked) -> impl Iterator<Item = usize> {
         .chain(checked.unsolved.iter().copied())
 }
 
-/// By period, the contingencies that an audited schedule leaves unsecured.
-pub struct Losses(Vec<BTreeSet<usize>>);
+pub struct Losses {
+    /// By period, the contingencies that an audited schedule leaves unsecured.
+    all: Vec<BTreeSet<usize>>,
+    /// Those of them that lack reserve.
+    short: Vec<BTreeSet<usize>>,
+}
 
 impl Losses {
     pub fn of(schedule: &Candidate) -> Self {
-        let each = schedule
-            .periods
-            .iter()
-            .map(|it| it.checked.as_deref().unwrap_or_default());
-        Self(
-            each.map(|islands| islands.iter().flat_map(unsecured).collect())
-                .collect(),
-        )
+        let each = schedule.periods.iter().map(|it| {
+            let islands = it.checked.as_deref().unwrap_or_default().iter();
+            let short = islands
+                .clone()
+                .flat_map(|it| &it.responses)
+                .map(|it| it.contingency);
+            (islands.flat_map(unsecured).collect(), short.collect())
+        });
+        let (all, short) = each.unzip();
+        Self { all, short }
+    }
+
+    /// No flow's guard secures one that lacks reserve, so those give way to the others. Returns whether there are both.
+    pub fn abandon_short(
+        &self,
+        given: (&Transmission, &Rules),
+        outlooks: &[Conditions],
+        states: &[GridState],
+    ) -> bool {
+        let mut is_any = false;
+        for (period, outlook) in outlooks.iter().enumerate() {
+            let short = &self.short[period];
+            let has_both = (1..self.all[period].len()).contains(&short.len());
+            let Some(watch) = outlook.watch.as_ref().filter(|_| has_both) else {
+                continue;
+            };
+            is_any = true;
+            watch.each(given, outlook, &states[period], |_, point, learnt| {
+                for guard in learnt.fitted.values_mut().filter(|it| !it.comes_first()) {
+                    guard.weight = match short.contains(&guard.key.0) {
+                        true => ABANDONED_WEIGHT,
+                        false => Guard::whole_weight(guard.key.1),
+                    };
+                }
+                learnt.post_guards(point);
+            });
+        }
+        is_any
     }
 
     /// Round each period in which a rare one is lost, the common ones give way. Returns whether there is any.
@@ -50,12 +84,12 @@ impl Losses {
         states: &[GridState],
     ) -> bool {
         let mut counts = BTreeMap::new();
-        for &contingency in self.0.iter().flatten() {
+        for &contingency in self.all.iter().flatten() {
             *counts.entry(contingency).or_insert(0.0) += 1.0;
         }
         let least = RARE_SHARE * counts.values().copied().fold(0.0, f64::max);
         let has_victim = Vec::from_iter(
-            self.0
+            self.all
                 .iter()
                 .map(|lost| lost.iter().any(|it| counts[it] < least)),
         );
@@ -70,9 +104,10 @@ impl Losses {
             };
             watch.each(given, outlook, &states[period], |_, point, learnt| {
                 for guard in learnt.fitted.values_mut() {
-                    let is_in_the_way = has_victim[period] || self.0[period].contains(&guard.key.0);
+                    let is_in_the_way =
+                        has_victim[period] || self.all[period].contains(&guard.key.0);
                     if counts.get(&guard.key.0).is_none_or(|it| *it < least) {
-                        guard.weight = Guard::whole_weight(guard.key.1);
+                        guard.weight = guard.weight.max(Guard::whole_weight(guard.key.1));
                     } else if is_in_the_way {
                         guard.weight = ABANDONED_WEIGHT;
                     }

@@ -8,17 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use grid::Complex;
 
 use super::check::value;
-use super::guard::{Fit, Guard, Key, Source, Subject, WHOLE};
+use super::guard::{Fit, Key, Source, Subject, WHOLE};
 use crate::lanes::along;
 use crate::outage::{Point, Sweep, TRIALS, Trial};
 use crate::{Haste, Hurry};
 
 /// A cause is moved by this share of its size, and by at least these MVA.
-const NUDGE: [f64; 2] = [0.1, 2.0];
+pub const NUDGE: [f64; 2] = [0.1, 2.0];
 /// A large group's smaller causes are taken as constant, since each joins all the others in the matrix.
 const MOST_CAUSES: usize = 12;
 
-fn causes(point: &Point, contingency: usize) -> Vec<Source> {
+pub fn causes(point: &Point, contingency: usize) -> Vec<Source> {
     let outage = &point.topology.outages[contingency];
     let mut ends: Vec<_> = point.opened(outage).collect();
     ends.dedup_by_key(|it| it.0);
@@ -39,7 +39,7 @@ fn causes(point: &Point, contingency: usize) -> Vec<Source> {
 }
 
 /// Makes a trial as if this much more of a cause had tripped.
-fn add_to(trial: &mut Trial, point: &Point, cause: Source, more: Complex) {
+pub fn add_to(trial: &mut Trial, point: &Point, cause: Source, more: Complex) {
     let grid = point.grid;
     let drawn = match cause {
         Source::End(place, end) => {
@@ -120,36 +120,4 @@ pub fn fits(
         (key, fit)
     };
     found.into_iter().map(finish).collect()
-}
-
-/// For a contingency with no power flow, guards that hold its causes to the most that leaves one.
-pub fn transfers(point: &Point, sweep: &mut Sweep, contingency: usize) -> Vec<Guard> {
-    let causes = causes(point, contingency);
-    let share = |lane: usize| 1.0 - (lane + 1) as f64 / (TRIALS + 2) as f64;
-    let lessened = |lane: usize| {
-        let mut trial = point.trial(contingency);
-        for &cause in &causes {
-            add_to(
-                &mut trial,
-                point,
-                cause,
-                (share(lane) - 1.0) * cause.at(point),
-            );
-        }
-        trial
-    };
-    sweep.solve_easy(&Vec::from_iter((0..TRIALS).map(lessened)));
-    let Some(lane) = sweep.is_solved.iter().position(|it| *it) else {
-        return Vec::new();
-    };
-    let guard = |cause: Source| {
-        let fit = Fit {
-            terms: vec![(cause, WHOLE)],
-            offset: Complex::ZERO,
-        };
-        // What lowers a flow also lowers those beside it, so half of the cut may be enough.
-        let radius = (share(lane).midpoint(1.0) * cause.at(point).norm()).max(NUDGE[1]);
-        Guard::new((contingency, Subject::Transfer(cause)), fit, Some(radius))
-    };
-    causes.into_iter().map(guard).collect()
 }

@@ -140,6 +140,10 @@ impl Guard {
         self.key.0 != ANY
     }
 
+    pub fn comes_first(&self) -> bool {
+        self.weight > 1.0
+    }
+
     pub fn is_conceded(&self) -> bool {
         self.weight <= CONCEDED_WEIGHT
     }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::check::{AIMED, Checked, Hit, Response, SECURE, check, rating};
-use super::fit::{fits, transfers};
+use super::fit::fits;
 use super::guard::{Guard, Key, Side, Subject};
 use super::reserve::Room;
+use super::transfer::transfers;
 use super::watch::{Learnt, News};
 use crate::outage::{Point, Sweep};
 use crate::{Haste, Hurry};
@@ -30,6 +31,9 @@ const OVERSHOOT: f64 = 1.5;
 const MOST_TRANSFERS: usize = 16;
 /// The most that are suspects only for being hard to solve.
 const MOST_HARD: usize = 32;
+/// A need under this share of the largest gets this weight once it lacks reserve: more than all the others have.
+const SLIGHT_NEED: f64 = 0.1;
+const SLIGHT_WEIGHT: f64 = MOST_GUARDED as f64 + 1.0;
 
 /// Those of these contingencies that are among the worst for some limit.
 pub fn suspects(
@@ -71,6 +75,7 @@ pub fn learn(
         room: Room::new(point),
         news: News::default(),
         wanted: BTreeSet::new(),
+        slight: Vec::new(),
     };
     lesson.follow_drifts(found);
     lesson.guard_flows(&found.hits);
@@ -89,6 +94,8 @@ struct Lesson<'a> {
     lost: BTreeSet<usize>,
     /// What is to be fitted.
     wanted: BTreeSet<Key>,
+    /// The needs among those that come before the large ones.
+    slight: Vec<Key>,
 }
 
 impl Lesson<'_> {
@@ -214,6 +221,28 @@ impl Lesson<'_> {
         if side == Side::Down {
             worst.reverse();
         }
+        // Large needs that can't be met would take all of the room, and all of the guards.
+        let most_mw = SLIGHT_NEED
+            * worst
+                .first()
+                .filter(|_| has > 0)
+                .map_or(0.0, |it| it.mw.abs());
+        let slight = worst
+            .iter()
+            .filter(|it| it.mw.abs() < most_mw && it.excess.is_some());
+        for it in slight.take(FORESEEN) {
+            let key = (it.contingency, subject);
+            if self
+                .learnt
+                .fitted
+                .get(&key)
+                .is_none_or(|it| it.weight == 1.0)
+            {
+                self.wanted.insert(key);
+                self.slight.push(key);
+                self.news.is_changed = true;
+            }
+        }
         let worst = worst
             .iter()
             .map(|it| (it.contingency, true, it.excess.map(|it| it.1)));
@@ -230,7 +259,10 @@ impl Lesson<'_> {
             .take(MOST_TRANSFERS)
             .take_while(|_| haste() < Haste::Overdue)
         {
-            for guard in transfers(point, sweep, contingency) {
+            let is_again = fitted
+                .keys()
+                .any(|it| it.0 == contingency && matches!(it.1, Subject::Transfer(_)));
+            for guard in transfers(point, sweep, contingency, is_again) {
                 if let Some(deferred) = &mut self.learnt.deferred {
                     deferred.insert(guard.key, guard);
                     continue;
@@ -257,7 +289,11 @@ impl Lesson<'_> {
                 least_share: if was_secure { 0.0 } else { f64::INFINITY },
                 ..Guard::new(key, Default::default(), radius)
             };
-            self.learnt.fitted.entry(key).or_insert_with(new).fit = fit;
+            let guard = self.learnt.fitted.entry(key).or_insert_with(new);
+            guard.fit = fit;
+            if self.slight.contains(&key) {
+                guard.weight = SLIGHT_WEIGHT;
+            }
         }
         for guard in self.learnt.fitted.values_mut() {
             guard.least_share = guard.least_share.min(guard.share(self.point));

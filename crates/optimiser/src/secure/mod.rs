@@ -19,6 +19,7 @@ mod reactive;
 mod report;
 mod reserve;
 mod rounds;
+mod transfer;
 mod unguarded;
 mod watch;
 

@@ -13,6 +13,8 @@ use crate::outage::{Point, Trial, Unit};
 const ROUNDING_MW: f64 = 0.05;
 /// The reserve covers this share more than a response, or as much as gives some generator these MW.
 const MARGIN: [f64; 2] = [5e-4, 0.02];
+/// A generator is near its limit with this much room, besides thrice its share of a need.
+const NEAR_MW: f64 = 1.0;
 /// A need has this share of the generators' price, so that one that can't be met takes no room from the others.
 pub const NEED_SHARE: f64 = 0.5;
 
@@ -122,7 +124,11 @@ impl<'a> Room<'a> {
             }
             for (need, trial) in needs.iter().zip(&trials) {
                 let weight = unit.weights[trial.weighting];
-                if (is_apart || trial.weighting > 0) && weight > 0.0 && !trips(trial) {
+                // One that comes first can't rely on the reserve, which the others press on.
+                let is_first = need.comes_first()
+                    && most - sign * unit.output.re
+                        < NEAR_MW + 3.0 * weight * need.fit.at(point).re.abs();
+                if (is_apart || is_first || trial.weighting > 0) && weight > 0.0 && !trips(trial) {
                     guards.push(of_need(need, weight, subject, output, most));
                 }
             }

@@ -4,6 +4,7 @@
 
 mod branch;
 mod cost;
+mod near;
 mod outlook;
 mod role;
 mod supply;

@@ -401,3 +401,41 @@ fn raised_penalties_do_not_inflate_the_savings_of_a_lawful_schedule() {
     };
     assert_near(on_plan(70.9) / on_plan(71.1), 1.0, 0.02);
 }
+
+/// A weak path takes 0.7% of a transfer, so its relief costs more than its ordinary penalty.
+#[test]
+fn an_islands_shortfall_or_a_spurs_overload_hides_no_overload_that_can_be_avoided() {
+    for (mw, is_joined) in [(150.0, false), (3000.0, false), (1500.0, true)] {
+        let mut fleet = pair(0.0, &[1.0, 0.99]);
+        let case = &mut fleet.case;
+        case.buses[1].load.re = 3600.0;
+        case.branches[0].impedance = Complex::new(0.0004, 0.004);
+        let (bus, line) = (case.buses[1].clone(), case.branches[0].clone());
+        case.buses.push(Bus {
+            id: 9,
+            load: mw.into(),
+            ..bus
+        });
+        let weak = Branch {
+            rate_mva: 20.0,
+            ..line
+        };
+        case.branches.push(Branch {
+            impedance: Complex::new(0.1, 0.55),
+            ..weak.clone()
+        });
+        case.branches
+            .extend(is_joined.then_some(Branch { to: 2, ..weak }));
+        case.generators = vec![
+            plant(0, 9e3, 0.0),
+            plant(1, 2e3, 80.0),
+            plant(2, 10.0, 80.0),
+        ];
+        for unit in &mut case.generators {
+            (unit.q_min, unit.q_max) = (-1500.0, 1500.0);
+        }
+        for state in fleet.solve().periods {
+            assert!(state.loading_mva(1) < 20.02, "{mw}: {:?}", state.breaches);
+        }
+    }
+}

@@ -209,3 +209,48 @@ fn a_large_grid_looks_afar_only_at_leisure_and_its_next_cycle_follows_that_lead(
         );
     }
 }
+
+/// So many copies of one period, weakly tied. One's lawful dispatch, repeated in each, is lawful for all.
+fn regions(seed: u64, copies: usize) -> Fleet {
+    let mut fleet = mesh(seed);
+    fleet.outlooks.truncate(1);
+    let area = fleet.members.remove(0);
+    let [p, q] = [0, 1].map(|axis| area.summary.periods[0].plan[axis]);
+    fleet.case.buses[area.bus].load += Complex::new(p, q) / fleet.outlooks[0].load;
+    let (one, case) = (fleet.case.clone(), &mut fleet.case);
+    for first in (1..copies).map(|copy| copy * one.buses.len()) {
+        case.buses.extend(one.buses.iter().map(|it| Bus {
+            id: it.id + first as u64,
+            ..it.clone()
+        }));
+        case.generators
+            .extend(one.generators.iter().map(|it| Generator {
+                bus: it.bus + first,
+                ..it.clone()
+            }));
+        case.branches.extend(one.branches.iter().map(|it| Branch {
+            from: it.from + first,
+            to: it.to + first,
+            ..it.clone()
+        }));
+        case.branches.push(Branch {
+            to: first,
+            impedance: Complex::new(0.1, 1.0),
+            rate_mva: 10.0,
+            in_service: true,
+            ..Branch::default()
+        });
+    }
+    fleet
+}
+
+#[test]
+fn each_region_gets_its_own_distant_dispatch() {
+    for (seed, copies) in [(682, 3), (682, 8), (1154, 7), (1154, 8)] {
+        let outcome = regions(seed, copies).solve_with(4, &|| Haste::None);
+        assert!(
+            outcome.violations.is_none(),
+            "{copies} of {seed}: {outcome}"
+        );
+    }
+}

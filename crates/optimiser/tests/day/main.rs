@@ -8,6 +8,7 @@ mod cycles;
 mod equipment;
 mod fleet;
 mod haste;
+mod hopeless;
 mod large;
 mod margins;
 mod monolithic;

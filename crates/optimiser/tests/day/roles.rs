@@ -1,7 +1,8 @@
 //! Rows of `mpc.gen` that are no ordinary generators.
 
 use flexgate_optimiser::{Haste, Outlook, Ramp, Transmission, reactive_study};
-use grid::matpower::Generator;
+use grid::Complex;
+use grid::matpower::{Branch, Bus, DcLine, Generator};
 
 use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, assert_near};
@@ -98,5 +99,53 @@ fn a_store_that_was_out_ramps_from_standstill() {
     }];
     for (state, mw) in fleet.solve().periods.iter().zip([0.0, 10.0, 20.0]) {
         assert_near(state.generation[1].re, mw, 0.05);
+    }
+}
+
+#[test]
+fn a_becalmed_farm_behind_a_dc_line_outlasts_a_trip_unless_its_island_has_a_real_load() {
+    for (load_mw, unsecured) in [(0.0, 0), (0.5, 0), (30.0, 2)] {
+        let mut fleet = pair(0.0, &[1.0]);
+        let case = &mut fleet.case;
+        for (id, mw) in [(10, 0.0), (11, 0.0), (12, load_mw)] {
+            case.buses.push(Bus {
+                id,
+                load: mw.into(),
+                ..case.buses[1].clone()
+            });
+        }
+        for (from, to) in [(2, 3), (3, 4), (3, 4)] {
+            let impedance = Complex::new(0.002, 0.02);
+            case.branches.push(Branch {
+                from,
+                to,
+                impedance,
+                charging: 0.1,
+                ..case.branches[0].clone()
+            });
+        }
+        case.generators.push(plant(4, 200.0, 0.0));
+        case.dc_lines.push(DcLine {
+            buses: [2, 1],
+            in_service: true,
+            p_range: [-300.0, 300.0],
+            q_ranges: [[-100.0, 100.0]; 2],
+            losses: [1.0, 0.02],
+            cost: None,
+        });
+        fleet.outlooks[0].outputs = vec![None, Some([0.0; 2])];
+        fleet.rules.contingencies = vec![
+            tripping(&[1], &[], &[]),
+            tripping(&[2], &[], &[]),
+            tripping(&[], &[1], &[]),
+            tripping(&[], &[], &[0]),
+        ];
+        let security = fleet.solve().security;
+        assert_eq!(
+            security.unsecured().count(),
+            unsecured,
+            "{load_mw}: {:?}",
+            security.verdicts
+        );
     }
 }

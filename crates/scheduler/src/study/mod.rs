@@ -65,7 +65,8 @@ pub fn run(folder: &Path, threads: usize) -> anyhow::Result<String> {
         let earlier = last
             .as_ref()
             .and_then(|it| Earlier::new(it, then.as_deref(), inputs, cycle));
-        let past = (&earlier.unwrap_or_default(), &Leads::default());
+        let (earlier, leads) = (earlier.unwrap_or_default(), Leads::default());
+        let past = (&earlier, &leads.at_leisure());
         let plan = plan::plan(inputs, frozen, &sets, past, threads, &|| Haste::None)?;
         let schedule = plan::schedule(inputs, frozen, plan.parts, &plan.outcome);
         outputs::write(&folder.join(name), &schedule)?;
