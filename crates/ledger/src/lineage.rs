@@ -11,7 +11,7 @@ use summary::Digest;
 
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{Ledger, Outcome, Renewed, Reply};
+use crate::{EventKind, Ledger, Outcome, Renewed, Reply};
 
 /// Of one certificate, for lost replies.
 const UNUSED_KEPT: usize = 8;
@@ -30,6 +30,8 @@ pub enum Certify {
     Tolerate(Descendant),
     /// A caller has shown a certificate whose date of issue is still to come.
     NoteEarly { identity: String, serial: String },
+    /// Nobody uses these ends of lines any more, so they make room for this renewal.
+    EndLines(Renewed, Vec<Digest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,6 +156,22 @@ impl Ledger {
         self.may_have_lost(renewal, now) && now.duration_since(gap) < TOLERATED_FOR
     }
 
+    /// The ends of the lines, if they leave no room for this renewal.
+    pub fn lines_in_the_way(
+        &self,
+        new: &Descendant,
+        replaces: Option<Digest>,
+        now: Timestamp,
+    ) -> Vec<Digest> {
+        let lineage = self.lineage_of(&new.renewed, now);
+        let is_full = !lineage.has_room_after(replaces, new.life, now);
+        let ends = lineage
+            .links
+            .iter()
+            .filter(|it| is_full && it.stage == Stage::Last);
+        ends.map(|it| it.digest).collect()
+    }
+
     pub fn tolerates(&self, renewal: Digest) -> bool {
         self.v7.lineages.tolerated.contains(&renewal)
     }
@@ -178,6 +196,7 @@ impl Ledger {
             Certify::Use(used) => self.note_use(&used, false, step),
             Certify::Recall(used) => self.note_use(&used, true, step),
             Certify::Tolerate(used) => self.tolerate(&used, step),
+            Certify::EndLines(renewed, ends) => self.end_lines(&renewed, &ends, step),
             Certify::NoteEarly { identity, serial } => {
                 self.v7
                     .lineages
@@ -198,7 +217,7 @@ impl Ledger {
     ) -> Outcome {
         let renewed = &new.renewed;
         self.check_certificate(&renewed.signer)?;
-        let mut lineage = self.lineage_of(renewed, step);
+        let mut lineage = self.lineage_of(renewed, step.at);
         if lineage.find(renewed.digest).is_some() {
             return Ok(Reply::Repeat);
         }
@@ -215,12 +234,24 @@ impl Ledger {
         self.keep_lineage(new, lineage, step)
     }
 
+    fn end_lines(&mut self, new: &Renewed, ends: &[Digest], step: &mut Step) -> Outcome {
+        let lineage = self.v7.lineages.by_serial.get_mut(&new.serial);
+        let links = lineage.into_iter().flat_map(|it| &mut it.links);
+        (links.filter(|it| ends.contains(&it.digest))).for_each(|it| it.stage = Stage::Spare);
+        let detail = format!(
+            "an older copy of the keys of {} takes the place of a silent one: revoke it, unless it was restored",
+            new.identity
+        );
+        new.tell(step, EventKind::Alarm, detail);
+        Ok(Reply::Done)
+    }
+
     fn tolerate(&mut self, used: &Descendant, step: &mut Step) -> Outcome {
         let (renewed, all) = (&used.renewed, &mut self.v7.lineages.tolerated);
         if all.insert(renewed.digest) {
             renewed.announce(step);
         }
-        self.keep_lineage(used, self.lineage_of(renewed, step), step)
+        self.keep_lineage(used, self.lineage_of(renewed, step.at), step)
     }
 
     fn note_use(&mut self, used: &Descendant, is_endorsed: bool, step: &mut Step) -> Outcome {
@@ -236,7 +267,7 @@ impl Ledger {
             );
             renewed.announce(step);
         }
-        let mut lineage = self.lineage_of(renewed, step);
+        let mut lineage = self.lineage_of(renewed, step.at);
         if lineage.find(*digest).is_none() {
             lineage.add(renewed, None);
         }
@@ -245,7 +276,7 @@ impl Ledger {
     }
 
     /// A copy, since a refusal must change nothing.
-    fn lineage_of(&self, renewed: &Renewed, step: &Step) -> Lineage {
+    fn lineage_of(&self, renewed: &Renewed, now: Timestamp) -> Lineage {
         let mut lineage = self
             .v7
             .lineages
@@ -254,7 +285,7 @@ impl Ledger {
             .cloned()
             .unwrap_or_default();
         // The cycle's start must agree too, so one replica's wrong clock forgets nothing.
-        let now = (self.cycle.as_ref().map(|cycle| cycle.start)).min(Some(step.at));
+        let now = (self.cycle.as_ref().map(|cycle| cycle.start)).min(Some(now));
         lineage.links.retain(|it| Some(it.expires) >= now);
         let own = renewed.identity.strip_prefix("area:");
         lineage.has_had_standby |= self

@@ -32,9 +32,13 @@ impl Renewed {
             ..
         } = self;
         let detail = format!("certificate {serial} of {identity} renewed until {expires}");
-        match identity.strip_prefix("area:") {
-            Some(area) => step.tell(area, EventKind::Upkeep, detail),
-            None => step.announce(EventKind::Upkeep, detail),
+        self.tell(step, EventKind::Upkeep, detail);
+    }
+
+    pub(crate) fn tell(&self, step: &mut Step, kind: EventKind, detail: String) {
+        match self.identity.strip_prefix("area:") {
+            Some(area) => step.tell(area, kind, detail),
+            None => step.announce(kind, detail),
         };
     }
 }

@@ -16,6 +16,7 @@ mod consensus;
 mod containment;
 mod founding;
 mod health;
+mod holders;
 mod horizon;
 mod landmark;
 mod leader;

@@ -20,6 +20,7 @@ use crate::belonging::Belonging;
 use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Node};
 use crate::health::Vitals;
+use crate::holders::Holders;
 use crate::horizon::Keeper;
 use crate::landmark::Landmark;
 use crate::leader::Leader;
@@ -67,6 +68,7 @@ pub struct Replica(Arc<Parts>);
 
 pub struct Parts {
     pub id: ReplicaId,
+    pub(crate) holders: Holders,
     /// Unlike the ledger, it is filled before Raft starts.
     pub(crate) revoked: Revoked,
     pub(crate) peers: Arc<Peers>,
@@ -182,6 +184,7 @@ impl Replica {
             moved_before: Default::default(),
         });
         let replica = Self(Arc::new(Parts {
+            holders: Holders::new(),
             schedules: Arc::default(),
             members: Members::new(&node, &peers, &leader, &repair, &landmark, &recovery),
             vitals: Vitals::new(&node, &peers, &store, &repair, &landmark, &keeper),
@@ -238,7 +241,8 @@ impl Replica {
         });
         let comparing =
             async { (self.clock.compare(&self.peers, self.is_only_voter(), false)).await };
-        self.recovery.recover(comparing).await?;
+        let meanwhile = async { _ = tokio::join!(comparing, self.leader.roll.recover_count()) };
+        self.recovery.recover(meanwhile).await?;
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
         workers.spawn(async move { leader.run(&own).await });

@@ -10,13 +10,14 @@ use crate::Replica;
 use crate::belonging::Introduce;
 use crate::clock::{FirstTime, Time};
 use crate::consensus::{Append, Ask, Beat, HandOver, Install, Probe, Sound, State};
+use crate::holders::Unheard;
 use crate::horizon::Witness;
 use crate::leader::Task;
 use crate::membership::StoredMembers;
 use crate::payloads::{Fetch, IsWhole, Upload};
 use crate::peers::{Call, PREFIX};
 use crate::recovery::{CopyLog, Override, Recover};
-use crate::roll::Collect;
+use crate::roll::{Collect, Count};
 
 /// Answers other replicas itself, and passes every other call to the client API.
 pub struct Front<Clients> {
@@ -121,6 +122,8 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: IsWhole => own.repair.is_whole(call).await,
         call: Witness => own.fetcher.vault.stores.witness(Some(call.0)).await?,
         call: Collect => own.leader.roll.take_notes(call),
+        _call: Count => own.leader.roll.count(),
+        call: Unheard => own.holders.unheard_for(&call.0),
         _call: Time => (own.clock.own)(),
         _call: FirstTime => (own.clock.own)(),
     }

@@ -106,6 +106,8 @@ pub(crate) struct Running {
     /// The payloads that a replica must hold before it votes. Emptied once that has been checked.
     pub owed: BTreeSet<Digest>,
     pub paused: bool,
+    /// It is of another cluster, so the promises don't bind it.
+    is_apart: bool,
     /// When its disk was last wiped under it.
     pub wiped_at: Option<Duration>,
     /// When its claim to lack no payload was last checked, if it has stood since.
@@ -241,10 +243,18 @@ impl World {
             started_ns,
             owed,
             paused: false,
+            is_apart: false,
             wiped_at: None,
             claim_checked_at: None,
             server,
         });
+    }
+
+    /// Starts a replica of another cluster, which clients can reach and no check looks into.
+    pub fn start_apart(&mut self, name: &str) {
+        self.start(name);
+        let running = self.machine(name).running.as_mut().expect("it has started");
+        (running.is_apart, running.owed) = (true, BTreeSet::new());
     }
 
     /// Cuts a machine's power.
@@ -406,7 +416,8 @@ impl World {
 
     /// A running replica's handle.
     pub fn replica(&self, name: &str) -> Option<&Replica> {
-        Some(&self.machines[name].running.as_ref()?.server.get()?.0)
+        let running = self.machines[name].running.as_ref();
+        Some(&running.filter(|it| !it.is_apart)?.server.get()?.0)
     }
 
     /// What a running replica says of itself.

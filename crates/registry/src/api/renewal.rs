@@ -1,17 +1,23 @@
 //! Renews a caller's certificate, and keeps the log's record of those in use.
 
+use std::time::Duration;
+
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Certify, Command, Descendant, Ledger, Renewed};
 use protocol::calls::{Certified, Method, Renew};
 use protocol::pki::{self, Renewal};
 use protocol::{Caller, Error, Role};
+use summary::Digest;
 
 use super::Visit;
+use crate::holders::GONE_AFTER;
 
 /// A certificate that is dated less far ahead is soon within reach of a revocation by date.
 const EARLY: SignedDuration = SignedDuration::from_secs(10);
 /// The least time before its end at which a renewal that was put off is given. Clients ask every 25 s.
 const LAST_CALL: SignedDuration = SignedDuration::from_mins(1);
+/// A running area or scheduler calls ten times as often.
+const LEAST_SILENCE: Duration = Duration::from_secs(20);
 
 impl Visit<'_> {
     /// The certificate is handed over only once the log has it, which puts it before any revocation.
@@ -40,13 +46,41 @@ impl Visit<'_> {
         if !replaces.is_none_or(is_recorded) && !self.is_endorsed(renewal) {
             return Err(self.caller.denial_as_unrecorded());
         }
-        let renew = Certify::Renew(self.describe(&holder, renewal)?, replaces);
+        let new = self.describe(&holder, renewal)?;
+        self.end_lost_lines(&new, replaces, now).await?;
+        let renew = Certify::Renew(new, replaces);
         self.commit(renew, Command::Certify).await?;
         Ok(Certified { certificates })
     }
 
+    /// Makes room for a process on an old disk. The lines' holders may only be down, so that is put
+    /// off for as long as the caller's certificate allows.
+    async fn end_lost_lines(
+        self,
+        new: &Descendant,
+        replaces: Option<Digest>,
+        now: Timestamp,
+    ) -> Result<(), Error> {
+        let lines = self
+            .replica
+            .peek(|it| it.lines_in_the_way(new, replaces, now));
+        let left = self.caller.expires.duration_since(now) - LAST_CALL;
+        let left = Duration::try_from(left).unwrap_or_default();
+        if matches!(self.caller.identity.role, Role::Area | Role::Scheduler)
+            && !lines.is_empty()
+            && self.replica.unheard_for(&lines).await > Some(left.clamp(LEAST_SILENCE, GONE_AFTER))
+        {
+            let end = Certify::EndLines(new.renewed.clone(), lines);
+            self.commit(end, Command::Certify).await?;
+        }
+        Ok(())
+    }
+
     /// Comes before each call. It costs an entry when a certificate is first used, and then nothing.
     pub async fn note_certificate(self, method: Method) -> Result<(), Error> {
+        if let Some(renewal) = &self.caller.renewal {
+            self.replica.holders.hear(renewal.digest);
+        }
         // These must work while there is no leader.
         if matches!(
             method,

@@ -24,6 +24,7 @@ use crate::peers::{Peers, call};
 use crate::rule::{ReplicaId, is_majority};
 use notes::{Notebook, Notes};
 use register::{Register, Silences};
+pub use saved::Count;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A round that takes longer was held up, perhaps with the whole machine, so no more of it counts.
@@ -35,10 +36,10 @@ const BREAK: Duration = Duration::from_secs(5);
 /// By area, the highest incarnation that sent a heartbeat, if any did.
 type Heard = BTreeMap<String, Option<u64>>;
 
-/// Takes a replica's notes for this leader.
+/// Takes a replica's notes for this leader, and swaps their counts.
 #[derive(Serialize, Deserialize)]
 pub struct Collect(ReplicaId, Silences);
-call!(Collect -> Option<Notes>, Control, 2);
+call!(Collect -> Option<(Notes, Silences)>, Control, 2);
 
 pub struct Roll {
     node: Arc<Node>,
@@ -63,15 +64,22 @@ impl Roll {
 
     /// `None` for any but its own leader. One that doesn't know that it has been replaced would
     /// otherwise keep every note from its successor.
-    pub fn take_notes(&self, Collect(asker, silences): Collect) -> Option<Notes> {
+    pub fn take_notes(&self, Collect(asker, silences): Collect) -> Option<(Notes, Silences)> {
         let metrics = self.node.raft().ok()?.server_metrics();
         if metrics.borrow_watched().current_leader != Some(asker) {
             return None;
         }
-        if asker != self.node.id {
-            *lock(&self.register) = Register::following(silences);
+        let notes = lock(&self.notebook).hand_to(asker);
+        if asker == self.node.id {
+            return notes.zip(Some(Silences::new()));
         }
-        lock(&self.notebook).hand_to(asker)
+        let mut register = lock(&self.register);
+        let own = register.silences();
+        // A count is given up only once the leader gets it.
+        if notes.is_some() || own.is_empty() {
+            *register = Register::following(silences);
+        }
+        notes.zip(Some(own))
     }
 
     /// Notes that a second copy waits, and says whether the one before it has gone unheard.
@@ -125,11 +133,13 @@ impl Roll {
         let silences = lock(&self.register).silences();
         let ask = async |id| {
             let collect = Collect(self.node.id, silences.clone());
-            let notes = match id == self.node.id {
+            let (notes, count) = match id == self.node.id {
                 true => self.take_notes(collect)?,
                 false => self.peers.call(id, collect).await.ok()??,
             };
-            lock(&self.register).hear(notes);
+            let mut register = lock(&self.register);
+            register.join(count);
+            register.hear(notes);
             Some(id)
         };
         let members = Vec::from_iter(membership.nodes().map(|(&id, _)| id));

@@ -2,7 +2,7 @@
 //!
 //! Its clock runs only while a majority tells it what they hear. So no restart, election, pause or
 //! partition of the replicas counts as an area's silence. The next leader goes on from this one's
-//! count, but first listens for itself.
+//! count. After a break, it first listens for itself.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,8 +19,8 @@ const SILENT_AFTER: Duration = Duration::from_mins(1);
 const VACANT_AFTER: Duration = HEARTBEAT.saturating_mul(4);
 /// A waiting copy asks every second. The active one raises its alarm after as long.
 const STANDBY_GONE_AFTER: Duration = Duration::from_secs(15);
-/// Another leader may have heard an area since an older count.
-const COUNT_LASTS: Duration = Duration::from_secs(30);
+/// Another leader may have heard an area since an old count, so that stands for no more than this.
+const OLD_COUNT: Duration = SILENT_AFTER.saturating_sub(VACANT_AFTER);
 
 /// How long each area that has missed a heartbeat has gone unheard.
 pub type Silences = BTreeMap<String, (Pulse, Duration)>;
@@ -66,23 +66,23 @@ impl Register {
         }
     }
 
-    /// Goes on from the count before a restart, unless it has one of its own.
-    pub fn resume(&mut self, saved: Silences) {
-        if self.counted_at.is_none() && !saved.is_empty() {
-            *self = Self::following(saved);
-        }
+    /// Goes on from a count from before its start.
+    pub fn resume(&mut self, count: Silences) {
+        self.join(aged(count));
     }
 
     pub fn silences(&self) -> Silences {
-        if !self.has_counted_within(COUNT_LASTS) {
-            return Silences::new();
-        }
         let missed = self.areas.iter().filter_map(|(area, line)| {
             let unheard = line.unheard_for(self.listened);
-            (unheard > 2 * HEARTBEAT && !line.is_silent)
-                .then(|| (area.clone(), (line.pulse, unheard)))
+            // Leaders may change faster than that.
+            let has_missed = unheard > 2 * HEARTBEAT || line.heard.is_none();
+            (has_missed && !line.is_silent).then(|| (area.clone(), (line.pulse, unheard)))
         });
-        missed.chain(self.inherited.clone()).collect()
+        let all = missed.chain(self.inherited.clone()).collect();
+        match self.has_counted_within(BREAK) {
+            true => all,
+            false => aged(all),
+        }
     }
 
     fn has_counted_within(&self, limit: Duration) -> bool {
@@ -95,6 +95,24 @@ impl Register {
             counted_at: self.counted_at,
             ..Self::following(self.silences())
         };
+    }
+
+    /// Takes in a follower's count, since this replica's own may have been lost with its disk.
+    pub fn join(&mut self, count: Silences) {
+        for (area, (pulse, unheard)) in count {
+            match self.areas.get_mut(&area) {
+                Some(line) if line.pulse == pulse => {
+                    let before = unheard.saturating_sub(self.listened - line.since);
+                    line.inherited = line.inherited.max(before);
+                }
+                Some(_) => {}
+                None => {
+                    let own = self.inherited.get(&area).filter(|it| it.0 == pulse);
+                    let most = own.map_or(unheard, |it| it.1.max(unheard));
+                    self.inherited.insert(area, (pulse, most));
+                }
+            }
+        }
     }
 
     pub fn hear(&mut self, notes: Notes) {
@@ -146,8 +164,7 @@ impl Register {
                     heard: None,
                     told_at: Instant::now(),
                     standby_heard: None,
-                    inherited: before
-                        .map_or(Duration::ZERO, |it| it.1.min(SILENT_AFTER - VACANT_AFTER)),
+                    inherited: before.map_or(Duration::ZERO, |it| it.1 + listened),
                     is_silent: presence.silent_since.is_some(),
                 };
                 self.areas.insert(area.clone(), line);
@@ -173,4 +190,9 @@ impl Register {
         }
         found
     }
+}
+
+fn aged(mut count: Silences) -> Silences {
+    count.values_mut().for_each(|it| it.1 = it.1.min(OLD_COUNT));
+    count
 }

@@ -4,9 +4,13 @@
 //! for itself before it finds anyone silent.
 
 use disk::{Format, offload};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::{ROUND, Roll, Silences, lock};
+use crate::peers::call;
 
 const FILE: &str = "silences";
 const FORMAT: Format = Format {
@@ -14,7 +18,31 @@ const FORMAT: Format = Format {
     version: 1,
 };
 
+/// Asks for a replica's count.
+#[derive(Serialize, Deserialize)]
+pub struct Count;
+call!(Count -> Silences, Control, 1);
+
 impl Roll {
+    pub fn count(&self) -> Silences {
+        lock(&self.register).silences()
+    }
+
+    /// Comes before it joins, since another disk may be wiped as soon as it has.
+    pub async fn recover_count(&self) {
+        let asking = self
+            .peers
+            .others()
+            .into_iter()
+            .map(|id| self.peers.call(id, Count));
+        // It waits for no more than the comparison of clocks does.
+        let answers =
+            FuturesUnordered::from_iter(asking).filter_map(|it| std::future::ready(it.ok()));
+        for count in answers.take(2).collect::<Vec<_>>().await {
+            lock(&self.register).resume(count);
+        }
+    }
+
     /// It writes only while some area is unheard, and nothing waits for it.
     pub async fn keep_count(&self) {
         let disk = self.peers.state_folder().await;
@@ -23,7 +51,7 @@ impl Roll {
         lock(&self.register).resume(saved.clone());
         loop {
             sleep(ROUND).await;
-            let count = lock(&self.register).silences();
+            let count = self.count();
             if count != saved {
                 let save = offload(&disk, |disk| {
                     FORMAT.save(disk, FILE, &count).map(|()| count)

@@ -1,6 +1,7 @@
 //! Faults and upkeep played in a set order, each followed by the full check of the promises.
 
 mod backups;
+mod clients;
 mod clocks;
 mod damage;
 mod elections;

@@ -171,6 +171,30 @@ fn a_rolling_restart_hides_no_dead_area() {
 }
 
 #[test]
+fn neither_an_outage_nor_a_leader_from_an_empty_disk_hides_a_dead_area() {
+    let outage = |world: &mut World| {
+        REPLICAS[..3].iter().for_each(|it| world.set_cut(it, true));
+        world.run_for(40 * SECOND);
+        world.mend_links();
+    };
+    let wipes = |world: &mut World| {
+        for name in REPLICAS[..3].repeat(2) {
+            restart(world, &[name], Loss::Wipe);
+            assert!(crate::serves_within(world, name, LONG));
+        }
+    };
+    for fault in [outage, wipes] {
+        let mut world = world(77, 3);
+        world.kill("a4", Loss::Process);
+        world.run_for(50 * SECOND);
+        fault(&mut world);
+        world.run_for(25 * SECOND);
+        assert_eq!(status(&mut world, "a4").basis.reason(), Some(Silent));
+        assert_eq!(status(&mut world, "a3").silent_since, None);
+    }
+}
+
+#[test]
 fn a_follower_that_keeps_starting_stops_no_takeover() {
     let mut world = world(79, 3);
     let _copy = second_copy(&mut world, "a4");
