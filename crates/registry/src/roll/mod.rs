@@ -17,7 +17,7 @@ use ledger::{Attendance, Start};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::consensus::{Node, Raft};
 use crate::peers::{Peers, call};
@@ -112,8 +112,9 @@ impl Roll {
         let leads = || raft.server_metrics().borrow_watched().current_leader == Some(self.node.id);
         loop {
             let began = Instant::now();
-            let listened = async { leads() && self.collect().await };
-            let (listened, ()) = tokio::join!(listened, sleep(ROUND));
+            let listened = leads() && self.collect().await;
+            // A new leader begins at once, or each election would cost the count a round more.
+            sleep_until(began + if listened { ROUND } else { ROUND / 10 }).await;
             if listened && leads() && self.node.is_in_touch() {
                 let mut register = lock(&self.register);
                 let ledger = &self.node.machine.applied().state.ledger;
