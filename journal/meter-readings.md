@@ -77,4 +77,4 @@ One file for each hour is replaced whole. An appended log would write less, but 
 Only sums are known of the periods that 0.4.0 metered. They keep its rule, the running one included. Its gaps follow the new rule.
 
 A sum can't be joined with rows, since nothing says which of them it has. Nor may just any rows replace it: an upgraded area reads its last file again, and that may begin in mid-period.
-So it gives way only to rows that leave no longer gap at either end than between them, and only once one of those was delivered after the upgrade. An upgrade alone changes no mean.
+So it gives way only to a period that is sent whole, or to evenly spaced rows that reach both its ends, and only once one of those was delivered after the upgrade. An upgrade alone changes no mean.

@@ -18,7 +18,8 @@ pub(crate) const FALLBACK: &str = "fallback";
 pub(crate) const GENEROUS: &str = ledger::AreaStatus::GENEROUS;
 /// The plain outputs may break a limit within the band.
 pub(crate) const UNSAFE_BAND: &str = "unsafe_band";
-/// This warning and the next fail its health.
+/// What the registry finds wrong with the plant. This warning and those below fail its health.
+pub(crate) const PLANT: &str = "plant";
 pub(crate) const CUT_OFF: &str = "registry";
 /// The two copies are not in step.
 pub(crate) const STANDBY: &str = ledger::AreaStatus::STANDBY;
@@ -213,6 +214,11 @@ impl Status {
 
     /// The most pressing thing that needs an operator, if any does.
     pub fn trouble(&self) -> Option<String> {
+        self.own_trouble().or(self.warnings.get(PLANT).cloned())
+    }
+
+    /// The same, of what another copy might be free of.
+    pub(crate) fn own_trouble(&self) -> Option<String> {
         let waiting = (self.files.is_none() && self.waiting.is_none())
             .then(|| "it has not reached the registry".into());
         let refused = self.refused.values().next().cloned();

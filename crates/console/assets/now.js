@@ -73,7 +73,7 @@ function alarms(all) {
     ...(area ? [areaLink(area), ": "] : []),
     text,
   ];
-  return section("Alarms", list(all.map(item), "None"));
+  return section(all.length ? `Alarms: ${all.length}` : "Alarms", list(all.map(item), "None"));
 }
 
 function stragglers(areas) {

@@ -9,10 +9,10 @@ export async function schedules(query) {
     minute(cycle.start),
     second(at),
     ...(schedule
-      ? [`${schedule.areas}`, `${schedule.on_fallback}`]
-      : ["–", el("span", { class: "bad" }, "skipped")]),
+      ? [`${schedule.areas}`, `${schedule.on_fallback}`, el("span", { class: "bad" }, schedule.alarms.map((text) => `⚠ It ${text}. `))]
+      : ["–", el("span", { class: "bad" }, "skipped"), ""]),
   ];
-  const headings = ["Cycle", "First period (UTC)", "Ended (UTC)", "Areas", "On fallback"];
+  const headings = ["Cycle", "First period (UTC)", "Ended (UTC)", "Areas", "On fallback", "Alarms"];
   const until = (cycles[0]?.cycle.number ?? 1) - 1;
   const nodes = [
     el("h1", {}, "Schedules"),
@@ -50,7 +50,7 @@ export async function schedule(query, memory) {
     ...(findings ? [proved(findings)] : []),
     el("p", { class: "faint" }, `Costs are for all ${(periods ?? 0) / 4} hours, in the currency of the areas' prices and the generators' costs. Each includes penalties for any broken limit, which nobody pays, so Saved counts the penalties that were avoided.`),
     el("div", { class: "columns" }, reasons(fallbacks, cycle), congestion(header.congested)),
-    el("div", { class: "columns" }, worst(outages, header.start), limits(binding)),
+    ...(findings ? studies(findings.security, outages, binding, header.start) : []),
     named(parts, cycle),
   ];
   return { nodes };
@@ -70,7 +70,7 @@ function proved({ ending, totals }) {
 }
 
 function reasons(fallbacks, cycle) {
-  const rows = fallbacks.map((part) => [areaLink(part.area, { cycle }), number(part.first[0], 2), part.reason]);
+  const rows = fallbacks.map((part) => [part.is_hidden ? part.area : areaLink(part.area, { cycle }), number(part.first[0], 2), part.reason]);
   return section("Fallbacks", table(["Area", "MW", "Why"], rows, "None"));
 }
 
@@ -86,15 +86,33 @@ function congestion(lines) {
   return section("Congested lines", table(headings, lines.map(row), "None"));
 }
 
-function worst(outages, start) {
+const periodAt = (start, period) => minute(Date.parse(start) + period * 15 * 60_000);
+const abridged = (rows, all) => (rows.length < all ? el("p", { class: "faint" }, `These are ${rows.length} of ${all}. The scheduler's schedule.json has them all.`) : null);
+
+function studies(security, outages, binding, start) {
+  const reactive = "Voltages and Q limits after an outage don't count here. The scheduler checks them later, in reactive.csv, and any alarm is on the overview.";
+  return [
+    el("div", { class: "columns" }, worst(outages, security.unsecured, start), limits(binding)),
+    ...(security.splitting ? [cutOff(security, start)] : []),
+    ...(security.contingencies ? [el("p", { class: "faint" }, reactive)] : []),
+  ];
+}
+
+function cutOff({ splits, splitting }, start) {
+  const row = (it) => [it.contingency, `${it.buses}`, number(it.load_mw, 1), number(it.generation_mw, 1), periodAt(start, it.period)];
+  const headings = ["Contingency", "Buses", "Load (MW)", "Generation (MW)", "When (UTC)"];
+  return section("Outages that cut buses off", table(headings, splits.map(row), "This schedule doesn't name them"), abridged(splits, splitting));
+}
+
+function worst(outages, unsecured, start) {
   const row = ({ contingency, trouble, period, unsecured_periods }) => [
     contingency,
     el("span", { class: unsecured_periods ? "bad" : null }, trouble),
-    minute(Date.parse(start) + period * 15 * 60_000),
+    periodAt(start, period),
     `${unsecured_periods}`,
   ];
   const headings = ["Contingency", "At its worst", "When (UTC)", "Periods not secured"];
-  return section("Worst outages", table(headings, outages.map(row), "None that was studied comes near a limit"));
+  return section("Worst outages", table(headings, outages.map(row), "None that was studied comes near a limit"), abridged(outages, unsecured));
 }
 
 function limits(binding) {
@@ -103,12 +121,12 @@ function limits(binding) {
 }
 
 function named(parts, cycle) {
-  const row = ({ area, basis: { summary }, first, result: verification }) => [
-    areaLink(area, summary ? { version: summary.version, cycle } : { cycle }),
+  const row = ({ area, basis: { summary }, first, result: verification, is_hidden }) => [
+    is_hidden ? area : areaLink(area, summary ? { version: summary.version, cycle } : { cycle }),
     summary ? `${summary.version} (${summary.quality})` : "fallback",
     number(first[0], 3),
     number(first[1], 3),
-    result(verification),
+    is_hidden ? "not shown to you" : result(verification),
   ];
   return section("What it named", table(["Area", "Version", "First MW", "First Mvar", "Result"], parts.map(row), "No areas"));
 }

@@ -16,6 +16,8 @@ export async function statements(query, memory) {
   const fields = [field("From", "from", "date"), field("Until the start of", "until", "date"), field("Time zone", "zone", "text", "UTC")];
   // It is read once, since it may be long.
   if (query.has("from")) memory.answer ??= await read(`statement?${query}`, "json", PATIENCE_MS).then(dated, refusal);
+  // With nothing to read, only this shows whether the token is good.
+  else memory.login ??= await read("now").catch(refusal);
   const nodes = [el("h1", {}, "Statements"), el("form", { onsubmit }, fields, el("button", {}, "Show"))];
   return { nodes: memory.answer ? [...nodes, totals(query, memory)] : nodes, readAt: memory.answer?.readAt ?? null };
 }
@@ -28,7 +30,7 @@ function refusal(error) {
 }
 
 function totals(query, memory) {
-  const { error, covered, rows } = memory.answer;
+  const { error, covered, remark, rows } = memory.answer;
   if (error) return el("p", { class: "bad", role: "alert" }, error);
   if (rows.length === 1) return nothing("No period in that span has accounts.");
   const row = ({ operator, area, counts, payments }) => [
@@ -41,6 +43,7 @@ function totals(query, memory) {
   const button = (file) => el("button", { onclick: () => save(file) }, `Export ${file}.csv`);
   return section(
     `From ${covered[0]} until ${covered[1]}`,
+    remark ? el("p", { class: "bad" }, `${remark}.`) : null,
     el("p", {}, button("statement"), " ", button("totals"), el("span", { id: "export", class: "bad", role: "status" }, memory.exportFailure ?? "")),
     el("p", { class: "faint" }, "Late readings can change these figures. Show reads them again."),
     table(HEADINGS, rows.map(row)),

@@ -9,6 +9,13 @@ const CYCLES_KEPT: u64 = 64;
 /// Few enough that catching up stays within a viewer's allowance.
 const CYCLES_A_LOOK: u64 = 4;
 
+/// Upkeep that needs nobody, and would push out what does. Old logs fix each event's kind.
+const ROUTINE: [&str; 3] = [
+    " delivered version ",
+    " is in the stores",
+    " renewed until ",
+];
+
 /// By cycle.
 #[derive(Default)]
 pub struct Notable {
@@ -47,5 +54,6 @@ async fn read(client: &Client, first: u64, last: u64) -> Result<Vec<Event>, Erro
     use EventKind::{Delayed, Refrozen, Revoked, Skipped, Upkeep};
     let mut events = client.timeline(None, Span::cycles(first, last)).await?;
     events.retain(|it| matches!(it.kind, Delayed | Refrozen | Skipped | Revoked | Upkeep));
+    events.retain(|it| it.kind != Upkeep || !ROUTINE.iter().any(|text| it.detail.contains(text)));
     Ok(events)
 }

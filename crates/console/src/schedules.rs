@@ -45,12 +45,19 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
         .iter()
         .map(|it| (&it.area, &it.verification))
         .collect();
+    // Only an operator is denied the findings, and other operators' areas.
+    let own = match schedule.withholds_findings() {
+        true => Some(client.overview().await?.areas),
+        false => None,
+    };
     let part = |part: &Part| {
+        let is_others = (own.as_ref()).is_some_and(|it| it.iter().all(|it| it.area != part.area));
         json!({
             "area": part.area,
             "basis": part.basis,
             "reason": part.basis.reason().map(|reason| reason.to_string()),
             "first": part.setpoints[0][..2],
+            "is_hidden": is_others && !results.contains_key(&part.area),
             "result": results.get(&part.area),
         })
     };

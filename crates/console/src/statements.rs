@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use protocol::Error;
+use protocol::calls::ReadStatement;
 use serde::Deserialize;
 use serde_json::json;
 use statement::Times;
@@ -55,8 +56,14 @@ pub async fn show(
         Err(error) => return refuse(format!("{error}.")),
     };
     let overview = console.client.overview().await?;
-    let span = (times.span.end.min(overview.cycle.start)).duration_since(times.span.start);
-    if span.as_secs() / PERIOD.as_secs() * overview.areas.len() as i64 > MOST_LINES {
+    let is_long = |since| {
+        let span = (times.span.end.min(overview.cycle.start)).duration_since(since);
+        span.as_secs() / PERIOD.as_secs() * overview.areas.len() as i64 > MOST_LINES
+    };
+    // The first page says when the accounts begin.
+    let (since, until, area) = (times.span.start, times.span.end, None);
+    let first = console.client.call(ReadStatement { since, until, area });
+    if is_long(since) && is_long(first.await?.since) {
         return refuse(format!(
             "That is over {MOST_LINES} lines. Take a shorter span, or run flexgate statement."
         ));
@@ -76,7 +83,8 @@ pub async fn show(
                 json!({"operator": operator, "area": area, "counts": counts, "payments": it.payments()})
             });
             let ends = [covered.start, covered.end].map(|it| times.show(it));
-            let shown = json!({"covered": ends, "rows": Vec::from_iter(rows)});
+            let remark = times.remark(&covered);
+            let shown = json!({"covered": ends, "remark": remark, "rows": Vec::from_iter(rows)});
             return Ok(Json(shown).into_response());
         }
     }

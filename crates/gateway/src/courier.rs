@@ -95,7 +95,8 @@ impl Courier {
             let is_due = self.undated.back().is_none_or(|it| now >= it.0 + pause);
             (self.undated).extend(exchange.filter(|_| is_due).map(|it| (now, it)));
             if self.undated.len() == MOST_SAMPLES {
-                self.undated.pop_front();
+                // The oldest are those of the paid periods.
+                self.undated.remove(MOST_SAMPLES / 2);
             }
         }
     }
@@ -105,9 +106,29 @@ impl Courier {
         if interval(time) > interval(self.metered_until) {
             (self.samples.entry(interval(time))).or_insert((time, exchange));
             if self.samples.len() == MOST_SAMPLES {
-                self.samples.pop_first();
+                self.make_room();
             }
         }
+    }
+
+    /// Joins one period's samples into their mean, which changes no statement. Its first stays, since that
+    /// also stands for the end of the period before.
+    fn make_room(&mut self) {
+        let all = Vec::from_iter(self.samples.iter().map(|(key, it)| (*key, it.0, it.1)));
+        let period = |time| ledger::period_of(time, Timestamp::UNIX_EPOCH);
+        let mut periods = all.chunk_by(|a, b| period(a.1) == period(b.1));
+        let Some(own @ [first, _, .., last]) = periods.find(|it| it.len() > 2) else {
+            // The oldest are those of the paid periods.
+            self.samples.remove(&all[all.len() / 2].0);
+            return;
+        };
+        let (span, mut mean) = (last.1.duration_since(first.1), [0.0; 2]);
+        for (before, (key, time, exchange)) in own.iter().zip(&own[1..]) {
+            let share = time.duration_since(before.1).div_duration_f64(span);
+            mean = [0, 1].map(|axis| mean[axis] + share * exchange[axis]);
+            self.samples.remove(key);
+        }
+        self.samples.insert(last.0, (last.1, mean));
     }
 
     /// Whether the area goes by a network that is known not to be the real one.

@@ -73,6 +73,16 @@ impl AreaStatus {
     /// The alarm of an area whose files leave a limit open. It stands for as long as those do.
     pub const GENEROUS: &str = "generous";
 
+    pub(crate) const MISSED: &str = "its meter has missed its setpoint";
+    const CUT_DOWN: &str = "its fallback is cut down: with its tie sections it is";
+
+    /// The findings about its plant, which the area can't make for itself.
+    pub fn plant_findings(&self) -> impl Iterator<Item = &str> {
+        let is_of_plant =
+            |it: &&str| it.starts_with(Self::MISSED) || it.starts_with(Self::CUT_DOWN);
+        self.findings.iter().map(String::as_str).filter(is_of_plant)
+    }
+
     /// Its own alarms, and then the registry's findings.
     pub fn troubles(&self) -> impl Iterator<Item = &String> {
         let all = self.alarms.values().chain(&self.findings);
@@ -197,8 +207,7 @@ impl Ledger {
             "it states no supply_voltage_pu, so a schedule may set a voltage for which it has no proof".into()
         });
         let (exchange, limits) = (self.true_exchange(id), area.terms.limits);
-        let what = "its fallback is cut down: with its tie sections it is";
-        let clamped = limits.and_then(|it| it.require(what, exchange).err());
+        let clamped = limits.and_then(|it| it.require(AreaStatus::CUT_DOWN, exchange).err());
         let presence = self.presence(id);
         let silence = (presence.silent_since).map(|since| format!("{SILENT}, as of {since:.0}"));
         let findings = silence.into_iter().chain(refusals.cloned());

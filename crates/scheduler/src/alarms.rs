@@ -1,9 +1,13 @@
 //! What is wrong at this scheduler. All of it goes to the console, and a fault fails `/health` too.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::deliveries::Deliveries;
+
+/// The forecast doesn't cover the open cycle.
+pub const FORECAST: &str = "forecast";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Alarm {
@@ -38,7 +42,11 @@ impl Alarm {
 
 /// Those that its tasks have raised. Each stands until its task clears it.
 #[derive(Clone, Default)]
-pub struct Alarms(Arc<Mutex<BTreeMap<String, Alarm>>>);
+pub struct Alarms {
+    raised: Arc<Mutex<BTreeMap<String, Alarm>>>,
+    /// Whether the gate is so far off that a feed may have yet to send its forecast.
+    pub is_early: Arc<AtomicBool>,
+}
 
 impl Alarms {
     pub fn raise(&self, alarm: Alarm) {
@@ -66,12 +74,15 @@ impl Alarms {
         let unsaved = deliveries.inbox.unsaved().borrow().clone();
         all.extend(unsaved.map(|cause| Alarm::fault("state", cause)));
         all.extend(self.raised().values().cloned());
-        all.extend(deliveries.doubts());
+        all.extend(deliveries.doubts().into_iter().map(|mut it| {
+            it.is_fault |= it.topic == FORECAST && !self.is_early.load(Relaxed);
+            it
+        }));
         all
     }
 
     pub fn raised(&self) -> MutexGuard<'_, BTreeMap<String, Alarm>> {
-        self.0.lock().expect("no holder panics")
+        self.raised.lock().expect("no holder panics")
     }
 }
 

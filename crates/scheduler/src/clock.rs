@@ -14,6 +14,8 @@ use crate::time::Time;
 
 /// The least time that areas are left to prepare the cycle after a skipped or a late one.
 const PREPARATION: SignedDuration = SignedDuration::from_secs(60);
+/// With the usual gate, this spares a feed that delivers in the first two minutes of each period.
+const FORECAST_LEAD: SignedDuration = SignedDuration::from_mins(8);
 /// A gate is delayed by this much at a time, so that each delay is in the log before it is taken.
 const DELAY_STEP_S: u32 = 5;
 
@@ -125,6 +127,11 @@ impl Clock {
                 }
             }
         }
+    }
+
+    /// From when a forecast that lacks the cycle needs an operator.
+    pub(crate) fn forecast_due(&self, cycle: &Cycle) -> Timestamp {
+        self.due(cycle) - FORECAST_LEAD
     }
 
     /// The optimiser's time, if it has all of the time to publish.

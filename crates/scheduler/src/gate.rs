@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -125,6 +126,7 @@ impl Gate {
             if let Some(ended) = &overview.last_ended {
                 let id = ended.schedule.as_ref().map(|it| it.id);
                 self.note_end(ended.cycle.number, id, None);
+                self.metrics.record_time(ended);
             }
             if let Some(closed_at) = overview.cycle.closed_at {
                 self.end_cycle(&overview, closed_at).await?;
@@ -155,12 +157,20 @@ impl Gate {
             let closed = tokio::select! {
                 closed = clock.close_gate(&self.client, &self.time, cycle) => closed,
                 never = self.undo_leaps(clock, cycle) => match never {},
+                never = self.await_forecast(clock.forecast_due(cycle)) => match never {},
             };
             match closed {
                 Err(error) if matches!(error.rule(), Some(Rule::Cycle | Rule::GateClosed)) => {}
                 closed => closed.context("can't close the gate")?,
             }
         }
+        pending().await
+    }
+
+    async fn await_forecast(&self, due: Timestamp) -> Infallible {
+        (self.alarms.is_early).store(self.time.now().await < due, Relaxed);
+        self.time.sleep_until(due).await;
+        self.alarms.is_early.store(false, Relaxed);
         pending().await
     }
 
@@ -329,7 +339,8 @@ impl Gate {
             return Err(error.into());
         }
         let published_s = seen.elapsed().as_secs_f64();
-        self.metrics.record(&schedule, outcome, published_s);
+        self.metrics.published.inc();
+        self.metrics.record(&schedule);
         self.metrics.solved_ahead.inc_by(began_ahead.into());
         let (cycle, id) = (frozen.cycle.number, schedule.id());
         tracing::info!(cycle, %id, made_s, published_s, began_ahead, ?outcome.ending, outcome.steps, outcome.stored_energy_spent, ?outcome.costs, "published");

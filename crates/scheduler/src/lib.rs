@@ -114,10 +114,11 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         }
     });
     let (latest, ended) = watch::channel(Default::default());
-    if let Some(folder) = config.outputs {
+    if config.outputs.is_some() || config.metrics.is_some() {
         tokio::spawn(
             outputs::Keeper {
-                folder,
+                folder: config.outputs,
+                metrics: metrics.clone(),
                 client: client.clone(),
                 deliveries: deliveries.clone(),
                 alarms: alarms.clone(),

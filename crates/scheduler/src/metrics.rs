@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use optimiser::Outcome;
+use ledger::Ended;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
 use summary::{Ending, Schedule};
@@ -17,11 +17,12 @@ pub struct Metrics {
     pub failed_solves: Counter,
     pub solving_ahead: Gauge,
     pub solved_ahead: Counter,
-    published: Counter,
+    pub published: Counter,
     cycle: Gauge,
     on_fallback: Gauge,
     seconds: Real,
     cost: Real,
+    penalty: Real,
     cost_on_plan: Real,
     cost_lower_bound: Real,
     stored_energy_spent: Real,
@@ -62,7 +63,7 @@ impl Metrics {
             all.solved_ahead,
         );
         registry.register("published", "Schedules that it published", all.published);
-        registry.register("cycle", "The cycle that it last published", all.cycle);
+        registry.register("cycle", "The cycle of the last schedule", all.cycle);
         registry.register(
             "on_fallback",
             "Areas on fallback in that schedule",
@@ -70,10 +71,15 @@ impl Metrics {
         );
         registry.register(
             "publish_seconds",
-            "From seeing that gate closed to publishing",
+            "From that gate to publishing",
             all.seconds,
         );
         registry.register("cost", "That schedule's objective", all.cost);
+        registry.register(
+            "penalty",
+            "The part of that which is for violations",
+            all.penalty,
+        );
         registry.register(
             "cost_on_plan",
             "The objective with areas on plan",
@@ -124,20 +130,26 @@ impl Metrics {
         registry
     }
 
-    pub fn record(&self, schedule: &Schedule, outcome: &Outcome, seconds: f64) {
+    pub fn record_time(&self, ended: &Ended) {
+        if let (Some(closed), Some(_)) = (ended.cycle.closed_at, &ended.schedule) {
+            (self.seconds).set(ended.at.duration_since(closed).as_secs_f64().max(0.0));
+        }
+    }
+
+    /// Whichever scheduler published it.
+    pub fn record(&self, schedule: &Schedule) {
         let (header, parts) = (schedule.header(), schedule.parts().iter());
-        self.published.inc();
         self.cycle.set(header.cycle as i64);
         self.on_fallback
             .set(parts.filter(|part| part.basis.version().is_none()).count() as i64);
-        self.seconds.set(seconds);
         self.cost.set(header.costs.cost);
         self.cost_on_plan.set(header.costs.cost_on_plan);
         self.cost_lower_bound.set(header.costs.cost_lower_bound);
-        self.stored_energy_spent.set(outcome.stored_energy_spent);
         self.overload_mw.set(header.costs.overload_mw);
         self.voltage_excess_pu.set(header.costs.voltage_excess_pu);
         if let Some(findings) = schedule.findings() {
+            self.penalty.set(findings.penalty);
+            self.stored_energy_spent.set(findings.stored_energy_spent);
             self.unserved_mw.set(findings.totals.unserved_mw);
             self.unserved_mvar.set(findings.totals.unserved_mvar);
             self.ramp_excess_mw.set(findings.totals.ramp_mw);

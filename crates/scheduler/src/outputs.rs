@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use crate::alarms::{Alarm, Alarms};
 use crate::deliveries::Deliveries;
 use crate::listings::{self, LISTINGS, Listed};
+use crate::metrics::Metrics;
 use crate::reactive;
 
 const JSON: &str = "schedule.json";
@@ -42,7 +43,8 @@ pub struct Latest {
 }
 
 pub struct Keeper {
-    pub folder: PathBuf,
+    pub folder: Option<PathBuf>,
+    pub metrics: Metrics,
     pub client: Client,
     pub deliveries: Arc<Deliveries>,
     pub alarms: Alarms,
@@ -60,7 +62,7 @@ impl Keeper {
                     .fail("outputs", format!("can't write the outputs: {error:#}"));
                 // An earlier cycle's must not pass for this one's meanwhile.
                 let stale = self.folder.clone();
-                _ = spawn_blocking(move || remove_unless_of(&stale, wanted.id)).await;
+                _ = spawn_blocking(move || stale.map(|it| remove_unless_of(&it, wanted.id))).await;
                 sleep(PAUSE_AFTER_FAILING).await;
                 latest.mark_changed();
             } else {
@@ -79,8 +81,12 @@ impl Keeper {
             (None, Some(_)) => Some(self.client.schedule(latest.cycle).await?.into()),
             (None, None) => None,
         };
+        schedule.iter().for_each(|it| self.metrics.record(it));
+        let Some(outputs) = &self.folder else {
+            return Ok(());
+        };
         let schedule = schedule.filter(|it| it.grid().is_some());
-        let (folder, id, whole) = (self.folder.clone(), latest.id, schedule.clone());
+        let (folder, id, whole) = (outputs.clone(), latest.id, schedule.clone());
         let work = move || match whole {
             Some(schedule) => write(&folder, &schedule),
             None => Ok(remove_unless_of(&folder, id)?),
@@ -90,7 +96,7 @@ impl Keeper {
             it.findings()
                 .is_some_and(|it| it.security.contingencies > 0)
         }) {
-            Some(schedule) => self.study(schedule, next).await,
+            Some(schedule) => self.study(outputs.clone(), schedule, next).await,
             None => Ok(()),
         }
     }
@@ -98,6 +104,7 @@ impl Keeper {
     /// It may take minutes, so it stops when the next cycle ends.
     async fn study(
         &self,
+        folder: PathBuf,
         schedule: Arc<Schedule>,
         next: watch::Receiver<Latest>,
     ) -> anyhow::Result<()> {
@@ -107,7 +114,7 @@ impl Keeper {
             return Ok(());
         };
         let inputs = self.deliveries.at(version).await?.inputs()?;
-        let (folder, threads) = (self.folder.clone(), self.threads);
+        let threads = self.threads;
         let haste = move || match next.has_changed() {
             Ok(false) => Haste::None,
             _ => Haste::Cancelled,

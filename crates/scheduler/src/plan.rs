@@ -217,6 +217,7 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
     let findings = Findings {
         binding: binding(inputs.grid.case(), &ramps, &outcome.periods),
         security: outcome.security.studied(),
+        stored_energy_spent: outcome.stored_energy_spent,
         ..Findings::new(ending, outcome.penalty, &violations)
     };
     let header = Header {

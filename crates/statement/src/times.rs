@@ -32,6 +32,13 @@ impl Times {
         Ok(Self { span, zone })
     }
 
+    /// What to say of a statement that has only those periods.
+    pub fn remark(&self, covered: &Range<Timestamp>) -> Option<&'static str> {
+        let lacks_start = covered.start.duration_since(self.span.start) >= grid::PERIOD;
+        (lacks_start || covered.end < self.span.end)
+            .then_some("That is only part of the span: the rest has no accounts, or none yet")
+    }
+
     /// With its offset, which tells the two periods of an autumn night's 02:00 apart.
     pub fn show(&self, time: Timestamp) -> String {
         match self.zone.to_offset(time) {
@@ -50,6 +57,10 @@ fn instant(text: &str, zone: &TimeZone) -> Result<Timestamp> {
     let named = Pieces::parse(text).and_then(|it| it.to_time_zone());
     let named = named.map_err(|_| anyhow!("{text:?} names no time zone, such as Europe/Berlin"))?;
     let zone = named.as_ref().unwrap_or(zone);
+    // Such a date means no end, and may be past the last instant.
+    if local.year() == 9999 {
+        return Ok(Timestamp::MAX);
+    }
     // In some zones the clocks change at midnight.
     if local == local.start_of_day() {
         return Ok(zone.to_timestamp(local)?);

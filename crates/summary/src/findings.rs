@@ -17,6 +17,9 @@ pub struct Findings {
     pub ending: Ending,
     /// The part of the cost that is for violations.
     pub penalty: f64,
+    /// The part that is the worth of the stored energy which it uses up.
+    #[serde(default)]
+    pub stored_energy_spent: f64,
     pub totals: Violations,
     /// The largest of each kind. The grid's own schedule has them all.
     pub worst: Vec<Violation>,
@@ -71,6 +74,7 @@ impl Findings {
         Self {
             ending,
             penalty,
+            stored_energy_spent: 0.0,
             totals: Violations::of(violations),
             worst: worst.into_values().cloned().collect(),
             security: Studied::default(),

@@ -112,6 +112,8 @@ pub struct Studied {
     pub splitting: u32,
     /// The first few verdicts.
     pub worst: Vec<Verdict>,
+    /// The first few of those that cut buses off.
+    pub splits: Vec<Split>,
 }
 
 impl fmt::Display for Studied {
@@ -126,9 +128,14 @@ impl fmt::Display for Studied {
             (all, 0) => write!(f, "Secure against every listed contingency, {all} in all.")?,
             (all, some) => write!(f, "Not secure against {some} of {all} contingencies.")?,
         }
-        match self.splitting {
-            0 => Ok(()),
-            some => write!(f, " {some} would cut buses off."),
+        match (self.splitting, self.splits.first()) {
+            (0, _) => Ok(()),
+            (some, Some(most)) if most.load_mw > 0.0 => write!(
+                f,
+                " {some} would cut buses off: {} has most load, {:.1} MW.",
+                most.contingency, most.load_mw
+            ),
+            (some, _) => write!(f, " {some} would cut buses off."),
         }
     }
 }
@@ -143,6 +150,7 @@ impl Security {
             contingencies: self.names.len() as u32,
             unsecured: self.unsecured().count() as u32,
             splitting: self.splits.len() as u32,
+            splits: self.splits.iter().take(WORST_SHOWN).cloned().collect(),
             worst: self.verdicts.iter().take(WORST_SHOWN).cloned().collect(),
         }
     }

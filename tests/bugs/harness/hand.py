@@ -20,11 +20,11 @@ def terms(most=None):
     )
 
 
-def enrol(registry, area, p_mw, q_mvar, most):
+def enrol(registry, area, p_mw, q_mvar, most, operator="op"):
     registry.issue(area, f"area:{area}")
     base = records.Exchange(p_mw=p_mw, q_mvar=q_mvar)
     fallback = records.Fallback(base=base, metered_at=iso(int(time.time())))
-    request = calls.EnrolRequest(area=area, operator="op", terms=terms(most), fallback=fallback)
+    request = calls.EnrolRequest(area=area, operator=operator, terms=terms(most), fallback=fallback)
     registry.ask("Enrol", request)
 
 

@@ -11,12 +11,12 @@ from harness.registry import Registry
 
 
 class Console:
-    def __init__(self, x, identity="viewer:desk"):
+    def __init__(self, x, identity="viewer:desk", name="console"):
         self.port = free_port()
-        x.configure("console", f'state = "state"\nlisten = "127.0.0.1:{self.port}"\n', identity)
-        x.start("console")
+        x.configure(name, f'state = "state"\nlisten = "127.0.0.1:{self.port}"\n', identity)
+        x.start(name)
         x.expect("the console", lambda: http(self.port, "/")[0] == 200)
-        self.token = x.token("console")
+        self.token = x.token(name)
 
     def read(self, path):
         status, text = http(self.port, f"/api/{path}", self.token, patience_s=40)
@@ -31,7 +31,9 @@ class Console:
         playwright = CLEANUP.enter_context(sync_playwright())
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
         CLEANUP.callback(browser.close)
-        page = browser.new_page()
+        return self.log_in(browser.new_page())
+
+    def log_in(self, page):
         page.goto(f"http://127.0.0.1:{self.port}/#token={self.token}")
         page.locator("#freshness", has_text="Updated").wait_for()
         return page

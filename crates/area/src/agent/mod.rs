@@ -143,6 +143,8 @@ impl<S: Site> Agent<'_, S> {
             }
             self.site.note_view(&Setting::of(&seen));
             self.site.note_twin(seen.status.has_standby);
+            let findings = Vec::from_iter(seen.status.plant_findings());
+            (self.site).note_findings((!findings.is_empty()).then(|| findings.join("; ")));
             self.session.note_rival(seen.status.has_standby);
             let view = persist(|| self.client.watch(self.area, seen.revision)).await?;
             // A twin that has taken over must not be displaced in turn.

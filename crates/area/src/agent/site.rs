@@ -210,6 +210,9 @@ pub trait Site: Send + Sync {
     /// Whether the registry has a second copy waiting.
     fn note_twin(&self, _is_waiting: bool) {}
 
+    /// What the registry finds wrong with the plant.
+    fn note_findings(&self, _text: Option<String>) {}
+
     /// Another copy runs the area, and this one waits.
     fn stand_by(&self, _cause: String) {}
 

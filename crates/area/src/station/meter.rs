@@ -38,10 +38,11 @@ impl Reader {
         if lock(&self.logged).replace(file.clone()).as_ref() == Some(file) {
             return;
         }
-        let rows = match &revision.value {
+        let mut rows = match &revision.value {
             Ok(inputs) => inputs.meter.clone(),
             Err(_) => inputs::meter(&revision.files).unwrap_or_default(),
         };
+        ledger::mark_whole_periods(&mut rows);
         let source = match revision.arrivals.get(METER).map(|it| it.way) {
             Some(Way::Watched) => Source::Sent,
             Some(Way::Imposed) => Source::Shipped,

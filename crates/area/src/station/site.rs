@@ -269,7 +269,12 @@ impl Site for Arc<Station> {
         );
     }
 
+    fn note_findings(&self, text: Option<String>) {
+        self.warn(crate::status::PLANT, text);
+    }
+
     fn stand_by(&self, cause: String) {
+        self.note_findings(None);
         self.pair.iter().for_each(|it| self.check_updates(it));
         self.post.send(Event::StandBy(cause));
         // Only an agent at work could clear these.

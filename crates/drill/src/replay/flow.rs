@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
-use grid::{Area, Complex, Conditions, Day, Kind};
+use grid::{Area, Complex, Conditions, Curve, Day, Kind};
 
 use crate::outputs::Outputs;
 
@@ -84,7 +84,7 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Wanted) -> Resu
     ensure!(outputs.time == day.time(index), "a period is left out");
     let (period, base) = (day.period(index), day.network.base_mva);
     let mut unused = outputs.by_id.clone();
-    let (mut given, mut flat_out_mw) = (Vec::new(), 0.0);
+    let (mut given, mut flat_out) = (Vec::new(), Vec::new());
     for (place, device) in day.devices.iter().enumerate() {
         let id = &device.id;
         let output = unused
@@ -105,7 +105,7 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Wanted) -> Resu
             "{id} is asked for {mva:.6} MVA more than it can give"
         );
         if matches!(device.kind, Kind::Solar | Kind::Wind) && excesses[1] * base >= -ROUNDING {
-            flat_out_mw += output.re * base;
+            flat_out.push((output.re, device.curve_during(period.p_max[place])));
         }
         given.push(output);
     }
@@ -132,18 +132,35 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Wanted) -> Resu
         return Ok(());
     }
     // Plants that give all they have may have lost the stated error since the proof. The exchange
-    // may then rise by that, and move by the change in losses.
+    // may then rise by that, and move by the change in losses and in those plants' Q.
     let (error, miss) = (day.forecast_error.solar, exchange * base - aim.exchange);
-    let lost_mw = (flat_out_mw * error / (1.0 - error).max(ROUNDING))
-        .min(miss.re)
-        .max(0.0);
-    let miss = (miss - lost_mw).norm();
+    let share = error / (1.0 - error).max(ROUNDING);
+    let most_mw: f64 = flat_out.iter().map(|it| it.0 * share * base).sum();
+    let lost_mw = most_mw.min(miss.re).max(0.0);
+    let [least, most] = q_lost(&flat_out, share, lost_mw / base).map(|it| it * base);
+    let miss = (miss - Complex::new(lost_mw, miss.im.clamp(least, most))).norm();
     let allowed = MISS + aim.tolerance_mva + ROUNDING + LOSSES * lost_mw;
     ensure!(
         miss <= allowed,
         "the exchange is {miss:.4} MVA from its setpoint"
     );
     Ok(())
+}
+
+/// The least and the most Q that plants on these curves have lost along with that much P, if each
+/// has lost no more than a `share` of what it still gives.
+fn q_lost(plants: &[(f64, Option<&Curve>)], share: f64, lost: f64) -> [f64; 2] {
+    [(0, -1.0), (1, 1.0)].map(|(side, sign)| {
+        let (mut sum, mut steepest) = (0.0, 0.0_f64);
+        for &(p, curve) in plants {
+            let own = (p * share).min(lost);
+            if let Some(curve) = curve.filter(|_| own > 0.0) {
+                let moved = sign * (curve.span([p, p + own], 0.0)[side] - curve.at(p));
+                (sum, steepest) = (sum + moved, steepest.max(moved / own));
+            }
+        }
+        sign * (steepest * lost).min(sum)
+    })
 }
 
 #[cfg(test)]
@@ -163,11 +180,23 @@ mod tests {
         outputs: &[(&str, f64)],
         setpoint_mw: f64,
     ) -> String {
+        let outputs = Vec::from_iter(outputs.iter().map(|it| (it.0, it.1.into())));
+        fault_on("", settings, mill_mw, &outputs, setpoint_mw.into())
+    }
+
+    fn fault_on(
+        curve: &str,
+        settings: &str,
+        mill_mw: f64,
+        outputs: &[(&str, Complex)],
+        setpoint: Complex,
+    ) -> String {
         let network = "function mpc = t\nmpc.version = '2'; mpc.baseMVA = 10;\n\
             mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9];\n\
             mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];\n\
             mpc.branch = [1 2 0.0001 0.0001 0 2 0 0 0 0 1 -360 360];";
-        let devices = format!("id,bus,kind,p_mw\nroof,2,solar,4\nmill,2,load,{mill_mw}\n");
+        let devices =
+            format!("id,bus,kind,p_mw,q_of_p\nroof,2,solar,4,{curve}\nmill,2,load,{mill_mw},\n");
         let area = Area::parse(&AreaFiles {
             settings: format!("id = 'a'\noperator = 'o'\nnetwork = 'n.m'\n{settings}").into(),
             network: network.into(),
@@ -177,14 +206,11 @@ mod tests {
         let area = area.unwrap();
         let outputs = Outputs {
             time: area.forecast.start,
-            by_id: outputs
-                .iter()
-                .map(|&(id, mw)| (id.into(), mw.into()))
-                .collect(),
+            by_id: outputs.iter().map(|&(id, mva)| (id.into(), mva)).collect(),
             ..Outputs::default()
         };
         let aim = Wanted {
-            exchange: setpoint_mw.into(),
+            exchange: setpoint,
             tolerance_mva: 0.0,
         };
         let carried = carry(&area, BTreeMap::new(), &[outputs], &[aim]);
@@ -201,6 +227,29 @@ mod tests {
         for (roof_mw, setpoint_mw) in [(4.0, -1.4), (4.0, -0.9), (3.9, -1.0)] {
             let found = fault_under(error, 3.0, &[("roof", roof_mw)], setpoint_mw);
             assert!(found.contains("from its setpoint"), "{found}");
+        }
+    }
+
+    #[test]
+    fn q_may_move_only_as_the_curves_of_plants_that_have_lost_power_do() {
+        let error = "forecast_error = { load = 0, solar = 0.05 }";
+        for (curve, [lost_mw, off_mvar], is_right) in [
+            ("2:0 4:-1.6 5:-2.4", [0.2, -0.16], true),
+            ("2:0 4:-1.6 5:-2.4", [0.2, 0.16], false),
+            ("2:0 4:-1.6 5:-2.4", [0.1, -0.16], false),
+            ("2:0 4:-1.6", [0.2, -0.16], false),
+        ] {
+            let outputs = [("roof", Complex::new(4.0, -1.6))];
+            let setpoint = Complex::new(-1.0 - lost_mw, 1.6 - off_mvar);
+            let found = fault_on(curve, error, 3.0, &outputs, setpoint);
+            assert!(
+                if is_right {
+                    found.is_empty()
+                } else {
+                    found.contains("from its setpoint")
+                },
+                "{curve}: {found}"
+            );
         }
     }
 

@@ -64,9 +64,8 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     println!("From {from} until {until}, in {}", args.out.display());
-    let lacks_start = covered.start.duration_since(times.span.start) >= summary::PERIOD;
-    if lacks_start || covered.end < times.span.end {
-        println!("That is only part of the span: the rest has no accounts, or none yet");
+    if let Some(remark) = times.remark(&covered) {
+        println!("{remark}");
     }
     for (operator, _, total) in rows.into_iter().filter(|it| it.1.is_empty()) {
         let name = if operator.is_empty() {

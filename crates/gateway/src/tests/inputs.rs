@@ -173,6 +173,31 @@ fn an_area_that_was_down_gets_the_readings_that_it_missed() {
 }
 
 #[test]
+fn an_area_that_was_down_for_a_day_gets_every_periods_mean() {
+    let (mut rig, mut taken) = (Rig::new(), Vec::new());
+    for step in 0..8640 {
+        rig.meter();
+        rig.set(3, Value::Number((step % 7) as f32));
+        taken.push((rig.time(), [2.0, f64::from(step % 7)]));
+        assert!(rig.hub.lock().areas[0].due(rig.now).is_none());
+        rig.now += Duration::from_secs(10);
+    }
+    let [Readings::Meter(sent)] = &rig.after(0)[..] else {
+        panic!("no readings");
+    };
+    let energies = |rows: &[(Timestamp, [f64; 2])]| {
+        let mut sums = [0.0; 97];
+        for pair in rows.windows(2) {
+            let [from, until] = [0, 1].map(|it| pair[it].0.duration_since(rig.origin.1).as_secs());
+            sums[(until as usize - 1) / 900] += (until - from) as f64 * pair[1].1[1];
+        }
+        sums.map(f64::round)
+    };
+    assert!(sent.len() <= 4000);
+    assert_eq!(energies(sent)[..95], energies(&taken)[..95]);
+}
+
+#[test]
 fn charges_keep_their_own_times_and_stay_clear_of_the_gate() {
     let (mut rig, mut minutes) = (Rig::new(), Vec::new());
     for minute in 0..15 {

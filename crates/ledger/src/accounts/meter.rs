@@ -16,8 +16,8 @@ pub(super) struct Meter {
     /// The last period that had a reading under log version 6. Only sums are known of it and of
     /// those before, so they keep that version's rule.
     pub last_summed: Option<Timestamp>,
-    /// When the first readings came under a later version.
-    pub upgraded: Option<Timestamp>,
+    /// When the first readings came under a later version, and who then ran the area.
+    pub upgraded: Option<(Timestamp, String)>,
     /// When each buyer was enrolled.
     pub sales: Vec<Timestamp>,
     /// Of a retired area, the last date that can bear on a period in which it was scheduled.

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::meter::Meter;
-use super::rows::{Mean, Row, Rows, before, period_of};
+use super::rows::{Mean, Row, Rows, before, is_mark, period_of};
 use super::{CYCLES_OPEN_V6, MeterReading, Metering};
 use crate::area::advance;
 use crate::fallback::CLOCK_TOLERANCE;
@@ -56,7 +56,8 @@ pub(super) enum Filed {
     /// It must be made from the readings that are filed under these cycles.
     Reopened(RangeInclusive<u64>),
     /// The same for a period that may have a sum, which stands unless readings have come since that time.
-    Upgraded(RangeInclusive<u64>, Timestamp),
+    /// Sales before then left no trace, so it says whose readings they are.
+    Upgraded(RangeInclusive<u64>, (Timestamp, String)),
 }
 
 impl Metered {
@@ -260,14 +261,17 @@ impl Ledger {
         // Neither a wrong date nor a wrong clock alone may end the running period. A trial's time is its cycle's.
         let now = (self.areas[id].fallback.metered_at).min(step.at.max(before(present.start, 2)));
         let running = period_of(now, present.start).unwrap_or(now);
+        let operator = self.areas[id].operator.clone();
         let meter = self.meter(id);
-        meter.upgraded.get_or_insert(step.at);
+        meter.upgraded.get_or_insert((step.at, operator));
         let wrong = meter.withdraw_after(wrong_after, present.start);
         let new = meter.add(new, present.start);
         let newest = meter.rows.keys().next_back().map_or(now, |it| *it);
         meter.forget_before(meter.verdicts.open_from(running));
 
-        let mut wild = new.iter().filter(|it| it.1.figure.is_none());
+        let mut wild = new
+            .iter()
+            .filter(|it| it.1.figure.is_none() && !is_mark(*it.0));
         if let Some((first, _)) = wild.next() {
             let detail = format!(
                 "the meter reading of {first}, and {} more, lie far beyond its limits, and leave \
@@ -391,7 +395,10 @@ impl Ledger {
                 continue;
             };
             let meter = &self.v7.meters.areas[id];
-            let upgraded = meter.upgraded.filter(|_| Some(start) <= meter.last_summed);
+            let upgraded = meter
+                .upgraded
+                .clone()
+                .filter(|_| Some(start) <= meter.last_summed);
             step.records.push(Record::Metered(Metered {
                 cycle,
                 area: id.into(),

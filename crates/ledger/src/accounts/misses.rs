@@ -138,8 +138,10 @@ impl Misses {
             false => "with a reading far beyond its connection's limits".into(),
         };
         Some(format!(
-            "its meter has missed its setpoint in {} periods since {}: last {last}",
-            run.periods, run.since
+            "{} in {} periods since {}: last {last}",
+            crate::AreaStatus::MISSED,
+            run.periods,
+            run.since
         ))
     }
 }

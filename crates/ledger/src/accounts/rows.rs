@@ -10,6 +10,9 @@ use summary::PERIOD;
 /// How long after a period's end its mean may be dated, as by a job that stamps its own time.
 const GRACE: SignedDuration = SignedDuration::from_mins(1);
 
+/// How far into its period a [mark](is_mark) is dated.
+const MARK: SignedDuration = SignedDuration::from_nanos(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MeterReading {
     pub at: Timestamp,
@@ -75,7 +78,7 @@ pub(super) fn mean(rows: &Rows, start: Timestamp) -> Mean {
     let restated = restated(rows, start);
     let counts = |&(at, row): &(&Timestamp, &Row)| {
         let is_sample = at.subsec_nanosecond() != 0;
-        !(is_sample && row.accepted < restated || is_overwritten(rows, *at, row))
+        !(is_sample && row.accepted < restated || is_mark(*at) || is_overwritten(rows, *at, row))
     };
     let Some((&last, last_row)) = rows.range(..=end).rfind(counts) else {
         return Mean::Unread;
@@ -102,12 +105,16 @@ pub(super) fn mean(rows: &Rows, start: Timestamp) -> Mean {
 /// `since` and are all of its own. Those behind the sum are unknown, so a part can't be joined with them.
 pub(super) fn sum_again(rows: &Rows, start: Timestamp, since: Timestamp) -> Option<[f64; 2]> {
     let end = before(start, -1);
-    let own = Vec::from_iter(rows.range((Excluded(start), Included(end))));
+    let own = rows.range((Excluded(start), Included(end)));
+    let own = Vec::from_iter(own.filter(|it| !is_mark(*it.0)));
     let (first, last) = (own.first()?, own.last()?);
     let steps = own.windows(2).map(|it| it[1].0.duration_since(*it[0].0));
     let edge = (first.0.duration_since(start)).max(end.duration_since(*last.0));
+    let is_even = |(least, most): (SignedDuration, SignedDuration)| {
+        edge <= least && most < least * 3 / 2 && most <= PERIOD / 3
+    };
     let is_whole = restated(rows, start).is_some()
-        || (steps.max()).is_some_and(|step| edge <= step && step <= PERIOD / 3);
+        || (steps.clone().min().zip(steps.max())).is_some_and(is_even);
     let is_news = own.iter().any(|it| it.1.accepted > Some(since));
     match integral(start, own.iter().copied().chain([(&end, last.1)])) {
         Mean::Of(mean) if is_whole && is_news => Some(mean),
@@ -115,11 +122,32 @@ pub(super) fn sum_again(rows: &Rows, start: Timestamp, since: Timestamp) -> Opti
     }
 }
 
-/// When the earlier of the readings at a period's very start and end was accepted. Together they replace
-/// the samples from before that, since nobody can name a gateway's dates.
+/// When the earlier of the readings at a period's first instant, or second, and at its end was accepted.
+/// Together they replace the samples from before that, since nobody can name a gateway's dates. One at
+/// its very start won't do: that ends the period before.
 fn restated(rows: &Rows, start: Timestamp) -> Option<Timestamp> {
-    let [first, last] = [start, before(start, -1)].map(|at| rows.get(&at)?.accepted);
-    first.min(last)
+    let dates = [MARK, SignedDuration::from_secs(1), PERIOD].map(|it| start.checked_add(it).ok());
+    let [mark, first, last] = dates.map(|at| rows.get(&at?)?.accepted);
+    mark.max(first).min(last)
+}
+
+/// Whether a row says only that its period was sent whole.
+pub(super) fn is_mark(at: Timestamp) -> bool {
+    period_of(at, Timestamp::UNIX_EPOCH).is_some_and(|it| at.duration_since(it) == MARK)
+}
+
+/// Adds a mark for each period of which one file has both ends. Its rows may part on their way.
+pub fn mark_whole_periods(file: &mut BTreeMap<Timestamp, [f64; 2]>) {
+    let marks = file.iter().filter_map(|(&end, &exchange)| {
+        let start = period_of(end, Timestamp::UNIX_EPOCH)?;
+        let is_whole = end.duration_since(start) == PERIOD
+            && file.contains_key(&start)
+            && file
+                .range(start..end)
+                .all(|it| it.0.subsec_nanosecond() == 0);
+        is_whole.then(|| (start + MARK, exchange))
+    });
+    file.extend(Vec::from_iter(marks));
 }
 
 /// Each row stands until its date.

@@ -95,7 +95,10 @@ pub fn statement(
                 let key = (cycle, &it.area, start);
                 let rows = rows.entry(&it.area).or_default();
                 let mean = match (sums.get(&key), means.get(&key)) {
-                    (Some(sum), Some(Filed::Upgraded(_, since))) => {
+                    (sum, Some(Filed::Upgraded(_, (_, sender)))) if *sender != it.operator => {
+                        sum.map_or(Mean::Unread, |it| Mean::Of(*it))
+                    }
+                    (Some(sum), Some(Filed::Upgraded(_, (since, _)))) => {
                         Mean::Of(sum_again(rows, start, *since).unwrap_or(*sum))
                     }
                     (Some(sum), _) => Mean::Of(*sum),

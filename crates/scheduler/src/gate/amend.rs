@@ -56,6 +56,7 @@ pub fn amended(
     };
     let findings = Findings {
         binding: found.binding.clone(),
+        stored_energy_spent: found.stored_energy_spent,
         security: security.studied(),
         ..Findings::new(ending, found.penalty, &violations)
     };

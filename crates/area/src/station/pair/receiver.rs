@@ -119,7 +119,7 @@ impl Station {
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
             proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),
-            trouble: status.trouble(),
+            trouble: status.own_trouble(),
             is_stopped: status
                 .refused
                 .keys()

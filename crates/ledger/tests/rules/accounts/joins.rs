@@ -114,9 +114,9 @@ fn rows_at_both_ends_of_a_period_replace_its_samples() {
         let mut story = passed(20);
         let samples = [(100.5, wrong), (449.5, wrong), (1349.5, 4.0), (1800.0, 4.0)];
         story.read_as_of(1, &[&samples[..], &[(newest, 4.0)]].concat());
-        story.read_as_of(2, &[(900.0, 2.0), (newest, 4.0)]);
+        story.read_as_of(2, &[(0.0, 2.0), (900.0, 2.0), (newest, 4.0)]);
         assert_ne!(story.means()[0], Some(2.0));
-        story.read_as_of(3, &[(0.0, 0.0), (900.0, 2.0), (newest, 4.0)]);
+        story.read_as_of(3, &[(1.0, 2.0), (900.0, 2.0), (newest, 4.0)]);
         assert_eq!(story.means()[..2], [Some(2.0), Some(4.0)]);
     }
 }
@@ -136,6 +136,36 @@ fn a_sum_from_before_an_upgrade_gives_way_only_to_a_whole_new_delivery() {
     story.read_v6(&[row(60, 1.0), row(5400, 0.0)]);
     story.read_as_of(-1, &rows);
     assert_eq!(story.means()[0], Some(1.0));
-    story.read_as_of(1, &[(0.0, 0.0), (900.0, 0.0), (5400.0, 0.0)]);
+    story.read_as_of(1, &[(1.0, 1.0), (900.0, 0.0), (5400.0, 0.0)]);
     assert_eq!(story.means()[0], Some(7.0));
+}
+
+#[test]
+fn a_buyer_from_before_an_upgrade_changes_none_of_the_sellers_periods() {
+    let mut story = passed(2);
+    story.read_v6(&[row(900, 0.5)]);
+    let enrol = Enrol {
+        area: "a".into(),
+        operator: "buyer".into(),
+        terms: terms(),
+        fallback: Fallback::default(),
+    };
+    story.apply(Command::Enrol(enrol, u64::MAX));
+    story.skip(2);
+    story.read_v6(&[row(3600, 2.0)]);
+    story.read_as_of(1, &[1.0, 900.0, 1800.0, 2700.0, 3600.0].map(|at| (at, 2.0)));
+    assert_eq!(story.means(), [Some(0.5), None, Some(2.0), Some(2.0)]);
+}
+
+#[test]
+fn the_rows_around_an_upgrades_pause_are_not_a_whole_period() {
+    let mut story = passed(2);
+    story.read_v6(&[row(180, 5.0), row(240, 0.0)]);
+    let minutes = [4].into_iter().chain(8..=16);
+    story.read_as_of(0, &[(240.0, 0.0)]);
+    story.read_as_of(
+        1,
+        &Vec::from_iter(minutes.map(|it| (f64::from(60 * it), 0.0))),
+    );
+    assert_eq!(story.means()[0], Some(1.0));
 }
