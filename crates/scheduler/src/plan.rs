@@ -3,12 +3,13 @@
 use ledger::{Frozen, FrozenArea};
 use optimiser::{
     Area, AreaSet, Ending, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Rules,
-    Transmission, Violations, optimise_from, optimise_unguarded,
+    Transmission, Violations, optimise_from, optimise_unguarded, schedule_roughly,
 };
 use protocol::calls::MAX_MESSAGE_BYTES;
 use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Schedule, Violation};
 
 use crate::congestion::{binding, congested};
+use crate::punctual::Stopgap;
 use crate::sets::Sets;
 use crate::supplies::{self, Supplies};
 use crate::{Earlier, Inputs, listings};
@@ -51,8 +52,9 @@ pub fn plan(
     plan_with(optimise_from, inputs, frozen, sets, past, threads, haste)
 }
 
-/// The same with every contingency left unchecked, if there are any.
+/// The same with less work, and every contingency left unchecked.
 pub fn stopgap(
+    kind: Stopgap,
     inputs: &Inputs,
     frozen: &Frozen,
     sets: &Sets,
@@ -60,18 +62,13 @@ pub fn stopgap(
     threads: usize,
     haste: Hurry,
 ) -> Option<Plan> {
-    inputs.has_contingencies().then_some(())?;
+    let optimise: Optimise = match kind {
+        Stopgap::Rough => schedule_roughly,
+        Stopgap::Unguarded if inputs.has_contingencies() => optimise_unguarded,
+        Stopgap::Unguarded => return None,
+    };
     let past = (earlier, &Leads::default());
-    plan_with(
-        optimise_unguarded,
-        inputs,
-        frozen,
-        sets,
-        past,
-        threads,
-        haste,
-    )
-    .ok()
+    plan_with(optimise, inputs, frozen, sets, past, threads, haste).ok()
 }
 
 type Optimise = fn(&Leads, &Transmission, &Rules, &[Outlook], &[Area], usize, Hurry) -> Outcome;
@@ -140,6 +137,8 @@ fn plan_by(
     let frozen_areas: Vec<_> = frozen.areas.values().collect();
     let mut supplies = Supplies::new(inputs, frozen);
     let mut spoilers = supplies.settle_each_bus(|index| usable[index].is_some());
+    let first = inputs.outlooks(frozen.cycle.start, 1)?;
+    spoilers.extend(supplies.on_dead_buses(&inputs.grid.are_live(&first[0])));
     loop {
         for (index, cause) in spoilers {
             if usable[index].take().is_some() {
@@ -514,6 +513,25 @@ mod tests {
         assert!(left(&whole).unwrap().outputs_mw[0].is_some());
         assert_eq!(left(&stored), left(&whole));
         assert_eq!(left(&stored.for_parties()), None);
+    }
+
+    #[test]
+    fn a_day_with_no_contingencies_has_a_stopgap_that_states_its_violation() {
+        let (inputs, frozen, sets) = congested_by(2.0);
+        let plan = stopgap(
+            Stopgap::Rough,
+            &inputs,
+            &frozen,
+            &sets,
+            &Earlier::default(),
+            1,
+            &|| Haste::Overdue,
+        )
+        .unwrap();
+        let schedule = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
+        assert_eq!(schedule.parts()[0].basis, frozen.areas["a"].basis);
+        assert!(schedule.header().costs.overload_mw >= 2.0);
+        assert!(schedule.alarms()[1].starts_with("is unproven"));
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Gets an answer out by the deadline, even if its solve can't be hurried enough.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::sync::{RwLock, Weak};
+use std::sync::{OnceLock, RwLock, Weak};
 use std::time::{Duration, Instant};
 
 use optimiser::{Haste, Hurry};
@@ -13,13 +14,25 @@ const STOPGAP_START: f64 = 1.5;
 const STOPGAP_TIME: f64 = 0.4;
 const LAST_CALL: f64 = 3.6;
 
+/// From then on, the solve leaves its cores to the rough stopgap until that is ready.
+const GIVING_WAY: f64 = 2.0;
+
+/// They are made in this order, and the last that is ready is sent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stopgap {
+    /// With every area on plan.
+    Rough,
+    /// As if no contingency were listed.
+    Unguarded,
+}
+
 /// The solve hurries after `time`, a quarter of all that it has. If it takes long, a `stopgap` is made ready beside it.
 ///
 /// If haste cut short a search for less violation, or a large grid put it off, a second solve makes it. The first
 /// answer waits for that until `time` is up. The search goes on even then, so that the next gate's solve has its leads.
 pub fn solve_in_time<T: Send>(
     solve: impl Fn(Hurry) -> T,
-    stopgap: impl FnOnce(Hurry) -> Option<T> + Send,
+    stopgap: impl Fn(Stopgap, Hurry) -> Option<T> + Sync,
     is_unfinished: impl Fn(&T, bool) -> bool,
     better: impl FnOnce(T, T) -> T + Send,
     (began, time): (Instant, Duration),
@@ -38,27 +51,42 @@ pub fn solve_in_time<T: Send>(
         let first = sender.write().expect("no holder panics").take();
         first.map(|it| it.send(answer)).is_some()
     };
+    let left = &|quarters| time.mul_f64(quarters).saturating_sub(began.elapsed());
+    let (stopgap, rough_is_done) = (&stopgap, &OnceLock::new());
     let unfinished = std::thread::scope(|scope| {
         let (_running, ended) = channel::<()>();
         scope.spawn(move || {
-            let lasts_until = |quarters| {
-                let left = time.mul_f64(quarters).saturating_sub(began.elapsed());
-                ended.recv_timeout(left) == Err(RecvTimeoutError::Timeout)
-            };
-            let own_haste = || {
-                haste(
-                    began + time.mul_f64(STOPGAP_START),
-                    time.mul_f64(STOPGAP_TIME),
-                )
-            };
-            if lasts_until(STOPGAP_START)
-                && let Some(answer) = stopgap(&own_haste)
-                && lasts_until(LAST_CALL)
-            {
-                send(answer);
+            let lasts_until =
+                |quarters| ended.recv_timeout(left(quarters)) == Err(RecvTimeoutError::Timeout);
+            if !lasts_until(STOPGAP_START) {
+                return;
+            }
+            let (ready, made) = channel();
+            scope.spawn(move || {
+                let since = began + time.mul_f64(STOPGAP_START);
+                let own_haste = || haste(since, time.mul_f64(STOPGAP_TIME));
+                let kinds = [Stopgap::Rough, Stopgap::Unguarded].into_iter();
+                for kind in kinds.take_while(|_| own_haste() < Haste::Cancelled) {
+                    // The solve must not wait for one that has crashed.
+                    let answer = catch_unwind(AssertUnwindSafe(|| stopgap(kind, &own_haste)));
+                    answer.ok().flatten().map(|it| ready.send(it));
+                    _ = rough_is_done.set(());
+                }
+                _ = rough_is_done.set(());
+            });
+            if lasts_until(LAST_CALL) {
+                made.try_iter()
+                    .last()
+                    .or_else(|| made.recv().ok())
+                    .map(send);
             }
         });
-        let answer = solve(&|| haste(began, time));
+        let answer = solve(&|| {
+            if left(GIVING_WAY).is_zero() {
+                rough_is_done.wait();
+            }
+            haste(began, time)
+        });
         let was_hurried = began.elapsed() >= time;
         let goes_on = is_unfinished(&answer, was_hurried) && haste(began, time) < Haste::Cancelled;
         let mut held = Some(answer);
@@ -111,7 +139,7 @@ mod tests {
         let is_latest = Arc::downgrade(&latest.borrow());
         solve_in_time(
             solve,
-            |_| None,
+            |_, _| None,
             |(), was_hurried| is_violating && was_hurried,
             |(), ()| (),
             (Instant::now(), time),
@@ -144,7 +172,7 @@ mod tests {
             let time = (Instant::now(), Duration::from_millis(time_ms));
             solve_in_time(
                 solve,
-                |_| None,
+                |_, _| None,
                 |_, _| true,
                 i32::max,
                 time,
@@ -153,6 +181,27 @@ mod tests {
             );
             assert_eq!(result.try_recv(), Ok(sent));
         }
+    }
+
+    #[test]
+    fn if_no_other_solve_ever_ends_the_rough_stopgap_is_sent() {
+        let (sender, mut result) = oneshot::channel();
+        let make = |kind: Option<Stopgap>, haste: Hurry| {
+            while kind != Some(Stopgap::Rough) && haste() < Haste::Cancelled {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            kind
+        };
+        solve_in_time(
+            |haste| make(None, haste),
+            |kind, haste| Some(make(Some(kind), haste)),
+            |_, _| false,
+            |first, _| first,
+            (Instant::now(), Duration::from_millis(20)),
+            sender,
+            &Weak::new(),
+        );
+        assert_eq!(result.try_recv(), Ok(Some(Stopgap::Rough)));
     }
 
     #[test]
@@ -167,7 +216,7 @@ mod tests {
         let (began, time) = (Instant::now(), Duration::from_millis(20));
         solve_in_time(
             endless,
-            |_| Some("stopgap"),
+            |_, _| Some("stopgap"),
             |_, _| false,
             |first, _| first,
             (began, time),

@@ -163,9 +163,9 @@ impl Solver {
                         outcome.is_search_put_off || was_hurried && outcome.penalty > 0.0
                     })
                 };
-                let stopgap = |haste: Hurry| {
+                let stopgap = |kind, haste: Hurry| {
                     let (sets, earlier) = given.as_ref().ok()?;
-                    plan::stopgap(&inputs, &frozen, sets, earlier, threads, haste).map(Ok)
+                    plan::stopgap(kind, &inputs, &frozen, sets, earlier, threads, haste).map(Ok)
                 };
                 solve_in_time(
                     solve,

@@ -114,12 +114,15 @@ impl<'a> Supplies<'a> {
             missed.extend(greater.into_iter().filter(|it| is_flexible(*it)));
         }
         missed.iter().for_each(|it| self.ranges[*it] = None);
-        let is_dead = |area: usize| self.rows[area].is_some_and(|row| voltage(row) == 0.0);
-        let dead = (0..self.rows.len()).filter(|it| is_flexible(*it) && is_dead(*it));
         let cause = "the grid can't keep the supply voltage that it is proved for";
-        let missed = missed.into_iter().map(|it| (it, cause));
-        missed
-            .chain(dead.map(|it| (it, "no generator reaches its bus")))
+        missed.into_iter().map(|it| (it, cause)).collect()
+    }
+
+    /// Takes which buses are live in the first period.
+    pub fn on_dead_buses(&self, is_live: &[bool]) -> Unsupplied {
+        let dead =
+            (0..self.rows.len()).filter(|it| self.rows[*it].is_some_and(|row| !is_live[row]));
+        dead.map(|it| (it, "no generator reaches its bus"))
             .collect()
     }
 }

@@ -3,7 +3,7 @@
 use grid::Complex;
 
 use super::dispatch::{AFRESH_MW, Solved, Warm, keep_better};
-use super::{GridIterate, Model};
+use super::{Dispatch, GridIterate, Model};
 use crate::transmission::Conditions;
 use crate::{Haste, Hurry};
 
@@ -124,6 +124,16 @@ impl<'a, 'o> Bold<'a, 'o> {
             true => (found, warm),
             false => (model.dispatch(&outlook.owned(), &exchanges, 0.0).0, warm),
         }
+    }
+
+    /// Takes checked steps only if it doesn't balance without them.
+    pub fn roughly(mut self, haste: Hurry) -> Dispatch {
+        self.approach(0.0, haste);
+        let found = self.period.dispatch();
+        if found.is_balanced || haste() == Haste::Cancelled {
+            return found;
+        }
+        self.finish().0
     }
 
     fn so_far(&mut self) -> Solved<'a> {

@@ -64,6 +64,20 @@ impl<'a> Corridors<'a> {
         Self::new(day, periods.iter().map(outputs).collect())
     }
 
+    /// Along straight lines between these periods' dispatches, which include the first and the last.
+    pub fn between(day: &'a Day<'a>, known: &[(usize, Dispatch)]) -> Self {
+        let outputs = |period: usize| {
+            let next = known.partition_point(|it| it.0 < period);
+            let (before, after) = (&known[next.saturating_sub(1)], &known[next]);
+            let share = (period - before.0) as f64 / (after.0 - before.0).max(1) as f64;
+            Vec::from_iter(day.slopes.ramps.iter().map(|ramp| {
+                let [from, to] = [before, after].map(|it| it.1.state.generation[ramp.generator].re);
+                from + share * (to - from)
+            }))
+        };
+        Self::new(day, (0..day.outlooks.len()).map(outputs).collect())
+    }
+
     /// Each unit's row and corridor, opened by this share of its ramp.
     fn ranges(&self, at: usize, opening: f64) -> impl Iterator<Item = (usize, [f64; 2])> {
         let (slopes, path) = (&self.day.slopes, &self.path);
@@ -91,10 +105,21 @@ impl<'a> Corridors<'a> {
 
     /// Solves one period from a flat start. It leaves its corridors only where that is the lesser violation.
     pub fn dispatch(&self, period: usize, exchanges: &[Complex], haste: Hurry) -> Dispatch {
+        self.dispatch_by(period, haste, |it| {
+            dispatch_somehow(&self.day.model, it, exchanges, haste)
+        })
+    }
+
+    pub fn dispatch_by(
+        &self,
+        period: usize,
+        haste: Hurry,
+        solve: impl Fn(&Conditions) -> Dispatch,
+    ) -> Dispatch {
         let model = &self.day.model;
         let solve = |opening: f64| {
             let narrow = self.day.outlooks[period].within(self.ranges(period, opening));
-            dispatch_somehow(model, &narrow, exchanges, haste)
+            solve(&narrow)
         };
         let rank = |it: &Dispatch| {
             let ramps = self.outside_mw(period, it) * model.penalties.ramp_per_mw;

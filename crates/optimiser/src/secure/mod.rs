@@ -34,5 +34,5 @@ pub use rank::in_order_of_rank;
 pub use reactive::{Harm, ReactiveBreach, reactive_study};
 pub use report::{gravity, report};
 pub use rounds::{audit, dispatch_securely, dispatch_somehow, scout_plans, set_watches};
-pub use unguarded::optimise_unguarded;
+pub use unguarded::{optimise_unguarded, without_guards};
 pub use watch::{News, Review, Watch};

@@ -14,16 +14,26 @@ pub fn optimise_unguarded(
     most_threads: usize,
     haste: Hurry,
 ) -> Outcome {
+    without_guards(grid, rules, |plain| {
+        optimise_from(leads, grid, plain, outlooks, areas, most_threads, haste)
+    })
+}
+
+pub fn without_guards(
+    grid: &Transmission,
+    rules: &Rules,
+    solve: impl FnOnce(&Rules) -> Outcome,
+) -> Outcome {
     let plain = Rules {
         ramps: rules.ramps.clone(),
         responses: rules.responses.clone(),
         ..Rules::default()
     };
-    let mut outcome = optimise_from(leads, grid, &plain, outlooks, areas, most_threads, haste);
+    let mut outcome = solve(&plain);
     let names = Vec::from_iter(rules.contingencies.iter().map(|it| it.name.clone()));
     let verdict = |name: &String| Verdict {
         contingency: name.clone(),
-        unsecured_periods: outlooks.len() as u32,
+        unsecured_periods: outcome.periods.len() as u32,
         period: 0,
         trouble: Trouble::Unchecked,
     };

@@ -176,6 +176,16 @@ impl Transmission {
         row.expect("it is one of the case's")
     }
 
+    /// By row, whether a generator reaches each bus.
+    pub fn are_live(&self, outlook: &Outlook) -> Vec<bool> {
+        let islands = self.islands(&outlook.into());
+        Vec::from_iter(
+            self.numbers
+                .iter()
+                .map(|it| it.is_some_and(|bus| islands[bus].is_some())),
+        )
+    }
+
     pub(crate) fn is_large(&self) -> bool {
         self.buses.len() >= LARGE
     }

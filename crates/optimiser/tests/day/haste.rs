@@ -3,11 +3,13 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use flexgate_optimiser::{Ending, Haste, Outcome};
+use flexgate_optimiser::{Ending, Haste, Leads, Outcome, Transmission, schedule_roughly};
 
 use crate::ac::check_stated_violations;
 use crate::by_hand::pair;
 use crate::fleet::Fleet;
+use crate::large::enlarged;
+use crate::secure::meshed;
 
 /// More must-run power than the load and the areas can take.
 fn surplus() -> Fleet {
@@ -78,4 +80,36 @@ fn a_cancelled_solve_begins_no_other() {
     let fleet = surplus();
     let (_, asked) = hurried(&fleet, Haste::Cancelled, 0);
     assert!(asked <= 1 + fleet.outlooks.len(), "{asked}");
+}
+
+#[test]
+fn a_rough_schedule_is_true_keeps_its_ramps_and_takes_no_step_of_the_whole_day() {
+    for (mut fleet, is_lawful) in [(surplus(), false), (enlarged(meshed(2), 3), true)] {
+        fleet.members.clear();
+        let grid = Transmission::new("", fleet.case.clone()).unwrap();
+        let (leads, rules) = (Leads::default(), &fleet.rules);
+        let rough = schedule_roughly(&leads, &grid, rules, &fleet.outlooks, &[], 2, &|| {
+            Haste::Overdue
+        });
+        check_stated_violations(&fleet, &rough).unwrap();
+        let ending = if is_lawful {
+            Ending::Stopped
+        } else {
+            Ending::Unproven
+        };
+        assert_eq!((rough.ending, rough.steps), (ending, 0), "{rough}");
+        assert_eq!(
+            rough.security.unsecured().count(),
+            rules.contingencies.len()
+        );
+        assert!(rough.costs.cost_lower_bound <= fleet.solve().costs.cost);
+        for (ramp, pair) in rules
+            .ramps
+            .iter()
+            .flat_map(|it| rough.periods.windows(2).map(move |pair| (it, pair)))
+        {
+            let step = pair[1].generation[ramp.generator] - pair[0].generation[ramp.generator];
+            assert!(step.re.abs() < ramp.mw + 0.01);
+        }
+    }
 }
