@@ -6,12 +6,9 @@ Testers and developers, all models, left these. None has been shown to break a p
 | --- | --- | --- |
 | Inputs | `import` read a `time` column of `01.06.2027 00:00` as German time outside SimBench, let a column with no offset overrule a zoned index, and took hourly rows under `Time` for quarter-hours | Seen once each |
 | Registry | A leader's memory grew from 33 to 63 MB over cycles 940 to 2,400, and had not levelled off | Seen |
-| Scheduler | `study --save` takes an area's limits from its present enrolment | Reading |
 | Drills | `a_slowed_area_saves_nothing_in_time_but_still_reports` failed on a busy machine. A slowed area is never stopped while another of its threads waits for a core | Seen once in nine runs |
 | | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Proofs | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
-| Optimiser | Where prices are negative, as at night on 6,470 buses, `cost_lower_bound` is true but below zero, and says nothing | Seen |
-| Scheduler | With a violation on a large grid, both schedulers search on after publishing. A start that has begun can't be cancelled, so it may slow the next solve | Reading |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | `simbench-day`'s coverage fell from 0.980 in 0.3.0 to 0.951, and `city-mesh`'s from 0.973 to 0.963. Nobody has traced why | Seen |
 | | `referee rolling` is negative on two weak networks | Seen |
@@ -22,7 +19,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Payments | A buyer from before the upgrade from 0.4.0 can fill the seller's gaps. A statement after a whole fleet's backfill is unmeasured | Reading |
 | Area | The syncs of the meter log and the inbox have no deadline. Nothing removes its files in `/dev/shm` | Reading |
 | | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
-| Scheduler | On national grids, the stopgap takes cores and memory from the first solve | Reading |
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
 | | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |

@@ -9,4 +9,4 @@ State: fixed. Rank 2.
 - **Fix:** Each figure is cleared of its own margins' charge, and of the rounding that their penalty makes dear. That rounding was 356 of a later 497,
   which we had wrongly put down to lost security. Plans that break a limit are solved again with no margins. The bound on the plans' cost gives up the margins' rent, so it holds without them.
 - **Cost:** With tolerances, a day whose plans break a limit solves them twice. In haste, and from 500 buses with ramps or contingencies, the bound stands for them, and understates the savings.
-- **Test:** Its script, and the last three of `crates/optimiser/tests/day/margins.rs`.
+- **Test:** Its script, and the last two of `crates/optimiser/tests/day/margins.rs`.

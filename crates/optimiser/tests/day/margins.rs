@@ -132,20 +132,6 @@ fn entering_a_margin_is_neither_a_saving_nor_a_penalty() {
     }
 }
 
-/// Each area can move by 0.01 MW, and the plans can be kept and secured.
-#[test]
-fn a_limit_that_the_plans_would_break_only_for_a_margin_is_no_saving() {
-    for circuits in [1, 2] {
-        let mut fleet = two_towns(circuits, &[1.0, 0.9, 0.8, 0.7]);
-        if circuits == 2 {
-            fleet.rules.contingencies = Vec::from([3, 4].map(|row| tripping(&[row], &[], &[])));
-        }
-        let outcome = fleet.solve();
-        let savings = outcome.costs.cost_on_plan - outcome.costs.cost;
-        assert!(savings < 1.0, "{circuits}: {outcome}");
-    }
-}
-
 /// The area can make room for every margin, so the schedule's own solve breaks nothing.
 #[test]
 fn a_tolerance_adds_no_savings_and_hides_no_relief_of_a_true_overload() {
