@@ -18,6 +18,8 @@ const REPEAT_S: i64 = 10;
 const CHARGE_LAG_S: i64 = 60;
 /// As many as the registry takes at once.
 const MOST_SAMPLES: usize = 4000;
+/// Their periods are unknown, so they can't be joined. As a rule this many last 11 days.
+const MOST_UNDATED: usize = 100_000;
 const OVERDUE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -94,9 +96,9 @@ impl Courier {
             let pause = Duration::from_secs(self.meter_every_s.unsigned_abs());
             let is_due = self.undated.back().is_none_or(|it| now >= it.0 + pause);
             (self.undated).extend(exchange.filter(|_| is_due).map(|it| (now, it)));
-            if self.undated.len() == MOST_SAMPLES {
+            if self.undated.len() == MOST_UNDATED {
                 // The oldest are those of the paid periods.
-                self.undated.remove(MOST_SAMPLES / 2);
+                self.undated.remove(MOST_UNDATED / 2);
             }
         }
     }
