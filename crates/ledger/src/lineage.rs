@@ -249,7 +249,11 @@ impl Ledger {
     fn tolerate(&mut self, used: &Descendant, step: &mut Step) -> Outcome {
         let (renewed, all) = (&used.renewed, &mut self.v7.lineages.tolerated);
         if all.insert(renewed.digest) {
-            renewed.announce(step);
+            let detail = format!(
+                "{} has a renewed certificate that is not on record: give it a new one before any replica is rotated or replaced",
+                renewed.identity
+            );
+            renewed.tell(step, EventKind::Alarm, detail);
         }
         self.keep_lineage(used, self.lineage_of(renewed, step.at), step)
     }

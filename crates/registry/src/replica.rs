@@ -239,9 +239,8 @@ impl Replica {
                 .keep_comparing(&own.peers, is_only_voter, || !own.has_joined())
                 .await
         });
-        let comparing =
-            async { (self.clock.compare(&self.peers, self.is_only_voter(), false)).await };
-        let meanwhile = async { _ = tokio::join!(comparing, self.leader.roll.recover_count()) };
+        let meanwhile =
+            async { _ = tokio::join!(self.compare_clocks(), self.leader.roll.recover_count()) };
         self.recovery.recover(meanwhile).await?;
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
@@ -277,6 +276,10 @@ impl Replica {
             crash = workers.crash() => Err(crash),
             replaced = self.recovery.belonging.replaced() => Err(replaced),
         }
+    }
+
+    pub(crate) async fn compare_clocks(&self) {
+        (self.clock.compare(&self.peers, self.is_only_voter(), false)).await;
     }
 
     /// Whether recovery is over, so that it may vote.

@@ -177,11 +177,17 @@ impl Gate {
     /// Only the registry knows whether a wrong clock put the cycle so far ahead, or an administrator.
     async fn undo_leaps(&self, clock: &Clock, cycle: &Cycle) -> Infallible {
         loop {
-            let order = clock.redate(cycle, self.time.now().await);
+            let now = self.time.now().await;
+            let order = clock.redate(cycle, now);
+            let has_gone_back = cycle.opened_at > now + summary::PERIOD;
             let client = self.client.giving_up_after(SKIP_PATIENCE);
             match OptionFuture::from(order.map(|it| client.call(it))).await {
                 Some(Ok(_)) => tracing::warn!("went back to periods that wrong clocks had skipped"),
-                Some(Err(error)) if error.rule() == Some(Rule::Limits) => {
+                Some(Err(error))
+                    if error
+                        .rule()
+                        .is_some_and(|it| it == Rule::Limits || has_gone_back) =>
+                {
                     let text = format!("the replicas' clocks have gone back, but {error}");
                     self.alarms.fail(PUBLISHING, text);
                 }

@@ -98,6 +98,11 @@ impl Roster {
         }
     }
 
+    /// Whether the config file has this address for a cluster that it hasn't chosen.
+    pub fn may_mean_another(&self, address: &str) -> bool {
+        !self.is_pinned && self.configured.get(address) == Some(&None)
+    }
+
     fn kind(&self) -> &'static str {
         match self.is_for_rehearsal {
             true => Expected::REHEARSAL,

@@ -174,7 +174,7 @@ impl Transport for Vetted {
             let (transport, mut seen) =
                 (&self.enquirer.transport, self.enquirer.roster().expected());
             // An override is for the one replica that the administrator has named.
-            if method == ForceJoin::METHOD && seen.cluster == Expected::LIVE {
+            if method == ForceJoin::METHOD && self.enquirer.roster().may_mean_another(address) {
                 seen.cluster.clear();
             }
             let reply = transport

@@ -8,10 +8,14 @@ use super::Visit;
 
 impl Visit<'_> {
     pub async fn skip(self, skip: Skip) -> Result<Done, Error> {
-        match self.caller.identity.role {
-            Role::Scheduler => self.commit(skip, Command::CatchUp).await,
-            _ => self.commit(skip, Command::Skip).await,
+        if self.caller.identity.role != Role::Scheduler {
+            return self.commit(skip, Command::Skip).await;
         }
+        // A scheduler sees a leap first. Areas take a cycle that is stamped a day early for a trial's.
+        if skip.advance > 1 {
+            self.replica.compare_clocks().await;
+        }
+        self.commit(skip, Command::CatchUp).await
     }
 
     /// Schedulers keep asking while a cycle is far ahead, so a refusal stays out of the log.

@@ -58,14 +58,16 @@ impl Visit<'_> {
             };
             may_read && call.area.as_ref().is_none_or(|area| *area == it.area)
         };
-        // Where the exchange has gone back, a period's last schedule stands.
+        // Where the exchange has gone back, a period's last cycle stands. But if that only skips what
+        // was metered before, it was the clocks that went back which were wrong.
         let mut standing = BTreeMap::<_, Vec<Line>>::new();
         let is_scheduled = |lines: &[Line]| lines[0].setpoint.is_some();
+        let is_read = |lines: &[Line]| lines.iter().any(|it| it.metered.is_some());
         for stretch in stretches {
             let lines = self.lines_of(stretch, since..until, &is_shown).await?;
             for later in lines.chunk_by(|a, b| a.start == b.start) {
                 let earlier = standing.get(&later[0].start);
-                if is_scheduled(later) || earlier.is_none_or(|it| !is_scheduled(it)) {
+                if is_scheduled(later) || is_read(later) || earlier.is_none_or(|it| !is_read(it)) {
                     standing.insert(later[0].start, later.into());
                 }
             }
