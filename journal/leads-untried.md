@@ -5,7 +5,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | part | lead | from |
 | --- | --- | --- |
 | Inputs | `import` read a `time` column of `01.06.2027 00:00` as German time outside SimBench, let a column with no offset overrule a zoned index, and took hourly rows under `Time` for quarter-hours | Seen once each |
-| Registry | A leader's memory grew from 33 to 63 MB over cycles 940 to 2,400, and had not levelled off | Seen |
 | Drills | `a_slowed_area_saves_nothing_in_time_but_still_reports` failed on a busy machine. A slowed area is never stopped while another of its threads waits for a core | Seen once in nine runs |
 | | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Proofs | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
