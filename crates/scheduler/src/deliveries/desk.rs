@@ -27,10 +27,8 @@ pub struct Receipts {
     pub is_new: bool,
     pub own: BTreeMap<String, Receipt>,
     pub seen: BTreeMap<String, Sighting>,
-    /// What the folder held before its first mark. A backup may bring those back and leave the mark sound.
-    /// They have a file of their own.
     #[serde(skip)]
-    pub unmarked: Option<Vec<Digest>>,
+    pub notes: super::stored::Notes,
 }
 
 /// One version of the registry's inputs.
@@ -69,8 +67,7 @@ pub struct State {
 }
 
 impl Desk {
-    pub fn new(mut receipts: Receipts, time: Time) -> Self {
-        receipts.own.values_mut().for_each(Receipt::doubt_clock);
+    pub fn new(receipts: Receipts, time: Time) -> Self {
         let now = Now(protocol::clock::now(), SystemTime::now());
         let seen_at = |(name, it): (&String, &Receipt)| Some((name.clone(), it.seen_at(now)?));
         let set = Snapshot::of(Files::new(), Err("the registry has no inputs yet".into()));
@@ -219,7 +216,7 @@ impl State {
             }
             let was_here = last.is_some_and(|it| it.contents().contains(&digest));
             arrival.follows_mark &= (was_here || !known.had(name, digest))
-                && (self.receipts.unmarked.as_ref()).is_some_and(|it| !it.contains(&digest));
+                && (self.receipts.notes.unmarked.as_ref()).is_some_and(|it| !it.contains(&digest));
             let receipt = Receipt::of_file(file, arrival, last, seen, since);
             if last != Some(&receipt) {
                 self.unchecked.remove(name);
@@ -229,7 +226,7 @@ impl State {
             receipts.insert(name.clone(), receipt);
         }
         Receipt::doubt(receipts, &copied_at);
-        (self.receipts.unmarked)
+        (self.receipts.notes.unmarked)
             .get_or_insert_with(|| receipts.values().flat_map(Receipt::contents).collect());
         let is_gone =
             |name: &String, it: &mut Receipt| it.digest.is_some() && !files.contains_key(name);

@@ -6,6 +6,7 @@ mod desk;
 mod direct;
 mod marking;
 mod receipt;
+mod stored;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -15,7 +16,6 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use disk::{Format, RealDisk};
 use inbox::{Files, Inbox, Order, Snapshot};
 use jiff::Timestamp;
 use ledger::Rule;
@@ -30,20 +30,10 @@ use crate::alarms::{Alarm, Alarms};
 use crate::gate::RETRY_PAUSE;
 use crate::inputs::{CASE, InputReader, LISTS};
 use crate::time::Time;
-use desk::Receipts;
 pub use desk::{Desk, Shared, undated};
 use receipt::Receipt;
+use stored::{RECEIPTS, save};
 
-const RECEIPTS: &str = "receipts";
-const FORMAT: Format = Format {
-    name: "receipts of inputs",
-    version: 1,
-};
-const UNMARKED: &str = "unmarked";
-const UNMARKED_FORMAT: Format = Format {
-    name: "inputs from before the mark",
-    version: 1,
-};
 /// A disk that hangs must not hold up the schedule.
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a scheduler with no usable files of its own asks the registry for some.
@@ -77,23 +67,7 @@ impl Deliveries {
         client: Client,
         time: Time,
     ) -> anyhow::Result<Self> {
-        let loaded = RealDisk::open(state).and_then(|disk| FORMAT.load(&disk, RECEIPTS));
-        let mut receipts = match loaded {
-            Ok(Some(receipts)) => receipts,
-            // Until 0.3.0 a scheduler kept its files, but no receipts.
-            Ok(None) if inbox::has_saved(state) => Receipts::default(),
-            _ => {
-                // Or a crash would make a new state look like that.
-                let new = Receipts {
-                    is_new: true,
-                    ..Receipts::default()
-                };
-                _ = save(state, &new);
-                new
-            }
-        };
-        let unmarked = RealDisk::open(state).and_then(|disk| UNMARKED_FORMAT.load(&disk, UNMARKED));
-        receipts.unmarked = unmarked.ok().flatten();
+        let receipts = stored::load(state);
         let inbox = Inbox::open(folder, state, Desk::new(receipts, time.clone()));
         let deliveries = Self {
             inbox,
@@ -412,14 +386,5 @@ impl Deliveries {
             .into_iter()
             .map(|(name, cause)| Alarm::fault(name, cause)))
         .collect()
-    }
-}
-
-fn save(state: &Path, receipts: &Receipts) -> std::io::Result<()> {
-    let disk = RealDisk::open(state)?;
-    FORMAT.save(&disk, RECEIPTS, receipts)?;
-    match &receipts.unmarked {
-        Some(it) if !state.join(UNMARKED).exists() => UNMARKED_FORMAT.save(&disk, UNMARKED, it),
-        _ => Ok(()),
     }
 }

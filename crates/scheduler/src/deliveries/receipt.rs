@@ -37,7 +37,8 @@ pub struct Receipt {
     origin: Origin,
     /// What the folder had before, the latest first. The registry may never have had those.
     earlier: Vec<Digest>,
-    /// The times in which a file may have come and been replaced unseen, the latest first.
+    /// The times in which a file may have come and been replaced unseen, the latest first. An empty one
+    /// before them is the last time that this one may have come.
     unseen: Vec<Range<SystemTime>>,
     /// The date of the last delivery that is known to have come before it.
     after: Option<Timestamp>,
@@ -115,7 +116,8 @@ impl Receipt {
             .map(|it| it.came_at..arrival.stamp.min(at));
         let unseen = gap
             .into_iter()
-            .chain(last.into_iter().flat_map(|it| it.unseen.clone()));
+            .chain(last.into_iter().flat_map(|it| it.unseen.clone()))
+            .filter(|it| !it.is_empty());
         Self {
             digest,
             modified: arrival.stamp,

@@ -306,7 +306,7 @@ fn the_last_delivery_stands_or_raises_an_alarm() {
 #[test]
 fn a_list_that_is_found_at_a_start_is_not_misordered() {
     std::thread::scope(|scope| {
-        for seed in [314, 351, 826] {
+        for seed in [201, 314, 351, 826] {
             scope.spawn(move || History::new(seed).play(true));
         }
     });

@@ -1,0 +1,10 @@
+# restart-in-outage-loses-to-older-list
+
+State: fixed. Rank 2.
+
+- **Found by:** a model tester, on the fix of [clock-step-revives-older-list](clock-step-revives-older-list.md). No release has it.
+- **How it showed:** With the registry down, a scheduler started, got the later of two lists, and was restarted. The earlier list stood, with an alarm.
+- **Cause:** Every restart doubted a time that only the machine's clock had given.
+- **Fix:** The scheduler saves when its clock says that the machine booted, and doubts only if that has moved.
+- **Cost:** None.
+- **Test:** `tests/bugs/deliveries/restart-in-outage-loses-to-older-list.py`.
