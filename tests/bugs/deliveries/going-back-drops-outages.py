@@ -23,7 +23,7 @@ def copy(source, target):
 
 def check():
     text = (ROOT / "CHANGELOG.md").read_text()
-    steps = text[text.index("To go back") :].split("\n\n")[0]
+    steps = text[text.index("To go back") :].replace(":\n\n1.", ":\n1.", 1).split("\n\n")[0]
     c = Aged(with_ties=False)
     c.add_scheduler(lambda _: 'outputs = "outputs"\nthreads = 1')
     first, second = c.schedulers
