@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use protocol::calls::Ping;
 use summary::Digest;
 
-use crate::rig::{AREAS, Rig, eventually, free_address, http, stand_in};
+use crate::rig::{AREAS, PERIODS, Rig, START, eventually, free_address, http, stand_in};
 
 const OUTAGES: &str = "outages.csv";
 
@@ -39,6 +39,11 @@ async fn a_standby_with_an_empty_folder_takes_an_outage_for_the_active_one() {
     let token = rig.text("two/api-token").await;
     let send = async |row| http(api, "PUT /inputs/outages.csv", &token, &outage(row)).await;
     assert!(send(99).await.contains("rows run from 1 to 4"));
+    // It is healthy afterwards only if its forecast has the next cycle too.
+    let rows = (0..=PERIODS as i32).map(|it| format!("{},1\n", START + grid::PERIOD * it));
+    let forecast = format!("time,load\n{}", String::from_iter(rows));
+    let sent = http(api, "PUT /inputs/profiles.csv", &token, &forecast).await;
+    assert!(sent.contains(" 200 "), "{sent}");
     assert!(send(1).await.contains(" 200 "));
     admin.close(1).await.unwrap();
     let version = rig.ended(1).await.schedule.unwrap().inputs.unwrap();
