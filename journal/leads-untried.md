@@ -4,7 +4,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 
 | part | lead | from |
 | --- | --- | --- |
-| Inputs | `import` read a `time` column of `01.06.2027 00:00` as German time outside SimBench, let a column with no offset overrule a zoned index, and took hourly rows under `Time` for quarter-hours | Seen once each |
 | Drills | `a_slowed_area_saves_nothing_in_time_but_still_reports` failed on a busy machine. A slowed area is never stopped while another of its threads waits for a core | Seen once in nine runs |
 | | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Proofs | The referee refuses a `chp` and a regulated substation, so it has judged neither | Seen |
@@ -21,4 +20,3 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
 | | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |
-| Inputs | Switching that takes rising loads past a tenth of a regulator's step leaves no summary. So does losing `state` before the first start after an upgrade, with files that are newly refused | Reading |

@@ -124,8 +124,10 @@ impl Gauge {
         // One that is dated ahead came before the time was set back.
         let before = self.last.filter(|it| it.time <= now + CLOCK_ERROR);
         // What was asked for is the present value, however long ago it last changed.
-        let is_steady = |tag: &Option<Timestamp>| tag.is_some_and(|it| now > it + rules.max_age);
-        let tag = object.tag.map(|it| it.time(&rules.zone));
+        let is_steady = |tag: &Option<Timestamp>| tag.is_none_or(|it| now > it + rules.max_age);
+        let tag = object
+            .tag
+            .map(|it| it.time_by(&rules.zone, now + CLOCK_ERROR));
         let tag = tag.filter(|it| !(is_asked && (is_state || is_steady(it))));
         let is_overtaken = |time: Timestamp| {
             !is_asked

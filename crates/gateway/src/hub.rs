@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use area::telecontrol::{DevicePoint, Picture};
+use area::telecontrol::{DevicePoint, Masters, Picture};
 use grid::PERIOD;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
@@ -51,6 +51,8 @@ pub struct Hub {
     pub tags_answers: bool,
     /// The stations to interrogate, since a new copy may have missed a move and wait for every state.
     pub wanted: HashSet<u16>,
+    /// When a master that had started data transfer last sent a frame.
+    pub master_heard_at: Option<Instant>,
     image: Image,
     /// Each input's area and gauge, by its station and address.
     inputs: HashMap<(u16, u32), (usize, usize)>,
@@ -164,6 +166,7 @@ impl Hub {
             zone: rules.zone,
             tags_answers: config.tag_answers,
             wanted: HashSet::new(),
+            master_heard_at: None,
             image: Image::new(numbered.into_iter(), time),
             inputs,
         }))))
@@ -177,6 +180,14 @@ impl Hub {
             }
         }
         &mut self.image
+    }
+
+    pub fn masters(&self, area: usize, now: Instant) -> Option<Masters> {
+        self.areas[area].commanded.as_ref()?;
+        Some(Masters {
+            is_linked: self.image.master_count() > 0,
+            silent_for: now.saturating_duration_since(self.master_heard_at?),
+        })
     }
 
     pub fn dismiss(&mut self, master: u64) {

@@ -11,12 +11,14 @@
 mod config;
 mod copies;
 mod courier;
+mod former;
 mod gauge;
 mod hub;
 mod image;
 mod outstation;
 mod points;
 mod poller;
+mod revoked;
 mod setup;
 mod sites;
 mod tasks;
@@ -79,12 +81,14 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
         let count = routes.get(id).map_or(0, |it| it.copies());
         Copies::new(count, highest.get(id).copied().unwrap_or(0), clock)
     };
-    let hub = Hub::share(&config, &own_name(&config)?, &points, copies, clock)?;
+    let name = own_name(&config)?;
+    let hub = Hub::share(&config, &name, &points, copies, clock)?;
+    former::drop_deleted_points(&mut hub.lock(), &*disk, &name);
 
-    let (address, (acceptor, connector)) = (config.address(), tls.unzip());
+    let address = config.address();
     let listener = TcpListener::bind(address).await;
     let listener = listener.with_context(|| format!("can't listen on {address}"))?;
-    let acceptor = acceptor.filter(|_| config.listens_with_tls());
+    let acceptor = tls.clone().filter(|_| config.listens_with_tls());
     tracing::info!(address = %listener.local_addr()?, tls = acceptor.is_some(), "listening");
     if let Some(address) = config.metrics {
         tasks::health::serve(hub.clone(), address).await?;
@@ -106,13 +110,7 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
             .copied()
             .filter(|it| config.source_of(*it) == Some(place));
         let (own, hub, config) = (own.collect(), hub.clone(), config.clone());
-        tasks.spawn(tasks::sources::poll(
-            hub,
-            config,
-            source,
-            own,
-            connector.clone(),
-        ));
+        tasks.spawn(tasks::sources::poll(hub, config, source, own, tls.clone()));
     }
     tasks.spawn(async move {
         loop {

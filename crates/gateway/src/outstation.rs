@@ -223,6 +223,10 @@ impl Application for Outstation {
         Ok(())
     }
 
+    fn hear(&mut self, _: bool, now: Instant) {
+        self.hub.lock().master_heard_at = Some(now);
+    }
+
     fn give(&mut self, now: Instant) -> Option<Asdu> {
         let hub = self.hub.clone();
         let mut hub = hub.lock();

@@ -6,18 +6,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use disk::RealDisk;
 use grid::Problems;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Config;
 use crate::config::Tls;
 use crate::points::{self, Extra, Points};
 use crate::sites::{self, Sites};
 use crate::tasks::areas::Route;
+use crate::tls::Handshake;
 
 pub struct Setup {
     pub points: Points,
     pub routes: BTreeMap<String, Arc<Route>>,
-    pub tls: Option<(TlsAcceptor, TlsConnector)>,
+    pub tls: Option<Handshake>,
     /// What concerns only some areas or rows, and may come of a change in an area's files.
     pub problems: Vec<String>,
 }

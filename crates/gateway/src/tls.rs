@@ -11,6 +11,37 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::config::Tls;
+use crate::revoked::Revoked;
+use crate::wire::Stream;
+
+/// Either end's handshake.
+#[derive(Clone)]
+pub struct Handshake {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+    revoked: Arc<Revoked>,
+}
+
+impl Handshake {
+    pub async fn accept(&self, socket: impl Stream + 'static) -> Result<Box<dyn Stream>> {
+        let stream = self.acceptor.accept(socket).await?;
+        self.revoked.check(stream.get_ref().1)?;
+        Ok(Box::new(stream))
+    }
+
+    pub async fn connect(
+        &self,
+        name: &str,
+        socket: impl Stream + 'static,
+    ) -> Result<Box<dyn Stream>> {
+        let stream = self
+            .connector
+            .connect(name.to_owned().try_into()?, socket)
+            .await?;
+        self.revoked.check(stream.get_ref().1)?;
+        Ok(Box::new(stream))
+    }
+}
 
 fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let read = || {
@@ -22,7 +53,7 @@ fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
 }
 
 impl Tls {
-    pub(crate) fn load(&self) -> Result<(TlsAcceptor, TlsConnector)> {
+    pub(crate) fn load(&self) -> Result<Handshake> {
         let about_key = || self.key.display().to_string();
         let chain = certificates(&self.certificate)?;
         let key = PrivateKeyDer::from_pem_file(&self.key).with_context(about_key)?;
@@ -41,7 +72,13 @@ impl Tls {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        Ok((Arc::new(server).into(), Arc::new(client).into()))
+        let revoked =
+            Revoked::read(&self.authority).with_context(|| self.authority.display().to_string())?;
+        Ok(Handshake {
+            acceptor: Arc::new(server).into(),
+            connector: Arc::new(client).into(),
+            revoked: revoked.into(),
+        })
     }
 }
 

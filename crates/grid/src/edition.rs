@@ -45,9 +45,21 @@ pub(crate) struct Meaning {
     pub indirect_limits: bool,
     /// That a column such as `p_max_percent` is refused as a slip.
     pub percent_slips: bool,
-    /// That no curve, compensation or switched shunt is dropped, and that each counts over its whole range.
+    /// That the outer bound keeps stated ratings where the set keeps cautious ones.
+    pub outer_ratings: bool,
+    /// That a fixed device's response counts over its profile's whole range.
     pub whole_ranges: bool,
-    /// That a curve in an unknown column, or in other units, is refused.
+    /// That rising loads and losses widen a regulator's steps.
+    pub rising_loads: bool,
+    /// That a listed regulator keeps its controller's band and compensation.
+    pub listed_controls: bool,
+    /// That one compensation is not the same on unlike transformers.
+    pub unlike_compensation: bool,
+    /// That a switched shunt within a substation counts.
+    pub substation_banks: bool,
+    /// That a curve in an unknown column is refused.
+    pub spare_curves: bool,
+    /// That a curve in other units is refused.
     pub curve_slips: bool,
     /// That loads and shunts widen the steps of a substation.
     pub loaded_steps: bool,
@@ -73,7 +85,13 @@ impl Edition {
             controls: fourth,
             indirect_limits: fourth,
             percent_slips: fourth,
+            outer_ratings: now,
             whole_ranges: now,
+            rising_loads: now,
+            listed_controls: now,
+            unlike_compensation: now,
+            substation_banks: now,
+            spare_curves: now,
             curve_slips: now,
             loaded_steps: now,
             least_outputs: now,
@@ -110,6 +128,8 @@ pub enum Validity {
     Understated,
     /// It holds only for the files as an earlier edition read them.
     Outdated,
+    /// The same, but the files are refused today, and an upgraded area still reads them so.
+    Waived,
     /// It holds only for the day that is stored with it, which nothing but its own word ties to the files.
     Untied,
 }
@@ -142,16 +162,25 @@ impl AreaFiles {
         edition: Edition,
         conditions: &Conditions,
     ) -> crate::Result<Day> {
+        self.read_like(proved, edition.meaning(), conditions)
+    }
+
+    fn read_like(
+        &self,
+        proved: &Day,
+        meaning: Meaning,
+        conditions: &Conditions,
+    ) -> crate::Result<Day> {
         let read = |erring_taps| {
             // An archived file's spare columns can't be renamed.
             let meaning = Meaning {
                 percent_slips: false,
                 erring_taps,
-                ..edition.meaning()
+                ..meaning
             };
             Area::parse_as(self, meaning)?.day(conditions)
         };
-        let mut day = read(edition.meaning().erring_taps)?;
+        let mut day = read(meaning.erring_taps)?;
         if day.network.regulators != proved.network.regulators {
             day = read(false)?;
         }
@@ -190,17 +219,17 @@ impl AreaFiles {
         if basis == Edition::Current.into() {
             return Ok((proved, Validity::Current));
         }
-        let read_as = |edition| self.day_like(&then, edition, conditions);
-        let was_meant = || {
-            read_as(Edition::Fourth)
-                .is_ok_and(|it| it.asks_no_more_than(&then) || prove(&it).is_ok())
+        let read_as = |meaning| self.read_like(&then, meaning, conditions);
+        let was_meant = |meaning| {
+            read_as(meaning).is_ok_and(|it| it.asks_no_more_than(&then) || prove(&it).is_ok())
         };
         let lapsed = || match basis {
             Basis::Reading(edition) if self.are_newer_than(edition) => Validity::Untied,
-            Basis::Day(_) if !was_meant() => Validity::Untied,
+            Basis::Day(_) if Area::waived_meaning(self).is_some_and(was_meant) => Validity::Waived,
+            Basis::Day(_) if !was_meant(Edition::Fourth.meaning()) => Validity::Untied,
             _ => Validity::Outdated,
         };
-        let Ok(now) = read_as(Edition::Current) else {
+        let Ok(now) = read_as(Meaning::default()) else {
             return Ok((proved, lapsed()));
         };
         if basis == Edition::First.into() && now.has_firm_power_below_a_least() {
@@ -300,7 +329,7 @@ impl Validity {
                 "it holds only for the day in its evidence, and not for the files as they are read today. \
                  Nothing else shows that they ever meant that day: validate and summarize the area again",
             ),
-            Self::Outdated => Some(
+            Self::Outdated | Self::Waived => Some(
                 "it holds for the files as an earlier release read them, which passed over something \
                  that now counts: validate and summarize the area again before relying on it",
             ),

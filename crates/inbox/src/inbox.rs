@@ -254,6 +254,10 @@ impl<R: Reader> Inbox<R> {
         if let Some(cause) = new.refused.get(name) {
             return Err(cause.clone());
         }
+        if let (Ok(value), Ok(previous)) = (&new.value, &old.value) {
+            (self.reader.admit_sent(value, previous))
+                .map_err(|cause| format!("{name}: {cause}"))?;
+        }
         if !is_awaited() {
             return Err("its sender has hung up".into());
         }

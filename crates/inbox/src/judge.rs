@@ -64,14 +64,19 @@ pub fn accept<R: Reader>(
     masks.sort_by_key(|mask| mask.count_ones());
     let mut causes = BTreeMap::<u32, String>::new();
     for mask in masks {
-        let mut files = found.files.clone();
+        let (mut files, mut refused) = (found.files.clone(), Files::new());
         for name in left_out(mask).map(|bit| changed[bit]) {
-            files.remove(name);
+            refused.extend(files.remove_entry(name));
             files.extend(before.get(name).map(|file| (name.clone(), file.clone())));
         }
         let value = match &old.value {
             Ok(value) if files == old.files => Ok(value.clone()),
-            _ => judge(reader, &files, old).map(Into::into),
+            _ => judge(reader, &files, old).and_then(|value| {
+                if let Ok(previous) = &old.value {
+                    reader.admit_without(&refused, &value, previous)?;
+                }
+                Ok(value.into())
+            }),
         };
         match value {
             Err(cause) => drop(causes.insert(mask, cause)),

@@ -113,6 +113,21 @@ pub trait Reader: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Judges a set that would enter without the `refused` files, though a part of it may be meant for those.
+    fn admit_without(
+        &self,
+        _refused: &Files,
+        _value: &Self::Value,
+        _previous: &Self::Value,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Judges a sent file further, since its sender can be told of what one in the folder must be let in to show.
+    fn admit_sent(&self, _value: &Self::Value, _previous: &Self::Value) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Is told how the folder's files came, before they are judged.
     fn arrived(&self, _arrivals: &Arrivals) {}
 

@@ -2,8 +2,10 @@
 
 Its name is its host's and its state folder's, so a new host name, as of a container, should do the same.
 The network file has the branch open, and the point last said closed. `--control` doesn't move the folder.
+With `--deleted` the row goes, where it otherwise gets a `used` of 0.
 """
 
+import sys
 import time
 
 from harness.room import NETWORK, Gateway, Room
@@ -20,6 +22,7 @@ def check():
     points, config = TOP / "gateway/points.csv", TOP / "gateway/config.toml"
     lines = points.read_text().splitlines()
     lines = [it.rsplit(",", 1)[0] + ",0" if ",breaker," in it else it for it in lines]
+    lines = [it for it in lines if ",breaker," not in it or "--deleted" not in sys.argv]
     points.write_text("\n".join([*lines, ""]))
     if not CONTROL:
         room.state("gateway").rename(TOP / "gateway/moved")

@@ -9,11 +9,11 @@ use protocol::Room;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 
 use crate::Config;
 use crate::hub::Shared;
 use crate::outstation::Outstation;
+use crate::tls::Handshake;
 use crate::wire::asdu::Asdu;
 use crate::wire::{Application, Link, Side, Stream, converse, tuned};
 
@@ -25,7 +25,7 @@ pub async fn serve(
     hub: Shared,
     config: Arc<Config>,
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Handshake>,
 ) -> Infallible {
     let room = Room::with_share(FILE_SHARE, MOST_CONNECTIONS).sparing_busy();
     loop {
@@ -57,7 +57,7 @@ pub async fn serve(
 async fn admit(
     socket: TcpStream,
     config: &Config,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Handshake>,
 ) -> Result<Box<dyn Stream>> {
     let (masters, peer) = (&config.masters, socket.peer_addr()?.ip().to_canonical());
     ensure!(
@@ -72,12 +72,7 @@ async fn admit(
         Duration::from_secs(config.link.t0_s.into()),
         tls.accept(socket),
     );
-    Ok(Box::new(
-        handshake
-            .await
-            .ok()
-            .context("it didn't finish its handshake within t0")??,
-    ))
+    (handshake.await.ok()).context("it didn't finish its handshake within t0")?
 }
 
 /// Sets up a station only for a peer that starts data transfer, so any other costs next to nothing, and
@@ -87,6 +82,13 @@ struct OnceStarted<F>(Option<Outstation>, F);
 impl<F: Fn(Instant) -> Outstation> Application for OnceStarted<F> {
     fn start(&mut self) {
         self.0 = None;
+    }
+
+    fn hear(&mut self, is_stopped: bool, now: Instant) {
+        match is_stopped {
+            true => self.0 = None,
+            false => self.0.get_or_insert_with(|| self.1(now)).hear(false, now),
+        }
     }
 
     fn take(&mut self, message: Asdu, now: Instant) -> Result<()> {

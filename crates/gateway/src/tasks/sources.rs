@@ -8,13 +8,13 @@ use anyhow::{Context, Result};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsConnector;
 
 use super::Failure;
 use crate::Config;
 use crate::config::Source;
 use crate::hub::Shared;
 use crate::poller::Poller;
+use crate::tls::Handshake;
 use crate::wire::{Link, Side, Stream, converse, tuned};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ pub async fn poll(
     config: Arc<Config>,
     source: Source,
     stations: Vec<u16>,
-    tls: Option<TlsConnector>,
+    tls: Option<Handshake>,
 ) -> Infallible {
     let [t0, every] =
         [config.link.t0_s, config.interrogate_every_s].map(|it| Duration::from_secs(it.into()));
@@ -54,7 +54,7 @@ pub async fn poll(
 async fn connect(
     address: &str,
     source: &Source,
-    tls: Option<&TlsConnector>,
+    tls: Option<&Handshake>,
 ) -> Result<Box<dyn Stream>> {
     let socket = tuned(TcpStream::connect(address).await?)?;
     let Some(tls) = tls.filter(|_| source.plain != Some(true)) else {
@@ -65,7 +65,5 @@ async fn connect(
         .name
         .as_deref()
         .unwrap_or(host.trim_matches(['[', ']']));
-    Ok(Box::new(
-        tls.connect(name.to_owned().try_into()?, socket).await?,
-    ))
+    tls.connect(name, socket).await
 }

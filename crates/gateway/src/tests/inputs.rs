@@ -359,3 +359,28 @@ fn a_setpoint_is_invalid_while_any_device_has_no_row() {
         assert_eq!(rig.has_outputs(), count == DEVICES, "{count}");
     }
 }
+
+#[test]
+fn a_meter_counts_with_no_summer_bit_in_the_hour_that_comes_twice_and_in_an_answer_with_a_bad_tag()
+{
+    let (zone, now) = (
+        TimeZone::get("Europe/Berlin").unwrap(),
+        "2027-10-31T00:30:00Z".parse().unwrap(),
+    );
+    let rules = crate::gauge::Rules {
+        zone,
+        max_age: SignedDuration::from_mins(5),
+    };
+    // The top bits of the hour and the minute.
+    for (flipped, is_asked) in [(3, false), (2, true)] {
+        let (rig, mut tag) = (Rig::new(), Tag::new(now, &rules.zone));
+        tag.0[flipped] ^= 0x80;
+        let object = Object {
+            tag: Some(tag),
+            ..rig.object(1, Value::Number(4.0), 0, 0)
+        };
+        let gauge = &mut rig.hub.lock().areas[0].courier.gauges[0];
+        gauge.take(object, is_asked, (rig.now, now), &rules);
+        assert_eq!(gauge.reading(now, &rules).map(|it| it.time), Ok(now));
+    }
+}

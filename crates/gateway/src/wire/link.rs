@@ -29,6 +29,8 @@ pub trait Application {
     fn give(&mut self, now: Instant) -> Option<Asdu>;
     /// The peer has sent STARTDT, after none or after a STOPDT.
     fn start(&mut self) {}
+    /// The peer has sent a frame of any kind, which may have stopped data transfer.
+    fn hear(&mut self, _is_stopped: bool, _now: Instant) {}
     /// An error ends the connection.
     fn check(&self) -> Result<()> {
         Ok(())
@@ -123,6 +125,7 @@ impl Link {
                 break;
             };
             self.take_frame(frame, application, now)?;
+            application.hear(self.transfer == Transfer::Stopped, now);
             (rest, self.heard_at) = (later, now);
         }
         self.input = rest.into();

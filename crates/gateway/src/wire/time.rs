@@ -31,6 +31,14 @@ impl Tag {
         ])
     }
 
+    /// The same as [`Self::time`], but in the first of an hour's two turns if the second comes after `latest`.
+    pub fn time_by(mut self, zone: &TimeZone, latest: Timestamp) -> Option<Timestamp> {
+        if self.time(zone)? > latest {
+            self.0[3] |= SUMMER;
+        }
+        self.time(zone)
+    }
+
     /// `None` if it is flagged invalid, or is no date.
     pub fn time(self, zone: &TimeZone) -> Option<Timestamp> {
         let [low, high, minute, hour, day, month, year] = self.0;

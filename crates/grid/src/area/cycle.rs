@@ -95,7 +95,7 @@ impl Area {
             profiles,
             wiring: wiring.digest,
         };
-        if self.circuit.meaning.whole_ranges {
+        if self.circuit.meaning.rising_loads {
             day = day.with_wider_steps(&wiring.strides)?;
         }
         Ok(day

@@ -71,7 +71,7 @@ pub(super) fn read(
         problems.keep(check_titles(&table, nodes.as_ref()));
         warnings.extend(table.doubtful_titles());
     }
-    if meaning.curve_slips && check_spelling(&table, meaning).is_ok() {
+    if meaning.spare_curves && check_spelling(&table, meaning).is_ok() {
         warnings.extend(problems.keep(super::spare::check(&table)).flatten());
     }
     let has_controls =

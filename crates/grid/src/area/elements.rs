@@ -171,15 +171,24 @@ impl Area {
 
     fn buses(&self) -> Buses {
         let circuit = &*self.circuit;
+        let mut loads = vec![0.0; circuit.nodes.len()];
+        for device in self.devices.iter().take(self.own_devices) {
+            loads[device.node] -= device.power.re;
+        }
         let buses = circuit.nodes.iter().enumerate().filter_map(|(at, it)| {
             let figures = vec![
                 it.bus.v_min,
                 it.bus.v_max,
                 f64::from(at == circuit.interface),
             ];
-            Some((it.number?, circuit.bus_names.get(&it.number?), figures))
+            Some((
+                it.number?,
+                circuit.bus_names.get(&it.number?),
+                figures,
+                loads[at],
+            ))
         });
-        Buses::new(buses, self.branches())
+        Buses::new(buses, self.branches(), 100.0)
     }
 
     /// Those whose id is an index or a row of a network file. Any other id is the operator's own, and can't move.

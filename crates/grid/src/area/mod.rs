@@ -10,6 +10,7 @@ mod shares;
 mod spare;
 mod supply;
 mod survey;
+mod waivers;
 mod wiring;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +23,8 @@ use serde::{Deserialize, Serialize};
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::{
-    Device, Edition, Error, Forecast, Kind, Meaning, PERIOD_HOURS, Problem, Result, limits,
-    matpower, pandapower, read_file,
+    Device, Error, Forecast, Kind, Meaning, PERIOD_HOURS, Problem, Result, limits, matpower,
+    pandapower, read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
 pub(crate) use devices::{CONTROL_COLUMNS, RARE_COLUMNS as RARE_DEVICE_COLUMNS, SHARE_COLUMNS};
@@ -111,7 +112,7 @@ pub struct Area {
     pub forecast: Forecast,
     /// What was accepted, but may not be what the operator meant.
     pub warnings: Vec<Problem>,
-    /// Why its files are refused today, if [`Self::parse_in_force`] has read them as 0.4.0 did.
+    /// Why its files are refused today, if [`Self::parse_in_force`] has waived that.
     pub misread: Option<Error>,
     /// How many of the devices are the network file's.
     own_devices: usize,
@@ -165,47 +166,6 @@ impl Area {
     /// Validates the files, and reports every problem at once.
     pub fn parse(files: &AreaFiles) -> Result<Self> {
         Self::parse_as(files, Meaning::default())
-    }
-
-    /// For files that may have been in force before an upgrade, which must not stop their area. If only
-    /// 0.4.0 gave them a day, they keep that meaning, and [`Self::misread`] says what it passes over.
-    pub fn parse_in_force(files: &AreaFiles) -> Result<Self> {
-        let refusal = |area: &Result<Self>| match area {
-            Ok(it) => it
-                .day(&Conditions::new(
-                    it.forecast.start,
-                    it.forecast.periods.min(limits::PERIODS),
-                ))
-                .err(),
-            Err(error) => Some(error.clone()),
-        };
-        let area = Self::parse(files);
-        let Some(mut cause) = refusal(&area) else {
-            return area;
-        };
-        let earlier = Self::parse_as(files, Edition::Fourth.meaning());
-        if refusal(&earlier).is_some() {
-            return area;
-        }
-        // One fault hides those that are looked for after it.
-        let mut meaning = Meaning::default();
-        let waivers: [fn(&mut Meaning); 3] = [
-            |it| it.curve_slips = false,
-            |it| it.loaded_steps = false,
-            |it| it.least_outputs = false,
-        ];
-        for waive in waivers {
-            waive(&mut meaning);
-            let Some(mut hidden) = refusal(&Self::parse_as(files, meaning)) else {
-                break;
-            };
-            hidden.problems.retain(|it| !cause.problems.contains(it));
-            cause.problems.extend(hidden.problems);
-        }
-        earlier.map(|it| Self {
-            misread: Some(cause),
-            ..it
-        })
     }
 
     pub(crate) fn parse_as(files: &AreaFiles, meaning: Meaning) -> Result<Self> {

@@ -136,10 +136,10 @@ impl Controller {
             hold.tuning += &it.tuning;
         }
         // Unlike transformers in parallel carry unlike loads, and each gets a setpoint from its own.
-        if self.holds.len() == 1 || meaning.whole_ranges {
+        if self.holds.len() == 1 || meaning.unlike_compensation {
             hold.tuning += &format!("{:.9}", link.branch.impedance);
         }
-        if meaning.whole_ranges && hold.tuning.contains("loading_percent") {
+        if meaning.unlike_compensation && hold.tuning.contains("loading_percent") {
             hold.tuning += &format!("{:.9?}", link.branch.limits);
         }
         hold

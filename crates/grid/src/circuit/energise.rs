@@ -159,7 +159,7 @@ impl Circuit {
             .zip(chains.outer_limits.clone())
         {
             if let [Some(from), Some(to)] = [positions[branch.from], positions[branch.to]] {
-                let limits = if self.meaning.whole_ranges {
+                let limits = if self.meaning.outer_ratings {
                     outer
                 } else {
                     branch.limits

@@ -102,7 +102,7 @@ impl Link {
             })
             .ok_or("nothing gives the voltage that it holds: list it in regulators")?;
         let mut shift = stated.map_or(self.hold.shift, |_| [0.0; 2]);
-        let is_controlled = meaning.whole_ranges && matches!(self.drive, Drive::Controlled(_));
+        let is_controlled = meaning.listed_controls && matches!(self.drive, Drive::Controlled(_));
         if let (Some(_), Some(own), true) = (stated, self.hold.voltages, is_controlled) {
             // The narrower band hunts more, so it is taken to move over both.
             let low = band[0].min(own[0] + self.hold.shift[0]);

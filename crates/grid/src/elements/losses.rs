@@ -38,15 +38,23 @@ pub(crate) fn lost_limits(
 /// Each with the place of its element.
 type Ratings = Vec<(f32, usize)>;
 
+/// A table, and whether it is of couplers.
+type Kind<'a> = (&'a str, bool);
+
 impl Elements {
     /// Each set of twins, with their ratings from the highest down. None counts as the highest.
-    fn ratings(&self, renumbering: &Renumbering) -> HashMap<(&str, Vec<u64>), Ratings> {
+    fn ratings(
+        &self,
+        renumbering: &Renumbering,
+        parts_couplers: bool,
+    ) -> HashMap<(Kind<'_>, Vec<u64>), Ratings> {
         let mut sets = HashMap::<_, Vec<_>>::new();
         for (at, it) in self.all.iter().enumerate() {
             let numbers = it.buses.iter().map(|it| renumbering.number(*it));
             let mut buses = numbers.collect::<Option<Vec<_>>>().unwrap_or_default();
             buses.sort_unstable();
-            let set = sets.entry((it.table(), buses)).or_default();
+            let kind = (it.table(), parts_couplers && it.figures[..2] == [0.0; 2]);
+            let set = sets.entry((kind, buses)).or_default();
             set.push((rating(it), at));
         }
         for set in sets.values_mut() {
@@ -56,9 +64,11 @@ impl Elements {
     }
 
     pub(crate) fn lost_ratings(&self, earlier: &Self, renumbering: &Renumbering) -> Vec<String> {
+        // An export that splits busbars numbers them afresh, and its new couplers are no line's heirs.
+        let is_renumbered = !renumbering.is_empty();
         let (then, now) = (
-            earlier.ratings(renumbering),
-            self.ratings(&Renumbering::default()),
+            earlier.ratings(renumbering, is_renumbered),
+            self.ratings(&Renumbering::default(), is_renumbered),
         );
         // Some buses may not have been found again, so those of a table that went are matched with those that came.
         let mut strays = HashMap::<_, [Ratings; 2]>::new();

@@ -16,6 +16,9 @@ const REACH: usize = 4;
 /// A station may number this many busbars in a row.
 const MOST_BUSBARS: usize = 6;
 
+/// A branch with less impedance than this, in pu of 100 MVA, may be a coupler.
+const COUPLER: f32 = 1e-3;
+
 /// One file's buses.
 pub(crate) struct Buses {
     all: Vec<Bus>,
@@ -27,6 +30,8 @@ struct Bus {
     name: String,
     /// A hash of its own figures.
     figures: u64,
+    /// Any new file may change it, so it only decides between busbars.
+    load: f64,
     ways: Vec<Way>,
 }
 
@@ -35,6 +40,7 @@ struct Way {
     to: usize,
     /// Hashes of all its figures, and of its impedance alone.
     figures: [u64; 2],
+    is_coupler: bool,
 }
 
 fn hash(value: impl Hash) -> u64 {
@@ -67,12 +73,14 @@ fn pairs([then, now]: [BTreeMap<u64, usize>; 2]) -> Vec<(usize, usize)> {
 }
 
 impl Buses {
-    /// Takes each one's number, name and own figures.
+    /// Takes each one's number, name, own figures and load, and what turns the branches' impedances into pu of 100 MVA.
     pub fn new<'a>(
-        buses: impl Iterator<Item = (u64, Option<&'a String>, Vec<f64>)>,
+        buses: impl Iterator<Item = (u64, Option<&'a String>, Vec<f64>, f64)>,
         branches: &Elements,
+        to_pu: f64,
     ) -> Self {
-        let mut all = Vec::from_iter(buses.map(|(number, name, figures)| Bus {
+        let mut all = Vec::from_iter(buses.map(|(number, name, figures, load)| Bus {
+            load,
             number,
             name: name.map_or("", |it| it.trim()).to_owned(),
             figures: hash_figures(&Vec::from_iter(figures.iter().map(|&it| it as f32))),
@@ -83,10 +91,16 @@ impl Buses {
             // A winding has one bus, since its star point has no number.
             let ends = [branch.buses.first(), branch.buses.last()].map(|it| places.get(it?));
             let figures = [&branch.figures[..], &branch.figures[..2]].map(hash_figures);
+            let is_coupler = branch.figures[0].hypot(branch.figures[1]) * (to_pu as f32) < COUPLER
+                && !branch.table().starts_with("trafo");
             if let [Some(&from), Some(&to)] = ends {
                 for [from, to] in [[from, to], [to, from]] {
                     let bus: &mut Bus = &mut all[from];
-                    bus.ways.push(Way { to, figures });
+                    bus.ways.push(Way {
+                        to,
+                        figures,
+                        is_coupler,
+                    });
                 }
             }
         }
@@ -193,7 +207,26 @@ impl Matching<'_> {
     }
 
     fn has_moves(&self) -> bool {
-        (0..self.went.len()).any(|old| self.went[old].is_some() && self.went[old] != self.heir(old))
+        (0..self.went.len()).any(|old| {
+            self.went[old].is_some()
+                && self.went[old] != self.heir(old)
+                && !self.has_traded_branches(old)
+        })
+    }
+
+    /// Whether a bus seems to have moved only since its branches went to the next busbar, as its load shows.
+    fn has_traded_branches(&self, old: usize) -> bool {
+        let (Some(heir), Some(went)) = (self.heir(old), self.went[old]) else {
+            return false;
+        };
+        let (bus, stayed, moved) = (
+            &self.then.all[old],
+            &self.now.all[heir],
+            &self.now.all[went],
+        );
+        bus.name == stayed.name
+            && (stayed.load - bus.load).abs() < (moved.load - bus.load).abs()
+            && stayed.ways.iter().any(|it| it.to == went && it.is_coupler)
     }
 
     /// Matches the buses that are just as they were. Gives those that have only gained branches, with their heirs.

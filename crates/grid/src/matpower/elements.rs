@@ -1,6 +1,6 @@
 //! A case's rows, as live inputs name them and as the next case must keep them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Branch, BusKind, Case};
 use crate::elements::{BusLimits, Buses, Element, Label, lost_limits, site};
@@ -71,11 +71,9 @@ impl Case {
     pub fn lost_limits(&self, earlier: &Self) -> Option<String> {
         let [then, now] = [earlier, self].map(|it| it.elements(Part::Branches));
         let renumbering = self.renumbering(earlier);
-        let mut lost = lost_limits(
-            (&then, earlier.bus_limits()),
-            (&now, self.bus_limits()),
-            &renumbering,
-        );
+        let (mut limits, inner) = (self.bus_limits(), self.inner_points());
+        limits.retain(|it, _| !inner.contains(it));
+        let mut lost = lost_limits((&then, earlier.bus_limits()), (&now, limits), &renumbering);
         if lost.is_empty() {
             let emergency = self
                 .emergency_ratings()
@@ -114,9 +112,10 @@ impl Case {
                     it.id,
                     case.bus_names.get(at),
                     vec![it.base_kv, it.v_min, it.v_max, generators[at]],
+                    it.load.re,
                 )
             });
-            Buses::new(buses, &case.elements(Part::Branches))
+            Buses::new(buses, &case.elements(Part::Branches), 100.0 / case.base_mva)
         });
         Renumbering::between(&then, &now)
     }
@@ -125,7 +124,7 @@ impl Case {
         let element = |it: &Branch| {
             let buses = [it.from, it.to].map(|it| self.buses[it].id);
             let rating = it.rate_c_mva.unwrap_or(it.limit_mva());
-            Element::new(Label::default(), buses, &[]).rated(rating)
+            Element::new(Label::default(), buses, &[it.impedance.re, it.impedance.im]).rated(rating)
         };
         Elements::new("branch", self.branches.iter().map(element))
     }
@@ -167,6 +166,22 @@ impl Case {
             add(Part::DcLines, &it.buses, it.in_service, limits.collect());
         }
         sites
+    }
+
+    /// Such as a star point: it has no load and states the widest limits, and all its terminals have real ones.
+    fn inner_points(&self) -> BTreeSet<u64> {
+        let limits = |at: usize| [self.buses[at].v_min, self.buses[at].v_max];
+        let is_bare =
+            |at: &usize| limits(*at) == limits::VOLTAGE && self.buses[*at].load.norm() == 0.0;
+        let mut inner = BTreeSet::from_iter((0..self.buses.len()).filter(is_bare));
+        for it in &self.branches {
+            for [own, other] in [[it.from, it.to], [it.to, it.from]] {
+                if limits::are_real(limits(other)) != [true; 2] {
+                    inner.remove(&own);
+                }
+            }
+        }
+        inner.into_iter().map(|at| self.buses[at].id).collect()
     }
 
     fn bus_limits(&self) -> BusLimits {

@@ -13,7 +13,7 @@ use crate::{Result, limits};
 
 /// The tables whose power a time series may drive.
 pub(super) const DRIVEN: [&str; 3] = ["load", "sgen", "storage"];
-const SIMBENCH: &str = "profiles";
+pub(super) const SIMBENCH: &str = "profiles";
 const FIGURES: [&str; 3] = ["p_mw", "q_mvar", "scaling"];
 
 /// A frame, and one of its columns.

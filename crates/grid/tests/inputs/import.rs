@@ -493,3 +493,51 @@ fn an_offered_plant_with_a_capability_curve_is_refused() {
             .contains("curve")
     );
 }
+
+#[test]
+fn a_column_of_times_is_utc_however_it_is_written_or_else_is_refused() {
+    let start = |name: &str, [first, second]: [Value; 2], index: &Value| {
+        let series = frame(
+            json!([name, 7]),
+            index.clone(),
+            json!([[first, 1], [second, 2]]),
+        );
+        let day = imported(
+            &plain(),
+            &controlled(town(), ["load", "p_mw"], json!(0), &series),
+        );
+        day.map(|it| (it.start.to_string(), it.periods))
+            .map_err(|it| it.to_string())
+    };
+    let (counted, noon) = (json!([0, 1]), Ok(("2027-06-01T12:00:00Z".into(), 8)));
+    let hours = |form: &str, first: u8| {
+        [first, first + 1].map(|it| json!(form.replace("HH", &it.to_string())))
+    };
+    for (name, cells) in [
+        ("time", hours("01.06.2027 HH:00", 12)),
+        ("time", hours("01.06.2027 HH:00:00", 12)),
+        ("Time", hours("2027-06-01 HH:00", 12)),
+        ("timestamp", [json!(1_811_851_200), json!(1_811_854_800)]),
+    ] {
+        assert_eq!(start(name, cells, &counted), noon);
+    }
+    let local = hours("2027-06-01 HH:00", 14);
+    assert_eq!(
+        start(
+            "time",
+            local.clone(),
+            &json!(hours("2027-06-01THH:00Z", 12))
+        ),
+        noon
+    );
+    assert!(
+        start("time", local, &json!(hours("2027-06-01 HH:00", 12)))
+            .unwrap_err()
+            .contains("disagree")
+    );
+    assert!(
+        start("time", hours("6/1/27 HH:00", 12), &counted)
+            .unwrap_err()
+            .contains("6/1/27")
+    );
+}

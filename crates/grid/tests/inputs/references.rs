@@ -357,3 +357,15 @@ fn a_limit_follows_its_branch_or_bus_to_another_number() {
     let hidden = lost("mpc.branch(2, 6) = 9; mpc.branch(3, 6) = 0;");
     assert!(hidden.is_some_and(|it| it.ends_with("ratings: bus:2-3")));
 }
+
+#[test]
+fn a_point_inside_equipment_needs_no_voltage_limit_of_its_own() {
+    let lost = |buses: &str| {
+        let code = format!(
+            "mpc.bus({buses}, 3:4) = 0; mpc.bus({buses}, 12) = 1.5; mpc.bus({buses}, 13) = 0.5;"
+        );
+        case(&code).lost_limits(&case(""))
+    };
+    assert_eq!(lost("3"), None);
+    assert!(lost("2:4").is_some());
+}

@@ -89,7 +89,7 @@ fn files_that_are_newly_refused_stay_in_force_with_a_doubt_and_keep_their_proofs
         assert_eq!(area.doubts(&periods).unwrap()[0].0, Doubt::Misread);
         let stored = Basis::Day(area.day(&periods).unwrap().stored());
         let proved = (sample.files()).prove_stored(stored, &periods, |_| Ok::<_, Error>(()));
-        assert_eq!(proved, Ok(((), Validity::Outdated)));
+        assert_eq!(proved, Ok(((), Validity::Waived)));
     }
     assert_eq!(
         Area::parse_in_force(&sample().files()).unwrap().misread,
@@ -313,5 +313,28 @@ fn a_forecast_on_another_scale_than_the_imported_one_is_refused() {
     assert_eq!(
         area.day(&all_periods(&area)).unwrap().period(0).p_max,
         [1.0]
+    );
+}
+
+#[test]
+fn a_fault_that_is_waived_neither_changes_the_rest_of_the_model_nor_hides_another() {
+    let in_force = |sample| {
+        let files = listing(sample, &with_column("cos_phi", "0.95").devices).files();
+        Area::parse_in_force(&files).unwrap()
+    };
+    let net = compensated(with_inner(&[6.0], &json!({})), json!(2));
+    let area = in_force(
+        banded(&net).setting("regulators = [{ branch = 'trafo:2', voltage_pu = [1, 1.04] }]"),
+    );
+    let day = area.day(&all_periods(&area)).unwrap();
+    assert!(day.network.regulators[0].band[1] > 1.069);
+
+    let coupler = json!({"bus": 1, "element": 2, "et": "b", "closed": true});
+    let unlike = compensated(town().add("switch", coupler), json!([0, 1]));
+    let both = in_force(unlike.area().setting("interface_voltage_pu = [0.97, 1.08]"));
+    let faults = both.misread.unwrap().to_string();
+    assert!(
+        faults.contains("cos_phi") && faults.contains("run apart"),
+        "{faults}"
     );
 }

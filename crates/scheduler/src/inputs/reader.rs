@@ -135,6 +135,22 @@ impl Reader for InputReader {
         }
     }
 
+    fn admit_without(
+        &self,
+        refused: &Files,
+        inputs: &Inputs,
+        before: &Inputs,
+    ) -> Result<(), String> {
+        let list = refused
+            .get(CASE)
+            .and_then(|it| inputs.list_meant_for(&it.bytes, before));
+        list.map_or(Ok(()), |it| {
+            Err(format!(
+                "{it}: it has the numbers of the {CASE} that is refused, and waits for that"
+            ))
+        })
+    }
+
     fn parse(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {
         let new = (files.iter())
             .filter(|(name, file)| previous.and_then(|it| it.0.get(*name)) != Some(file));

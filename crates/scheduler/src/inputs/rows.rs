@@ -113,3 +113,20 @@ pub fn check_kept(
     }
     Ok(())
 }
+
+/// Whether a list has dropped an element for another, whose reference means the first in the `next` case.
+pub fn follows(
+    (before, catalogue): (Vec<Mention>, &Catalogue),
+    mentions: Vec<Mention>,
+    (next, renumbering): (&Catalogue, &Renumbering),
+) -> bool {
+    let key = |it: &Mention| (it.named.part, it.named.row);
+    let [then, now] = [&before, &mentions].map(|it| HashSet::<_>::from_iter(it.iter().map(key)));
+    let added = mentions.iter().filter(|it| !then.contains(&key(it)));
+    let in_next = |it: &Named| Some((it.part, next.of(it.part).row(&it.reference).ok()? - 1));
+    let added = HashSet::<_>::from_iter(added.filter_map(|it| in_next(it.named)));
+    then.difference(&now).any(|&(part, row)| {
+        let meant = renumbering.apply(&catalogue.of(part).identity(row + 1));
+        (meant.and_then(|it| next.of(part).find(&it))).is_some_and(|it| added.contains(&(part, it)))
+    })
+}

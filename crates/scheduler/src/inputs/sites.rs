@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use grid::Renumbering;
+use grid::matpower::Case;
 
-use super::{INTERFACES, Inputs, LOADS};
+use super::rows::{self, Catalogue};
+use super::{CASE, INTERFACES, Inputs, LISTS, LOADS};
 
 /// What `interfaces.csv` and `loads.csv` say, by bus number.
 #[derive(Clone, Default)]
@@ -36,6 +38,37 @@ impl Inputs {
             left.profiles = then.profiles;
         }
         left
+    }
+
+    /// Names a list that has changed since `before` to follow its buses or elements into another `case`.
+    pub(super) fn list_meant_for(&self, case: &[u8], before: &Self) -> Option<&'static str> {
+        let case = Case::parse(CASE, case).ok()?;
+        let renumbering = case.renumbering(before.grid.case());
+        let follows =
+            |old: u64, new: u64| old != new && renumbering.number(old).is_none_or(|it| it == new);
+        let (then, now) = (before.sites(), self.sites());
+        if (then.areas.iter())
+            .any(|(area, &old)| now.areas.get(area).is_some_and(|&new| follows(old, new)))
+        {
+            return Some(INTERFACES);
+        }
+        let has_followed = |(&old, profile): (&u64, &String)| {
+            renumbering.number(old).is_some_and(|new| {
+                now.profiles.get(&new) == Some(profile) && then.profiles.get(&new) != Some(profile)
+            })
+        };
+        if then.profiles.iter().any(has_followed) {
+            return Some(LOADS);
+        }
+        let next = Catalogue::new(&case);
+        let mut lists = LISTS.into_iter().map(|it| it.0);
+        lists.find(|it| {
+            rows::follows(
+                before.mentions(it),
+                self.mentions(it).0,
+                (&next, &renumbering),
+            )
+        })
     }
 
     /// Refuses an area or a profile that has kept a number which is another bus's now.

@@ -245,3 +245,18 @@ fn a_reading_above_the_header_is_refused_unless_it_is_in_force() {
         (Ok(()), 1)
     );
 }
+
+#[test]
+fn a_list_that_follows_a_refused_case_waits_for_it_and_no_other_does() {
+    let weak = |branch: &str, mva| branch.replace("0.1 0 90", &format!("0.3 0 {mva}"));
+    let first = files(&[&weak(TO_TWO, 60), TO_THREE], "a,2", "branch,bus:1-2,,");
+    let old = inbox::Snapshot::of(first.clone(), reader().parse(&first, None).map(Into::into));
+    for (area, outages, waiting) in [
+        ("a,3", "branch,bus:1-3,,", &[INTERFACES, OUTAGES, CASE][..]),
+        ("a,1", "branch,bus:1-2,,\ngenerator,1,,", &[CASE]),
+    ] {
+        let next = files(&[&weak(TO_THREE, 0), TO_TWO], area, outages);
+        let refused = inbox::accept(&reader(), &next, &old).refused;
+        assert!(refused.keys().eq(waiting), "{refused:?}");
+    }
+}

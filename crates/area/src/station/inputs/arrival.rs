@@ -2,6 +2,7 @@
 //! registry says, so a file that fails them is judged again when that changes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use grid::{Forecast, PERIOD, Profile};
 use jiff::{Timestamp, TimestampRound, Unit};
@@ -11,6 +12,7 @@ use super::{FORECAST, Inputs, METER, Switch, TIE_SWITCHES};
 use crate::agent::Setting;
 use crate::station::clock::{Clock, Now};
 use crate::station::record::CLOCK_ERROR;
+use crate::station::telecontrol::PointId;
 
 /// What an exchange schedules, unless the registry says otherwise.
 const USUAL_PERIODS: usize = 96;
@@ -28,6 +30,10 @@ pub struct Horizon {
     is_timed: bool,
     /// The start and the periods of the latest cycle heard of.
     pub cycle: Option<(Timestamp, usize)>,
+    /// Those that gateways read.
+    pub points: Arc<[PointId]>,
+    /// Whether the area holds for one of those or a tie, which a file that moves it back may mend.
+    pub has_moved_reference: bool,
     /// The two areas that can feed each tie, in order of name.
     neighbours: BTreeMap<String, [String; 2]>,
 }

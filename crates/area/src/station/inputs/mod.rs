@@ -186,6 +186,14 @@ impl inbox::Reader for Reader {
         }
     }
 
+    fn admit_sent(&self, inputs: &Inputs, previous: &Inputs) -> std::result::Result<(), String> {
+        let horizon = self.horizon.borrow().clone();
+        if horizon.has_moved_reference {
+            return Ok(());
+        }
+        succession::admit_outer_references(&self.ties, &horizon.points, inputs, previous)
+    }
+
     fn parse(
         &self,
         files: &Files,

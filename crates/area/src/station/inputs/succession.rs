@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use grid::{Area, Conditions, Reference, Standing};
+use grid::{Area, Conditions, Elements, Reference, Standing};
 use inbox::Files;
 
 use super::{Inputs, SWITCHING, is_same};
+use crate::Tie;
+use crate::station::telecontrol::{PointId, PointKind};
 
 /// See [`Area::note_moves`]. A new network starts with none.
 pub(super) fn former_buses(
@@ -84,4 +86,48 @@ pub(super) fn admit_list(
     misread(inputs)
         .filter(|it| Some(it) != known.as_ref())
         .map_or(Ok(()), Err)
+}
+
+/// Refuses a model that would make the area hold, since a tie or a point would mean another element.
+pub(super) fn admit_outer_references(
+    ties: &[Tie],
+    points: &[PointId],
+    inputs: &Inputs,
+    previous: &Inputs,
+) -> Result<(), String> {
+    let (new, old) = (&inputs.area, &previous.area);
+    if Arc::ptr_eq(&new.devices, &old.devices) {
+        return Ok(());
+    }
+    let follow = new.follower(old);
+    let check = |[then, now]: [&Elements; 2], reference: &Reference| {
+        let Ok(mut meant) = then.row(reference).map(|it| then.identity(it)) else {
+            return Ok(());
+        };
+        follow.iter().for_each(|it| it(&mut meant));
+        now.check(reference, &meant).map(drop)
+    };
+    let branches = [old, new].map(|it| it.branches());
+    let devices = [old, new].map(|it| it.numbered_devices());
+    let ties = ties
+        .iter()
+        .map(|it| (format!("tie {}", it.tie), check(branches, &it.branch)));
+    let points = points.iter().map(|it| {
+        let verdict = match it.kind {
+            PointKind::Breaker => check(branches, &branches[0].reference_of(&it.name)),
+            PointKind::Outage if it.name.contains(':') => {
+                check(devices.each_ref(), &(*it.name).into())
+            }
+            _ => Ok(()),
+        };
+        (it.to_string(), verdict)
+    });
+    ties.chain(points).try_for_each(|(user, verdict)| {
+        verdict.map_err(|cause| {
+            format!(
+                "for {user}, {cause}. First give it a name that fits both files, or else put this one in the \
+                 folder, and the area holds until that is mended"
+            )
+        })
+    })
 }

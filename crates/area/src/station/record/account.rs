@@ -81,6 +81,14 @@ impl Account {
         last.map(|it| it.1.clone()).unwrap_or_default()
     }
 
+    /// Whether any store was to gain or lose in that time.
+    pub fn has_gains(&self, span: Range<Timestamp>) -> bool {
+        let mut within = self
+            .stretches()
+            .filter(|it| it.0.start < span.end && span.start < it.0.end);
+        within.any(|it| it.1.values().any(|gain| *gain != Gain::default()))
+    }
+
     /// Whether the rest of that period is booked with these.
     pub fn has(&self, start: Timestamp, from: Timestamp, gains: &Arc<Gains>) -> bool {
         let mut rest = self.stretches_of(start).filter(|it| it.0.end > from);

@@ -13,7 +13,7 @@ use crate::station::inputs::{Horizon, Revision, Switch};
 use crate::station::outputs::{Draft, Output, Writing, Written};
 use crate::station::record::{Entry, Orders, Proved, Record};
 use crate::station::search::{Checked, Decision, Search};
-use crate::station::telecontrol::Switchgear;
+use crate::station::telecontrol::{Masters, Switchgear};
 use crate::turns::Urgency;
 
 pub enum Event {
@@ -65,6 +65,7 @@ pub enum Event {
     Unused(&'static str, Option<String>),
     Quota(Timestamp, u64),
     Points(Arc<Switchgear>),
+    Masters(Masters),
 }
 
 pub enum Command {

@@ -10,6 +10,7 @@ mod course;
 mod dating;
 mod desk;
 mod device_ids;
+mod masters;
 mod messages;
 mod outlook;
 mod pins;
@@ -287,6 +288,7 @@ impl State {
             Event::Unused(file, Some(cause)) => drop(self.unused.insert(file, cause)),
             Event::Unused(file, None) => drop(self.unused.remove(file)),
             Event::Quota(start, used) => self.note(Entry::Quota(start, used)),
+            Event::Masters(masters) => self.take_masters(masters),
             Event::Points(told) => self.take_points(&told),
         }
     }

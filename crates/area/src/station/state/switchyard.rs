@@ -41,6 +41,7 @@ pub struct Switchyard {
     stores: BTreeMap<String, BTreeSet<String>>,
     /// How many entries the record had once it had the last move.
     noted: u64,
+    pub(super) masters: Option<super::masters::Contact>,
 }
 
 #[derive(Default, PartialEq)]
@@ -199,6 +200,7 @@ impl State {
 
     /// Follows the points, and the gateways' falling silent.
     pub(super) fn review_points(&mut self, is_tick: bool) {
+        self.review_masters();
         if is_tick {
             self.date_rows();
         }
@@ -207,6 +209,9 @@ impl State {
         *witnessed = self.record.points.last_move.max(*witnessed);
         yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
         let before = std::mem::replace(&mut yard.laid, self.record.points.clone());
+        if !Arc::ptr_eq(&before, &yard.laid) {
+            self.horizon.points = yard.laid.read().into_iter().cloned().collect();
+        }
         let is_due = is_tick && !before.states.is_empty() || !Arc::ptr_eq(&before, &yard.laid);
         if is_due && (self.filed()).is_some_and(|it| self.outcome(it) != self.switchyard.outcome) {
             self.revision = self.overlaid();
@@ -216,6 +221,8 @@ impl State {
             let of_tie = || (!self.awaits_switch(setting)).then(|| self.contradiction(setting))?;
             self.check_points().err().or_else(of_tie)
         });
+        self.horizon.has_moved_reference =
+            self.switchyard.outcome.doubt.is_some() || self.unused.contains_key(super::pins::MOVED);
         if doubt.as_ref() != self.unused.get(POINTS) {
             self.unused.remove(POINTS);
             self.unused.extend(doubt.map(|it| (POINTS, it)));

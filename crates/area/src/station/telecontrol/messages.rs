@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use jiff::Timestamp;
@@ -24,9 +25,20 @@ pub fn local_address(state: &Path) -> std::io::Result<String> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Is answered with an [`Outlook`], at once unless the picture is still the one `seen`.
-    Look { seen: Option<Digest> },
+    Look {
+        seen: Option<Digest>,
+        masters: Option<Masters>,
+    },
     /// Is answered with a [`Receipt`].
     Take(Readings),
+}
+
+/// A gateway's link to its control room, once it has had one for this area's outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Masters {
+    pub is_linked: bool,
+    /// A cut shows only when a timer runs out, so it counts from the last frame.
+    pub silent_for: Duration,
 }
 
 impl Request {

@@ -63,7 +63,12 @@ impl Counter {
             return self.station.answer(request).await;
         };
         let reply = match serde_json::from_slice(json) {
-            Ok(Request::Look { seen }) => serde_json::to_vec(&self.await_news(seen).await),
+            Ok(Request::Look { seen, masters }) => {
+                masters
+                    .into_iter()
+                    .for_each(|it| self.station.post.send(Event::Masters(it)));
+                serde_json::to_vec(&self.await_news(seen).await)
+            }
             Ok(Request::Take(readings)) => serde_json::to_vec(&self.take(readings).await),
             Err(error) => serde_json::to_vec(&Receipt::Err(error.to_string())),
         };

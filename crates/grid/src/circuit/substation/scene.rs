@@ -73,7 +73,7 @@ impl<'a> Scene<'a> {
             .circuit
             .switched
             .iter()
-            .filter(|_| self.circuit.meaning.whole_ranges);
+            .filter(|_| self.circuit.meaning.substation_banks);
         banks.find(|it| it.1.node == node).map(|it| *it.0)
     }
 

@@ -70,8 +70,10 @@ impl<'a> Profiles<'a> {
         let (mut timings, mut periods) = (HashMap::new(), import.periods);
         let mut notes = Vec::new();
         for (frame, (rows, spacing)) in orders {
-            let label = (series.frames[frame].rows().next()).and_then(|it| labels::clock(it.index));
-            if label.is_some() && matches!(spacing, Spacing::Steps(_)) && notes.is_empty() {
+            if labels::has_clocks(&series.frames[frame])
+                && matches!(spacing, Spacing::Steps(_))
+                && notes.is_empty()
+            {
                 let cause =
                     format!("its rows have no dates, so the first is taken to be at {start}");
                 notes.push(Problem::new(file, series.frames[frame].name, cause));

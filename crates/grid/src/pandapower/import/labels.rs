@@ -9,11 +9,14 @@ use serde_json::Value;
 
 use crate::error::quoted;
 use crate::pandapower::json::{Row, Table};
+use crate::pandapower::series::SIMBENCH;
 use crate::{Error, PERIOD, Result};
 
 /// SimBench's times are German clock times.
 const SIMBENCH_ZONE: &str = "CET-1CEST,M3.5.0,M10.5.0/3";
-const GERMAN: &str = "%d.%m.%Y %H:%M";
+const GERMAN: [&str; 2] = ["%d.%m.%Y %H:%M", "%d.%m.%Y %H:%M:%S"];
+/// What a column of times may be called, in any case.
+const TIME_COLUMNS: [&str; 4] = ["time", "timestamp", "datetime", "date_time"];
 /// An index from here up counts milliseconds since 1970, or a finer unit.
 const LEAST_MILLISECONDS: i64 = 100_000_000_000;
 /// One from here up counts seconds since 1970, if it rises by [`GAPS_OF_SECONDS`].
@@ -42,13 +45,39 @@ fn time(value: &Value) -> Option<Timestamp> {
         }
         return Timestamp::from_millisecond(count.round() as i64).ok();
     }
-    let text = value.as_str()?;
-    let clock = || {
-        text.parse()
-            .or_else(|_| DateTime::strptime(GERMAN, text))
-            .ok()
+    instant(value).or_else(|| TimeZone::UTC.to_timestamp(civil(value)?).ok())
+}
+
+/// A time with an offset.
+fn instant(value: &Value) -> Option<Timestamp> {
+    value.as_str()?.parse().ok()
+}
+
+/// One with none.
+fn civil(value: &Value) -> Option<DateTime> {
+    let text = value.as_str().filter(|_| instant(value).is_none())?;
+    let german = || {
+        GERMAN
+            .iter()
+            .find_map(|it| DateTime::strptime(it, text).ok())
     };
-    (text.parse().ok()).or_else(|| TimeZone::UTC.to_timestamp(clock()?).ok())
+    text.parse().ok().or_else(german)
+}
+
+/// The first such column that has any text, or counts from 1970. Smaller numbers say no more than an index.
+fn time_column<'a>(frame: &'a Table) -> Option<&'a str> {
+    let first = frame.rows().next()?;
+    let is_time =
+        |cell: &Value| !cell.is_null() && number(cell).is_none_or(|it| it >= LEAST_SECONDS);
+    TIME_COLUMNS.iter().find_map(|name| {
+        (frame.columns()).find(|it| it.trim().eq_ignore_ascii_case(name) && is_time(first.cell(it)))
+    })
+}
+
+/// Whether its rows have times of day, or durations.
+pub(super) fn has_clocks(frame: &Table) -> bool {
+    let in_column = |row: Row| clock(row.cell(time_column(frame)?));
+    (frame.rows().next()).is_some_and(|it| clock(it.index).or(in_column(it)).is_some())
 }
 
 fn number(value: &Value) -> Option<f64> {
@@ -57,7 +86,7 @@ fn number(value: &Value) -> Option<f64> {
 }
 
 /// The minutes of a clock, or of a duration such as `1 days 10:15:00` or `PT15M`.
-pub(super) fn clock(value: &Value) -> Option<f64> {
+fn clock(value: &Value) -> Option<f64> {
     let text = value.as_str()?.trim();
     let span: Span = (text.parse().or_else(|_| format!("{text}:00").parse())).ok()?;
     span.total(SpanTotal::from(Unit::Minute).days_are_24_hours())
@@ -65,8 +94,9 @@ pub(super) fn clock(value: &Value) -> Option<f64> {
 }
 
 /// Whether a frame's labels, from the least on, are seconds since 1970.
-fn counts_seconds<'a>(mut rows: impl Iterator<Item = Row<'a>>) -> bool {
-    let mut label = || number(rows.next()?.index);
+fn counts_seconds(labels: &[&Value]) -> bool {
+    let mut labels = labels.iter();
+    let mut label = || number(labels.next()?);
     label().is_some_and(|first| {
         first >= LEAST_SECONDS && label().is_none_or(|it| GAPS_OF_SECONDS.contains(&(it - first)))
     })
@@ -103,54 +133,84 @@ fn first_step(labels: &[&Value], minutes: f64) -> Option<f64> {
     Some(whole.unwrap_or(start / gap))
 }
 
+/// `None` if the first label is no time, and `Some(None)` if they are unevenly spaced.
+fn times(labels: &[&Value], zone: &TimeZone) -> Option<Option<Spacing>> {
+    let is_of_seconds = counts_seconds(labels);
+    let time_of = |label: &Value| match civil(label) {
+        _ if is_of_seconds => time(&(number(label)? * 1e3).into()),
+        Some(clock) => zone.to_timestamp(clock).ok(),
+        None => time(label),
+    };
+    let start = time_of(labels.first()?)?;
+    let gap =
+        (labels.get(1).and_then(|it| time_of(it))).map_or(PERIOD, |it| it.duration_since(start));
+    // A clock shows one hour twice each autumn, so it is the clocks that must agree.
+    let is_due = |(label, at): (&&Value, i32)| {
+        let due = gap
+            .checked_mul(at)
+            .and_then(|it| start.checked_add(it).ok());
+        due.is_some_and(|due| {
+            time_of(label) == Some(due) || civil(label) == Some(zone.to_datetime(due))
+        })
+    };
+    let is_even =
+        gap.as_mins() >= 1 && gap.as_millis() % 60_000 == 0 && labels.iter().zip(0..).all(is_due);
+    Some(is_even.then_some(Spacing::Times(start, gap)))
+}
+
 /// The positions of a frame's rows from the earliest on, and their spacing. A row without a time
 /// stands for `step_minutes`.
 pub(super) fn order(frame: &Table, step_minutes: i64) -> Result<(Vec<usize>, Spacing)> {
     let refuse = |cause: &str| Err(Error::new(frame.file, frame.name, cause));
-    let zone = TimeZone::posix(SIMBENCH_ZONE).expect("the rule is valid");
-    let german = |row: Row| DateTime::strptime(GERMAN, row.text("time")).ok();
+    let zone = match frame.name {
+        SIMBENCH => TimeZone::posix(SIMBENCH_ZONE).expect("the rule is valid"),
+        _ => TimeZone::UTC,
+    };
     let mut rows: Vec<(usize, Row)> = frame.rows().enumerate().collect();
+    if rows.is_empty() {
+        return refuse("a series has no rows");
+    }
     // Clocks with no date start again at midnight, so they keep the file's order.
     let thousandths = |label| number(label).map(|it| (it * 1e3) as i64);
     rows.sort_by_cached_key(|it| (time(it.1.index), thousandths(it.1.index)));
-    let order = rows.iter().map(|it| it.0).collect();
-    let mut rows = rows.into_iter().map(|it| it.1);
-    let is_of_seconds = counts_seconds(rows.clone());
-    let labelled = |label: &Value| match is_of_seconds {
-        true => time(&(number(label)? * 1e3).into()),
-        false => time(label),
-    };
-    let time_of = |row: Row| match german(row) {
-        Some(clock) => zone.to_timestamp(clock).ok(),
-        None => time(row.cell("time")).or_else(|| labelled(row.index)),
-    };
-    let Some(first) = rows.next() else {
-        return refuse("a series has no rows");
-    };
-    if let Some(start) = time_of(first) {
-        let gap =
-            (rows.clone().next().and_then(time_of)).map_or(PERIOD, |it| it.duration_since(start));
-        // A clock shows one hour twice each autumn, so it is the clocks that must agree.
-        let is_due = |(row, at): (Row, i32)| {
-            let due = gap
-                .checked_mul(at)
-                .and_then(|it| start.checked_add(it).ok());
-            due.is_some_and(|due| {
-                time_of(row) == Some(due) || german(row) == Some(zone.to_datetime(due))
-            })
-        };
-        if gap.as_mins() < 1 || gap.as_millis() % 60_000 != 0 || !rows.zip(1..).all(is_due) {
-            return refuse("its times must be evenly spaced, by whole minutes");
+    let (order, column) = (rows.iter().map(|it| it.0).collect(), time_column(frame));
+    let index = Vec::from_iter(rows.iter().map(|it| it.1.index));
+    let cells = Vec::from_iter(rows.iter().filter_map(|it| Some(it.1.cell(column?))));
+    let dated = match (times(&cells, &zone), times(&index, &TimeZone::UTC)) {
+        (Some(of_cells), Some(of_index)) if of_cells != of_index => {
+            let has_offset = |label| instant(label).is_some();
+            match (
+                has_offset(cells[0]) || frame.name == SIMBENCH,
+                has_offset(index[0]),
+            ) {
+                (true, _) => Some(of_cells),
+                (_, true) => Some(of_index),
+                _ => {
+                    return refuse(
+                        "its index and its column of times disagree: drop the wrong one",
+                    );
+                }
+            }
         }
-        return Ok((order, Spacing::Times(start, gap)));
+        (of_cells, of_index) => of_cells.or(of_index),
+    };
+    match dated {
+        Some(Some(spacing)) => return Ok((order, spacing)),
+        Some(None) => return refuse("its times must be evenly spaced, by whole minutes"),
+        None => {}
     }
-    let labels: Vec<&Value> = [first].into_iter().chain(rows).map(|it| it.index).collect();
-    match first_step(&labels, step_minutes as f64) {
-        Some(start) => Ok((order, Spacing::Steps(start))),
-        None => refuse(&format!(
-            "the labels of its rows start with {}, but must be times such as 2027-06-01 10:00, or \
-             count steps of {step_minutes} minutes (see --step-minutes), with none missing or repeated",
-            quoted(first.index.to_string().trim_matches('"'))
-        )),
+    let steps = |labels: &[&Value]| {
+        first_step(labels, step_minutes as f64).ok_or_else(|| {
+            let cause = format!(
+                "the labels of its rows start with {}, but must be times such as 2027-06-01 10:00, or \
+                 count steps of {step_minutes} minutes (see --step-minutes), with none missing or repeated",
+                quoted(labels[0].to_string().trim_matches('"'))
+            );
+            Error::new(frame.file, frame.name, cause)
+        })
+    };
+    if !cells.is_empty() {
+        steps(&cells)?;
     }
+    Ok((order, Spacing::Steps(steps(&index)?)))
 }
