@@ -95,3 +95,10 @@ fn no_redraft_moves_an_address_as_areas_and_devices_come_and_go() {
         old = Some(new);
     }
 }
+
+#[test]
+fn a_name_like_a_fraction_makes_no_address_of_thousands_a_small_one() {
+    let text = "area;signal;name;station;address;scale;used\na;p;1.10;1;4.000;;\n";
+    assert!(Points::parse("", text.as_bytes()).is_err());
+    assert!(Points::parse("", text.replace("4.000", "4.0").as_bytes()).is_ok());
+}

@@ -185,7 +185,7 @@ impl Area {
                 it.number?,
                 circuit.bus_names.get(&it.number?),
                 figures,
-                loads[at],
+                [loads[at], 0.0],
             ))
         });
         Buses::new(buses, self.branches(), 100.0)

@@ -19,6 +19,9 @@ const MOST_BUSBARS: usize = 6;
 /// A branch with less impedance than this, in pu of 100 MVA, may be a coupler.
 const COUPLER: f32 = 1e-3;
 
+/// Voltages within this ratio are one level, as 380 and 400 kV are.
+const NEXT_LEVEL: f64 = 1.2;
+
 /// One file's buses.
 pub(crate) struct Buses {
     all: Vec<Bus>,
@@ -32,6 +35,8 @@ struct Bus {
     figures: u64,
     /// Any new file may change it, so it only decides between busbars.
     load: f64,
+    /// Its voltage level, or 0 if that is unknown.
+    kilovolts: f64,
     ways: Vec<Way>,
 }
 
@@ -73,13 +78,15 @@ fn pairs([then, now]: [BTreeMap<u64, usize>; 2]) -> Vec<(usize, usize)> {
 }
 
 impl Buses {
-    /// Takes each one's number, name, own figures and load, and what turns the branches' impedances into pu of 100 MVA.
+    /// Takes each one's number, name, own figures, load and voltage level, and what turns the branches'
+    /// impedances into pu of 100 MVA.
     pub fn new<'a>(
-        buses: impl Iterator<Item = (u64, Option<&'a String>, Vec<f64>, f64)>,
+        buses: impl Iterator<Item = (u64, Option<&'a String>, Vec<f64>, [f64; 2])>,
         branches: &Elements,
         to_pu: f64,
     ) -> Self {
-        let mut all = Vec::from_iter(buses.map(|(number, name, figures, load)| Bus {
+        let mut all = Vec::from_iter(buses.map(|(number, name, figures, [load, kilovolts])| Bus {
+            kilovolts,
             load,
             number,
             name: name.map_or("", |it| it.trim()).to_owned(),
@@ -168,6 +175,9 @@ impl Buses {
             marks.push(self.all.iter().zip(last).map(wider).collect());
         }
         marks.reverse();
+        // An export may split every station into its busbars.
+        let of_line = |way: &Way| way.figures[1] * u64::from(!way.is_coupler);
+        marks.push(self.all.iter().map(|it| round(it, &of_line)).collect());
         marks
     }
 
@@ -207,11 +217,16 @@ impl Matching<'_> {
     }
 
     fn has_moves(&self) -> bool {
-        (0..self.went.len()).any(|old| {
-            self.went[old].is_some()
-                && self.went[old] != self.heir(old)
-                && !self.has_traded_branches(old)
+        (0..self.went.len()).any(|old| match self.went[old] {
+            Some(new) => Some(new) != self.heir(old) && !self.has_traded_branches(old),
+            None => self.is_at_another_level(old),
         })
+    }
+
+    fn is_at_another_level(&self, old: usize) -> bool {
+        let then = self.then.all[old].kilovolts;
+        let now = self.heir(old).map_or(0.0, |it| self.now.all[it].kilovolts);
+        then.min(now) > 0.0 && then.max(now) > NEXT_LEVEL * then.min(now)
     }
 
     /// Whether a bus seems to have moved only since its branches went to the next busbar, as its load shows.
@@ -258,7 +273,9 @@ impl Matching<'_> {
             return;
         }
         for (then, now) in self.then.marks().into_iter().zip(self.now.marks()) {
-            let found = pairs([then, now].map(|it| unique(it.into_iter().enumerate())));
+            let found = pairs(
+                [then, now].map(|it| unique(it.into_iter().enumerate().filter(|it| it.1 != 0))),
+            );
             for pair in found.into_iter().filter(|it| !grown.contains_key(&it.0)) {
                 self.join(pair);
             }
@@ -310,7 +327,7 @@ impl Matching<'_> {
             .ways
             .iter()
             .any(|it| neighbours.contains(&it.to));
-        self.is_taken[new] || !(is_beside || neighbours.is_empty())
+        self.is_taken[new] || self.is_at_another_level(old) || !(is_beside || neighbours.is_empty())
     }
 }
 

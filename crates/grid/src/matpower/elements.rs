@@ -112,7 +112,7 @@ impl Case {
                     it.id,
                     case.bus_names.get(at),
                     vec![it.base_kv, it.v_min, it.v_max, generators[at]],
-                    it.load.re,
+                    [it.load.re, it.base_kv],
                 )
             });
             Buses::new(buses, &case.elements(Part::Branches), 100.0 / case.base_mva)

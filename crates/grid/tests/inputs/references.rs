@@ -369,3 +369,24 @@ fn a_point_inside_equipment_needs_no_voltage_limit_of_its_own() {
     assert_eq!(lost("3"), None);
     assert!(lost("2:4").is_some());
 }
+
+#[test]
+fn neither_new_couplers_nor_new_impedances_hide_a_renumbering() {
+    let then = "mpc.branch(3, 3) = 0.07; mpc.bus(4, 10) = 110;";
+    let traded = format!(
+        "{then} mpc.bus(3, 1) = 4; mpc.bus(4, 1) = 3; mpc.branch(2, 2) = 4; mpc.branch(3, 2) = 3;"
+    );
+    let coupler = |bus| {
+        let (row, busbar) = (bus + 3, bus + 4);
+        format!(
+            "mpc.bus({busbar}, :) = [{busbar} 1 0 0 0 0 1 1 0 20 1 1.1 0.9]; mpc.branch({row}, :) = [{bus} {busbar} 0 0 0 0 0 0 0 0 1 0 0];"
+        )
+    };
+    let others = "mpc.branch(:, 4) = mpc.branch(:, 4) * 1.01;".to_owned();
+    for change in [String::from_iter((1..=4).map(coupler)), others] {
+        let [kept, now] = [then, &traded].map(|it| case(&format!("{it}{change}")));
+        assert!(kept.renumbering(&case(then)).is_empty(), "{change}");
+        assert!(now.renumbering(&case(then)).check(4).is_err(), "{change}");
+        assert_eq!(now.lost_limits(&case(then)), None);
+    }
+}

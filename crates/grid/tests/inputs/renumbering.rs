@@ -142,6 +142,21 @@ fn no_export_moves_a_reference_of_any_kind_unnoticed() {
                 "seed {seed}: outputs, in {now:?} after {then:?}"
             );
         }
+        // Ties and a gateway's points are pinned.
+        for (kind, serial) in ["row", "site", "transformer"].into_iter().zip(1..) {
+            let [text, next] = [&then, &now].map(|it| it.text(kind, serial));
+            let reference = (*text).into();
+            let mut meant = (old.branches()).identity(old.branches().row(&reference).unwrap());
+            new.follower(&old).iter().for_each(|it| it(&mut meant));
+            let is_kept = new.branches().check(&reference, &meant).is_ok();
+            if text != next || now.buses.is_sorted() {
+                assert_eq!(
+                    is_kept,
+                    text == next,
+                    "seed {seed}: a pin on {text}, in {now:?} after {then:?}"
+                );
+            }
+        }
         for kind in KINDS {
             let serial = random.random_range(1..count);
             let [old, new] = [&then, &now].map(|it| it.text(kind, serial));
