@@ -30,7 +30,7 @@ def check():
         fixed=pair,
     )
     lines = yard.forecast_text(x, -2, 132).splitlines()
-    lines[83] = lines[83].removesuffix("0.5") + ("0.5" if CONTROL else "-9")
+    lines[83] = lines[83].removesuffix("0.5") + ("0.5" if CONTROL else "-6")
     answer = x.put("area", "profiles.csv", "\n".join([*lines, ""]), 20)
     if answer[0] != 200:
         raise Stuck(f"the forecast got {answer}")

@@ -148,6 +148,15 @@ fn point(row: Row) -> Result<Point> {
     };
     let address = |column: &str, most: u64| match row.text(column) {
         "" => Ok(0),
+        // No address has a fraction, whatever decimal mark the file's other cells suggest.
+        text if text.len() <= "999.000".len()
+            && (text.ends_with(".000") || text.ends_with(",000")) =>
+        {
+            Err(row.bad_cell(
+                column,
+                "which could be a fraction or thousands: write digits alone",
+            ))
+        }
         _ => Some(row.whole_number(column)?)
             .filter(|it| (1..=most).contains(it))
             .ok_or_else(|| row.bad_cell(column, format!("but must be from 1 to {most}"))),
