@@ -5,6 +5,7 @@ mod classes;
 mod coarse;
 mod curves;
 mod cycles;
+mod dense_streets;
 mod end_charge;
 mod facets;
 mod false_passes;
