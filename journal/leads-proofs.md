@@ -9,7 +9,8 @@ A model tester left these on 0.4.0.
 | Some summaries of 0.3.0 get "confirmed only to within" | Harmless, by reading. An area that states no supply means another day now. `outer` is judged on that, and `check` only warns that it may carry more |
 | `audit --proof` doesn't compare the archived `area.toml` with the declared terms | By reading, an area takes both from one file, so only a changed program could make them differ. No page promises that comparison |
 | A page with no hash counts as intact | Harmless, by reading. The summary names the digest of the index, so a hash can't be taken out of that. Whatever a page holds is proved again |
-| Archives of a live 0.1.0 were not tried | One passed `audit --proof` and `reprove` |
+| Archives of a live 0.1.0 were not tried | The upgrade tests prove one again, by `audit --proof` and `reprove` |
+| The referee has no model of a CHP plant or a regulated substation | True. The summariser's `machines.rs` and `tap_steps.rs` replay those by a separate power flow, and `tests/bugs/networks` by pandapower |
 
 ## The verifier's dropped mutants
 

@@ -77,9 +77,15 @@ fn on_face(q: &[Vec<f64>], face: usize, is_known: &mut [bool]) -> bool {
             .map(|(&k, &x)| Interval::of(q[j][k]) * x)
             .sum::<Interval>()
     };
-    own.iter().all(|&j| product(j).low > 0.0)
-        && x.iter().any(|&x| x > 0.0)
-        && parts().all(|(k, &x)| x <= 0.0 || on_face(q, face & !(1 << k), is_known))
+    if own.iter().all(|&j| product(j).low > 0.0) {
+        return x.iter().any(|&x| x > 0.0)
+            && parts().all(|(k, &x)| x <= 0.0 || on_face(q, face & !(1 << k), is_known));
+    }
+    // Like witnesses can spoil x. Where Q is concave from one to the other, its least lacks one of them.
+    let mut pairs = own.iter().flat_map(|&j| own.iter().map(move |&k| [j, k]));
+    let like = pairs
+        .find(|&[j, k]| j < k && (Interval::of(q[j][j]) + q[k][k] - 2.0 * q[j][k]).high <= 0.0);
+    like.is_some_and(|it| it.iter().all(|k| on_face(q, face & !(1 << k), is_known)))
 }
 
 /// By Gauss and Jordan. Each row ends with its right side. The answer isn't trusted.
@@ -127,6 +133,34 @@ mod tests {
             range[usize::from(!is_positive(&cell, |k| g[k] - middle, &c))] = middle;
         }
         range[0]
+    }
+
+    #[test]
+    fn witnesses_that_are_nearly_alike_cause_no_refusal() {
+        let points = [
+            (0, 1),
+            (0, 2),
+            (0, 2),
+            (0, 1),
+            (2, 0),
+            (1, 0),
+            (0, 1),
+            (0, 2),
+        ]
+        .map(|(p, q)| grid::Complex::new(p.into(), q.into()));
+        let c = |j: usize, k: usize| -(points[j] - points[k]).norm_sqr();
+        let (g, mut gains) = (points.map(|it| 0.3 * it.re), [0.0; 64]);
+        (gains[9], gains[27], gains[31]) = (
+            7.022088817722079e-10,
+            8.16983551846267e-10,
+            0.4177655782740895,
+        );
+        let (cell, bound) = (Vec::from_iter(0..8), least(&g, c) - 1e-8);
+        assert!(is_positive(
+            &cell,
+            |k| g[k] - bound + gains[9 * k],
+            |j, k| c(j, k) + gains[8 * j + k]
+        ));
     }
 
     proptest! {

@@ -8,7 +8,7 @@ use num_complex::Complex32;
 use verifier::{Appeal, Cells, Witness};
 
 use super::skeleton::Skeleton;
-use super::{CENTRE, Outputs, Proof, Prover, Unproven};
+use super::{CENTRE, Claim, Outputs, Proof, Prover, Unproven, enclose};
 
 /// The room that the centre is taken to have at a waived limit, in turn, as a share of what it misses that by.
 const ROOMS: [f32; 5] = [1.0, 0.25, 0.06, 0.015, 0.001];
@@ -39,7 +39,15 @@ impl Prover<'_> {
     ) -> Option<Proof> {
         let (model, day, appeal) = (self.model, self.model.day, self.model.appeal.as_ref()?);
         (day.network.branches.len() < day.network.buses.len() + MOST_LOOPS).then_some(())?;
-        let (skeleton, refusing) = (&Skeleton::new(faces, poles), self.space.judge.clone());
+        let skeleton = &Skeleton::new(faces, poles);
+        let claim = Claim {
+            model,
+            period: period.1,
+            skeleton,
+            is_thorough: false,
+        };
+        // Naming the limit that was missed has spoilt the states.
+        (enclose(&mut self.space, claim, outputs, &|_| self.least_pull).ok()?).then_some(())?;
         let is_lone = skeleton.vertices == [CENTRE];
         let triangles = faces
             .iter()
@@ -55,7 +63,7 @@ impl Prover<'_> {
         };
         let centre = given(CENTRE);
         for &room in &ROOMS[..if is_lone { 1 } else { ROOMS.len() }] {
-            let mut judge = refusing.clone();
+            let mut judge = self.space.judge.clone();
             judge.waive(room)?;
             let quadratics = judge.quadratics(
                 (skeleton, &self.space.witnesses),

@@ -193,19 +193,7 @@ fn attempt(
     outputs: Outputs,
     pull: &dyn Fn(usize) -> f64,
 ) -> Result<Option<Proof>, Unproven> {
-    let mut central = Vec::new();
-    let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
-        let slot = claim.skeleton.vertices[place];
-        outputs(slot, end, own);
-        if let pull @ f64::MIN_POSITIVE.. = pull(slot) {
-            central.resize(own.len(), Complex32::ZERO);
-            outputs(CENTRE, end, &mut central);
-            for (own, &central) in own.iter_mut().zip(&central) {
-                *own = narrow(widen(*own) * (1.0 - pull) + widen(central) * pull);
-            }
-        }
-    };
-    if space.find(claim, &mut pulled)?.is_none() {
+    if !enclose(space, claim, outputs, pull)? {
         return Ok(None);
     }
     let (odds, exchanges) = (
@@ -218,4 +206,26 @@ fn attempt(
         &exchanges,
         &odds,
     )))
+}
+
+/// Whether a tube holds those blends.
+fn enclose(
+    space: &mut Enclosure,
+    claim: Claim,
+    outputs: Outputs,
+    pull: &dyn Fn(usize) -> f64,
+) -> Result<bool, Unproven> {
+    let mut central = Vec::new();
+    let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
+        let slot = claim.skeleton.vertices[place];
+        outputs(slot, end, own);
+        if let pull @ f64::MIN_POSITIVE.. = pull(slot) {
+            central.resize(own.len(), Complex32::ZERO);
+            outputs(CENTRE, end, &mut central);
+            for (own, &central) in own.iter_mut().zip(&central) {
+                *own = narrow(widen(*own) * (1.0 - pull) + widen(central) * pull);
+            }
+        }
+    };
+    Ok(space.find(claim, &mut pulled)?.is_some())
 }

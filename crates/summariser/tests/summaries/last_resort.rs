@@ -1,8 +1,10 @@
 //! Areas that only the sharper, slower bounds can certify.
 
 use certificate::Judge;
+use certificate::physics::{Model, Prover};
 use grid::testing::{newton, newton_at_rest};
-use grid::{Complex, Day};
+use grid::{Area, Complex, Conditions, Day};
+use synthetic::{AreaKind, AreaSpec};
 
 use crate::feeder;
 use crate::judge::{extremes, full};
@@ -85,4 +87,57 @@ fn a_knee_near_an_end_of_the_band_leaves_a_set_that_is_made_at_every_voltage() {
     }
     let (summary, evidence) = certified.into_parts();
     check_both(&day, summary, evidence).unwrap();
+}
+
+/// Its witnesses fill several batches, and are pulled far.
+#[test]
+fn an_appeal_for_a_bus_in_a_lateral_keeps_the_bends_of_the_exchange() {
+    let area = Area::parse(&AreaSpec::of_kind(AreaKind::Radial, 1, 100).files(96)).unwrap();
+    let mut day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
+    day.forecast_error.load = 0.2;
+    (day.network.buses.iter_mut()).for_each(|it| (it.v_min, it.v_max) = (0.7, 1.3));
+    (day.network.branches.iter_mut()).for_each(|it| it.limits = [f64::INFINITY; 2]);
+    let figures = day.period(0);
+    let witness = |slot: usize| {
+        Vec::from_iter(
+            day.devices
+                .iter()
+                .map(|it| Complex::I * it.q_max * (slot as f64 / 40.0)),
+        )
+    };
+    let witnesses = Vec::from_iter((0..=40).map(witness));
+    let faces = Vec::from_iter((1..40).map(|it| [0, it, it + 1]));
+    let prove = |model: &Model| {
+        let mut outputs = |slot: usize, _, own: &mut [_]| {
+            (own.iter_mut().zip(&witnesses[slot])).for_each(|(own, &it)| *own = grid::narrow(it));
+        };
+        Prover::new(model).prove_period((0, &figures), &mut outputs, (&faces, &[]))
+    };
+    let mut appeals = 0;
+    for bus in 90..day.network.buses.len() {
+        let (mut day, mut range) = (day.clone(), [0.7, 1.1]);
+        for _ in 0..16 {
+            day.network.buses[bus].v_min = 0.5 * (range[0] + range[1]);
+            range[usize::from(prove(&Model::new(&day).unwrap()).is_err())] =
+                day.network.buses[bus].v_min;
+        }
+        day.network.buses[bus].v_min = range[1];
+        let Ok(proof) = prove(&Model::new(&day).unwrap().as_last_resort()) else {
+            continue;
+        };
+        let made = |slot: usize| {
+            day.solve(&figures, &witnesses[slot], day.band[0])
+                .unwrap()
+                .0
+                * day.network.base_mva
+        };
+        let (edge, kept) = (proof.edge(0, 40), 1.0 - proof.vertex(40).pull);
+        let bend = (4.0 * made(20) - 2.0 * (made(0) + made(40))) * kept * kept;
+        assert!(
+            (bend - edge.bend).norm() <= edge.error_mva + 1e-6,
+            "{bend}, {edge:?}"
+        );
+        appeals += 1;
+    }
+    assert!(appeals > 0);
 }
