@@ -19,3 +19,5 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
 | | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |
+| Optimiser | On `case179_goc`, a trip that overloads a branch was said to leave no power flow, though a damped Newton's method finds one. On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
+| | The topologies take memory for each contingency, island and distinct set of outages | Reading |

@@ -100,8 +100,9 @@ async fn frozen(
         let version = versions.into_iter().find(|it| it.number == number);
         let version = version
             .with_context(|| format!("{}'s version {number} is no longer kept", part.area))?;
+        // Its summary was within the limits of that time, which may since have been narrowed.
         area.terms = Terms {
-            limits: area.terms.limits,
+            limits: None,
             ..version.terms
         };
     }

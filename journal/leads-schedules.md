@@ -1,0 +1,19 @@
+# Leads about schedules
+
+Testers and developers, all models, left these.
+
+| lead | verdict |
+| --- | --- |
+| `study --save` takes an area's present limits | [A bug](bugs/study-takes-later-limits.md), fixed |
+| At negative prices, `cost_lower_bound` says nothing | Harmless. It is true, and the manual says that it is loose there |
+| A search after publishing can't be cancelled | On a large grid, each further start now looks at every step. The first dispatch of each period still runs to its end |
+| The stopgap takes cores and memory from the first solve | It does, and [now by design](stopgap.md#a-rough-one-first). On 9,241 buses and three cores the peak fell from 3.9 to 3.0 GB. Not measured on 32 cores |
+| A reading is ignored after an outage | [A bug](bugs/returned-unit-ignores-its-meter.md), fixed |
+| A store that was out is told to pump | [A bug](bugs/returned-store-told-to-pump.md), fixed |
+| A flexible area on a dead bus has the day solved twice | It did. It now goes on fallback before the first solve |
+| After a skipped cycle, ramps start from the older schedule | As the manual says. Only `meter.csv` can tell what the plants did instead |
+| `case118_ieee` loses more trips in each cycle | Not seen again. Four cycles with every branch listed, and no ramps, each left 9 |
+| A fresh conversion renumbers the buses of `interfaces.csv` | [A bug](bugs/renumbering-moves-areas.md), fixed |
+| All pairs of branches miss the deadline | By reading, the stopgap covers it, since its work doesn't depend on the list |
+| Abandoned solves pile up | By reading, a cancelled solve ends with the periods that it has begun, or at worst with its plans |
+| A delivery dated in 2099 outranks later ones | Part of [another bug](bugs/last-date-crashes-both-schedulers.md), fixed |
