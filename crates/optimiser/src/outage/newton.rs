@@ -18,6 +18,7 @@ pub fn solve(
     first: impl Fn(usize) -> Complex,
     mut response: f64,
 ) -> Option<(Vec<Complex>, f64)> {
+    point.can_give(trial, 0.0).then_some(())?;
     let (grid, equations) = (point.grid, equations(point, trial));
     let voltages = point.voltages.iter().enumerate();
     let mut voltages = Vec::from_iter(voltages.map(|(bus, it)| it * (1.0 + first(bus))));
@@ -81,14 +82,7 @@ fn equations(point: &Point, trial: &Trial) -> Equations {
     }
     it.weights.fill(0.0);
     if let Some(bus) = point.converter {
-        // If it is cut off, any bus shows whether what is left had more than a slight balance.
-        let other = it
-            .is_live
-            .iter()
-            .position(|it| *it)
-            .filter(|_| outage.loses(bus));
-        other.inspect(|bus| it.is_held[*bus] = true);
-        it.weights[other.unwrap_or(bus)] = 1.0;
+        it.weights[bus] = 1.0;
     }
     for (row, unit) in point.units.iter().enumerate() {
         if let Some(unit) = unit.filter(|_| !outage.generators.contains(&row)) {

@@ -131,9 +131,9 @@ impl<'a> Point<'a> {
         }
     }
 
-    /// Whether anything on the island can give this response.
-    pub(super) fn can_give(&self, mw: f64) -> bool {
-        self.converter.is_none() || mw.abs() <= SLIGHT_MW
+    /// Whether anything on the island can give this response. One that rests on DC lines needs them all.
+    pub(super) fn can_give(&self, trial: &Trial, mw: f64) -> bool {
+        self.converter.is_none() || trial.outage.dc_lines.is_empty() && mw.abs() <= SLIGHT_MW
     }
 
     /// The largest share of every bus's power at which a contingency that leaves no power flow would leave one.

@@ -102,9 +102,10 @@ fn a_store_that_was_out_ramps_from_standstill() {
     }
 }
 
+/// It never outlasts that of the DC line itself.
 #[test]
 fn a_becalmed_farm_behind_a_dc_line_outlasts_a_trip_unless_its_island_has_a_real_load() {
-    for (load_mw, unsecured) in [(0.0, 0), (0.5, 0), (30.0, 2)] {
+    for (load_mw, unsecured) in [(0.0, 1), (0.5, 1), (30.0, 2)] {
         let mut fleet = pair(0.0, &[1.0]);
         let case = &mut fleet.case;
         for (id, mw) in [(10, 0.0), (11, 0.0), (12, load_mw)] {
@@ -135,7 +136,7 @@ fn a_becalmed_farm_behind_a_dc_line_outlasts_a_trip_unless_its_island_has_a_real
         });
         fleet.outlooks[0].outputs = vec![None, Some([0.0; 2])];
         fleet.rules.contingencies = vec![
-            tripping(&[1], &[], &[]),
+            tripping(&[2, 3], &[], &[]),
             tripping(&[2], &[], &[]),
             tripping(&[], &[1], &[]),
             tripping(&[], &[], &[0]),

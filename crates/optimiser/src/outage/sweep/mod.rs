@@ -158,7 +158,7 @@ impl<'a> Sweep<'a> {
                 }
                 (self.response.0[lane], self.is_solved[lane]) = (response as f32, true);
             }
-            self.is_solved[lane] &= self.point.can_give(self.response(lane));
+            self.is_solved[lane] &= self.point.can_give(trial, self.response(lane));
         }
     }
 
