@@ -121,7 +121,7 @@ fn traded<'a>(
         let mut rivals = rivals.into_iter().flatten();
         let has_rival = rivals.any(|it| !has_moved || it.figures == old.figures);
         let may_be_same = went == Some(to) || old.buses == new.buses || resembles(old, new);
-        (has_rival || !may_be_same).then_some((old, new))
+        (has_rival || !may_be_same || is_replaced([then, now], [old, new])).then_some((old, new))
     })
 }
 
@@ -130,4 +130,24 @@ fn is_restated(files: [&Elements; 2], device: &Element) -> bool {
     let [then, now] =
         files.map(|it| Vec::from_iter(it.twins(device).map(|at| &it.all[at].figures)));
     then.iter().any(|it| !now.contains(it)) && now.iter().any(|it| !then.contains(it))
+}
+
+/// Whether other ratings are no rerating: the name has changed too, or they have passed to or from a twin.
+fn is_replaced([then, now]: [&Elements; 2], [old, new]: [&Element; 2]) -> bool {
+    let is_alike = |a: &Element, b: &Element| a.figures[RATINGS] == b.figures[RATINGS];
+    if is_alike(old, new) {
+        return false;
+    }
+    let is_named =
+        |all: &Elements, it: &Element| all.namesake(it).is_some() && !it.has_counted_name();
+    if is_named(then, old) && is_named(now, new) {
+        return old.label.name != new.label.name;
+    }
+    let has_passed = |device: &Element, own: &Elements, other: &Elements| {
+        let twins = other.twins(device).map(|at| &other.all[at]);
+        twins.filter(|it| is_alike(it, device)).any(|twin| {
+            !(own.listed(&twin.label.id).iter()).any(|&at| is_alike(&own.all[at], twin))
+        })
+    };
+    has_passed(old, then, now) || has_passed(new, now, then)
 }

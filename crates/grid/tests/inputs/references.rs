@@ -390,3 +390,34 @@ fn neither_new_couplers_nor_new_impedances_hide_a_renumbering() {
         assert_eq!(now.lost_limits(&case(then)), None);
     }
 }
+
+#[test]
+fn ratings_tell_plants_at_one_bus_apart_whatever_their_powers() {
+    let rated = |all: &[(&str, f64)], mw: f64| {
+        let add = |net: Net, (name, mva): &(_, _)| {
+            net.with(
+                "sgen",
+                json!({"name": name, "sn_mva": mva, "p_mw": mw, "controllable": true}),
+            )
+        };
+        all.iter().fold(town(), add).area().area()
+    };
+    let pair = &[("", 1.0), ("", 3.0)][..];
+    for (then, now, is_kept) in [
+        (pair, pair, true),
+        (pair, &[("", 3.0), ("", 3.0)], true),
+        (pair, &[("", 1.0)], true),
+        (pair, &[("Mill", 2.0), ("Yard", 3.0)], true),
+        (
+            &[("Mill", 1.0), ("Yard", 3.0)],
+            &[("Mill", 3.0), ("Yard", 1.0)],
+            true,
+        ),
+        (pair, &[("", 3.0), ("", 1.0)], false),
+        (pair, &[("", 3.0)], false),
+        (&[("Mill", 1.0)], &[("Yard", 3.0)], false),
+    ] {
+        let verdict = follows(&rated(now, 0.7), &rated(then, 0.4));
+        assert_eq!(verdict.is_ok(), is_kept, "{now:?}");
+    }
+}
