@@ -8,7 +8,7 @@ for each branch, and for a flow and its voltage apart. The fast prover's gains a
 | Keep a shortfall's direction in the fast prover | Tried earlier. It gained under half of what was missing |
 | A sweep outwards in both provers | Not built. The fast one has no rows inside its laterals, and its gains would stay loose |
 | Prove a day with looser limits, and verify the whole | Not built. Witnesses would move out to the looser limits, and single outputs would still fail |
-| Sweep outwards in the verifier alone, and let the fast prover ask it | Chosen. The bound exists once, in plain intervals, and `check` finds the same proof |
+| Sweep outwards in the verifier alone, and let the fast prover ask it | Built, and undone. The bound exists once, in plain intervals, and `check` finds the same proof |
 
 | area | the fast prover needs | with an appeal |
 | --- | --- | --- |
@@ -18,4 +18,9 @@ for each branch, and for a flow and its voltage apart. The fast prover's gains a
 
 We had expected 0.0001 pu in the last. What is left is second order in the errors.
 
-Only a day that is refused appeals, so other days keep their sets and their time. An area whose errors really break a limit is searched twice before its refusal.
+## Why it was undone
+
+A model tester fuzzed small feeders. `check` refused 71 of 236 appealed summaries. We [mended a cause](bugs/appeal-loses-bends.md), but didn't run those again.
+And two periods of an area of nine buses took over 30 CPU s, where its refusal had taken 0.02: nothing bounds how often the summariser's retries appeal.
+
+[The patch](alternatives/appeal.patch) has that mend, and needs a bound on counted work. The verifier keeps its sweep outwards. A hang is worse than a refusal.

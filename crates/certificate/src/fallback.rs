@@ -95,7 +95,7 @@ impl<'a> Judge<'a> {
             period,
             figures,
             may_err,
-            model: needs_proof.then(|| Ok(Model::new(day)?.as_last_resort())),
+            model: needs_proof.then(|| Model::new(day)),
         }
     }
 
@@ -315,11 +315,7 @@ impl<'a> Judge<'a> {
         let mut prover = Prover::new(model.as_ref().map_err(Clone::clone)?);
         let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
         let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
-        let found = quick.or_else(thorough).or_else(|refusal| {
-            (prover.prove_period((self.period, &figures), &mut outputs, (&[[0]], &[])))
-                .or(Err(refusal))
-        });
-        found.map(|proof| proof.drifts)
+        quick.or_else(thorough).map(|proof| proof.drifts)
     }
 }
 

@@ -56,7 +56,7 @@ impl Run<'_> {
             let warm = &mut WarmStart::default();
             Self::all_firm(&self.checker, &self.meter, refusal, warm)?.prove_coarse()
         });
-        plain.or_else(|refusal| self.retry(refusal, Self::prove_coarse))
+        plain.or_else(|refusal| self.or_with_play(refusal, Self::prove_coarse))
     }
 
     fn prove_coarse(&self) -> Result<Certified, Error> {

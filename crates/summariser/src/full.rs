@@ -64,7 +64,7 @@ impl Pending<'_> {
             Err(refusal) => {
                 return match Run::all_firm(&run.checker, &run.meter, refusal, warm) {
                     Ok(firm) => firm.full(&self.settings, warm),
-                    Err(refusal) => run.retry(refusal, |played| {
+                    Err(refusal) => run.or_with_play(refusal, |played| {
                         played.full(&self.settings, &mut WarmStart::default())
                     }),
                 };

@@ -85,10 +85,5 @@ pub fn prove(
             *output = Complex32::new(p, q);
         }
     };
-    (prover.prove_period(
-        (period, &checker.figures(period)),
-        &mut outputs,
-        (&[[0]], &[]),
-    ))
-    .ok()
+    (prover.prove(&checker.figures(period), &mut outputs, &[[0]], &[])).ok()
 }

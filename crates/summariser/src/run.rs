@@ -54,52 +54,8 @@ impl<'a> Run<'a> {
         warm: &mut WarmStart,
     ) -> Result<Self, Error> {
         let bounder = Bounder::new(day).map_err(Rejected::from)?;
-        let checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool.clone());
+        let mut checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool);
         let meter = Arc::new(Meter::new(progress, day.periods));
-        Self::start(checker, meter.clone(), warm).or_else(|refusal| match refusal {
-            Error::Infeasible {
-                is_for_error: true, ..
-            } => {
-                *warm = WarmStart::default();
-                or_refusal(Self::last_resort(day, spool, &meter), refusal)
-            }
-            other => Err(other),
-        })
-    }
-
-    /// A day whose proofs have sharper and far slower bounds.
-    fn last_resort(day: &'a Day, spool: Spool, meter: &Meter<'a>) -> Result<Self, Error> {
-        let checker = bounder::checker(day)?.spooling_to(spool).into_last_resort();
-        Self::start(checker, meter.again().into(), &mut WarmStart::default())
-    }
-
-    /// Has `prove` try again in whichever ways could mend the `refusal`. Otherwise that stands.
-    pub(crate) fn retry(
-        &self,
-        refusal: Error,
-        prove: impl Fn(&Self) -> Result<Certified, Error>,
-    ) -> Result<Certified, Error> {
-        self.or_with_play(refusal, &prove).or_else(|refusal| {
-            let could_mend = match refusal {
-                Error::Cancelled => false,
-                Error::TooRigid {
-                    miss_mva, most_mva, ..
-                } => self.day.responds() && miss_mva <= most_mva,
-                _ => self.day.responds() || self.day.has_doubts(),
-            };
-            if !could_mend || self.checker.model().is_last_resort() {
-                return Err(refusal);
-            }
-            let run = Self::last_resort(self.day, self.checker.spool().clone(), &self.meter);
-            or_refusal(run.and_then(|it| prove(&it)), refusal)
-        })
-    }
-
-    fn start(
-        mut checker: Checker<'a>,
-        meter: Arc<Meter<'a>>,
-        warm: &mut WarmStart,
-    ) -> Result<Self, Error> {
         let mut model = Model::new(&checker);
         firm::choose(&mut checker, &mut model, &meter, warm)?;
         let checker = Arc::new(checker);
@@ -164,9 +120,6 @@ impl<'a> Run<'a> {
             return Err(refusal);
         }
         let mut checker = bounder::checker(refused.day())?.spooling_to(refused.spool().clone());
-        if refused.model().is_last_resort() {
-            checker = checker.into_last_resort();
-        }
         let mut model = Model::new(&checker);
         firm::hold_all(&mut checker, &mut model);
         *warm = WarmStart::default();
@@ -318,15 +271,4 @@ impl<'a> Run<'a> {
         let positions = scribe.positions(Role::Share(0.0), &outputs);
         Some(Point::new(Role::Share(0.0), [positions], exchange))
     }
-}
-
-/// A further try's own refusal says less than the first.
-fn or_refusal<T>(outcome: Result<T, Error>, refusal: Error) -> Result<T, Error> {
-    outcome.map_err(|own| {
-        if own == Error::Cancelled {
-            own
-        } else {
-            refusal
-        }
-    })
 }

@@ -13,7 +13,6 @@
 //! It makes no choice that a prover could make otherwise, so evidence need hold only the claim. It may gain
 //! ways to confirm a claim, but must never lose one: archives depend on that.
 
-mod appeal;
 mod claim;
 mod devices;
 mod energy;
@@ -30,7 +29,6 @@ mod skeleton;
 use grid::Period;
 use summary::columns::Layout;
 
-pub use appeal::Appeal;
 pub use claim::{Cells, Claim, Witness};
 use energy::{Energy, Role};
 use network::Network;

@@ -53,6 +53,7 @@ impl Skeleton {
     }
 
     /// One witness, with nothing round it.
+    #[cfg(test)]
     pub fn lone() -> Self {
         let mut skeleton = Self {
             weights: vec![[(0, 1.0)].into()],

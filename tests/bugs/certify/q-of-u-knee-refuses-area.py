@@ -2,17 +2,15 @@
 
 The curve's knee lies inside the band. The battery has about twice the Q that it takes to hold one exchange across
 the band, which pandapower confirms. The area is refused all the same. The control's curve has the same
-swing across the band, with no knee in it. With `--tight` the battery has only a fifth to spare.
+swing across the band, with no knee in it.
 """
-
-import sys
 
 import numpy as np
 from harness.replay import Refused, battery, flow, imported, pp
 from harness.script import CONTROL, Stuck, main
 from pandapower.control import Characteristic, CharacteristicControl
 
-MOST_Q = 0.15 if "--tight" in sys.argv and not CONTROL else 0.3
+MOST_Q = 0.3
 
 
 def check():

@@ -115,14 +115,6 @@ impl<'a> Checker<'a> {
         Self { spool, ..self }
     }
 
-    /// Has its provers use a model of [last resort](Model::as_last_resort).
-    pub fn into_last_resort(self) -> Self {
-        Self {
-            model: self.model.as_last_resort(),
-            ..self
-        }
-    }
-
     pub fn spool(&self) -> &Spool {
         &self.spool
     }

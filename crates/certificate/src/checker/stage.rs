@@ -103,9 +103,8 @@ impl<'a> Stage<'a> {
         if !prover.is_for(&self.checker.model) {
             return Err(Rejected::Foreign("prover"));
         }
-        let period = self.period;
-        self.prove_by(draft, |figures, outputs, cells| {
-            prover.prove_period((period, figures), outputs, cells)
+        self.prove_by(draft, |figures, outputs, (faces, poles)| {
+            prover.prove(figures, outputs, faces, poles)
         })
     }
 

@@ -16,7 +16,6 @@
 //! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
 //! gets the same bits. `reference` mirrors it in plain `f64` for the tests. Start with the `verifier` crate.
 
-mod appeal;
 mod deviations;
 mod enclosure;
 mod error;
@@ -63,8 +62,6 @@ pub struct Prover<'a> {
     space: Enclosure,
     /// Whether that holds a proof whose room hasn't been asked for.
     has_room: bool,
-    /// What every witness in it has been pulled by already.
-    least_pull: f64,
     /// The model in full and its own space, once [`Self::confirm`] has needed them.
     in_full: Option<Box<(Model<'a>, Enclosure)>>,
 }
@@ -75,7 +72,6 @@ impl<'a> Prover<'a> {
             model,
             space: Enclosure::default(),
             has_room: false,
-            least_pull: 0.0,
             in_full: None,
         }
     }
@@ -105,7 +101,6 @@ impl<'a> Prover<'a> {
         };
         self.has_room = false;
         for pull in LEAST_PULLS {
-            self.least_pull = pull;
             if let Some(proof) = attempt(&mut self.space, claim, outputs, &|_| pull)? {
                 self.has_room = model.day.forecast_error != Default::default();
                 let again = self.prove_halfway(claim, outputs, &proof, pull);
@@ -193,28 +188,6 @@ fn attempt(
     outputs: Outputs,
     pull: &dyn Fn(usize) -> f64,
 ) -> Result<Option<Proof>, Unproven> {
-    if !enclose(space, claim, outputs, pull)? {
-        return Ok(None);
-    }
-    let (odds, exchanges) = (
-        space.odds(claim)?,
-        space.exchanges(claim.model, claim.skeleton),
-    );
-    Ok(Some(Proof::new(
-        claim.model,
-        claim.skeleton,
-        &exchanges,
-        &odds,
-    )))
-}
-
-/// Whether a tube holds those blends.
-fn enclose(
-    space: &mut Enclosure,
-    claim: Claim,
-    outputs: Outputs,
-    pull: &dyn Fn(usize) -> f64,
-) -> Result<bool, Unproven> {
     let mut central = Vec::new();
     let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
         let slot = claim.skeleton.vertices[place];
@@ -227,5 +200,17 @@ fn enclose(
             }
         }
     };
-    Ok(space.find(claim, &mut pulled)?.is_some())
+    if space.find(claim, &mut pulled)?.is_none() {
+        return Ok(None);
+    }
+    let (odds, exchanges) = (
+        space.odds(claim)?,
+        space.exchanges(claim.model, claim.skeleton),
+    );
+    Ok(Some(Proof::new(
+        claim.model,
+        claim.skeleton,
+        &exchanges,
+        &odds,
+    )))
 }

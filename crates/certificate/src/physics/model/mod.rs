@@ -26,7 +26,7 @@ mod trunk;
 mod writer;
 
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use grid::lanes::C32s;
 use grid::{Complex, Day, narrow};
@@ -65,8 +65,6 @@ const MOST_ROUNDING: f32 = 0.1;
 pub struct Model<'a> {
     pub(super) day: &'a Day,
     pub(super) tables: Arc<Tables>,
-    /// Only a model of last resort has one.
-    pub(super) appeal: Option<Arc<OnceLock<Option<verifier::Appeal>>>>,
 }
 
 impl Deref for Model<'_> {
@@ -124,33 +122,13 @@ impl<'a> Model<'a> {
         static LAST: Last<[u8; 32], Tables> = Last::empty();
         // Nothing that the digest leaves out may go into them.
         let tables = LAST.or_build(day.lasting_digest(), || Self::build(&day.lasting(), true))?;
-        Ok(Self {
-            day,
-            tables,
-            appeal: None,
-        })
-    }
-
-    /// The same with sharper and far slower bounds, for what would otherwise be refused.
-    pub fn as_last_resort(&self) -> Self {
-        Self {
-            appeal: Some(Arc::default()),
-            ..self.clone()
-        }
-    }
-
-    pub fn is_last_resort(&self) -> bool {
-        self.appeal.is_some()
+        Ok(Self { day, tables })
     }
 
     /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
     pub(super) fn in_full(&self) -> Result<Self, Unproven> {
         let (day, tables) = (self.day, Self::build(self.day, false)?);
-        Ok(Self {
-            day,
-            tables,
-            appeal: None,
-        })
+        Ok(Self { day, tables })
     }
 
     fn build(day: &Day, has_laterals: bool) -> Result<Arc<Tables>, Unproven> {
