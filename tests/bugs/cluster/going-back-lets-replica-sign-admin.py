@@ -11,7 +11,8 @@ import sys
 
 from harness import CONTROL, FLEXGATE, TOP, Failed, calls, main, records
 from harness.api import Caller
-from harness.releases import Aged, release_0_4
+from harness.last_release import last_release
+from harness.releases import Aged
 from harness.signing import rotate, sign
 
 
@@ -20,7 +21,7 @@ def check():
     x.go_live()
     x.play_cycle()
     x.upgrade_northmark()
-    x.use(release_0_4() if "--by-0.4" in sys.argv else FLEXGATE)
+    x.use(last_release() if "--by-0.4" in sys.argv else FLEXGATE)
     for n in x.members:
         rotate(x, n, f"replica:{n}")
     x.use(FLEXGATE)

@@ -9,19 +9,19 @@ import time
 
 from harness import CONTROL, FLEXGATE, main, processes, say, unix, until
 from harness.keyring_steps import DAY_S, certify, key_of, rotate_replicas
-from harness.releases import release_0_4
+from harness.last_release import last_release
 from harness.room import Gateway, Room
 
 
 class Mixed(Room):
     def launch(self, who):
         super().launch(
-            who, program=(release_0_4() if who in ("t", "gateway") else processes.FLEXGATE,)
+            who, program=(last_release() if who in ("t", "gateway") else processes.FLEXGATE,)
         )
 
 
 def check():
-    processes.FLEXGATE = release_0_4()
+    processes.FLEXGATE = last_release()
     x = Mixed()
     certify(x, "t", "area:t", 100 if CONTROL else 182.5 - (x.first + 260 - time.time()) / DAY_S)
     first = key_of(x, "t")

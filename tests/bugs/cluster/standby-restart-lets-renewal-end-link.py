@@ -10,11 +10,12 @@ import signal
 
 from harness import CONTROL, TOP, expect, main, say, until
 from harness.keyring_steps import DAY_S, certify, key_of, pair, rotate_replicas
-from harness.releases import Aged, release_0_4
+from harness.last_release import last_release
+from harness.releases import Aged
 
 
 def check():
-    os.environ["OLD_FLEXGATE"] = release_0_4()
+    os.environ["OLD_FLEXGATE"] = last_release()
     x = Aged(with_ties=False)
     certify(x, "a001", "area:a001", 182.5 - 40 / DAY_S)
     first = key_of(x, "a001")

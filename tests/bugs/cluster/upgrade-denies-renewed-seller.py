@@ -8,11 +8,12 @@ import os
 
 from harness import CONTROL, TOP, iso, main, until
 from harness.keyring_steps import certify, key_of
-from harness.releases import Aged, release_0_4
+from harness.last_release import last_release
+from harness.releases import Aged
 
 
 def check():
-    os.environ["OLD_FLEXGATE"] = release_0_4()
+    os.environ["OLD_FLEXGATE"] = last_release()
     x = Aged(with_ties=False)
     x.configure("seller", "", "operator:op01")
     certify(x, "seller", "operator:op01", 100 if CONTROL else 200)

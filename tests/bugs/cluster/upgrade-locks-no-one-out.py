@@ -9,11 +9,12 @@ import signal
 
 from harness import CONTROL, main
 from harness.keyring_steps import certify, key_of, rotate_replicas
-from harness.releases import Aged, release_0_4
+from harness.last_release import last_release
+from harness.releases import Aged
 
 
 def check():
-    os.environ["OLD_FLEXGATE"] = release_0_4()
+    os.environ["OLD_FLEXGATE"] = last_release()
     x = Aged(with_ties=False)
     clients = {"a001": "area:a001", x.schedulers[0]: f"scheduler:{x.schedulers[0]}"}
     for who, identity in clients.items():

@@ -7,12 +7,6 @@ from harness import FLEXGATE, Stuck, processes
 from harness.upkeep import Upkeep
 
 
-def release_0_4():
-    if "FLEXGATE_0_4" not in os.environ:
-        raise Stuck("set FLEXGATE_0_4 to the program of 7cef2689")
-    return os.path.abspath(os.environ["FLEXGATE_0_4"])
-
-
 class Aged(Upkeep):
     """Commands, and processes that start, use the program last given to `use`."""
 

@@ -9,12 +9,13 @@ import time
 
 from harness import CONTROL, main
 from harness.api import calls
+from harness.last_release import last_release
 from harness.old_history import Folder, horizon, set_stores
-from harness.releases import Aged, release_0_4
+from harness.releases import Aged
 
 
 def check():
-    os.environ["OLD_FLEXGATE"] = release_0_4()
+    os.environ["OLD_FLEXGATE"] = last_release()
     x = Aged(with_ties=False, prepare=lambda it: set_stores(it, [Folder("a"), Folder("b")]))
     x.go_live()
     for _ in range(8):
