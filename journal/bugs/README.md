@@ -11,75 +11,41 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [clients-drift-into-rehearsal](clients-drift-into-rehearsal.md) | 1 | open |
-| [clock-blip-skips-a-day](clock-blip-skips-a-day.md) | 1 | open |
-| [copied-export-drops-outage](copied-export-drops-outage.md) | 1 | open |
-| [found-file-misordered](found-file-misordered.md) | 1 | open |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
 | [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | open |
-| [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
-| [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | open |
-| [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | open |
-| [busbar-change-called-renumbering](busbar-change-called-renumbering.md) | 2 | open |
-| [dead-area-hides-avoidable-overload](dead-area-hides-avoidable-overload.md) | 2 | open |
-| [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 2 | open |
+| [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | open |
-| [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | open |
-| [enrol-replaces-held-reading](enrol-replaces-held-reading.md) | 2 | open |
-| [export-limit-refuses-curve-plant](export-limit-refuses-curve-plant.md) | 2 | open |
-| [fast-prover-has-last-word](fast-prover-has-last-word.md) | 2 | open |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | open |
-| [gateway-has-no-revocation](gateway-has-no-revocation.md) | 2 | open |
-| [gateway-link-loss-unseen](gateway-link-loss-unseen.md) | 2 | open |
-| [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | open |
-| [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | open |
-| [margin-shown-as-savings](margin-shown-as-savings.md) | 2 | open |
+| [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
-| [old-disk-standby-expires](old-disk-standby-expires.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
-| [q-of-u-plant-outside-outer](q-of-u-plant-outside-outer.md) | 2 | open |
-| [ramps-dropped-past-10000-buses](ramps-dropped-past-10000-buses.md) | 2 | open |
-| [regulator-step-underrated](regulator-step-underrated.md) | 2 | open |
-| [restore-locks-out-standby](restore-locks-out-standby.md) | 2 | open |
-| [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | open |
-| [skip-has-no-limit](skip-has-no-limit.md) | 2 | open |
+| [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | open |
 | [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | open |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | open |
-| [upgrade-freezes-half-read-period](upgrade-freezes-half-read-period.md) | 2 | open |
+| [whole-export-over-restart-drops-outage](whole-export-over-restart-drops-outage.md) | 2 | open |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | open |
-| [claim-ignores-answered-heartbeats](claim-ignores-answered-heartbeats.md) | 3 | open |
-| [collapse-limit-too-low](collapse-limit-too-low.md) | 3 | open |
 | [coverage-fell](coverage-fell.md) | 3 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [early-gate-falls-back](early-gate-falls-back.md) | 3 | open |
-| [ended-forecast-stays-healthy](ended-forecast-stays-healthy.md) | 3 | open |
-| [far-follower-hastens-takeover](far-follower-hastens-takeover.md) | 3 | open |
-| [hopeless-reserve-still-costs-others](hopeless-reserve-still-costs-others.md) | 3 | open |
-| [idle-plant-makes-grid-insecure](idle-plant-makes-grid-insecure.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
-| [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
-| [missed-setpoint-never-told](missed-setpoint-never-told.md) | 3 | open |
+| [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [put-accepts-moved-branch](put-accepts-moved-branch.md) | 3 | open |
+| [outage-bares-rising-load](outage-bares-rising-load.md) | 3 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
-| [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | open |
-| [scheduler-metrics-show-old-schedule](scheduler-metrics-show-old-schedule.md) | 3 | open |
-| [secure-label-hides-lost-load](secure-label-hides-lost-load.md) | 3 | open |
-| [standby-holds-for-new-tie](standby-holds-for-new-tie.md) | 3 | open |
+| [second-converter-ignored](second-converter-ignored.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
-| [verifier-refuses-busbar-capacitor](verifier-refuses-busbar-capacitor.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [amended-schedule-claims-security](amended-schedule-claims-security.md) | 1 | fixed |
 | [amendment-cancels-the-only-good-solve](amendment-cancels-the-only-good-solve.md) | 1 | fixed |
+| [appeal-loses-bends](appeal-loses-bends.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
 | [archive-in-state-is-pruned](archive-in-state-is-pruned.md) | 1 | fixed |
 | [avoidable-overload](avoidable-overload.md) | 1 | fixed |
@@ -98,19 +64,28 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
 | [check-passes-changed-limits](check-passes-changed-limits.md) | 1 | fixed |
 | [client-forgets-later-members](client-forgets-later-members.md) | 1 | fixed |
+| [clients-drift-into-rehearsal](clients-drift-into-rehearsal.md) | 1 | fixed |
 | [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
 | [clock-blip-drops-running](clock-blip-drops-running.md) | 1 | fixed |
+| [clock-blip-skips-a-day](clock-blip-skips-a-day.md) | 1 | fixed |
+| [clock-jump-undoes-meter-correction](clock-jump-undoes-meter-correction.md) | 1 | fixed |
 | [clock-jump-while-cut-off](clock-jump-while-cut-off.md) | 1 | fixed |
 | [clock-set-right-keeps-wrong-booking](clock-set-right-keeps-wrong-booking.md) | 1 | fixed |
+| [clock-step-revives-older-list](clock-step-revives-older-list.md) | 1 | fixed |
+| [clock-step-revives-standbys-list](clock-step-revives-standbys-list.md) | 1 | fixed |
 | [clone-shares-incarnation](clone-shares-incarnation.md) | 1 | fixed |
 | [cloned-twin-is-forgotten](cloned-twin-is-forgotten.md) | 1 | fixed |
 | [converted-capability-curve-lost](converted-capability-curve-lost.md) | 1 | fixed |
 | [converted-dc-link-makes-power](converted-dc-link-makes-power.md) | 1 | fixed |
 | [converted-link-follows-load](converted-link-follows-load.md) | 1 | fixed |
+| [converted-plant-has-endless-q](converted-plant-has-endless-q.md) | 1 | fixed |
 | [converted-rating-too-high](converted-rating-too-high.md) | 1 | fixed |
 | [converted-ratings-cut-to-58-percent](converted-ratings-cut-to-58-percent.md) | 1 | fixed |
+| [copied-export-drops-outage](copied-export-drops-outage.md) | 1 | fixed |
 | [copied-state-displaces-running-area](copied-state-displaces-running-area.md) | 1 | fixed |
+| [corrections-wipe-period-between](corrections-wipe-period-between.md) | 1 | fixed |
 | [counted-names-hide-moved-branch](counted-names-hide-moved-branch.md) | 1 | fixed |
+| [couplers-hide-renumbering](couplers-hide-renumbering.md) | 1 | fixed |
 | [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
 | [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
 | [curve-column-ignored](curve-column-ignored.md) | 1 | fixed |
@@ -163,6 +138,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [forecast-with-rising-load-stops-area](forecast-with-rising-load-stops-area.md) | 1 | fixed |
 | [forged-day-proved](forged-day-proved.md) | 1 | fixed |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | fixed |
+| [found-file-misordered](found-file-misordered.md) | 1 | fixed |
 | [full-disk-locks-out-successor](full-disk-locks-out-successor.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
@@ -170,6 +146,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [gateway-clock-misdates-readings](gateway-clock-misdates-readings.md) | 1 | fixed |
 | [gateway-revives-missed-list](gateway-revives-missed-list.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
+| [going-back-forgets-open-breaker](going-back-forgets-open-breaker.md) | 1 | fixed |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
 | [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed |
@@ -195,6 +172,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
 | [late-amendment-drops-ramps](late-amendment-drops-ramps.md) | 1 | fixed |
+| [late-clock-of-two-stops-all](late-clock-of-two-stops-all.md) | 1 | fixed |
 | [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
 | [late-echo-flips-tie](late-echo-flips-tie.md) | 1 | fixed |
 | [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
@@ -204,6 +182,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-retry-outranks-newer](late-retry-outranks-newer.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
+| [leap-readings-block-going-back](leap-readings-block-going-back.md) | 1 | fixed |
+| [leap-schedule-outlives-skip](leap-schedule-outlives-skip.md) | 1 | fixed |
 | [less-load-fails-schedule](less-load-fails-schedule.md) | 1 | fixed |
 | [line-drop-compensation](line-drop-compensation.md) | 1 | fixed |
 | [listed-regulator-loses-compensation](listed-regulator-loses-compensation.md) | 1 | fixed |
@@ -217,7 +197,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-ratings-go-unnoticed](lost-ratings-go-unnoticed.md) | 1 | fixed |
 | [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
 | [margin-causes-overload](margin-causes-overload.md) | 1 | fixed |
+| [markless-backup-undoes-outage](markless-backup-undoes-outage.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
+| [mat-drops-bus-names](mat-drops-bus-names.md) | 1 | fixed |
 | [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
 | [mended-store-still-damaged](mended-store-still-damaged.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
@@ -237,6 +219,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
 | [new-network-moves-breaker-point](new-network-moves-breaker-point.md) | 1 | fixed |
 | [new-network-moves-lock](new-network-moves-lock.md) | 1 | fixed |
+| [new-network-moves-output-points](new-network-moves-output-points.md) | 1 | fixed |
+| [new-network-swaps-charges](new-network-swaps-charges.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-backup-ends-way-back](next-backup-ends-way-back.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
@@ -260,6 +244,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [other-end-overrules-open-row](other-end-overrules-open-row.md) | 1 | fixed |
 | [other-gateway-ends-wiped-hold](other-gateway-ends-wiped-hold.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
+| [outage-hides-dead-area](outage-hides-dead-area.md) | 1 | fixed |
 | [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
 | [outputs-only-safe-mid-band](outputs-only-safe-mid-band.md) | 1 | fixed |
 | [outputs-overwrite-devices](outputs-overwrite-devices.md) | 1 | fixed |
@@ -288,6 +273,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [raw-admittance-load-turned-round](raw-admittance-load-turned-round.md) | 1 | fixed |
 | [raw-classic-link-q-made-up](raw-classic-link-q-made-up.md) | 1 | fixed |
 | [raw-idle-vsc-loses-all](raw-idle-vsc-loses-all.md) | 1 | fixed |
+| [raw-plant-on-load-bus-runs](raw-plant-on-load-bus-runs.md) | 1 | fixed |
 | [raw-records-dropped](raw-records-dropped.md) | 1 | fixed |
 | [raw-switched-shunt-not-as-saved](raw-switched-shunt-not-as-saved.md) | 1 | fixed |
 | [raw-voltage-limits-dropped](raw-voltage-limits-dropped.md) | 1 | fixed |
@@ -295,8 +281,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [raw-vsc-end-off-still-carries](raw-vsc-end-off-still-carries.md) | 1 | fixed |
 | [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
 | [reconversion-moves-areas](reconversion-moves-areas.md) | 1 | fixed |
+| [reconverted-case-called-lost-ratings](reconverted-case-called-lost-ratings.md) | 1 | fixed |
 | [refill-passes-damaged-store](refill-passes-damaged-store.md) | 1 | fixed |
 | [refused-breaker-still-passes](refused-breaker-still-passes.md) | 1 | fixed |
+| [regulating-plant-gets-idle-target-q](regulating-plant-gets-idle-target-q.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
 | [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | fixed |
 | [rehearsal-strands-all-clients](rehearsal-strands-all-clients.md) | 1 | fixed |
@@ -308,6 +296,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [renewal-cuts-off-old-gateway](renewal-cuts-off-old-gateway.md) | 1 | fixed |
 | [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
 | [renumbering-unnoticed](renumbering-unnoticed.md) | 1 | fixed |
+| [repeated-row-corrects-nothing](repeated-row-corrects-nothing.md) | 1 | fixed |
 | [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
@@ -322,6 +311,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-loses-reclosing](restart-loses-reclosing.md) | 1 | fixed |
 | [restart-loses-tie-move-back](restart-loses-tie-move-back.md) | 1 | fixed |
 | [restart-moves-right-outputs](restart-moves-right-outputs.md) | 1 | fixed |
+| [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | fixed |
 | [restart-passes-on-stale-booking](restart-passes-on-stale-booking.md) | 1 | fixed |
 | [restart-revives-older-charge](restart-revives-older-charge.md) | 1 | fixed |
 | [restart-seals-cut-list](restart-seals-cut-list.md) | 1 | fixed |
@@ -333,8 +323,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restore-undone](restore-undone.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
+| [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | fixed |
 | [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
 | [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
+| [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | fixed |
 | [revoke-padded-serial](revoke-padded-serial.md) | 1 | fixed |
 | [revoke-unretires](revoke-unretires.md) | 1 | fixed |
 | [revoked-area-keeps-outputs](revoked-area-keeps-outputs.md) | 1 | fixed |
@@ -350,7 +342,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [same-numbers-outrank-live](same-numbers-outrank-live.md) | 1 | fixed |
 | [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
 | [saved-taps](saved-taps.md) | 1 | fixed |
+| [scheduler-takes-percent-for-share](scheduler-takes-percent-for-share.md) | 1 | fixed |
 | [scheduler-undoes-acknowledged-delivery](scheduler-undoes-acknowledged-delivery.md) | 1 | fixed |
+| [search-afar-balances-old-setpoints](search-afar-balances-old-setpoints.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
 | [second-start-trusts-restored-inputs](second-start-trusts-restored-inputs.md) | 1 | fixed |
 | [seeded-store-is-never-read](seeded-store-is-never-read.md) | 1 | fixed |
@@ -374,6 +368,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [sorted-switching-loses-row](sorted-switching-loses-row.md) | 1 | fixed |
 | [sound-replica-called-rolled-back](sound-replica-called-rolled-back.md) | 1 | fixed |
 | [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
+| [spare-column-brings-back-old-model](spare-column-brings-back-old-model.md) | 1 | fixed |
 | [spur-capacitor-taken-at-half](spur-capacitor-taken-at-half.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
@@ -396,6 +391,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
 | [successor-misses-point](successor-misses-point.md) | 1 | fixed |
+| [successor-undoes-fallback-correction](successor-undoes-fallback-correction.md) | 1 | fixed |
 | [successor-undoes-meter-correction](successor-undoes-meter-correction.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
 | [switch-taken-for-known](switch-taken-for-known.md) | 1 | fixed |
@@ -417,6 +413,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [third-late-change-ignored](third-late-change-ignored.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
 | [trickle-of-inputs-skips-cycle](trickle-of-inputs-skips-cycle.md) | 1 | fixed |
+| [tripped-converter-holds-voltage](tripped-converter-holds-voltage.md) | 1 | fixed |
 | [tripped-tie-given-to-neighbour](tripped-tie-given-to-neighbour.md) | 1 | fixed |
 | [two-names-close-open-breaker](two-names-close-open-breaker.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
@@ -438,6 +435,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unwritable-outputs-go-unbooked](unwritable-outputs-go-unbooked.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed |
 | [upgrade-fills-gap-from-one-row](upgrade-fills-gap-from-one-row.md) | 1 | fixed |
+| [upgrade-pause-changes-mean](upgrade-pause-changes-mean.md) | 1 | fixed |
 | [upgraded-area-drops-late-rows](upgraded-area-drops-late-rows.md) | 1 | fixed |
 | [void-leader](void-leader.md) | 1 | fixed |
 | [volt-watt](volt-watt.md) | 1 | fixed |
@@ -472,6 +470,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [bare-period-never-retried](bare-period-never-retried.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
+| [busbar-change-called-renumbering](busbar-change-called-renumbering.md) | 2 | fixed |
 | [buyer-reads-sellers-payments](buyer-reads-sellers-payments.md) | 2 | fixed |
 | [capacitor-behind-pole-transformer](capacitor-behind-pole-transformer.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
@@ -496,19 +495,26 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
 | [dead-area-gets-setpoints](dead-area-gets-setpoints.md) | 2 | fixed |
+| [dead-area-hides-avoidable-overload](dead-area-hides-avoidable-overload.md) | 2 | fixed |
 | [dead-bus-area-dispatched](dead-bus-area-dispatched.md) | 2 | fixed |
+| [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 2 | fixed |
 | [delivered-typo-skips-every-cycle](delivered-typo-skips-every-cycle.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
+| [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | fixed |
+| [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | fixed |
+| [early-buyer-rewrites-sellers-periods](early-buyer-rewrites-sellers-periods.md) | 2 | fixed |
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
 | [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
 | [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | fixed |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
+| [enrol-replaces-held-reading](enrol-replaces-held-reading.md) | 2 | fixed |
 | [epoch-seconds-taken-for-steps](epoch-seconds-taken-for-steps.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
 | [export-limit-empties-set](export-limit-empties-set.md) | 2 | fixed |
+| [export-limit-refuses-curve-plant](export-limit-refuses-curve-plant.md) | 2 | fixed |
 | [failed-renewals-revoke-good-one](failed-renewals-revoke-good-one.md) | 2 | fixed |
 | [failure-contradicts-grpc-status](failure-contradicts-grpc-status.md) | 2 | fixed |
 | [fallback-address-changes-view](fallback-address-changes-view.md) | 2 | fixed |
@@ -522,8 +528,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fast-clock-move-idles-batteries](fast-clock-move-idles-batteries.md) | 2 | fixed |
 | [fast-clock-overdraws](fast-clock-overdraws.md) | 2 | fixed |
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
+| [fast-prover-has-last-word](fast-prover-has-last-word.md) | 2 | fixed |
 | [feasible-day-refused](feasible-day-refused.md) | 2 | fixed |
 | [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | fixed |
+| [first-device-has-no-point](first-device-has-no-point.md) | 2 | fixed |
 | [fitted-curve-forces-output](fitted-curve-forces-output.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
@@ -538,9 +546,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [future-reading-voids-period](future-reading-voids-period.md) | 2 | fixed |
 | [future-row-believed-in-next-file](future-row-believed-in-next-file.md) | 2 | fixed |
 | [future-row-returns-after-a-gap](future-row-returns-after-a-gap.md) | 2 | fixed |
+| [gateway-drops-oldest-samples](gateway-drops-oldest-samples.md) | 2 | fixed |
+| [gateway-has-no-revocation](gateway-has-no-revocation.md) | 2 | fixed |
+| [gateway-link-loss-unseen](gateway-link-loss-unseen.md) | 2 | fixed |
+| [gateway-readings-cannot-be-corrected](gateway-readings-cannot-be-corrected.md) | 2 | fixed |
 | [gateway-readings-weighted-backwards](gateway-readings-weighted-backwards.md) | 2 | fixed |
 | [glance-keeps-outputs](glance-keeps-outputs.md) | 2 | fixed |
 | [going-back-drops-outages](going-back-drops-outages.md) | 2 | fixed |
+| [going-back-silences-gateway](going-back-silences-gateway.md) | 2 | fixed |
+| [going-back-to-0-4-drops-outage](going-back-to-0-4-drops-outage.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-answers-lift-deadline](held-answers-lift-deadline.md) | 2 | fixed |
@@ -554,10 +568,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [hunting-taps-leave-band](hunting-taps-leave-band.md) | 2 | fixed |
 | [hurried-schedule-breaks-ramps-for-security](hurried-schedule-breaks-ramps-for-security.md) | 2 | fixed |
 | [hurried-schedule-passes-ramps](hurried-schedule-passes-ramps.md) | 2 | fixed |
+| [hurried-solve-keeps-violation](hurried-solve-keeps-violation.md) | 2 | fixed |
 | [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
 | [import-cuts-plant](import-cuts-plant.md) | 2 | fixed |
 | [import-ignores-enforced-limits](import-ignores-enforced-limits.md) | 2 | fixed |
 | [import-limit-refused](import-limit-refused.md) | 2 | fixed |
+| [import-misdates-time-column](import-misdates-time-column.md) | 2 | fixed |
 | [import-outage-keeps-q](import-outage-keeps-q.md) | 2 | fixed |
 | [interrogation-sends-cycle-early](interrogation-sends-cycle-early.md) | 2 | fixed |
 | [issue-replaces-other-identity](issue-replaces-other-identity.md) | 2 | fixed |
@@ -567,6 +583,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | fixed |
 | [lagging-source-drops-meter-events](lagging-source-drops-meter-events.md) | 2 | fixed |
 | [large-contingency-outlasts-deadline](large-contingency-outlasts-deadline.md) | 2 | fixed |
+| [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | fixed |
 | [last-date-crashes-both-schedulers](last-date-crashes-both-schedulers.md) | 2 | fixed |
 | [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
 | [late-change-of-members](late-change-of-members.md) | 2 | fixed |
@@ -578,6 +595,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-result-stalls-area](late-result-stalls-area.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
 | [late-tags-drop-meter-values](late-tags-drop-meter-values.md) | 2 | fixed |
+| [later-reading-drops-gateways-backlog](later-reading-drops-gateways-backlog.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
 | [listed-regulator-unchecked](listed-regulator-unchecked.md) | 2 | fixed |
 | [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
@@ -601,6 +619,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-tap-changer-keeps-supply](lost-tap-changer-keeps-supply.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
+| [margin-shown-as-savings](margin-shown-as-savings.md) | 2 | fixed |
 | [mat-sheds-refused-limits](mat-sheds-refused-limits.md) | 2 | fixed |
 | [mended-outputs-lack-room](mended-outputs-lack-room.md) | 2 | fixed |
 | [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
@@ -610,6 +629,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
 | [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
+| [named-source-dialled-in-clear](named-source-dialled-in-clear.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | fixed |
@@ -618,6 +638,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
 | [old-date-hides-cut](old-date-hides-cut.md) | 2 | fixed |
+| [old-disk-scheduler-expires](old-disk-scheduler-expires.md) | 2 | fixed |
+| [old-disk-standby-expires](old-disk-standby-expires.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
@@ -651,11 +673,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [put-takes-older-reading](put-takes-older-reading.md) | 2 | fixed |
 | [python-short-timeout-sticks](python-short-timeout-sticks.md) | 2 | fixed |
 | [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
+| [q-of-u-plant-outside-outer](q-of-u-plant-outside-outer.md) | 2 | fixed |
 | [quick-restarts-hide-dead-area](quick-restarts-hide-dead-area.md) | 2 | fixed |
 | [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
+| [ramps-dropped-past-10000-buses](ramps-dropped-past-10000-buses.md) | 2 | fixed |
 | [rare-tap-step-refusal](rare-tap-step-refusal.md) | 2 | fixed |
 | [rated-coupler-refused](rated-coupler-refused.md) | 2 | fixed |
 | [raw-emergency-rating-dropped](raw-emergency-rating-dropped.md) | 2 | fixed |
+| [raw-link-to-dead-bus-carries](raw-link-to-dead-bus-carries.md) | 2 | fixed |
 | [raw-plant-told-to-absorb](raw-plant-told-to-absorb.md) | 2 | fixed |
 | [reactive-study-ignores-capability-curve](reactive-study-ignores-capability-curve.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
@@ -667,6 +692,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [refused-spike-voids-period](refused-spike-voids-period.md) | 2 | fixed |
 | [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
 | [regulator-bank-outside-outer](regulator-bank-outside-outer.md) | 2 | fixed |
+| [regulator-step-underrated](regulator-step-underrated.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
 | [reimported-plant-meets-old-row](reimported-plant-meets-old-row.md) | 2 | fixed |
@@ -677,9 +703,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
 | [resent-readings-never-refill](resent-readings-never-refill.md) | 2 | fixed |
 | [restart-in-a-tie-lifts-deadline](restart-in-a-tie-lifts-deadline.md) | 2 | fixed |
+| [restart-in-outage-loses-to-older-list](restart-in-outage-loses-to-older-list.md) | 2 | fixed |
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
+| [restore-locks-out-standby](restore-locks-out-standby.md) | 2 | fixed |
 | [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed |
 | [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
@@ -700,12 +728,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
 | [saved-evidence-hides-areas](saved-evidence-hides-areas.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
+| [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
 | [silent-replica-defeats-clock-check](silent-replica-defeats-clock-check.md) | 2 | fixed |
+| [skip-has-no-limit](skip-has-no-limit.md) | 2 | fixed |
 | [skip-orphans-readings](skip-orphans-readings.md) | 2 | fixed |
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
@@ -714,6 +744,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-clock-restart-idles-batteries](slow-clock-restart-idles-batteries.md) | 2 | fixed |
 | [slow-clock-skips](slow-clock-skips.md) | 2 | fixed |
 | [slow-file-server-idles-batteries](slow-file-server-idles-batteries.md) | 2 | fixed |
+| [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | fixed |
 | [slow-start-lifts-deadline](slow-start-lifts-deadline.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
@@ -740,6 +771,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
 | [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
 | [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
+| [study-takes-later-limits](study-takes-later-limits.md) | 2 | fixed |
 | [submit-outruns-enrolment](submit-outruns-enrolment.md) | 2 | fixed |
 | [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
 | [switching-drops-charging](switching-drops-charging.md) | 2 | fixed |
@@ -748,6 +780,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
 | [tap-step-refuses-ordinary-day](tap-step-refuses-ordinary-day.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
+| [thousands-address-read-as-small](thousands-address-read-as-small.md) | 2 | fixed |
 | [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
 | [tight-ramps-break-solve](tight-ramps-break-solve.md) | 2 | fixed |
@@ -758,6 +791,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
 | [tx-self-loop](tx-self-loop.md) | 2 | fixed |
 | [units-cannot-write-folder-stores](units-cannot-write-folder-stores.md) | 2 | fixed |
+| [unlike-plants-trade-ids](unlike-plants-trade-ids.md) | 2 | fixed |
+| [unmapped-point-blocks-failover](unmapped-point-blocks-failover.md) | 2 | fixed |
 | [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
 | [unseen-file-undoes-delivery](unseen-file-undoes-delivery.md) | 2 | fixed |
 | [unseen-gap-overdraws-batteries](unseen-gap-overdraws-batteries.md) | 2 | fixed |
@@ -765,7 +800,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [upgrade-drops-running](upgrade-drops-running.md) | 2 | fixed |
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | fixed |
+| [upgrade-freezes-half-read-period](upgrade-freezes-half-read-period.md) | 2 | fixed |
 | [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed |
+| [upgraded-area-fails-own-audit](upgraded-area-fails-own-audit.md) | 2 | fixed |
 | [upgraded-area-refuses-own-files](upgraded-area-refuses-own-files.md) | 2 | fixed |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [weak-parallel-line-left-insecure](weak-parallel-line-left-insecure.md) | 2 | fixed |
@@ -781,16 +818,20 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [api-cannot-renumber-switching](api-cannot-renumber-switching.md) | 3 | fixed |
 | [audit-takes-twice-its-days](audit-takes-twice-its-days.md) | 3 | fixed |
+| [autumn-hour-stops-meter](autumn-hour-stops-meter.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
+| [claim-ignores-answered-heartbeats](claim-ignores-answered-heartbeats.md) | 3 | fixed |
 | [clock-between-ends-blocks-power-up](clock-between-ends-blocks-power-up.md) | 3 | fixed |
 | [clock-step-ages-inputs](clock-step-ages-inputs.md) | 3 | fixed |
 | [clocks-set-forward-delay-gate](clocks-set-forward-delay-gate.md) | 3 | fixed |
 | [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | fixed |
+| [collapse-limit-too-low](collapse-limit-too-low.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
+| [console-leaves-things-unsaid](console-leaves-things-unsaid.md) | 3 | fixed |
 | [console-refuses-metrics](console-refuses-metrics.md) | 3 | fixed |
 | [converter-ends-in-traceback](converter-ends-in-traceback.md) | 3 | fixed |
 | [costs-from-spreadsheet-refused](costs-from-spreadsheet-refused.md) | 3 | fixed |
@@ -809,6 +850,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | fixed |
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
+| [ended-forecast-stays-healthy](ended-forecast-stays-healthy.md) | 3 | fixed |
 | [energy-chart-mixes-units](energy-chart-mixes-units.md) | 3 | fixed |
 | [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed |
 | [enrol-hides-standing](enrol-hides-standing.md) | 3 | fixed |
@@ -825,8 +867,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
 | [fallback-held-to-one-side](fallback-held-to-one-side.md) | 3 | fixed |
 | [far-fallback-gets-no-outputs](far-fallback-gets-no-outputs.md) | 3 | fixed |
+| [far-follower-hastens-takeover](far-follower-hastens-takeover.md) | 3 | fixed |
 | [far-link-defeats-clock-check](far-link-defeats-clock-check.md) | 3 | fixed |
 | [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
+| [first-state-counts-as-missed](first-state-counts-as-missed.md) | 3 | fixed |
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
 | [force-join-one](force-join-one.md) | 3 | fixed |
 | [future-reading-acknowledged](future-reading-acknowledged.md) | 3 | fixed |
@@ -838,8 +882,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [handover-waits-for-misdated-gate](handover-waits-for-misdated-gate.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
 | [healthy-schedule-falls-short](healthy-schedule-falls-short.md) | 3 | fixed |
+| [hopeless-reserve-still-costs-others](hopeless-reserve-still-costs-others.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
 | [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
+| [idle-plant-makes-grid-insecure](idle-plant-makes-grid-insecure.md) | 3 | fixed |
 | [idle-strangers-evict-master](idle-strangers-evict-master.md) | 3 | fixed |
 | [ignored-charge-raises-no-bad-input](ignored-charge-raises-no-bad-input.md) | 3 | fixed |
 | [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
@@ -855,6 +901,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [large-equivalent-refused](large-equivalent-refused.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
+| [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
 | [live-restore-overrules-delivery](live-restore-overrules-delivery.md) | 3 | fixed |
@@ -869,6 +916,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-standby-still-counted](lost-standby-still-counted.md) | 3 | fixed |
 | [meter-chart-invents-plan](meter-chart-invents-plan.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
+| [missed-setpoint-never-told](missed-setpoint-never-told.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
 | [new-tie-withdraws-outputs](new-tie-withdraws-outputs.md) | 3 | fixed |
@@ -888,6 +936,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [past-fallback-draws-todays-summary](past-fallback-draws-todays-summary.md) | 3 | fixed |
 | [play-keeps-last-misfit](play-keeps-last-misfit.md) | 3 | fixed |
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
+| [put-accepts-moved-branch](put-accepts-moved-branch.md) | 3 | fixed |
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
 | [python-second-silent-replica](python-second-silent-replica.md) | 3 | fixed |
@@ -905,6 +954,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removed-replica-ousts-by-relay](removed-replica-ousts-by-relay.md) | 3 | fixed |
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
+| [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | fixed |
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-admits-refused-forecast](restart-admits-refused-forecast.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
@@ -912,8 +962,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [rolled-back-archive-store-gets-no-pages](rolled-back-archive-store-gets-no-pages.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
+| [scheduler-metrics-show-old-schedule](scheduler-metrics-show-old-schedule.md) | 3 | fixed |
 | [second-startdt-sends-no-image](second-startdt-sends-no-image.md) | 3 | fixed |
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
+| [secure-label-hides-lost-load](secure-label-hides-lost-load.md) | 3 | fixed |
 | [seller-denied-its-statement](seller-denied-its-statement.md) | 3 | fixed |
 | [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
@@ -927,6 +979,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [sound-old-backup-called-damaged](sound-old-backup-called-damaged.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
+| [standby-holds-for-new-tie](standby-holds-for-new-tie.md) | 3 | fixed |
 | [statement-ignores-named-zone](statement-ignores-named-zone.md) | 3 | fixed |
 | [status-buries-live-schedulers](status-buries-live-schedulers.md) | 3 | fixed |
 | [steady-value-stops-meter](steady-value-stops-meter.md) | 3 | fixed |
@@ -958,7 +1011,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [upgrade-denies-renewed-seller](upgrade-denies-renewed-seller.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
+| [verifier-refuses-busbar-capacitor](verifier-refuses-busbar-capacitor.md) | 3 | fixed |
 | [verifier-refuses-curves](verifier-refuses-curves.md) | 3 | fixed |
+| [verifier-refuses-huge-store](verifier-refuses-huge-store.md) | 3 | fixed |
+| [verifier-refuses-like-witnesses](verifier-refuses-like-witnesses.md) | 3 | fixed |
 | [verifier-refuses-play](verifier-refuses-play.md) | 3 | fixed |
 | [viewer-fetches-grid-outputs](viewer-fetches-grid-outputs.md) | 3 | fixed |
 | [watch-misses-delay](watch-misses-delay.md) | 3 | fixed |

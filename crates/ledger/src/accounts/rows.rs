@@ -169,7 +169,11 @@ fn is_overwritten(rows: &Rows, at: Timestamp, row: &Row) -> bool {
     if row.figure.is_some() {
         return false;
     }
-    let sides = [rows.range(..at).next_back(), rows.range(at..).nth(1)];
+    let is_reading = |it: &(&Timestamp, &Row)| !is_mark(*it.0);
+    let sides = [
+        rows.range(..at).rfind(is_reading),
+        rows.range((Excluded(at), Unbounded)).find(is_reading),
+    ];
     let [earlier, later] = sides.map(|it| it.and_then(|it| it.1.accepted));
     row.accepted < earlier && earlier <= later
 }

@@ -30,6 +30,18 @@ pub struct Notes {
     pub unmarked: Option<Vec<Digest>>,
     /// When the machine booted, by its clock at the last start. Only a boot or a step of the clock moves that.
     booted: Timestamp,
+    /// The clock stood otherwise at some save since that start. It may have come back since.
+    has_stepped: bool,
+}
+
+fn boot_time() -> Timestamp {
+    protocol::clock::now() - SignedDuration::from_secs(clock_gettime(ClockId::Boottime).tv_sec)
+}
+
+impl Notes {
+    fn has_clock_moved(&self) -> bool {
+        self.has_stepped || boot_time().duration_since(self.booted).unsigned_abs() > CLOCK_ERROR
+    }
 }
 
 pub fn load(state: &Path) -> Receipts {
@@ -47,12 +59,15 @@ pub fn load(state: &Path) -> Receipts {
             new
         }
     };
-    let up = SignedDuration::from_secs(clock_gettime(ClockId::Boottime).tv_sec);
-    let (notes, booted) = (load_notes(state), protocol::clock::now() - up);
-    if booted.duration_since(notes.booted).unsigned_abs() > CLOCK_ERROR {
+    let notes = load_notes(state);
+    if notes.has_clock_moved() {
         receipts.own.values_mut().for_each(Receipt::doubt_clock);
     }
-    receipts.notes = Notes { booted, ..notes };
+    receipts.notes = Notes {
+        booted: boot_time(),
+        has_stepped: false,
+        ..notes
+    };
     receipts
 }
 
@@ -64,8 +79,11 @@ fn load_notes(state: &Path) -> Notes {
 pub fn save(state: &Path, receipts: &Receipts) -> io::Result<()> {
     let disk = RealDisk::open(state)?;
     FORMAT.save(&disk, RECEIPTS, receipts)?;
-    if load_notes(state) != receipts.notes {
-        NOTES_FORMAT.save(&disk, NOTES, &receipts.notes)?;
+    let (stored, mut notes) = (load_notes(state), receipts.notes.clone());
+    let was_noted = stored.booted == notes.booted && stored.has_stepped;
+    notes.has_stepped = was_noted || notes.has_clock_moved();
+    if stored != notes {
+        NOTES_FORMAT.save(&disk, NOTES, &notes)?;
     }
     Ok(())
 }
