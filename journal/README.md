@@ -114,6 +114,11 @@ The [docs](../README.md) describe the present.
 | | [audit](audit.md) | An independent audit of the promises |
 | | [leads-area](leads-area.md), [leads-tools](leads-tools.md) | Suspicions that were tried, and what came of each |
 | | [leads-untried](leads-untried.md) | Suspicions that nobody has settled |
+| | [folder-evidence](folder-evidence.md) | What happened to a folder while nobody watched it |
+| | [going-back](going-back.md) | Going back to periods that wrong clocks skipped |
+| | [device-ids](device-ids.md) | Which device an id means |
+| | [appeals](appeals.md) | Why a refused area has no appeal to the verifier |
+| | Leads: [cluster](leads-cluster.md), [deliveries](leads-deliveries.md), [networks](leads-networks.md), [payments](leads-payments.md), [proofs](leads-proofs.md), [schedules](leads-schedules.md) | The verdict on each suspicion |
 | | [limits](limits.md) | What no fix can lift, and where the manual differs from the brief |
 | | [bugs](bugs/README.md) | Every known bug, with its cause and its fix |
 

@@ -12,8 +12,12 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
 | Ties | `simulate --plant --rough --standby --first 10580 --seeds 1` ends with a disputed tie and no outputs. The successor may report an old switch again | Seen |
-| Gateway | It drops its oldest meter samples at 4,000, which are the paid ones. An area drops a gateway's backlog if a later reading stands | Reading |
-| Payments | A buyer from before the upgrade from 0.4.0 can fill the seller's gaps. A statement after a whole fleet's backfill is unmeasured | Reading |
+| Payments | A statement after a whole fleet's backfill is untimed, and so is `explain` over its events | Reading |
+| | Corrections at different copies may be misordered if most replicas' clocks step back, or a machine on a wrong clock reboots before it learns the time | Reading |
+| Certificates | `revoke --keep` misses an unrecorded certificate that is dated over a day ahead. A sale's revocation goes by date alone | Reading |
+| Deliveries | `rsync --delete` removes a scheduler's mark and an area's link. A whole export copied over an active copy, with a former list, may hold. A heartbeat at a follower may lose to a claim in the same round | Reading |
+| Networks | A scheduler's renumbered list that comes before its case stays in force if the case is refused. [Four more](leads-networks.md) are unfixed | Reading |
+| Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | The syncs of the meter log and the inbox have no deadline. Nothing removes its files in `/dev/shm` | Reading |
 | | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |

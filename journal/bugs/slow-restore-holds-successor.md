@@ -1,6 +1,6 @@
 # slow-restore-holds-successor
 
-State: fixed. Rank 2.
+State: open. Rank 2.
 
 - **Found by:** a model tester. No release has it.
 - **How it showed:** A standby was restored with new dates, at 50 ms a file. Its old list conflicted with the active copy's, and as the successor it held, with an alarm.
@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** That time grows with the copy's own pace.
 - **Cost:** A quick copy that stalls just before its list can still cause a conflict.
 - **Test:** `tests/bugs/deliveries/slow-restore-holds-successor.py`.
+- **Left:** A quick restore that stalls just before the list. A model tester's `tests/bugs/deliveries/stalled-restore-holds-successor.py` is an expected failure.
