@@ -11,16 +11,22 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [copied-export-drops-outage](copied-export-drops-outage.md) | 1 | open |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
 | [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | open |
+| [misnamed-list-goes-unseen](misnamed-list-goes-unseen.md) | 1 | open |
 | [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
+| [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | open |
+| [fraction-spoils-whole-period](fraction-spoils-whole-period.md) | 2 | open |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
 | [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | open |
+| [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | open |
 | [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | open |
+| [stale-list-of-new-standby-stands](stale-list-of-new-standby-stands.md) | 2 | open |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | open |
 | [whole-export-over-restart-drops-outage](whole-export-over-restart-drops-outage.md) | 2 | open |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | open |
@@ -81,7 +87,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [converted-plant-has-endless-q](converted-plant-has-endless-q.md) | 1 | fixed |
 | [converted-rating-too-high](converted-rating-too-high.md) | 1 | fixed |
 | [converted-ratings-cut-to-58-percent](converted-ratings-cut-to-58-percent.md) | 1 | fixed |
-| [copied-export-drops-outage](copied-export-drops-outage.md) | 1 | fixed |
 | [copied-state-displaces-running-area](copied-state-displaces-running-area.md) | 1 | fixed |
 | [corrections-wipe-period-between](corrections-wipe-period-between.md) | 1 | fixed |
 | [counted-names-hide-moved-branch](counted-names-hide-moved-branch.md) | 1 | fixed |
@@ -311,7 +316,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-loses-reclosing](restart-loses-reclosing.md) | 1 | fixed |
 | [restart-loses-tie-move-back](restart-loses-tie-move-back.md) | 1 | fixed |
 | [restart-moves-right-outputs](restart-moves-right-outputs.md) | 1 | fixed |
-| [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | fixed |
 | [restart-passes-on-stale-booking](restart-passes-on-stale-booking.md) | 1 | fixed |
 | [restart-revives-older-charge](restart-revives-older-charge.md) | 1 | fixed |
 | [restart-seals-cut-list](restart-seals-cut-list.md) | 1 | fixed |
@@ -418,6 +422,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [two-names-close-open-breaker](two-names-close-open-breaker.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [two-stale-copies-forget](two-stale-copies-forget.md) | 1 | fixed |
+| [undone-step-revives-older-list](undone-step-revives-older-list.md) | 1 | fixed |
 | [unit-swap-called-lost-limit](unit-swap-called-lost-limit.md) | 1 | fixed |
 | [unkeepable-supply-breaks-grid](unkeepable-supply-breaks-grid.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
@@ -620,6 +625,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
 | [margin-shown-as-savings](margin-shown-as-savings.md) | 2 | fixed |
+| [mark-keeps-wild-reading](mark-keeps-wild-reading.md) | 2 | fixed |
 | [mat-sheds-refused-limits](mat-sheds-refused-limits.md) | 2 | fixed |
 | [mended-outputs-lack-room](mended-outputs-lack-room.md) | 2 | fixed |
 | [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
@@ -744,7 +750,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-clock-restart-idles-batteries](slow-clock-restart-idles-batteries.md) | 2 | fixed |
 | [slow-clock-skips](slow-clock-skips.md) | 2 | fixed |
 | [slow-file-server-idles-batteries](slow-file-server-idles-batteries.md) | 2 | fixed |
-| [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | fixed |
 | [slow-start-lifts-deadline](slow-start-lifts-deadline.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
