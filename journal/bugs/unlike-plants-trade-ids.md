@@ -1,6 +1,6 @@
 # unlike-plants-trade-ids
 
-State: fixed. Rank 2.
+State: open. Rank 2.
 
 - **Found by:** a model tester, on `78ef4cec`.
 - **How it showed:** Unnamed plants of 1 and 3 MVA at one bus traded indices while their powers changed, and the `PUT` got 200.
