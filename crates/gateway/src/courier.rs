@@ -56,6 +56,9 @@ pub struct Courier {
     pub gauges: Vec<Gauge>,
     pub dropped: Vec<PointId>,
     pub devices: Vec<DevicePoint>,
+    /// The stations of states that a copy has just first taken. It dates that as a move, and only a later
+    /// answer shows its successor that nothing was missed.
+    pub unconfirmed: Vec<u16>,
     pub rules: Rules,
     meter_every_s: i64,
     charge_every_s: i64,
@@ -73,6 +76,7 @@ impl Courier {
             gateway: gateway.into(),
             gauges,
             dropped: Vec::new(),
+            unconfirmed: Vec::new(),
             devices: Vec::new(),
             rules,
             meter_every_s: config.meter_every_s.into(),
@@ -272,6 +276,13 @@ impl Courier {
         };
         for &(place, changes) in &parcel.gauges {
             self.gauges[place].note_delivered(changes);
+            let was_taken = round.last.iter().any(|last| {
+                last.occasion.0 == parcel.occasion.0
+                    && last.gauges.binary_search_by_key(&place, |it| it.0).is_ok()
+            });
+            if parcel.lot == Lot::Switchgear && !was_taken {
+                self.unconfirmed.push(self.gauges[place].point.station);
+            }
         }
         if let Readings::Meter(rows) = &mut parcel.readings {
             rows.drain(..rows.len() - 1);

@@ -226,6 +226,7 @@ impl Hub {
             area.bell.notify_one();
         }
 
+        self.wanted.extend(area.courier.unconfirmed.drain(..));
         let id = &area.id;
         match incarnation {
             same if same == area.picture.as_ref().and_then(|it| it.incarnation) => {}

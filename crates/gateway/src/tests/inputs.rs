@@ -384,3 +384,16 @@ fn a_meter_counts_with_no_summer_bit_in_the_hour_that_comes_twice_and_in_an_answ
         assert_eq!(gauge.reading(now, &rules).map(|it| it.time), Ok(now));
     }
 }
+
+#[test]
+fn a_state_is_asked_for_again_once_the_area_has_first_taken_it() {
+    let mut rig = Rig::new();
+    let is_asked = |rig: &mut Rig, seconds| {
+        rig.after(seconds);
+        rig.hub.lock().wanted.remove(&1)
+    };
+    assert!(is_asked(&mut rig, 0));
+    rig.set(6, CLOSED);
+    assert!(is_asked(&mut rig, 0));
+    assert!(!is_asked(&mut rig, 10));
+}
