@@ -28,6 +28,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | open |
 | [stale-list-of-new-standby-stands](stale-list-of-new-standby-stands.md) | 2 | open |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | open |
+| [unlike-plants-trade-ids](unlike-plants-trade-ids.md) | 2 | open |
 | [whole-export-over-restart-drops-outage](whole-export-over-restart-drops-outage.md) | 2 | open |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | open |
 | [coverage-fell](coverage-fell.md) | 3 | open |
@@ -796,7 +797,6 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
 | [tx-self-loop](tx-self-loop.md) | 2 | fixed |
 | [units-cannot-write-folder-stores](units-cannot-write-folder-stores.md) | 2 | fixed |
-| [unlike-plants-trade-ids](unlike-plants-trade-ids.md) | 2 | fixed |
 | [unmapped-point-blocks-failover](unmapped-point-blocks-failover.md) | 2 | fixed |
 | [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
 | [unseen-file-undoes-delivery](unseen-file-undoes-delivery.md) | 2 | fixed |

@@ -8,4 +8,4 @@ State: open. Rank 1.
 - **Fix:** The area keeps a hard link to the forecast that its journal has. That file's stamp then shows whether the one that is found replaced it directly. [The design](../folder-evidence.md) has the other options.
 - **Cost:** Two hidden files in the input folder. The area still can't know, and holds, if it may not link the file, or if the forecast was not renamed in.
 - **Test:** `tests/bugs/deliveries/restart-over-roll-holds.py`, and `a_stop_costs_the_running_row_only_if_another_forecast_may_have_changed_it` in `crates/area/src/station/tests/remembered.rs`.
-- **Left:** A model tester showed that it still holds if the same forecast comes twice, or if the area can't link it. `tests/bugs/deliveries/repeated-roll-holds.py` and `unlinked-roll-holds.py` are expected failures.
+- **Left:** A model tester showed that it still holds if the same forecast comes twice, or if the area can't link it. `tests/bugs/deliveries/unlinked-roll-holds.py` is an expected failure, with `--twice` too.

@@ -8,4 +8,4 @@ State: open. Rank 2.
 - **Fix:** That time grows with the copy's own pace.
 - **Cost:** A quick copy that stalls just before its list can still cause a conflict.
 - **Test:** `tests/bugs/deliveries/slow-restore-holds-successor.py`.
-- **Left:** A quick restore that stalls just before the list. A model tester's `tests/bugs/deliveries/stalled-restore-holds-successor.py` is an expected failure.
+- **Left:** A quick restore that stalls just before the list. A model tester's `tests/bugs/deliveries/slow-restore-holds-successor.py --stalled` is an expected failure.

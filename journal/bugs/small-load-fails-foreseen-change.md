@@ -8,3 +8,4 @@ State: open. Rank 2.
 - **Fix:** None was tried. Each load should keep the part of its error that it hasn't used.
 - **Cost:** None.
 - **Test:** `tests/bugs/certify/small-load-fails-foreseen-change.py`, an expected failure.
+- **Tried:** [Keeping each bus's unused error](../alternatives/error-left-by-bus.patch) passes the script. It is not applied: no Rust test has run on it, and by reading `Judge::prove` then forgets the solar error that was used.

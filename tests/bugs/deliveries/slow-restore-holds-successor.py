@@ -2,14 +2,35 @@
 
 The stopped standby's whole folder is restored by a copy that keeps no dates, as `scp -r` or `rsync -r`.
 It must take the active copy's newer list, and use it after a takeover. With `--control` the copy takes no time.
+With `--stalled` it is quick, but stalls for 3 s before the list, which its control copies first.
 """
 
 import shutil
+import sys
 import time
 
 from harness import CONTROL, TOP, main, say
 from harness.pair import Pair
 from harness.plant import battery
+
+
+def restore_slowly():
+    for old in [TOP / "backup", *sorted((TOP / "backup").rglob("*"))]:
+        new = TOP / "b" / old.relative_to(TOP / "backup")
+        new.mkdir() if old.is_dir() else shutil.copy(old, new)
+        if old.parent.name == "input" and not CONTROL:
+            time.sleep(0.05)
+
+
+def restore_with_a_stall():
+    old = (TOP / "backup/t/input/outages.csv").rename(TOP / "outages.csv")
+    (folder := x.folder("b") / "input").mkdir(parents=True)
+    if CONTROL:
+        shutil.copy(old, folder)
+    shutil.copytree(TOP / "backup", TOP / "b", copy_function=shutil.copy, dirs_exist_ok=True)
+    if not CONTROL:
+        time.sleep(3)
+        shutil.copy(old, folder)
 
 
 def check():
@@ -30,11 +51,7 @@ def check():
 
     x.fail("b")
     shutil.rmtree(TOP / "b")
-    for old in [TOP / "backup", *sorted((TOP / "backup").rglob("*"))]:
-        new = TOP / "b" / old.relative_to(TOP / "backup")
-        new.mkdir() if old.is_dir() else shutil.copy(old, new)
-        if old.parent.name == "input" and not CONTROL:
-            time.sleep(0.05)
+    (restore_with_a_stall if "--stalled" in sys.argv else restore_slowly)()
     time.sleep(1)
     x.boot("b")
     time.sleep(8)

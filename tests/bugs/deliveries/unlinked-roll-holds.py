@@ -2,17 +2,19 @@
 
 As the manual allows, it starts with the open cycle. The running period's outputs must stand, as under 0.4.0.
 The area may read its input folder but not write it, so it can't link `profiles.csv`. As root that needs `setpriv`.
-With `--control` the forecast comes before the stop.
+With `--twice` it may, but the same forecast comes twice. With `--control` the forecast comes before the stop.
 """
 
 import os
 import signal
+import sys
 import time
 
 from harness import CLEANUP, CONTROL, FLEXGATE, iso, main, until
 from harness.one_area import Site
 from harness.plant import battery
 
+TWICE = "--twice" in sys.argv
 HEED_MODES = ("setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override")
 
 
@@ -40,7 +42,9 @@ class ReadOnly(Site):
 
 
 def check():
-    x = ReadOnly([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0, 1: 3.0})
+    x = (Site if TWICE else ReadOnly)(
+        [battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0, 1: 3.0}
+    )
 
     def roll():
         lines = (f"{iso(x.at(n))},{x.load.get(n, 1.0)},0,0.5\n" for n in range(1, 131))
@@ -57,6 +61,10 @@ def check():
     x.stop("area", how=signal.SIGTERM)
     if not CONTROL:
         roll()
+        if TWICE:
+            time.sleep(2)
+            roll()
+            time.sleep(2)
     x.start("area")
     x.expect("its start", lambda: x.view("t").status.incarnation > incarnation)
     x.read()
