@@ -24,7 +24,7 @@ def restore_slowly():
 
 def restore_with_a_stall():
     old = (TOP / "backup/t/input/outages.csv").rename(TOP / "outages.csv")
-    (folder := x.folder("b") / "input").mkdir(parents=True)
+    (folder := TOP / "b/t/input").mkdir(parents=True)
     if CONTROL:
         shutil.copy(old, folder)
     shutil.copytree(TOP / "backup", TOP / "b", copy_function=shutil.copy, dirs_exist_ok=True)
