@@ -17,6 +17,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [misnamed-list-goes-unseen](misnamed-list-goes-unseen.md) | 1 | open |
 | [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
 | [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
+| [takeover-forgets-lost-master](takeover-forgets-lost-master.md) | 1 | open |
+| [appended-crl-is-ignored](appended-crl-is-ignored.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | open |
 | [fraction-spoils-whole-period](fraction-spoils-whole-period.md) | 2 | open |
@@ -35,6 +37,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [early-gate-falls-back](early-gate-falls-back.md) | 3 | open |
+| [import-refuses-time-ranges](import-refuses-time-ranges.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | open |
