@@ -123,8 +123,12 @@ impl Gauge {
         };
         // One that is dated ahead came before the time was set back.
         let before = self.last.filter(|it| it.time <= now + CLOCK_ERROR);
-        // What was asked for is the present value, however long ago it last changed.
-        let is_steady = |tag: &Option<Timestamp>| tag.is_none_or(|it| now > it + rules.max_age);
+        // What was asked for is the present value, however long ago it last changed. But it can't have
+        // stood since then if the source has sent another with a later tag.
+        let other_at = before.filter(|it| it.value != value).and_then(|it| it.tag);
+        let is_steady = |tag: &Option<Timestamp>| {
+            tag.is_none_or(|it| now > it + rules.max_age && Some(it) >= other_at)
+        };
         let tag = object
             .tag
             .map(|it| it.time_by(&rules.zone, now + CLOCK_ERROR));

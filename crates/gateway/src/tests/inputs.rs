@@ -145,6 +145,24 @@ fn an_answer_keeps_a_value_fresh_though_its_tag_is_old_and_hides_no_event_whose_
 }
 
 #[test]
+fn an_old_value_from_before_the_last_is_not_believed_when_an_answer_repeats_it() {
+    // The value, how long the source was silent, and whether it can be the present one.
+    for (value, silence_s, is_believed) in [(3.0, 0, false), (4.0, 0, true), (3.0, 500, true)] {
+        let mut rig = Rig::new();
+        rig.meter();
+        rig.now += Duration::from_secs(silence_s);
+        (1..=2).for_each(|it| rig.set(it, Value::Number(4.0)));
+        let old = rig.object(3, Value::Number(value), 0, 400);
+        rig.report(old);
+        rig.answer(old);
+        let row = Readings::Meter(vec![(rig.time(), [2.0, value.into()])]);
+        assert_eq!(rig.after(0), is_believed.then_some(row).as_slice());
+        rig.meter();
+        assert_eq!(rig.after(10).len(), 1);
+    }
+}
+
+#[test]
 fn a_sum_that_is_no_number_holds_up_no_later_reading() {
     let mut rig = Rig::new();
     rig.meter();
