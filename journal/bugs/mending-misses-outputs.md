@@ -1,11 +1,11 @@
 # mending-misses-outputs
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, as a lead, on the fix of [less-load-fails-schedule](less-load-fails-schedule.md).
 - **How it showed:** After a change to an area's files, `dispatch` refused about 10 of 7,216 series on the set's edge, though the outputs that it gave before still fitted. Most followed a battery's new efficiency.
 - **Cause:** A frame allows each store energy, so a new efficiency changed the power of every blend. The outputs that had been proved were never tried. We had guessed that it needed a search over the whole day.
 - **Fix:** Where a series fails, it is tried again with the blends read at the efficiencies that the evidence holds. The stores are judged at their new ones.
-- **Cost:** A failure takes twice as long after such a change. Evidence from before version 7 holds no efficiencies, and gets no such try. Mending is still a local search, period by period. The tester's 7,216 series were not run again.
+- **Cost:** A failure takes twice as long after such a change. Evidence from before version 7 holds no efficiencies, and gets no such try. The tester's 7,216 series were not run again.
 - **Test:** `tests/bugs/certify/mending-misses-outputs.py`, seen to fail without the fix.
-- **Reopened:** The fix left the case that this account admits. `tests/bugs/certify/mending-misses-preparation.py` shows it, as an expected failure.
+- **Reopened:** Mending went period by period, so it never charged a store for a later peak (`tests/bugs/certify/mending-misses-preparation.py`). It now [steps back](../outputs-proved-afresh.md#stepping-back), up to 48 times, which a failure pays for in time. `earlier_periods_charge_a_store_for_a_new_peak` fails without that. It is still a local search of equations that aren't convex.

@@ -13,7 +13,6 @@ pub type Spent = Result<Option<String>, Failure>;
 #[derive(Clone)]
 pub struct Devices<'a> {
     day: &'a Day,
-    /// Each store's, after the periods so far.
     energies: Vec<f64>,
     /// Each device's widest range of Q, and the devices whose range varies.
     q_ranges: Arc<[[f64; 2]]>,
@@ -30,6 +29,11 @@ impl<'a> Devices<'a> {
                 .filter(|&it| day.devices[it].has_varying_q())
                 .collect(),
         }
+    }
+
+    /// Each store's, after the periods so far.
+    pub fn energies(&self) -> &[f64] {
+        &self.energies
     }
 
     /// For the periods from `first` on, which must come in order. After one that fails, the rest mean nothing.

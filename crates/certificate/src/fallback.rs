@@ -85,7 +85,8 @@ impl<'a> Judge<'a> {
         Self::within(day, 0, exact.period(0))
     }
 
-    fn within(day: &'a Day, period: usize, figures: Period) -> Self {
+    /// Limits must hold within the errors that `figures` have.
+    pub fn within(day: &'a Day, period: usize, figures: Period) -> Self {
         let errors = figures.uncertainty.iter();
         let may_err = errors.chain(&figures.shortfall).any(|it| *it > 0.0);
         // Equipment that responds can take a limit furthest between any states that are sampled.
@@ -305,7 +306,10 @@ impl<'a> Judge<'a> {
         // A plant that is held below its forecast can lose that much less.
         let cap = |it: usize| f64::max(dispatch.at_end(0)[it].re, dispatch.at_end(1)[it].re);
         if !figures.shortfall.is_empty() {
-            figures.shortfall = day.shortfall_within(self.period, cap);
+            let within = day.shortfall_within(self.period, cap);
+            for (given, within) in figures.shortfall.iter_mut().zip(within) {
+                *given = given.min(within);
+            }
         }
         let mut outputs = |_, end: usize, outputs: &mut [Complex32]| {
             for (output, &given) in outputs.iter_mut().zip(dispatch.at_end(end)) {

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use certificate::{ALLOWED_MISS, Failure, Judge};
-use grid::Day;
+use grid::{Complex, Day};
 
 use crate::Reserves;
 use crate::lane::Lane;
@@ -35,10 +35,25 @@ impl<'a> Afresh<'a> {
 
     /// Whether a lane's outputs, which have passed their power flows, keep the limits by a proof too.
     pub fn prove(&self, period: usize, lane: &mut Lane) -> Result<(), Failure> {
-        match self.day_for(period, || lane.departure_mva() > ALLOWED_MISS) {
-            Some(day) => Judge::of_period(day, period).carries(&lane.outputs),
-            None => Ok(()),
-        }
+        let day = self.day_for(period, || lane.departure_mva() > ALLOWED_MISS);
+        self.prove_on(day, period, &lane.outputs)
+    }
+
+    /// The same for outputs that are no blend.
+    pub fn prove_mended(&self, period: usize, outputs: &[Complex]) -> Result<(), Failure> {
+        self.prove_on(self.day_for(period, || true), period, outputs)
+    }
+
+    fn prove_on(
+        &self,
+        day: Option<&Day>,
+        period: usize,
+        outputs: &[Complex],
+    ) -> Result<(), Failure> {
+        let Some(day) = day else { return Ok(()) };
+        let mut figures = day.period(period);
+        self.changes[period].deduct(&mut figures);
+        Judge::within(day, period, figures).carries(outputs)
     }
 
     /// About the room that mended outputs need for that.
@@ -56,8 +71,8 @@ impl<'a> Afresh<'a> {
     fn day_for(&self, period: usize, is_no_blend: impl FnOnce() -> bool) -> Option<&Day> {
         let needs_room = match self.changes.get(period)? {
             Change::Energy => is_no_blend().then_some(true)?,
-            Change::Foreseen => false,
-            Change::Unforeseen => true,
+            Change::Foreseen(_) => is_no_blend(),
+            Change::Unforeseen(_) => true,
         };
         let may_err = needs_room
             && period >= self.roomy_from

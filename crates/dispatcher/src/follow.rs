@@ -8,13 +8,11 @@ use crate::blender::{self, Opened, Stand};
 use crate::fit_stores;
 use crate::lane::{self, Lane};
 use crate::lapse::Change;
-use crate::mend::Mender;
+use crate::mending::Mending;
 use crate::trim::Anchor;
-use crate::{Carried, Outputs, Reserves};
+use crate::{Carried, Outputs};
 
 const REACH: &str = "the reach of its devices";
-/// The room for a proof is only an estimate, so mending tries these multiples of it.
-const ROOMS: [f64; 4] = [1.0, 0.85, 0.7, 2.0];
 
 /// A series to follow at some interface voltage.
 #[derive(Clone, Copy)]
@@ -39,9 +37,9 @@ pub struct Course<'a> {
 }
 
 /// How far one try at a series got.
-#[derive(Default)]
-struct Try {
-    outputs: Outputs,
+#[derive(Clone, Default)]
+pub struct Try {
+    pub outputs: Outputs,
     ends: Option<[Vec<Complex>; 2]>,
     /// Whether an energy limit changed any output.
     was_held: bool,
@@ -50,7 +48,7 @@ struct Try {
 }
 
 impl Try {
-    fn until(self, failure: Option<Failure>) -> Carried {
+    pub fn until(self, failure: Option<Failure>) -> Carried {
         Carried {
             outputs: self.outputs,
             ends: self.ends,
@@ -126,11 +124,10 @@ impl Course<'_> {
     /// A store sums those errors over the day, which can be too much for the period in which it
     /// meets a limit. A second try then spreads them over the periods before.
     fn follow_once(&self, exchanges: &[[f64; 2]]) -> Carried {
-        let (mut first, mut second) = (Try::default(), Try::default());
         if self.mends {
-            let failure = self.judge_mending(exchanges, &mut first).err();
-            return first.until(failure);
+            return Mending::follow(self, exchanges);
         }
+        let (mut first, mut second) = (Try::default(), Try::default());
         let failure = self.judge(exchanges, &[], &mut first).err();
         let most_spread = ALLOWED_MISS * self.day.periods as f64;
         if (failure.as_ref()).is_some_and(|it| it.shortfall_mw <= most_spread)
@@ -144,7 +141,7 @@ impl Course<'_> {
     }
 
     /// Hands `visit` each batch of periods `from` one on, with its first, once their lanes are aimed.
-    fn aim(
+    pub fn aim(
         &self,
         from: usize,
         mut visit: impl FnMut(usize, Vec<Lane>, &mut Flows) -> Result<(), Failure>,
@@ -232,12 +229,12 @@ impl Course<'_> {
         })
     }
 
-    fn afresh(&self) -> Afresh<'_> {
+    pub fn afresh(&self) -> Afresh<'_> {
         Afresh::new(self.day, self.voltages[0], self.changes, self.roomy_from)
     }
 
     /// Judges the lanes from period `first` on, whose outputs keep the devices' limits.
-    fn settle(
+    pub fn settle(
         &self,
         first: usize,
         (lanes, spent): (&mut [Lane], Vec<Spent>),
@@ -288,53 +285,6 @@ impl Course<'_> {
             });
         }
         Ok(())
-    }
-
-    /// Goes period by period, and [mends](Mender) each that its blend doesn't carry.
-    fn judge_mending(&self, exchanges: &[[f64; 2]], done: &mut Try) -> Result<(), Failure> {
-        let day = self.day;
-        let (mut devices, afresh) = (Devices::new(day), &self.afresh());
-        self.aim(0, |first, mut lanes, flows| {
-            for (period, lane) in (first..).zip(lanes.chunks_mut(1)) {
-                let (before, blend) = (devices.clone(), lane[0].outputs.clone());
-                let spent = devices.keep_limits(period, &mut [lane[0].case_mut()]);
-                let Err(failure) =
-                    self.settle(period, (lane, spent), (flows, afresh), exchanges, done)
-                else {
-                    continue;
-                };
-                // Plants may now have more than was proved, or lack what is overlooked.
-                let mut figures = day.period(period);
-                for (most, &proved) in figures.p_max.iter_mut().zip(&lane[0].figures.p_max) {
-                    *most = most.max(proved);
-                }
-                let mender = Mender {
-                    day,
-                    figures: &figures,
-                    voltages: &self.voltages[..1],
-                    powers: &before.powers(period, &figures),
-                    target: lane[0].own_target(),
-                    room: None,
-                };
-                // A running area holds its first period to the whole band.
-                let voltages = &[self.voltages[0], day.band[0], day.band[1]];
-                let mut mend = |room: Option<(&Reserves, f64)>| {
-                    let mender = Mender { room, ..mender };
-                    let across = (period == 0).then(|| Mender { voltages, ..mender }.mend(&blend));
-                    lane[0].outputs = across.flatten().or_else(|| mender.mend(&blend))?;
-                    devices = before.clone();
-                    let spent =
-                        devices.keep_limits(period, &mut [(&figures, &mut lane[0].outputs)]);
-                    Some(self.settle(period, (lane, spent), (flows, afresh), exchanges, done))
-                };
-                if let Err(failure) = mend(None).ok_or(failure)? {
-                    let reserves = afresh.reserves(period);
-                    let mut rooms = (reserves.iter()).flat_map(|it| ROOMS.map(|times| (it, times)));
-                    rooms.find_map(|it| mend(Some(it))?.ok()).ok_or(failure)?;
-                }
-            }
-            Ok(())
-        })
     }
 }
 

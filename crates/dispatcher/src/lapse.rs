@@ -7,13 +7,41 @@ use grid::{Basis, Complex, Day, Period};
 const ROUNDED: f64 = 1e-5;
 
 /// How one period's input differs from what was proved.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Change {
     /// At most in the stores' energy, so the proof covers its blends.
     Energy,
     /// By no more than the stated errors, which its room was set aside for.
-    Foreseen,
-    Unforeseen,
+    Foreseen(Vec<ErrorLeft>),
+    Unforeseen(Vec<ErrorLeft>),
+}
+
+/// What is left of the errors at a bus whose forecast has moved within them. Any other keeps them whole.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ErrorLeft {
+    bus: usize,
+    uncertainty: f64,
+    shortfall: f64,
+}
+
+impl Change {
+    /// Takes from a period's errors what its forecast has used of them.
+    pub fn deduct(&self, figures: &mut Period) {
+        let (Self::Foreseen(all) | Self::Unforeseen(all)) = self else {
+            return;
+        };
+        for left in all {
+            for (errors, most) in [
+                (&mut figures.uncertainty, left.uncertainty),
+                (&mut figures.shortfall, left.shortfall),
+                (&mut figures.firm_shortfall, left.shortfall),
+            ] {
+                if let Some(error) = errors.get_mut(left.bus) {
+                    *error = error.min(most);
+                }
+            }
+        }
+    }
 }
 
 /// The day that was proved. Evidence before version 7 doesn't hold it.
@@ -30,14 +58,14 @@ pub fn changes(day: &Day, evidence: &Evidence) -> Vec<Change> {
         return Vec::new();
     }
     let Some(proved) = proved_day(evidence).filter(|it| has_same_limits(it, day)) else {
-        return vec![Change::Unforeseen; day.periods];
+        return vec![Change::Unforeseen(Vec::new()); day.periods];
     };
     let of_period = |period| match period < proved.periods {
         true => change(
             (&proved, &proved.period(period)),
             (day, &day.period(period)),
         ),
-        false => Change::Unforeseen,
+        false => Change::Unforeseen(Vec::new()),
     };
     (0..day.periods).map(of_period).collect()
 }
@@ -65,24 +93,45 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
         return Change::Energy;
     }
     // Capacitors and regulators need their part of the room whatever the forecast.
-    let mut radii = then.uncertainty.clone();
-    radii.resize(then.fixed.len(), 0.0);
+    let mut swings = vec![0.0; then.fixed.len()];
     for (bus, _, swing) in proved.network.regulated_powers() {
-        radii[bus] -= swing;
+        swings[bus] += swing;
     }
-    let is_foreseen = |(bus, radius): (usize, f64)| {
-        let Complex { re, im } = now.fixed[bus] - then.fixed[bus];
-        let lack = (-re).clamp(0.0, then.shortfall.get(bus).copied().unwrap_or(0.0));
-        (re + lack).hypot(im) <= radius + ROUNDED * then.fixed[bus].norm()
-    };
-    let has_its_power = |(at, device): (usize, &grid::Flexible)| {
+    let (mut is_foreseen, mut losses) = (true, vec![0.0; then.fixed.len()]);
+    for (at, device) in day.devices.iter().enumerate() {
         let error = f64::from(device.kind.is_weather()) * day.forecast_error.solar;
-        now.p_max[at] >= then.p_max[at] - (error + ROUNDED) * then.p_max[at].abs()
-    };
-    match radii.into_iter().enumerate().all(is_foreseen)
-        && day.devices.iter().enumerate().all(has_its_power)
-    {
-        true => Change::Foreseen,
-        false => Change::Unforeseen,
+        let lost = then.p_max[at] - now.p_max[at];
+        match lost <= (error + ROUNDED) * then.p_max[at].abs() {
+            true => losses[device.bus] += lost.max(0.0),
+            false => is_foreseen = false,
+        }
+    }
+    let mut left = Vec::new();
+    for (bus, (swing, lost)) in swings.into_iter().zip(losses).enumerate() {
+        let [radius, shortfall] =
+            [&then.uncertainty, &then.shortfall].map(|it| it.get(bus).copied().unwrap_or(0.0));
+        let Complex { re, im } = now.fixed[bus] - then.fixed[bus];
+        let lack = (-re).clamp(0.0, shortfall);
+        let moved = (re + lack).hypot(im);
+        if moved > radius - swing + ROUNDED * then.fixed[bus].norm() {
+            is_foreseen = false;
+        } else if moved + lack + lost > 0.0 {
+            // The same shortfall can't cover both a plant's loss and a load's rise.
+            let spare = now
+                .shortfall
+                .get(bus)
+                .map_or(shortfall, |it| it.max(shortfall))
+                - lack
+                - lost;
+            left.push(ErrorLeft {
+                bus,
+                uncertainty: (radius - moved + spare.min(0.0)).max(swing),
+                shortfall: spare.max(0.0),
+            });
+        }
+    }
+    match is_foreseen {
+        true => Change::Foreseen(left),
+        false => Change::Unforeseen(left),
     }
 }

@@ -14,10 +14,12 @@ mod follow;
 mod lane;
 mod lapse;
 mod mend;
+mod mending;
 mod reserves;
 mod search;
 mod trade;
 mod trim;
+mod wishes;
 
 pub use columns::complete;
 pub use fit::fit_stores;

@@ -9,6 +9,13 @@ use crate::judge::{full, slice};
 
 /// Two periods of three buses. The profile `rise` is 1 in the first.
 fn day(settings: &str, branches: &[&str], devices: &str, rise: f64) -> Day {
+    longer_day(settings, branches, devices, &[1.0, rise])
+}
+
+/// The same with a period for each of the `rises`.
+pub fn longer_day(settings: &str, branches: &[&str], devices: &str, rises: &[f64]) -> Day {
+    let row = |(at, rise)| format!("\n2027-06-01T{}:{:02}:00Z,{rise}", 12 + at / 4, at % 4 * 15);
+    let rows = String::from_iter(rises.iter().enumerate().map(row));
     let branches = String::from_iter(
         branches
             .iter()
@@ -23,10 +30,11 @@ mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];\nmpc.branch = [{branches}];"
         )
         .into(),
         devices: Some(devices.into()),
-        profiles: format!("time,rise\n2027-06-01T12:00:00Z,1\n2027-06-01T12:15:00Z,{rise}").into(),
+        profiles: format!("time,rise{rows}").into(),
     };
     let area = Area::parse(&files).unwrap();
-    area.day(&Conditions::new(area.forecast.start, 2)).unwrap()
+    area.day(&Conditions::new(area.forecast.start, rises.len()))
+        .unwrap()
 }
 
 /// The roofs' current peaks at 1.04 pu, between the middle of the band and its top.

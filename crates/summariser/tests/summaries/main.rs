@@ -17,6 +17,7 @@ mod interface;
 mod judge;
 mod lattice;
 mod machines;
+mod mending;
 mod outer;
 mod pace;
 mod play;
