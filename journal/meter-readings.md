@@ -51,6 +51,20 @@ At first it was dated once, by whatever the area then took for the time. We gues
 
 Two cases have no evidence to go by. Undated rows from before a reboot are dated by the machine's clock, and no later than the boot. And if most replicas' clocks go back, deliveries to different copies within that step may be misordered.
 
+## Rows whose sending nobody saw
+
+We took a row's arrival for its sending. Testers showed three ways in which an old row arrives late, and so undoes a correction: a second gateway's backlog, a `PUT` that
+waited out a pause, and a restored folder. Each now counts as sent at the earliest time that it can have been, which its own dates give.
+
+| other option | why not |
+| --- | --- |
+| Date every `PUT` that follows a pause from the pause's start | A correction that got 200 could lose to the row that it corrects |
+| Drop an abandoned `PUT` | A lone area that was paused would lose those readings |
+| Date every file that is found at a start by its last row | A corrected file with the same dates, put there during a restart, would lose |
+| Tell samples by the fractions in their dates | Other feeds have those too |
+
+A restore that is copied over a running area's folder is a delivery like any other.
+
 ## Rows that a file repeats
 
 A feed may send a growing file every 10 s, and an operator may repeat a row to overrule the other copy's. The two look alike. We weighed these on paper.

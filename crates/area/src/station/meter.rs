@@ -1,4 +1,4 @@
-//! Turns the newest meter reading into a fallback, and logs every reading for the accounts.
+//! Turns the newest meter reading into a fallback, and keeps the log of readings dated and saved.
 //!
 //! A reading is declared whole, with each tie section's load beside it. Only the registry knows
 //! every switch, so it alone says which sections the reading holds.
@@ -8,14 +8,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use grid::{Conditions, Day};
-use inbox::Way;
 use ledger::Fallback;
 
+use super::Station;
 use super::clock::{Answers, Now};
-use super::inputs::{self, Inputs, METER, Reader, Reading, Revision};
+use super::inputs::{self, Inputs, METER, Reading};
 use super::state::{Event, State, TICK};
-use super::{Station, lock};
-use crate::agent::{Setting, Site, Source, Tick};
+use crate::agent::{Setting, Site, Tick};
 use crate::turns::Urgency;
 
 /// How far the stated errors can move the exchange in the day's first period, losses aside.
@@ -27,33 +26,6 @@ pub(super) fn drift_mva(day: &Day) -> f64 {
             .iter()
             .chain(&first.shortfall)
             .sum::<f64>()
-}
-
-impl Reader {
-    /// They count even while the other files are bad.
-    pub(super) fn log_readings(&self, revision: &Revision) {
-        let Some(file) = revision.files.get(METER) else {
-            return;
-        };
-        if lock(&self.logged).replace(file.clone()).as_ref() == Some(file) {
-            return;
-        }
-        let mut rows = match &revision.value {
-            Ok(inputs) => inputs.meter.clone(),
-            Err(_) => inputs::meter(&revision.files).unwrap_or_default(),
-        };
-        ledger::mark_whole_periods(&mut rows);
-        let source = match revision.arrivals.get(METER).map(|it| it.way) {
-            Some(Way::Watched) => Source::Sent,
-            Some(Way::Imposed) => Source::Shipped,
-            Some(Way::Found) | None => Source::Found,
-        };
-        let (clock, now) = (self.horizon.borrow().clock, (self.clocks)());
-        let age = clock
-            .time(now)
-            .duration_since(clock.date(file.delivered, now));
-        self.meter_log.add(rows, source, age, now.into());
-    }
 }
 
 impl From<Now> for Tick {

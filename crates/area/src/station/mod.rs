@@ -9,6 +9,7 @@ mod exit;
 mod inputs;
 mod jobs;
 mod meter;
+mod meter_files;
 mod outputs;
 mod pair;
 mod record;

@@ -74,18 +74,18 @@ impl Book {
     pub fn add(&mut self, rows: MeterRows, source: Source, age: SignedDuration, now: Tick) {
         let (arrival, time) = (self.timing.arrival(age, now), self.timing.time(now));
         // A start reads the last file again.
-        let is_copy = source == Source::Shipped || source == Source::Found && self.last.is_none();
+        let is_copy = matches!(source, Source::Shipped | Source::Sampled)
+            || source == Source::Found && self.last.is_none();
+        let newest = rows.keys().next_back().copied();
+        let dated_from = newest.filter(|_| matches!(source, Source::Sampled | Source::Backlog));
         for (&at, &exchange) in &rows {
             let is_repeat = self.last.as_ref().and_then(|it| it.get(&at)) == Some(&exchange);
             if !(is_repeat || is_copy && self.figure(at) == Some(exchange)) {
-                self.take(at, (exchange, arrival));
+                let older = dated_from.unwrap_or(at).duration_since(at);
+                self.take(at, (exchange, self.timing.arrival(age + older, now)));
             }
         }
-        if let Some(&newest) = rows
-            .keys()
-            .next_back()
-            .filter(|_| source != Source::Backlog)
-        {
+        if let Some(newest) = newest.filter(|_| source != Source::Backlog) {
             if let (true, Some(arrival), Some(last)) =
                 (self.is_apart, self.repeated, self.last.take())
             {

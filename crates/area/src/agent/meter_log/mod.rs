@@ -50,7 +50,9 @@ pub enum Source {
     Found,
     /// The other copy has passed it on.
     Shipped,
-    /// They are a gateway's, and the file in force has later ones.
+    /// Their file is a gateway's. Another gateway may bring the same ones late, so each is as old as its date.
+    Sampled,
+    /// Each is as old as its date, and their file never came into force.
     Backlog,
 }
 
@@ -82,7 +84,7 @@ impl MeterLog {
         }
     }
 
-    /// Takes the rows of a delivery that came `age` ago.
+    /// Takes the rows of a delivery that came `age` ago. Where rows go by their dates, that is the newest one's age.
     pub fn add(&self, rows: MeterRows, source: Source, age: SignedDuration, now: Tick) {
         self.edit(|book| book.add(rows, source, age, now));
     }

@@ -8,8 +8,8 @@ use inbox::Inbox;
 use jiff::Timestamp;
 
 use super::Receipt;
-use crate::agent::Source;
 use crate::station::inputs::{self, CHARGE, METER, Reading};
+use crate::station::meter_files::SAMPLED;
 use crate::station::record::CLOCK_ERROR;
 use crate::station::{Reader, Station};
 
@@ -31,14 +31,25 @@ impl Station {
         // A second gateway may have overtaken this one.
         let standing = inputs::meter(&inbox.snapshot().files).unwrap_or_default();
         if !(standing.keys()).any(|it| time < *it && *it <= now + CLOCK_ERROR) {
-            let row =
-                |(time, [p, q]): Reading| [Cell::Time(time), Cell::Number(p), Cell::Number(q)];
-            let rows = rows.into_iter().map(row);
-            inbox.deliver(METER, &table(["time", "p_mw", "q_mvar"], rows))?;
+            // A trial's readings all have one date, so only their order of arrival tells them apart.
+            let is_live = self.step(|it| it.setting()).is_some_and(|it| it.is_live);
+            let header = [
+                "time",
+                "p_mw",
+                "q_mvar",
+                if is_live { SAMPLED } else { "trial" },
+            ];
+            let row = |(time, [p, q]): Reading| {
+                [
+                    Cell::Time(time),
+                    Cell::Number(p),
+                    Cell::Number(q),
+                    Cell::Text("yes"),
+                ]
+            };
+            inbox.deliver(METER, &table(header, rows.into_iter().map(row)))?;
         } else {
-            let (log, age) = (&self.meter_log, jiff::SignedDuration::ZERO);
-            log.add(rows, Source::Backlog, age, self.now().into());
-            log.save()?;
+            inbox.reader().log_backlog(rows)?;
         }
         Ok(Vec::new())
     }

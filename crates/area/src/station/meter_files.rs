@@ -1,0 +1,96 @@
+//! Logs the rows of each meter file, with when they were sent, since the last that was sent stands.
+//!
+//! Where their arrival doesn't show that, they count as sent at the earliest, and so undo no correction.
+
+use grid::table::Table;
+use inbox::{File, Way};
+use jiff::{SignedDuration, Timestamp};
+
+use super::inputs::{self, METER, Reader, Revision};
+use super::lock;
+use crate::agent::{MeterRows, Source};
+
+/// The column that marks a file of a gateway's samples.
+pub(super) const SAMPLED: &str = "from_gateway";
+
+impl Reader {
+    /// They count even while the other files are bad.
+    pub(super) fn log_readings(&self, revision: &Revision) {
+        let Some(file) = revision.files.get(METER) else {
+            return;
+        };
+        if lock(&self.logged).replace(file.clone()).as_ref() == Some(file) {
+            return;
+        }
+        let rows = rows_of(revision);
+        let source = match revision.arrivals.get(METER).map(|it| it.way) {
+            _ if is_sampled(file) => Source::Sampled,
+            Some(Way::Watched) => Source::Sent,
+            Some(Way::Imposed) => Source::Shipped,
+            Some(Way::Found) | None => Source::Found,
+        };
+        let older = match source {
+            Source::Sampled => Some(self.age_of_newest(&rows)),
+            _ => self.age_if_restored(revision),
+        };
+        self.log(
+            rows,
+            source,
+            self.age_of(file).max(older.unwrap_or(SignedDuration::MIN)),
+        );
+    }
+
+    /// For rows whose file never comes into force. It blocks.
+    pub(super) fn log_backlog(&self, rows: MeterRows) -> Result<(), String> {
+        let age = self.age_of_newest(&rows);
+        self.log(rows, Source::Backlog, age);
+        self.meter_log.save()
+    }
+
+    /// The age of the meter file's last row, if the file was found among settings and a network that
+    /// are all newer than that. A restore may then have dated it.
+    pub(super) fn age_if_restored(&self, revision: &Revision) -> Option<SignedDuration> {
+        let arrival = revision.arrivals.get(METER);
+        arrival
+            .is_none_or(|it| it.way == Way::Found)
+            .then_some(())?;
+        let settings = revision.files.get(grid::AreaFiles::SETTINGS)?;
+        let network = grid::AreaFiles::network_file(&settings.bytes).ok()?;
+        let (files, age) = (
+            [settings, revision.files.get(&network)?],
+            self.age_of_newest(&rows_of(revision)),
+        );
+        files.iter().all(|it| self.age_of(it) < age).then_some(age)
+    }
+
+    fn log(&self, mut rows: MeterRows, source: Source, age: SignedDuration) {
+        ledger::mark_whole_periods(&mut rows);
+        (self.meter_log).add(rows, source, age, (self.clocks)().into());
+    }
+
+    fn age_of(&self, file: &File) -> SignedDuration {
+        let clock = self.horizon.borrow().clock;
+        self.since(clock.date(file.delivered, (self.clocks)()))
+    }
+
+    fn age_of_newest(&self, rows: &MeterRows) -> SignedDuration {
+        let age = rows.keys().next_back().map(|it| self.since(*it));
+        age.unwrap_or_default().max(SignedDuration::ZERO)
+    }
+
+    fn since(&self, time: Timestamp) -> SignedDuration {
+        let clock = self.horizon.borrow().clock;
+        clock.time((self.clocks)()).duration_since(time)
+    }
+}
+
+fn rows_of(revision: &Revision) -> MeterRows {
+    match &revision.value {
+        Ok(inputs) => inputs.meter.clone(),
+        Err(_) => inputs::meter(&revision.files).unwrap_or_default(),
+    }
+}
+
+fn is_sampled(file: &File) -> bool {
+    Table::parse(METER, &file.bytes, &[]).is_ok_and(|it| it.column(SAMPLED).is_some())
+}
