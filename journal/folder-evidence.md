@@ -39,3 +39,27 @@ The first form required a file to be newer than the present mark. The export's u
 A running scheduler now goes by the time since which it has always found a sound mark.
 
 It also vouched for too much: [markless-backup-undoes-outage](bugs/markless-backup-undoes-outage.md).
+
+## Where the mark can't tell
+
+An export of a former list and a restore without the mark are the same calls. We first chose the registry's list each time, and called that safe. It put 46 MW on a dead line.
+
+| option | why not, or why |
+| --- | --- |
+| Keep the registry's | An export [loses its outage](bugs/whole-export-over-restart-drops-outage.md) |
+| Take the folder's | A restore [undoes an outage](bugs/markless-backup-undoes-outage.md) |
+| **Count the outages of both, with an alarm** | Chosen, but only under a sound mark. A restore that spoils it still brings back nothing |
+
+That list is dated a microsecond after the registry's, so any real delivery outranks it (`desk/outages.rs`).
+
+## Files that overtake each other
+
+We had taken [queued forecasts](bugs/queued-forecasts-pass-for-one.md) for a matter of stamps. That is so only during a stop: a running process is told of every rename.
+
+| option | why not, or why |
+| --- | --- |
+| Look sooner | Judging a file takes longer than a rename |
+| Count the renames, and hold if a look finds two | Written first, and not run. Any sender with a queue would cost the running period its outputs, and lose readings as before |
+| **A thread that opens each file as it comes** | Chosen. The next look takes them in order, and the count remains for one that it was too slow for (`inbox/src/catch.rs`) |
+
+The kernel joins like events that follow each other, so two renames in a pause would count as one. A watch on the file itself puts another event between them.

@@ -6,6 +6,8 @@ State: open. Rank 1.
 - **How it showed:** A forecast that starts with the next period came during a stop of 2 s. The running period had no outputs, with an alarm: 150%. 0.4.0 keeps them.
 - **Cause:** The fix of [restart-brings-back-old-row](restart-brings-back-old-row.md) forgot the rows whenever a forecast was found, since another may have come before it.
 - **Fix:** The area keeps a hard link to the forecast that its journal has. That file's stamp then shows whether the one that is found replaced it directly. [The design](../folder-evidence.md) has the other options.
-- **Cost:** Two hidden files in the input folder. The area still can't know, and holds, if it may not link the file, or if the forecast was not renamed in.
-- **Test:** `tests/bugs/deliveries/restart-over-roll-holds.py`, and `a_stop_costs_the_running_row_only_if_another_forecast_may_have_changed_it` in `crates/area/src/station/tests/remembered.rs`.
-- **Left:** A model tester showed that it still holds if the same forecast comes twice, or if the area can't link it. `tests/bugs/deliveries/unlinked-roll-holds.py` is an expected failure, with `--twice` too.
+- **Cost:** Two hidden files in the input folder, or in `state` if that folder can't be written. A restore over such a `state` writes to the forecast too, so empty it first.
+- **Test:** `tests/bugs/deliveries/restart-over-roll-holds.py`, also with `--unlinked`, and `a_stop_costs_the_running_row_only_if_another_forecast_may_have_changed_it` in `crates/area/src/station/tests/remembered.rs`.
+- **Left:** Two cases, for which no fix is possible. The area holds, and its alarm asks for a forecast with that period.
+  If the forecast comes twice during a stop, the first one's bytes are gone. The folder is the same as if it had changed the running row, and to keep the old row then is [restart-brings-back-old-row](restart-brings-back-old-row.md). The Rust test plays both. The script with `--twice` is an expected failure.
+  If the kernel allows no link at all, as to another user's file that the area can't write, nothing outlasts a stop to count the forecasts. A pause needs no link.

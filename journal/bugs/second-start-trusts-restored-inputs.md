@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Only the journal's own date told a copy, and the first start rewrote that.
 - **Fix:** Each arrival enters [the delivery log](../deliveries.md) at once, whether or not the time is known.
 - **Cost:** None.
-- **Test:** `tests/bugs/deliveries/second-start-trusts-restored-inputs.py`.
+- **Test:** `tests/bugs/deliveries/slow-restore-holds-successor.py --started-twice`.

@@ -8,4 +8,7 @@ State: open. Rank 2.
 - **Fix:** That time grows with the copy's own pace.
 - **Cost:** A quick copy that stalls just before its list can still cause a conflict.
 - **Test:** `tests/bugs/deliveries/slow-restore-holds-successor.py`.
-- **Left:** A quick restore that stalls just before the list. A model tester's `tests/bugs/deliveries/slow-restore-holds-successor.py --stalled` is an expected failure.
+- **Left:** A restore that stalls just before the list, for which no fix is possible. The script with `--stalled` is an expected failure.
+  Take a restore that is whole, after which the battery comes back, and the same empty list reaches only the stopped standby. It leaves the same bytes with the same dates, and there the standby's list is the right one.
+  Any time that is allowed for a stall loses such a delivery silently. So they conflict. The alarm begins when the standby starts, and one delivery ends it.
+  `a_list_that_trails_a_restore_conflicts_until_one_is_delivered`, in `crates/area/src/station/tests/histories.rs`, plays both.

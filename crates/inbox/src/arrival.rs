@@ -27,7 +27,7 @@ pub struct Arrival {
     pub placed: SystemTime,
     /// When it came, at the earliest and the latest. `None` if that was before this process looked.
     pub between: Option<[SystemTime; 2]>,
-    /// Whether others may have come and gone before it, while the process was down or paused.
+    /// Whether others may have come and gone before it, while the process was down, paused or too slow.
     pub follows_gap: bool,
     /// The file whose place it took even so, if [`crate::Inbox::tether`] shows that.
     pub replaced: Option<Digest>,

@@ -68,6 +68,18 @@ impl Bell {
     }
 }
 
+/// Returns once a listener has some, or after the `limit`.
+#[allow(unsafe_code)]
+pub fn await_events(listener: &impl AsRawFd, limit: Duration) {
+    let mut wanted = libc::pollfd {
+        fd: listener.as_raw_fd(),
+        events: libc::POLLIN,
+        revents: 0,
+    };
+    // SAFETY: the pointer is to one live value.
+    unsafe { libc::poll(&mut wanted, 1, limit.as_millis() as c_int) };
+}
+
 /// Whether a process on this machine has the file open for writing. Only its owner is told.
 #[allow(unsafe_code)]
 pub fn has_writer(path: &Path) -> bool {

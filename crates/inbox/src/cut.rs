@@ -3,7 +3,7 @@
 //! Nothing tells a writer that has finished from one that has paused or died. So such a file may add
 //! and change rows, but what it leaves out is not believed.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use grid::table::{Cell, Row, Table, Writer};
@@ -36,8 +36,7 @@ pub fn find(reader: &impl Reader, name: &str, bytes: &[u8], before: &[u8]) -> Op
         return cut("its last line has no end", None);
     }
     let subject = reader.subject(name);
-    let table = |bytes| (subject.iter()).find_map(|it| Table::parse(name, bytes, &[it]).ok());
-    if let Some((new, old)) = table(bytes).zip(table(before)) {
+    if let Some((new, old)) = list(reader, name, bytes).zip(list(reader, name, before)) {
         let about = |row: Row| Vec::from_iter(subject.iter().map(|it| row.text(*it).to_owned()));
         let kept = HashSet::<_>::from_iter(new.rows().map(about));
         let lost = Vec::from_iter(old.rows().filter(|row| !kept.contains(&about(*row))));
@@ -60,6 +59,38 @@ pub fn find(reader: &impl Reader, name: &str, bytes: &[u8], before: &[u8]) -> Op
     match is_beginning && !bytes.is_empty() && !reader.absence(name).is_harmless() {
         true => cut("is only the beginning of the last one", None),
         false => None,
+    }
+}
+
+fn list(reader: &impl Reader, name: &str, bytes: &[u8]) -> Option<Table> {
+    (reader.subject(name).iter()).find_map(|it| Table::parse(name, bytes, &[it]).ok())
+}
+
+/// A list with the rows of both, if the `new` one adds any. It is that one itself if it lacks none.
+pub fn add_rows(
+    reader: &impl Reader,
+    name: &str,
+    new: &Arc<[u8]>,
+    old: Option<&[u8]>,
+) -> Option<Arc<[u8]>> {
+    fn only_in<'a>(one: &'a Table, other: &Table) -> Vec<Row<'a>> {
+        let cells = |table: &Table, row: Row| {
+            let named = table.names().iter().enumerate();
+            let cells = named.map(|(at, name)| (name.clone(), row.text(at).to_owned()));
+            BTreeSet::from_iter(cells.filter(|it| !it.1.is_empty()))
+        };
+        let others = HashSet::<_>::from_iter(other.rows().map(|it| cells(other, it)));
+        (one.rows().filter(|it| !others.contains(&cells(one, *it)))).collect()
+    }
+    let own = list(reader, name, new)?;
+    let Some(old) = old else {
+        return own.rows().next().map(|_| new.clone());
+    };
+    let old = list(reader, name, old)?;
+    match (&only_in(&own, &old)[..], &only_in(&old, &own)[..]) {
+        ([], _) => None,
+        (_, []) => Some(new.clone()),
+        (_, lacking) => joined(&own, &old, lacking).map(Into::into),
     }
 }
 

@@ -79,6 +79,10 @@ pub struct Version {
 }
 
 impl Version {
+    pub fn identity(&self) -> Identity {
+        self.stamp.0
+    }
+
     /// When it was last written, or renamed.
     pub fn changed(&self) -> SystemTime {
         self.stamp.2
@@ -131,11 +135,11 @@ impl Entry {
     pub fn read(
         &mut self,
         reader: &impl Reader,
-        (folder, name): (&Path, &str),
+        tether @ Tether { folder, name, .. }: Tether,
         in_force: Option<&File>,
         saved_at: Option<SystemTime>,
         gap: Gap,
-        writes: &mut Writes,
+        writes: &Writes,
     ) -> Result<Option<&Version>, String> {
         let path = &folder.join(name);
         self.likeness = likeness(path);
@@ -168,7 +172,6 @@ impl Entry {
         let modified = metadata.modified().map_err(failed)?;
         let mut arrival = gap.arrival(Content::of(&bytes), modified, stamp.2);
         if gap.has_pause() {
-            let tether = Tether { folder, name };
             let went_before = |it: &Version| {
                 tether
                     .went_at(it.stamp.0)

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
 use crate::arrival::Gap;
+use crate::catch::Catch;
 use crate::entry::{Entry, FINISHING, Identity, Likeness, STANDING, Version, changed, identity};
+use crate::namesake::{Company, Namesakes};
+use crate::tether::Tether;
 use crate::writes::Writes;
 use crate::{Absence, Arrival, Arrivals, Content, File, Files, Reader};
 
@@ -22,6 +25,7 @@ pub struct Found {
 
 pub struct Folder {
     path: PathBuf,
+    state: Option<PathBuf>,
     /// When an earlier process last saved the files in force.
     saved_at: Option<SystemTime>,
     identity: Option<Identity>,
@@ -33,13 +37,19 @@ pub struct Folder {
     marked: Option<SystemTime>,
     entries: BTreeMap<String, Entry>,
     writes: Writes,
+    namesakes: Namesakes,
+    /// Whether it is listened to between looks.
+    pub is_watched: bool,
+    /// By name, the files that came and were replaced before the last look, the oldest first.
+    pub overtaken: BTreeMap<String, Vec<(File, Arrival)>>,
 }
 
 impl Folder {
-    pub fn new(path: PathBuf, saved_at: Option<SystemTime>) -> Self {
+    pub fn new(path: PathBuf, state: Option<&Path>) -> Self {
         Self {
             path,
-            saved_at,
+            state: state.map(Into::into),
+            saved_at: state.and_then(crate::saved::saved_at),
             identity: None,
             looked: None,
             was_listed: false,
@@ -47,6 +57,9 @@ impl Folder {
             marked: None,
             entries: BTreeMap::new(),
             writes: Writes::default(),
+            namesakes: Namesakes::default(),
+            is_watched: false,
+            overtaken: BTreeMap::new(),
         }
     }
 
@@ -62,6 +75,9 @@ impl Folder {
     /// Notes what the inbox has itself put in the folder, or removed.
     pub fn note(&mut self, name: &str, placed: Option<(&File, Likeness)>, arrival: Arrival) {
         *self.entry(name) = Entry::written(&self.path.join(name), placed, arrival);
+        if let Some((_, own)) = placed {
+            self.writes.skip_to(name, own.0);
+        }
     }
 
     /// Reads what has changed, and whatever could not be read before. A file that has been `sent`
@@ -80,6 +96,7 @@ impl Folder {
         let is_same = (listing.as_ref()).is_ok_and(|it| self.identity.replace(it.0) == Some(it.0));
         if !is_same || self.writes.is_deaf() {
             self.writes = Writes::to(&self.path);
+            self.is_watched.then(|| self.writes.keep_listening());
         }
         let is_copied_over = self.is_copied_over(reader);
         let before = self.marked.filter(|_| is_same);
@@ -109,25 +126,38 @@ impl Folder {
                 }
                 let entry = self.entries.entry(name.clone()).or_default();
                 let listed = listing.as_ref().map_err(String::clone);
-                let (place, before) = ((&*self.path, &*name), in_force.get(&name));
-                let (mut gap, writes) = (gap, &mut self.writes);
+                let before = in_force.get(&name);
+                let (mut gap, writes) = (gap, &self.writes);
                 gap.is_same_folder &= !is_copied_over || writes.last(&name).is_none();
+                let tether = Tether {
+                    folder: &self.path,
+                    name: &name,
+                    spare: self.state.as_deref(),
+                };
+                let last = entry.arrival;
+                if reader.is_cumulative(&name) {
+                    writes.catch(&name, Catch::begin_read);
+                }
                 match listed
-                    .and_then(|_| entry.read(reader, place, before, self.saved_at, gap, writes))
+                    .and_then(|_| entry.read(reader, tether, before, self.saved_at, gap, writes))
                 {
-                    Ok(Some(version)) => found.take(name, version, in_force),
+                    Ok(Some(version)) => found.take(name.clone(), version, in_force),
                     Ok(None) => {
                         // The one in force stands, and may name another.
                         let kept = before.filter(|_| reader.absence(&name) == Absence::Mistaken);
                         found
                             .files
                             .extend(kept.map(|it| (name.clone(), it.clone())));
-                        missing.push(name);
+                        missing.push(name.clone());
                     }
                     Err(cause) => {
                         entry.fail(&self.path.join(&name), gap);
                         found.distrust(&name, in_force, cause);
                     }
+                }
+                if reader.is_cumulative(&name) && !entry.is_unsettled() {
+                    let overtaken = writes.catch(&name, |it| it.overtaken(entry, last, gap));
+                    self.overtaken.insert(name, overtaken);
                 }
             }
         }
@@ -135,6 +165,8 @@ impl Folder {
         (self.entries).retain(|name, _| names.contains(name) || sent.is_some());
         if let Ok((_, others)) = listing {
             let others = Vec::from_iter(others.iter().filter(|it| !names.contains(*it)));
+            let is_watched = gap.is_same_folder && !is_copied_over;
+            self.find_namesakes(reader, &others, is_watched, sent.unzip().0, &mut found);
             let is_needed = |name: &&String| reader.absence(name) == Absence::Mistaken;
             // A folder can be emptied and filled again between two looks.
             let has_stayed = needed.is_empty() || !needed.is_disjoint(&self.needed(reader));
@@ -143,7 +175,7 @@ impl Folder {
                 && !(missing.iter().filter(is_needed)).any(|name| in_force.contains_key(name));
             let removals = self.note_removals(&missing, gap);
             for name in &missing {
-                let misnamed = others.iter().find(|it| reader.is_misnamed(name, it));
+                let misnamed = others.iter().find(|it| reader.is_misnamed(name, it, true));
                 let entry = self.entries.entry(name.clone()).or_default();
                 let is_alone = |at: &Instant| {
                     removals.iter().all(|(other, then)| {
@@ -188,11 +220,37 @@ impl Folder {
         found
     }
 
+    /// Refuses each file that a misnamed one has been put beside, unless it is being `sent` anew.
+    fn find_namesakes(
+        &mut self,
+        reader: &impl Reader,
+        others: &[&String],
+        is_watched: bool,
+        sent: Option<&str>,
+        found: &mut Found,
+    ) {
+        let company = Company {
+            is_watched,
+            oldest: self.needed(reader).into_iter().map(|it| it.1).min(),
+            saved_at: self.saved_at,
+        };
+        self.namesakes.retain(others);
+        for (name, own) in found.files.iter().filter(|it| Some(&**it.0) != sent) {
+            let alike = |it: &&&String| reader.is_misnamed(name, it, false);
+            for other in others.iter().filter(alike) {
+                if (self.namesakes).supersedes(other, (&self.path, name), own, company) {
+                    let cause = format!("{name}: {other:?} came after it: rename or remove that");
+                    found.unreadable.entry(name.clone()).or_insert(cause);
+                }
+            }
+        }
+    }
+
     /// Whether all the files that must be there have just been written in place, as when an old folder is
     /// copied over this one. Such a copy gets a moment to show itself.
     fn is_copied_over(&mut self, reader: &impl Reader) -> bool {
-        let (names, writes) = (self.entries.keys(), &mut self.writes);
-        let mut is_within =
+        let (names, writes) = (self.entries.keys(), &self.writes);
+        let is_within =
             |name: &String, time| writes.last(name).is_some_and(|it| it.elapsed() < time);
         let mut lasting = names.clone().filter(|it| !reader.absence(it).is_harmless());
         if lasting.any(|it| is_within(it, STANDING)) {

@@ -33,6 +33,7 @@ pub type GivesWay<'a> = dyn Fn(&str, Option<&File>) -> bool + 'a;
 
 pub struct Inbox<R: Reader> {
     path: PathBuf,
+    state: Option<PathBuf>,
     reader: R,
     /// The folder, and what was last judged of it. Held for a whole scan or judgement, but over no sync.
     scanned: Mutex<(Folder, Option<Found>)>,
@@ -52,7 +53,7 @@ pub struct Inbox<R: Reader> {
 }
 
 /// What these locks guard is checked against the disk at each use, so a panic spoils nothing.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -60,6 +61,7 @@ impl<R: Reader> Inbox<R> {
     /// Starts from the files saved in `state`, and watches the folder until the inbox is dropped.
     pub fn open(folder: &Path, state: &Path, reader: R) -> Arc<Self> {
         let (inbox, calls) = Self::new(folder, Some(state), reader);
+        lock(&inbox.scanned).0.is_watched = true;
         let [watching, saving, guarding] = [(); 3].map(|()| Arc::downgrade(&inbox));
         let folder = folder.to_owned();
         let workers = [
@@ -99,11 +101,9 @@ impl<R: Reader> Inbox<R> {
         let (save_soon, calls) = mpsc::sync_channel(1);
         let inbox = Self {
             path: folder.into(),
+            state: state.map(Into::into),
             reader,
-            scanned: Mutex::new((
-                Folder::new(folder.into(), state.and_then(crate::saved::saved_at)),
-                None,
-            )),
+            scanned: Mutex::new((Folder::new(folder.into(), state), None)),
             delivering: Mutex::default(),
             tying: Mutex::default(),
             scans: 0.into(),
@@ -247,6 +247,8 @@ impl<R: Reader> Inbox<R> {
         // It may name other files than the one that it replaces does.
         let in_force = old.in_force().map(|it| it.0.clone()).unwrap_or_default();
         let mut found = scanned.0.look(&self.reader, &in_force, Some((name, &file)));
+        let last = scanned.1.clone().unwrap_or_default();
+        let old = self.replay(&mut scanned, last, &old).unwrap_or(old);
         found.arrivals.insert(name.into(), arrival);
         self.reader.arrived(&found.arrivals);
         let mut new = judge::accept(&self.reader, &found, |it| it == name, &old);
@@ -347,7 +349,13 @@ impl<R: Reader> Inbox<R> {
         let (_tying, folder) = (lock(&self.tying), &self.path);
         match self.snapshot().arrivals.get(name) {
             Some(it) if it.content == Content::File(digest) => {
-                Tether { folder, name }.tie(it.stamp)
+                let spare = self.state.as_deref();
+                Tether {
+                    folder,
+                    name,
+                    spare,
+                }
+                .tie(it.stamp)
             }
             _ => Ok(()),
         }
@@ -392,14 +400,41 @@ impl<R: Reader> Inbox<R> {
         self.take_in_after(scanned, &self.snapshot());
     }
 
-    fn take_in_after(
-        &self,
-        (folder, judged): &mut (Folder, Option<Found>),
-        old: &Snapshot<R::Value>,
-    ) {
+    fn take_in_after(&self, scanned: &mut (Folder, Option<Found>), old: &Snapshot<R::Value>) {
         let none = Files::new();
         let in_force = old.in_force().map_or(&none, |(files, _)| files);
-        let found = folder.look(&self.reader, in_force, None);
+        let found = scanned.0.look(&self.reader, in_force, None);
+        let replayed = self.replay(scanned, found.clone(), old);
+        self.judge(&mut scanned.1, found, replayed.as_deref().unwrap_or(old));
+        self.scans.fetch_add(1, SeqCst);
+    }
+
+    /// Judges in turn, with the rest of what was `found`, the files that the last look came too late for.
+    /// Gives what is then in force, if there were any.
+    fn replay(
+        &self,
+        (folder, judged): &mut (Folder, Option<Found>),
+        mut found: Found,
+        old: &Snapshot<R::Value>,
+    ) -> Option<Arc<Snapshot<R::Value>>> {
+        let (overtaken, mut new) = (std::mem::take(&mut folder.overtaken), None);
+        for turn in 0..overtaken.values().map(Vec::len).max()? {
+            for (name, files) in &overtaken {
+                if let Some((file, arrival)) = files.get(turn) {
+                    found.files.insert(name.clone(), file.clone());
+                    found.arrivals.insert(name.clone(), *arrival);
+                }
+            }
+            self.judge(judged, found.clone(), new.as_deref().unwrap_or(old));
+            new = Some(self.snapshot());
+        }
+        new
+    }
+
+    /// Publishes what follows from a look, unless that found what was last `judged`.
+    fn judge(&self, judged: &mut Option<Found>, found: Found, old: &Snapshot<R::Value>) {
+        let none = Files::new();
+        let in_force = old.in_force().map_or(&none, |(files, _)| files);
         let is_in_doubt = self.is_in_doubt.swap(false, SeqCst) && old.has_refusal();
         if is_in_doubt || judged.as_ref() != Some(&found) || old.refused.contains_key(WHOLE_FOLDER)
         {
@@ -424,6 +459,5 @@ impl<R: Reader> Inbox<R> {
             self.publish(new);
             self.save_soon.try_send(()).ok();
         }
-        self.scans.fetch_add(1, SeqCst);
     }
 }

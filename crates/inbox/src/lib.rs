@@ -7,6 +7,7 @@
 pub mod api;
 mod arrival;
 mod bell;
+mod catch;
 mod cut;
 mod draft;
 mod entry;
@@ -14,6 +15,7 @@ mod folder;
 mod inbox;
 mod judge;
 pub mod mark;
+mod namesake;
 mod order;
 mod pulse;
 mod saved;
@@ -26,6 +28,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 pub use arrival::{Arrival, Arrivals, Content, Way};
+pub use cut::add_rows;
 pub use entry::FINISHING;
 pub use folder::is_alike;
 pub use inbox::{GivesWay, Inbox, WHOLE_FOLDER};
@@ -84,14 +87,19 @@ pub trait Reader: Send + Sync + 'static {
 
     fn absence(&self, name: &str) -> Absence;
 
+    /// Whether such a file leaves something behind when the next replaces it, so that none may be skipped.
+    fn is_cumulative(&self, _name: &str) -> bool {
+        false
+    }
+
     /// For a list, the columns that say what a row is about. A file need not have them all. One that
     /// is written in place must have a row for all that the last one had.
     fn subject(&self, _name: &str) -> &'static [&'static str] {
         &[]
     }
 
-    /// Whether a file called `other` was probably meant to be the missing `name`.
-    fn is_misnamed(&self, name: &str, other: &str) -> bool {
+    /// Whether a file called `other` was probably meant to be `name`, which `is_missing` or lies beside it.
+    fn is_misnamed(&self, name: &str, other: &str, _is_missing: bool) -> bool {
         is_alike(name, other)
     }
 

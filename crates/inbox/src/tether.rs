@@ -15,9 +15,12 @@ use crate::entry::{Identity, changed, identity, label};
 /// One rename's two stamps are no further apart.
 const ONE_CALL: Duration = Duration::from_millis(1);
 
+#[derive(Clone, Copy)]
 pub struct Tether<'a> {
     pub folder: &'a Path,
     pub name: &'a str,
+    /// Where the second name goes if the folder can't be written.
+    pub spare: Option<&'a Path>,
 }
 
 impl Tether<'_> {
@@ -25,13 +28,21 @@ impl Tether<'_> {
     pub fn tie(&self, stamp: SystemTime) -> io::Result<()> {
         let path = self.folder.join(self.name);
         let file = path.symlink_metadata()?;
-        let is_tied = || self.tied().is_some_and(|it| it.0 == self.link(&file));
+        let is_tied = || {
+            self.tied()
+                .is_some_and(|it| identity(&it.1) == identity(&file))
+        };
         if !file.is_file() || file.modified()? != stamp || is_tied() {
             return Ok(());
         }
-        self.own_files().try_for_each(fs::remove_file)?;
-        fs::hard_link(path, self.link(&file))?;
-        File::create_new(self.bystander()).map(drop)
+        for old in self.own_files() {
+            fs::remove_file(old).ok();
+        }
+        let tie_in = |place: &Path| {
+            fs::hard_link(&path, place.join(self.link(&file)))?;
+            File::create_new(place.join(self.prefix())).map(drop)
+        };
+        tie_in(self.folder).or_else(|error| self.spare.map_or(Err(error), tie_in))
     }
 
     /// What the tied file held, if it was replaced by the one that was `placed` then.
@@ -53,25 +64,18 @@ impl Tether<'_> {
     }
 
     fn tied(&self) -> Option<(PathBuf, Metadata)> {
-        let bystander = self.bystander().metadata().ok()?;
-        if changed(&bystander) != bystander.modified().ok()? {
-            return None;
-        }
         self.own_files().find_map(|path| {
             let file = path.symlink_metadata().ok()?;
-            (path == self.link(&file)).then_some((path, file))
+            // An empty file. Whatever stamps the whole folder at once, as `chown -R` does, stamps this too.
+            let bystander = path.with_file_name(self.prefix()).metadata().ok()?;
+            let is_untouched = changed(&bystander) == bystander.modified().ok()?;
+            (is_untouched && path.ends_with(self.link(&file))).then_some((path, file))
         })
     }
 
     /// The name says which file it is, so that no copy passes for it.
-    fn link(&self, file: &Metadata) -> PathBuf {
-        self.folder
-            .join(format!("{}-{}", self.prefix(), label(file)))
-    }
-
-    /// An empty file. Whatever stamps the whole folder at once, as `chown -R` does, stamps this too.
-    fn bystander(&self) -> PathBuf {
-        self.folder.join(self.prefix())
+    fn link(&self, file: &Metadata) -> String {
+        format!("{}-{}", self.prefix(), label(file))
     }
 
     fn prefix(&self) -> String {
@@ -79,7 +83,9 @@ impl Tether<'_> {
     }
 
     fn own_files(&self) -> impl Iterator<Item = PathBuf> {
-        let (all, prefix) = (self.folder.read_dir().into_iter().flatten(), self.prefix());
+        // A folder that can no longer be written may have kept an older one.
+        let places = self.spare.into_iter().chain([self.folder]);
+        let (all, prefix) = (places.flat_map(fs::read_dir).flatten(), self.prefix());
         all.flatten()
             .filter(move |it| it.file_name().to_string_lossy().starts_with(&prefix))
             .map(|it| it.path())

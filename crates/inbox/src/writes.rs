@@ -1,62 +1,145 @@
-//! Which files were written under their own names, as the kernel saw it.
+//! Which files were written under their own names, and which were renamed in, as the kernel saw it.
 //!
-//! A file's dates can't tell that from a rename, if its writer stopped within one tick of their clock.
+//! A file's dates can't tell either, if it all happened within one tick of their clock.
 //! Linux allows a user only so many listeners, so the dates remain for a folder that gets none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
-use std::path::Path;
-use std::time::Instant;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+use crate::bell::await_events;
+use crate::catch::Catch;
+use crate::entry::Identity;
+use crate::inbox::lock;
+
+/// How long the thread that listens may outlast its folder.
+const LINGERING: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
-pub struct Writes {
-    listener: Option<OwnedFd>,
+pub struct Writes(Arc<Listener>);
+
+#[derive(Default)]
+struct Listener {
+    folder: PathBuf,
+    events: Option<OwnedFd>,
+    heard: Mutex<Heard>,
+}
+
+#[derive(Default)]
+struct Heard {
     /// When each was last heard to be written, unless another has since taken its name.
     written: BTreeMap<String, Instant>,
+    catches: BTreeMap<String, Catch>,
+    /// The watch on each of those files itself.
+    watches: BTreeMap<String, i32>,
 }
 
 impl Writes {
     pub fn to(folder: &Path) -> Self {
-        let events = WatchFlags::MODIFY | WatchFlags::CREATE | WatchFlags::MOVED_TO;
-        let listener = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
-        Self {
-            listener: listener.filter(|it| inotify::add_watch(it, folder, events).is_ok()),
-            written: BTreeMap::new(),
+        let kinds = WatchFlags::MODIFY | WatchFlags::CREATE | WatchFlags::MOVED_TO;
+        let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
+        Self(Arc::new(Listener {
+            folder: folder.into(),
+            events: events.filter(|it| inotify::add_watch(it, folder, kinds).is_ok()),
+            heard: Mutex::default(),
+        }))
+    }
+
+    /// From now on it hears of each file at once, and not only when it is asked.
+    pub fn keep_listening(&self) {
+        let listener = Arc::downgrade(&self.0);
+        let listen = move || {
+            while let Some(listener) = listener.upgrade()
+                && let Some(events) = &listener.events
+            {
+                await_events(events, LINGERING);
+                drop(listener.listen());
+            }
+        };
+        if !self.is_deaf() {
+            std::thread::Builder::new().spawn(listen).ok();
         }
     }
 
     pub fn is_deaf(&self) -> bool {
-        self.listener.is_none()
+        self.0.events.is_none()
     }
 
     /// When the file that now has this name was last written under it.
-    pub fn last(&mut self, name: &str) -> Option<Instant> {
-        self.listen();
-        self.written.get(name).copied()
+    pub fn last(&self, name: &str) -> Option<Instant> {
+        self.0.listen().written.get(name).copied()
     }
 
-    pub fn retain(&mut self, names: &BTreeSet<String>) {
-        self.listen();
-        self.written.retain(|name, _| names.contains(name));
+    /// Gives access to what has been renamed to a name. The first call begins to collect that.
+    pub fn catch<T>(&self, name: &str, act: impl FnOnce(&mut Catch) -> T) -> T {
+        let mut heard = self.0.listen();
+        if !heard.catches.contains_key(name) {
+            self.0.watch(&mut heard, name);
+        }
+        act(heard
+            .catches
+            .entry(name.into())
+            .or_insert_with(Catch::partial))
     }
 
-    fn listen(&mut self) {
-        let Some(listener) = &self.listener else {
-            return;
+    /// As [`Catch::skip_to`].
+    pub fn skip_to(&self, name: &str, own: Identity) {
+        if let Some(catch) = self.0.listen().catches.get_mut(name) {
+            catch.skip_to(own);
+        }
+    }
+
+    pub fn retain(&self, names: &BTreeSet<String>) {
+        (self.0.listen().written).retain(|name, _| names.contains(name));
+    }
+}
+
+impl Listener {
+    fn listen(&self) -> MutexGuard<'_, Heard> {
+        let mut heard = lock(&self.heard);
+        let Some(events) = &self.events else {
+            return heard;
         };
         let mut buffer = [MaybeUninit::uninit(); 4096];
-        let mut events = inotify::Reader::new(listener, &mut buffer);
+        let mut events = inotify::Reader::new(events, &mut buffer);
         while let Ok(event) = events.next() {
-            let is_write = event.events().contains(ReadFlags::MODIFY);
-            match event.file_name().map(|it| it.to_string_lossy()) {
-                Some(name) if is_write => drop(self.written.insert(name.into(), Instant::now())),
-                Some(name) => drop(self.written.remove(&*name)),
-                // The kernel's queue has overflowed.
-                None => self.written.clear(),
+            let is = |kind| event.events().contains(kind);
+            if is(ReadFlags::QUEUE_OVERFLOW) {
+                heard.written.clear();
+                heard.catches.clear();
             }
+            let Some(name) = event.file_name().map(|it| it.to_string_lossy()) else {
+                continue;
+            };
+            match heard.catches.get_mut(&*name) {
+                Some(catch) if is(ReadFlags::MOVED_TO) => {
+                    catch.add(&self.folder.join(&*name));
+                    self.watch(&mut heard, &name);
+                }
+                Some(catch) => catch.has_others = true,
+                None => {}
+            }
+            match is(ReadFlags::MODIFY) {
+                true => heard.written.insert(name.into(), Instant::now()),
+                false => heard.written.remove(&*name),
+            };
         }
+        heard
+    }
+
+    /// The kernel joins like events that follow each other. The end of this file comes between the next two.
+    fn watch(&self, heard: &mut Heard, name: &str) {
+        let Some(events) = &self.events else { return };
+        if let Some(old) = heard.watches.remove(name) {
+            inotify::remove_watch(events, old).ok();
+        }
+        let kinds = WatchFlags::ATTRIB | WatchFlags::DONT_FOLLOW;
+        let new = inotify::add_watch(events, self.folder.join(name), kinds);
+        heard.watches.extend(new.map(|it| (name.into(), it)));
     }
 }

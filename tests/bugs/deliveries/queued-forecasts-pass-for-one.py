@@ -2,14 +2,18 @@
 
 While the area is stopped, a sender renames in the two forecasts that it had queued, one straight after the other.
 The first raises the running period's load, and the second starts with the next. With `--control` they are 50 ms apart.
+With `--running` or `--paused` the area is not stopped.
 """
 
 import signal
+import sys
 import time
 
 from harness import CONTROL, iso, main
 from harness.one_area import Site
 from harness.plant import battery
+
+RUNNING, PAUSED = (it in sys.argv for it in ("--running", "--paused"))
 
 
 def check():
@@ -18,7 +22,10 @@ def check():
     x.go_to(0, 1)
     x.read()
     time.sleep(2)
-    x.stop("area", how=signal.SIGTERM)
+    if PAUSED:
+        x.send("area", signal.SIGSTOP)
+    elif not RUNNING:
+        x.stop("area", how=signal.SIGTERM)
     x.load[0], folder = 3.5, x.folder("area") / "input"
     for first in 0, 1:
         lines = (f"{iso(x.at(n))},{x.load.get(n, 1.0)},0,0.5\n" for n in range(first, 130))
@@ -27,12 +34,16 @@ def check():
         (folder / f".queued-{first}").rename(folder / "profiles.csv")
         if CONTROL:
             time.sleep(0.05)
-    x.start("area")
+    if PAUSED:
+        x.send("area", signal.SIGCONT)
+    elif not RUNNING:
+        x.start("area")
     time.sleep(2)
     x.read()
     time.sleep(6)
     return x.loading() < 1.001 or not x.orders(0), (
         f"it tells {x.table('now.csv')}, the line is at {x.loading():.0%}; alarm {x.status('area')['alarm']}"
+        f"; warning {x.status('area')['warnings'].get('forecast')}"
     )
 
 

@@ -3,6 +3,8 @@
 The stopped standby's whole folder is restored by a copy that keeps no dates, as `scp -r` or `rsync -r`.
 It must take the active copy's newer list, and use it after a takeover. With `--control` the copy takes no time.
 With `--stalled` it is quick, but stalls for 3 s before the list, which its control copies first.
+With `--started-twice` it takes no time, but the standby first starts with its network down, and then again, as by the
+reboot that docs/standby.md asks for. Its control leaves out the first start.
 """
 
 import shutil
@@ -13,12 +15,14 @@ from harness import CONTROL, TOP, main, say
 from harness.pair import Pair
 from harness.plant import battery
 
+TWICE = "--started-twice" in sys.argv
+
 
 def restore_slowly():
     for old in [TOP / "backup", *sorted((TOP / "backup").rglob("*"))]:
         new = TOP / "b" / old.relative_to(TOP / "backup")
         new.mkdir() if old.is_dir() else shutil.copy(old, new)
-        if old.parent.name == "input" and not CONTROL:
+        if old.parent.name == "input" and not (CONTROL or TWICE):
             time.sleep(0.05)
 
 
@@ -53,9 +57,19 @@ def check():
     shutil.rmtree(TOP / "b")
     (restore_with_a_stall if "--stalled" in sys.argv else restore_slowly)()
     time.sleep(1)
+    if TWICE and not CONTROL:
+        x.links.cut(["b"], ["a", 1, 2, 3])
+        x.boot("b")
+        time.sleep(3)
+        x.fail("b")
+        x.links.heal(reset=True)
     x.boot("b")
-    time.sleep(8)
+    if TWICE:
+        x.wait_in_step("b")
+    else:
+        time.sleep(8)
     x.read()
+    time.sleep(3 if TWICE else 0)
     for who in "ab":
         say(
             who,

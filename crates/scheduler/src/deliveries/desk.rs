@@ -1,5 +1,7 @@
 //! What this scheduler knows of its own folder and of the registry's inputs. It does no I/O.
 
+mod outages;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
@@ -12,9 +14,9 @@ use summary::Digest;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::receipt::{CLOCK_ERROR, Now, Receipt, Sighting};
+use super::receipt::{CLOCK_ERROR, MOMENT, Now, Receipt, Sighting};
 use crate::Inputs;
-use crate::inputs::InputReader;
+use crate::inputs::{InputReader, OUTAGES};
 use crate::time::Time;
 
 /// How long a sender waits to hear that the registry has its file.
@@ -132,6 +134,7 @@ impl Desk {
             receipt.fix_date(now);
             receipt.settle(name, &state.shared.version, now);
         }
+        state.note_doubted_outages(now);
         self.changed.send_if_modified(|()| state.receipts != before);
         self.settled.notify_all();
     }
@@ -161,6 +164,15 @@ impl State {
                 name.clone(),
                 receipt.earliest(name, &self.shared.version, now),
             );
+        }
+        if let Some(both) = self.outages_of_both(now) {
+            // Any delivery since the registry's must outrank it.
+            let dated = self.shared.version.files[OUTAGES].dated;
+            dates.insert(
+                OUTAGES.into(),
+                dated.saturating_add(MOMENT).unwrap_or(dated),
+            );
+            files.insert(OUTAGES.into(), undated(&both));
         }
         (inbox::accept(&self.reader, &files, &self.shared.set), dates)
     }
@@ -215,10 +227,14 @@ impl State {
                 arrival = Arrival::at(Content::File(digest), inbox::Way::Found, file.delivered);
             }
             let was_here = last.is_some_and(|it| it.contents().contains(&digest));
+            let follows_mark = arrival.follows_mark;
             arrival.follows_mark &= (was_here || !known.had(name, digest))
                 && (self.receipts.notes.unmarked.as_ref()).is_some_and(|it| !it.contains(&digest));
             let receipt = Receipt::of_file(file, arrival, last, seen, since);
             if last != Some(&receipt) {
+                if name == OUTAGES {
+                    self.receipts.notes.outages_follow_mark = follows_mark;
+                }
                 self.unchecked.remove(name);
                 self.unchecked
                     .extend(receipt.seen_at(now).map(|it| (name.clone(), it)));
@@ -261,6 +277,10 @@ impl Reader for Desk {
 
     fn absence(&self, name: &str) -> Absence {
         self.state().reader.absence(name)
+    }
+
+    fn is_misnamed(&self, name: &str, other: &str, is_missing: bool) -> bool {
+        self.state().reader.is_misnamed(name, other, is_missing)
     }
 
     fn subject(&self, name: &str) -> &'static [&'static str] {

@@ -28,7 +28,7 @@ use tokio::time::{sleep, timeout};
 use crate::Inputs;
 use crate::alarms::{Alarm, Alarms};
 use crate::gate::RETRY_PAUSE;
-use crate::inputs::{CASE, InputReader, LISTS};
+use crate::inputs::{CASE, InputReader, LISTS, OUTAGES};
 use crate::time::Time;
 pub use desk::{Desk, Shared, undated};
 use receipt::Receipt;
@@ -377,6 +377,13 @@ impl Deliveries {
                 saved.by, saved.dated
             );
             causes.insert(name.clone(), cause);
+        }
+        if state.has_doubted_outages(self.desk().now()) {
+            let cause = format!(
+                "{OUTAGES}: the one here may be an old copy, so its outages and those before it all \
+                 count. Deliver the right one by itself, with a new date"
+            );
+            causes.insert(OUTAGES.into(), cause);
         }
         causes.extend(snapshot.refused.clone());
         if let Some(cause) = snapshot.value.as_ref().err().filter(|_| causes.is_empty()) {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 use tokio::time::Instant;
 
-const MOMENT: SignedDuration = SignedDuration::from_micros(1);
+pub const MOMENT: SignedDuration = SignedDuration::from_micros(1);
 /// A delivery that is dated this far ahead had a wrong clock, and says nothing of the order.
 const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
 /// Files that were found with dates this close came in one copy.
@@ -181,6 +181,17 @@ impl Receipt {
     /// A wrong date must not pass to every later delivery.
     fn sure_after(&self, now: Now) -> Option<Timestamp> {
         self.after.filter(|it| it.duration_since(now.0) < FAR_AHEAD)
+    }
+
+    /// Whether this machine knew of the delivery with that date when this one came.
+    fn came_after(&self, dated: Timestamp, now: Now) -> bool {
+        self.after == Some(dated) || self.sure_after(now) > Some(dated)
+    }
+
+    /// Whether it was written after that too, unlike a late retry.
+    pub fn was_made_after(&self, dated: Timestamp, now: Now) -> bool {
+        self.came_after(dated, now)
+            && Now(self.date(now), self.came_at).convert(self.modified) >= dated
     }
 
     /// For one that was found while this machine's clock was wrong, or has a date that is yet to come.
@@ -392,7 +403,7 @@ impl Receipt {
         let is_new = is_sure
             || self.origin == Unclocked && !(is_former && is_older)
             || self.origin == Untimed && !is_former && !is_older;
-        let knew = self.after == Some(saved.until) || self.sure_after(now) > Some(saved.until);
+        let knew = self.came_after(saved.until, now);
         Delivery {
             id: !saved.id,
             from: if is_sure { dated } else { Timestamp::MIN },

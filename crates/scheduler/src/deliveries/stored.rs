@@ -28,6 +28,10 @@ const NOTES_FORMAT: Format = Format {
 pub struct Notes {
     /// What the folder held before its first mark. A backup may bring those back and leave the mark sound.
     pub unmarked: Option<Vec<Digest>>,
+    /// Whether the folder's outages came after its mark, and left that sound.
+    pub outages_follow_mark: bool,
+    /// Those outages, if they count though they may be an old copy.
+    pub doubted_outages: Option<Digest>,
     /// When the machine booted, by its clock at the last start. Only a boot or a step of the clock moves that.
     booted: Timestamp,
     /// The clock stood otherwise at some save since that start. It may have come back since.

@@ -109,7 +109,7 @@ impl Reader for InputReader {
         }
     }
 
-    fn is_misnamed(&self, name: &str, other: &str) -> bool {
+    fn is_misnamed(&self, name: &str, other: &str, _: bool) -> bool {
         inbox::is_alike(name, other)
             || name == CONTINGENCIES && inbox::is_alike("contingency.csv", other)
     }

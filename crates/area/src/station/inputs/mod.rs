@@ -156,9 +156,13 @@ impl inbox::Reader for Reader {
         }
     }
 
-    fn is_misnamed(&self, name: &str, other: &str) -> bool {
+    fn is_cumulative(&self, name: &str) -> bool {
+        [FORECAST, METER, CHARGE, TIE_SWITCHES].contains(&name)
+    }
+
+    fn is_misnamed(&self, name: &str, other: &str, is_missing: bool) -> bool {
         match name {
-            AreaFiles::DEVICES => AreaFiles::may_hold_devices(other),
+            AreaFiles::DEVICES if is_missing => AreaFiles::may_hold_devices(other),
             TIE_SWITCHES if self.ties.is_empty() => false,
             SAVED_SWITCHES => false,
             _ => inbox::is_alike(name, other),

@@ -89,6 +89,8 @@ pub struct Update {
     pub files: Option<BTreeMap<String, Option<Shipped>>>,
     /// How each of those came, and each list was removed.
     pub deliveries: Deliveries,
+    /// When the area first ran as a pair.
+    pub began: Option<Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -159,7 +159,8 @@ impl Station {
             let files = files.context("it has missed a file")?;
             // What has come here so far knew nothing of these.
             self.folder.clone().take_in();
-            self.post.send(Event::Shipped(update.deliveries));
+            self.post
+                .send(Event::Shipped(update.deliveries, update.began));
             self.merge(&mirror.files, &files)?;
             mirror.files = files;
         } else if self.step(State::is_behind_shipment) {

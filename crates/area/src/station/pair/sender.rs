@@ -161,13 +161,15 @@ impl Station {
     ) -> Result<Revision> {
         let is_whole = before.is_none();
         // Either clock may have jumped since the last file. The answer's delay can only make one seem older.
-        let (mut revision, mut clock, mut deliveries) =
-            (self.revision.borrow().clone(), None, BTreeMap::new());
+        let (mut revision, mut clock, mut deliveries, mut began) =
+            (self.revision.borrow().clone(), None, BTreeMap::new(), None);
         if !before.iter().any(|it| Arc::ptr_eq(it, &revision)) {
             // Only then has it dated every file that it vouches for.
             self.until(State::has_dated_as_active).await;
             let other = pair.other.ask().await?;
-            (revision, deliveries) = self.ask(|it| (it.revision(), it.deliveries())).await;
+            (revision, deliveries, began) = self
+                .ask(|it| (it.revision(), it.deliveries(), it.pair_began()))
+                .await;
             clock = Some(other.clock);
         }
         let (mut entries, mut refusals) = Default::default();
@@ -210,6 +212,7 @@ impl Station {
             entries,
             files,
             deliveries,
+            began,
         };
         let receipt: Receipt = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);

@@ -141,6 +141,16 @@ impl Recall {
         self.sheets.last().map(|it| it.forecast)
     }
 
+    /// The digests of all that it has rows of.
+    pub fn forecasts(&self) -> impl Iterator<Item = Digest> {
+        self.sheets.iter().map(|it| it.forecast)
+    }
+
+    /// The newest that has a row for this time.
+    pub fn sheet_for(&self, time: Timestamp) -> Option<&Arc<Sheet>> {
+        self.sheets.iter().rfind(|it| it.value("", time).is_some())
+    }
+
     /// Whether the forecast in force is taken to be for the figures in force.
     pub fn is_for(&self, inputs: &Inputs) -> bool {
         self.sheets
@@ -245,12 +255,11 @@ impl Recall {
         if start >= forecast.start {
             return Ok(Model { area, restated });
         }
-        let lacking = |what: &str| format!("{FORECAST}: {what} has no row for {start}");
-        let times = (0..).map(|row| start + PERIOD * row);
-        let find = |time| {
-            let mut sheets = self.sheets.iter();
-            Some((time, sheets.rfind(|it| it.value("", time).is_some())?))
+        let lacking = |what: &str| {
+            format!("{FORECAST}: {what} has no row for {start}. Deliver one with that period")
         };
+        let times = (0..).map(|row| start + PERIOD * row);
+        let find = |time| Some((time, self.sheet_for(time)?));
         let rows: Option<Vec<_>> = times
             .take_while(|it| *it < forecast.start)
             .map(find)

@@ -38,6 +38,12 @@ pub struct Dating {
     undated: BTreeMap<u64, Span>,
     /// What the active copy has in force.
     shipped: Deliveries,
+    /// As its [`State::pair_began`].
+    pair_began: Option<Timestamp>,
+    /// Whether this process began with no record of the area.
+    is_new: bool,
+    /// The forecasts from before one that came unwatched. Another that nobody saw may have changed their rows.
+    pub unsure_forecasts: Vec<Digest>,
     /// Whether the last process ran the area on this record, and this one hasn't had to wait.
     has_ruled: bool,
     /// Whether the standby took the last update.
@@ -64,6 +70,7 @@ impl Dating {
             log: Log::clone(&record.deliveries),
             unsure: dated(&record.deliveries),
             has_ruled: !is_behind && !record.is_foreign && record.writer > 0,
+            is_new: record.writer == 0,
             is_due: true,
             ..Self::default()
         }
@@ -97,7 +104,12 @@ impl Dating {
     }
 
     /// The active copy has these in force, and its files are about to follow.
-    pub fn take_shipment(&mut self, mut shipped: Deliveries, now: Now) {
+    pub fn take_shipment(
+        &mut self,
+        mut shipped: Deliveries,
+        pair_began: Option<Timestamp>,
+        now: Now,
+    ) {
         for (name, theirs) in &mut shipped {
             (self.bounds.iter()).for_each(|it| theirs.has_come_by(it.latest(now)));
             let own = self.log.entry(name.clone()).or_default();
@@ -107,7 +119,7 @@ impl Dating {
                 }
             }
         }
-        (self.shipped, self.is_due) = (shipped, true);
+        (self.shipped, self.pair_began, self.is_due) = (shipped, pair_began, true);
     }
 
     /// The standby has these in force, if it has answered.
@@ -125,6 +137,20 @@ impl Dating {
                 own.in_force.follow(twin);
                 (own.last, self.is_due) = (own.in_force.clone(), true);
             }
+        }
+    }
+
+    /// Whether the last delivery here is earlier or later than the `shipped` one.
+    fn order(&self, logged: &Logged, shipped: &Delivery) -> Order {
+        let own = &logged.last;
+        // The area began without such a list, though this one was there by then.
+        let is_left_over = self.is_new
+            && logged.arrival.way == Way::Found
+            && *shipped == Delivery::default()
+            && Some(own.copied.unwrap_or(own.until)) < self.pair_began;
+        match own.order(shipped) {
+            Order::Later if is_left_over => Order::Earlier,
+            order => order,
         }
     }
 
@@ -185,6 +211,11 @@ impl State {
         (log.map(|(name, it)| (name.clone(), it.in_force.clone()))).collect()
     }
 
+    /// When the area first ran as a pair, unless this copy may lack a file that came since.
+    pub fn pair_began(&self) -> Option<Timestamp> {
+        (self.dating.witnessed.began).filter(|_| self.dating.missed.is_empty())
+    }
+
     pub fn has_dated_as_active(&self) -> bool {
         self.role.is_confirmed && !self.dating.is_due
     }
@@ -198,10 +229,10 @@ impl State {
     pub fn yields_to_shipment(&self, name: &str) -> bool {
         let (own, none) = (&self.dating, Delivery::default());
         let shipped = own.shipped.get(name).unwrap_or(&none);
-        let Some(Logged { last, arrival, .. }) = own.log.get(name) else {
+        let Some(logged @ Logged { last, arrival, .. }) = own.log.get(name) else {
             return true;
         };
-        match last.order(shipped) {
+        match own.order(logged, shipped) {
             Order::Earlier => true,
             Order::Same => last.id == shipped.id || arrival.content == Content::Missing,
             Order::Later => false,
@@ -213,7 +244,8 @@ impl State {
     /// A shipment can't replace a file that is being written, or that comes just then.
     pub fn is_behind_shipment(&self) -> bool {
         self.dating.shipped.iter().any(|(name, shipped)| {
-            (self.dating.log.get(name)).is_some_and(|it| it.last.order(shipped) == Order::Earlier)
+            (self.dating.log.get(name))
+                .is_some_and(|it| self.dating.order(it, shipped) == Order::Earlier)
         })
     }
 
@@ -324,6 +356,12 @@ impl State {
                 date: self.horizon.clock.date(date.min(now.files), now),
                 is_copy,
             };
+            if name == FORECAST && arrival.follows_gap {
+                let all = self.record.recall.forecasts();
+                own.unsure_forecasts = all
+                    .filter(|it| Content::File(*it) != arrival.content)
+                    .collect();
+            }
             let may_be_late = logged.note(arrival, known);
             if let Some([from, until]) = arrival.between {
                 let sent: SystemTime = if may_be_late {
@@ -459,6 +497,7 @@ impl State {
         let (time, own) = (self.time(), &mut self.dating);
         let network = own.in_force(&inputs.network_file);
         own.witnessed.retain(|name| inputs.reads(name));
+        own.witnessed.begin_by(time);
         own.shipped.clear();
         for (name, logged) in own.log.iter_mut().filter(|it| inputs.reads(it.0)) {
             (logged.last.copied, logged.in_force.copied) = (None, None);

@@ -35,7 +35,7 @@ pub enum Event {
     /// That copy has made these entries.
     Mirrored(Vec<Entry>),
     /// It has these in force, and its files are about to follow.
-    Shipped(Deliveries),
+    Shipped(Deliveries, Option<jiff::Timestamp>),
     /// The active copy has shipped its record, and its files differ from these only under those names.
     Compared(Revision, Vec<String>),
     /// The id and the digest of each that the standby has in force.

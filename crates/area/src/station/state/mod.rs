@@ -260,7 +260,7 @@ impl State {
             Event::Opened(_) => {}
             Event::StandBy(cause) => self.stand_by(cause),
             Event::Mirrored(entries) => self.mirror(entries),
-            Event::Shipped(shipped) => self.dating.take_shipment(shipped, self.now),
+            Event::Shipped(shipped, began) => self.dating.take_shipment(shipped, began, self.now),
             Event::Compared(revision, differences) => self.trim_backlog(&revision, &differences),
             Event::Received(held) => self.dating.take_receipt(held),
             Event::Sent(sender) => {

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 
 use super::course::Course;
 use super::{Command, State, Witnessed};
-use crate::station::inputs::TIE_SWITCHES;
+use crate::station::inputs::{FORECAST, TIE_SWITCHES};
 use crate::station::record::Duty;
 use crate::status::{OUTPUTS, PointStates, STANDBY, UNSAFE_BAND};
 use crate::{Alarm, Status};
@@ -83,7 +83,15 @@ impl State {
         let held = self.steering.current().iter().find(is_held).map(|it| {
             format!("the schedule for {} failed, and the plans would break a limit, so unscheduled outputs stand", it.orders.start)
         });
+        let is_unsure = |start: &Timestamp| {
+            (self.record.recall.sheet_for(*start))
+                .is_some_and(|it| self.dating.unsure_forecasts.contains(&it.forecast))
+        };
+        let unsure = decisions.iter().map(|it| it.output.start).find(is_unsure).map(|it| {
+            format!("{FORECAST} came unwatched, and has no row for {it}, so an earlier one's stands. Deliver one with that period")
+        });
         let warnings = [
+            ("forecast", unsure),
             ("unscheduled", held),
             (
                 "schedule",

@@ -20,6 +20,8 @@ pub struct Witnessed {
     /// Each has a date, which only rises, and tells the later of two views.
     files: BTreeMap<String, (Timestamp, Delivery)>,
     pub points: Option<LastMove>,
+    /// When a copy first vouched for its files.
+    pub began: Option<Timestamp>,
 }
 
 /// All that 0.4.0 writes and reads. It goes first, so either copy may be upgraded first.
@@ -53,7 +55,9 @@ impl Witnessed {
         let tags = files.filter_map(|(name, (at, it))| Some((name.clone(), (*at, it.digest?))));
         let bytes = match *self == Self::new() {
             true => postcard::to_stdvec(&Tags::new()),
-            false => postcard::to_stdvec(&(Tags::from_iter(tags), &self.files, self.points)),
+            false => {
+                postcard::to_stdvec(&(Tags::from_iter(tags), &self.files, self.points, self.began))
+            }
         };
         bytes.expect("it is plain data")
     }
@@ -62,11 +66,15 @@ impl Witnessed {
         let Ok((tags, rest)) = postcard::take_from_bytes::<Tags>(bytes) else {
             return Self::unknown(bytes);
         };
-        let (files, points) = postcard::from_bytes(rest).unwrap_or_else(|_| {
+        let (files, points, began) = postcard::from_bytes(rest).unwrap_or_else(|_| {
             let file = |(name, (at, tag))| (name, (at, Delivery::at(Some(tag), at)));
-            (tags.into_iter().map(file).collect(), None)
+            (tags.into_iter().map(file).collect(), None, None)
         });
-        Self { files, points }
+        Self {
+            files,
+            points,
+            began,
+        }
     }
 
     /// One that can't be read may be of any files, so each must be delivered again.
@@ -86,7 +94,7 @@ impl Witnessed {
         let names = names.into_iter().filter(|_| !bytes.is_empty());
         Self {
             files: (names.map(|it| (it.into(), (Timestamp::MIN, any.clone())))).collect(),
-            points: None,
+            ..Self::new()
         }
     }
 
@@ -98,6 +106,13 @@ impl Witnessed {
             }
         }
         self.points = self.points.max(other.points);
+        self.began = self.began.into_iter().chain(other.began).min();
+    }
+
+    /// 0.4.0 noted no beginning, but had begun by its earliest date.
+    pub fn begin_by(&mut self, time: Timestamp) {
+        let dates = self.files.values().map(|it| it.0);
+        self.began = dates.chain(self.began).chain([time]).min();
     }
 
     /// Its delivery of a file, with the plain digest of whatever the `own` one has held. The `network` too

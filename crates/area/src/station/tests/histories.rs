@@ -216,6 +216,10 @@ impl History {
     /// Lists come back, as an empty one does.
     fn send(&mut self, to: &[usize], is_prepared: bool) {
         let text = format!("id,note\nfarm,{}\n", self.random.random_range(0..5));
+        self.send_text(text, to, is_prepared);
+    }
+
+    fn send_text(&mut self, text: String, to: &[usize], is_prepared: bool) {
         let now = self.tell(format_args!(
             "#{} {text:?} to {to:?}, prepared: {is_prepared}",
             self.sent.len()
@@ -377,4 +381,46 @@ fn with_no_fault_two_copies_never_hold() {
 #[tokio::test]
 async fn a_list_that_is_found_at_a_start_is_not_misordered() {
     History::new(697, 2).await.play(true).await;
+}
+
+/// Restores the standby, whose old list comes last. Gives all that it can see of that.
+async fn trail_a_restore(is_delivery: bool) -> impl PartialEq + std::fmt::Debug {
+    let mut history = History::new(0, 2).await;
+    history.send_text("id\n".into(), &[0, 1], false);
+    history.ship().await;
+    history.work();
+    let Config { folder, state, .. } = history.copies[1].rig.station.config.clone();
+    let backup = Backup::of(&[folder, state.join("in-force"), state]);
+    history.send(&[0, 1], false);
+    history.ship().await;
+
+    let standby = &mut history.copies[1];
+    (standby.is_running, standby.least) = (false, 0);
+    backup.restore(false);
+    if !is_delivery {
+        fs::remove_file(standby.path()).unwrap();
+    }
+    // Even the slowest copy is allowed less.
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    match is_delivery {
+        true => history.send_text("id\n".into(), &[1], false),
+        false => rename_in(&standby.path(), b"id\n", None),
+    }
+    history.wake(1).await;
+    let arrivals = history.copies[1].rig.inbox.snapshot().arrivals.clone();
+
+    history.ship().await;
+    history.claim(1).await;
+    let hold = history.work().unwrap();
+    assert!(hold.ends_with("deliver the right one again"), "{hold}");
+    history.send(&[0, 1], false);
+    assert_eq!(history.work(), None);
+    let facts = |it: inbox::Arrival| (it.content, it.way, it.between, it.replaced);
+    Vec::from_iter(arrivals.into_values().map(facts))
+}
+
+#[tokio::test]
+async fn a_list_that_trails_a_restore_conflicts_until_one_is_delivered() {
+    let (stalled, delivered) = tokio::join!(trail_a_restore(false), trail_a_restore(true));
+    assert_eq!(stalled, delivered);
 }

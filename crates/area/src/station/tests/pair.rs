@@ -86,10 +86,7 @@ fn packs(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
 async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
     let standby = Rig::new();
     standby.put("outages.csv", "id\nfarm");
-    std::thread::sleep(DELAY);
-    let active = Rig::with_readings();
-    active.put("outages.csv", "id");
-    let copies = Copies::new(active, standby).await;
+    let copies = Copies::new(Rig::with_readings(), standby).await;
     // Files are stamped by a coarser clock.
     std::thread::sleep(Duration::from_millis(20));
     let newer = METER.replace("-1.5", "-1.4");
@@ -112,9 +109,12 @@ async fn stale_inputs_give_way_and_are_kept_but_a_newer_delivery_stays() {
 
 #[tokio::test]
 async fn a_list_that_only_the_standby_ever_had_stays_until_the_other_gets_one() {
-    let standby = Rig::new();
-    standby.put("outages.csv", FARM_IS_OUT);
-    let copies = Copies::new(Rig::with_readings(), standby).await;
+    let mut copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    copies.active.guard();
+    std::thread::sleep(Duration::from_millis(20));
+    // It takes no step, so its next process finds the list.
+    copies.standby.put("outages.csv", FARM_IS_OUT);
+    copies.restart_standby();
     copies
         .ship_until(|it| it.inbox.snapshot().files.contains_key("charge.csv"))
         .await;

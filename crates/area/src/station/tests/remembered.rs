@@ -269,16 +269,22 @@ async fn a_kill_before_the_inputs_are_saved_brings_back_no_older_row() {
 #[tokio::test]
 async fn a_stop_costs_the_running_row_only_if_another_forecast_may_have_changed_it() {
     use inbox::sender::next_moment;
-    for (has_another, is_stamped_anew) in [(false, false), (true, false), (true, true)] {
+    // Another leaves the same folder whether it changed that row, or was only the last one sent twice.
+    for (another, is_stamped_anew) in [
+        (None, false),
+        (Some(0), false),
+        (Some(1), false),
+        (Some(0), true),
+    ] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
         plant.pass_fallback(1.5).await;
         plant.go_to(0, 1.0);
         plant.rig.guard();
         // The station takes no step from here on, so its journal has neither forecast.
         let folder = plant.rig.folder.path().to_owned();
-        if has_another {
+        if let Some(first) = another {
             plant.load.insert(0, 2.5);
-            plant.forecast(0);
+            plant.forecast(first);
             next_moment(&folder);
         }
         plant.forecast(1);
@@ -291,6 +297,23 @@ async fn a_stop_costs_the_running_row_only_if_another_forecast_may_have_changed_
             fs::set_permissions(file.path(), file.metadata().unwrap().permissions()).unwrap();
         }
         plant.kill_and_restart();
-        assert_eq!(plant.orders(0).is_empty(), has_another, "{is_stamped_anew}");
+        assert_eq!(
+            plant.orders(0).is_empty(),
+            another.is_some(),
+            "{is_stamped_anew}"
+        );
+        // Two that come within one tick pass for one, so it speaks up in either case.
+        let status = plant.rig.status();
+        assert_eq!(status.alarm.is_some(), another.is_some());
+        let said = status
+            .alarm
+            .map_or_else(|| status.warnings["forecast"].clone(), |it| it.limit);
+        assert!(said.ends_with("Deliver one with that period"), "{said}");
+        plant.load.remove(&0);
+        plant.forecast(0);
+        plant.rig.guard();
+        assert!(
+            !plant.orders(0).is_empty() && !plant.rig.status().warnings.contains_key("forecast")
+        );
     }
 }

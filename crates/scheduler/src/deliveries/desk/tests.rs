@@ -147,9 +147,11 @@ fn an_unknown_file_is_a_delivery_only_if_the_stopped_folder_kept_its_other_dates
     }
 }
 
-/// Whether the outage of `row` comes into force, if the marked folder changes after those of 1 and 2 have ended.
-/// The first was there before the mark.
-fn is_applied(row: u32, is_stopped: bool, change: impl Fn(&Path, &Backup)) -> bool {
+const NO_OUTAGES: &[u8] = b"element,row,from,until\n";
+
+/// The list in force, and whether there is an alarm, if the marked folder changes after it has had the
+/// outages 1 and 2 and then the `last` list. The first was there before the mark.
+fn outcome(last: &[u8], is_stopped: bool, change: impl Fn(&Path, &Backup)) -> (Vec<u8>, bool) {
     let (root, watched) = settled();
     let (before, live) = (watched.reader().state().clone(), root.path().join("live"));
     let start = |before: State| {
@@ -163,7 +165,7 @@ fn is_applied(row: u32, is_stopped: bool, change: impl Fn(&Path, &Backup)) -> bo
     let backup = Backup::of(std::slice::from_ref(&live));
     inbox.deliver(OUTAGES, &outage(2)).unwrap();
     save(inbox.reader());
-    inbox.deliver(OUTAGES, b"element,row,from,until\n").unwrap();
+    inbox.deliver(OUTAGES, last).unwrap();
     save(inbox.reader());
     inbox::mark::renew(&live).unwrap();
     next_moment(root.path());
@@ -178,10 +180,19 @@ fn is_applied(row: u32, is_stopped: bool, change: impl Fn(&Path, &Backup)) -> bo
         std::thread::sleep(Duration::from_millis(150));
     }
     save(inbox.reader());
-    let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
-    let is_applied = *state.shared.set.files[OUTAGES].bytes == outage(row);
-    assert_eq!(state.having(Order::Conflict, now).count() == 0, is_applied);
-    is_applied
+    let outcome = || {
+        let (state, now) = (inbox.reader().state().clone(), inbox.reader().now());
+        let has_alarm =
+            state.having(Order::Conflict, now).count() > 0 || state.has_doubted_outages(now);
+        (state.shared.set.files[OUTAGES].bytes.to_vec(), has_alarm)
+    };
+    let first = outcome();
+    save(inbox.reader());
+    assert_eq!(outcome(), first);
+    inbox.deliver(OUTAGES, &first.0).unwrap();
+    save(inbox.reader());
+    assert_eq!(outcome(), (first.0.clone(), false));
+    first
 }
 
 #[test]
@@ -189,6 +200,7 @@ fn a_whole_export_is_a_delivery_and_a_whole_restore_is_not() {
     for (row, is_stopped, is_in_place) in [
         (1, false, true),
         (2, false, true),
+        (2, true, false),
         (3, true, true),
         (3, true, false),
     ] {
@@ -204,11 +216,28 @@ fn a_whole_export_is_a_delivery_and_a_whole_restore_is_not() {
                 }
             }
         };
+        // A restore that leaves out the mark makes these very calls.
+        let may_be_restore = row == 1 || row == 2 && is_stopped;
         assert_eq!(
-            is_applied(row, is_stopped, export),
-            row > 1,
+            outcome(NO_OUTAGES, is_stopped, export),
+            (outage(row), may_be_restore),
             "{row} {is_in_place}"
         );
     }
-    assert!(!is_applied(1, true, |_, backup| backup.restore(false)));
+    let restored = outcome(NO_OUTAGES, true, |_, backup| backup.restore(false));
+    assert_eq!(restored, (NO_OUTAGES.into(), true));
+}
+
+#[test]
+fn a_list_that_may_be_an_old_copy_ends_no_outage_and_loses_none() {
+    let found = |last: &[u8], made| {
+        outcome(last, true, |live, _| {
+            rename_in(&live.join(OUTAGES), &outage(2), made)
+        })
+    };
+    let both = [&outage(2)[..], b"generator,3,,\n"].concat();
+    assert_eq!(found(&outage(3), None), (both.clone(), true));
+    assert_eq!(found(&both, None), (both, true));
+    let late_retry = SystemTime::now() - Duration::from_hours(1);
+    assert_eq!(found(&outage(3), Some(late_retry)), (outage(3), true));
 }
