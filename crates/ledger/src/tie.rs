@@ -127,6 +127,14 @@ impl Tie {
         last.at == at && last.feeder == feeder || last.at >= at && self.knows(area, feeder, at)
     }
 
+    /// Whether `area` has itself reported the switch to the present feeder.
+    pub(crate) fn has_reported_last(&self, area: &str) -> bool {
+        let run = self.spells.iter().rev();
+        let mut run = run.take_while(|it| it.feeder == self.feeder);
+        let report = self.reports.get(area).filter(|it| it.feeder == self.feeder);
+        report.is_some_and(|report| run.any(|it| it.dated == Some(report.at)))
+    }
+
     /// Whether it is a known switch, so that a report of it changes neither feeder nor dispute.
     pub(crate) fn knows(&self, area: &str, feeder: &str, at: Timestamp) -> bool {
         let is_open = match self.is_last_date(at) {

@@ -17,6 +17,8 @@ use crate::{
 
 /// How far ahead of the registry's clock a plant's may be, and still count as right.
 const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
+/// After this many cycles with no result, an area's last outputs ended before any reading that counts.
+const MOST_MISSED: u64 = 8;
 
 impl Area {
     fn note_ties(&mut self, id: &str, step: &mut Step, change: String) {
@@ -284,6 +286,25 @@ impl Ledger {
     pub(crate) fn ties_of(&self, area: &str) -> impl Iterator<Item = (&String, &Tie)> {
         let ids = self.areas.get(area).into_iter().flat_map(|area| &area.ties);
         ids.map(|id| (id, &self.ties[id]))
+    }
+
+    /// As in [`crate::AreaView::unheeded`]. Only a period with a result can have outputs.
+    pub(crate) fn unheeded(&self, area: &str) -> BTreeMap<String, Timestamp> {
+        let fed = self.ties_of(area);
+        let fed = fed.filter(|(_, tie)| tie.feeder == area && tie.has_switched());
+        let ends = fed.filter_map(|(id, tie)| {
+            let (other, cycle) = (&self.areas[&tie.neighbour], self.cycle.as_ref()?);
+            let has_saved = other.stale != Some(FallbackReason::TieSwitched)
+                && (other.last_version.iter()).any(|it| it.ties.get(id) == Some(&tie.feeder));
+            let has_heard = has_saved || tie.has_reported_last(&tie.neighbour);
+            let missed = (cycle.number).saturating_sub(other.last_report.as_ref()?.cycle + 1);
+            if has_heard || missed > MOST_MISSED {
+                return None;
+            }
+            let end = cycle.start.checked_sub(PERIOD * missed as i32).ok()?;
+            Some((id.clone(), end))
+        });
+        ends.collect()
     }
 
     /// The feeding area of each of an area's ties.

@@ -30,6 +30,9 @@ pub struct AreaView {
     /// As in its last [`crate::NoteInputs`].
     #[serde(skip)]
     pub inputs: Vec<u8>,
+    /// Each tie that it feeds, if the last feeder may not have heard of that: when its outputs end.
+    #[serde(skip)]
+    pub unheeded: BTreeMap<String, Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -177,6 +180,7 @@ impl Ledger {
             ties_revision: area.ties_revision,
             owed: area.owed.newest_first().take(OWED_LISTED).collect(),
             inputs: (self.noted_inputs.get(id)).map_or(Vec::new(), |it| it.inputs.clone()),
+            unheeded: self.unheeded(id),
         })
     }
 

@@ -206,7 +206,7 @@ structs! {
     InputFile = InputFile { digest, bytes, version, by, dated, former }
     Frozen = Frozen { cycle, refreezes, areas }
     FrozenArea = FrozenArea { basis, fallback, ties, terms }
-    AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed, inputs }
+    AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed, inputs, unheeded }
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
         results_owed, last_report, changed_at, waiting_since, alarms, findings, silent_since,

@@ -24,7 +24,7 @@ use tokio::sync::{Mutex, watch};
 pub use confine::Confine;
 pub use meter_log::{MeterLog, MeterRows, Outlet, Source, Tick};
 pub(crate) use site::next_gate;
-pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
+pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study, Unheeded};
 pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};
 
 /// The pause after a call or a write fails for a reason that time may cure.
@@ -141,18 +141,37 @@ impl<S: Site> Agent<'_, S> {
                 let cause = "another process has started for this area";
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
+            self.site.note_unheeded(Unheeded::of(&seen));
             self.site.note_view(&Setting::of(&seen));
             self.site.note_twin(seen.status.has_standby);
             let findings = Vec::from_iter(seen.status.plant_findings());
             (self.site).note_findings((!findings.is_empty()).then(|| findings.join("; ")));
             self.session.note_rival(seen.status.has_standby);
-            let view = persist(|| self.client.watch(self.area, seen.revision)).await?;
+            let view = persist(|| self.next_view(&seen)).await?;
             // A twin that has taken over must not be displaced in turn.
             let is_own = view.status.incarnation == self.session.incarnation();
             if is_own && is_earlier(&view, &seen) {
                 return Ok(());
             }
             self.views.send_replace(view);
+        }
+    }
+
+    /// No watch ends when a neighbour hears of a switch, so it asks while one has yet to.
+    async fn next_view(&self, seen: &AreaView) -> Result<AreaView, Error> {
+        let heeded = async {
+            loop {
+                tokio::time::sleep(2 * RETRY).await;
+                let view = self.client.view(self.area).await?;
+                if view.unheeded != seen.unheeded {
+                    return Ok(view);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            view = self.client.watch(self.area, seen.revision) => view,
+            view = heeded, if !seen.unheeded.is_empty() => view,
         }
     }
 

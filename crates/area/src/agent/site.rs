@@ -91,6 +91,25 @@ pub(crate) fn next_gate(last: &Cycle, start: Timestamp) -> Option<Timestamp> {
     start.checked_sub(lead).ok().filter(|_| kept_time)
 }
 
+/// What a tie's last feeder may still be telling its section, as in [`AreaView::unheeded`].
+#[derive(Clone, Copy, Debug)]
+pub struct Unheeded {
+    /// The tie's.
+    pub revision: u64,
+    pub until: Option<Timestamp>,
+}
+
+impl Unheeded {
+    /// For each tie.
+    pub fn of(view: &AreaView) -> BTreeMap<String, Self> {
+        let of_tie = |(id, tie): (&String, &Tie)| {
+            let (revision, until) = (tie.revision, view.unheeded.get(id).copied());
+            (id.clone(), Self { revision, until })
+        };
+        view.ties.iter().map(of_tie).collect()
+    }
+}
+
 /// Names the files that were read, whether or not they changed anything.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Files {
@@ -206,6 +225,9 @@ pub trait Site: Send + Sync {
 
     /// Each view as it comes. Calls that are under way may still name an older one.
     fn note_view(&self, _setting: &Setting) {}
+
+    /// From each view too, and before it.
+    fn note_unheeded(&self, _ties: BTreeMap<String, Unheeded>) {}
 
     /// Whether the registry has a second copy waiting.
     fn note_twin(&self, _is_waiting: bool) {}

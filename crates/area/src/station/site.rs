@@ -261,6 +261,10 @@ impl Site for Arc<Station> {
         self.post.send(Event::Viewed(self.own(setting).into()));
     }
 
+    fn note_unheeded(&self, ties: BTreeMap<String, crate::agent::Unheeded>) {
+        self.post.send(Event::Unheeded(ties));
+    }
+
     fn note_twin(&self, is_waiting: bool) {
         let text = "A second copy of it is running, and nothing keeps that up to date";
         self.warn(

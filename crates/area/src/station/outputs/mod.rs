@@ -93,6 +93,10 @@ impl Output {
             row
         };
         let pairs = |row| in_mva(row).into_iter().map(rounded).collect();
+        let mut gains = first.gains(day);
+        for id in idle {
+            gains.entry(id.clone()).or_default();
+        }
         Self {
             ends: first.dispatch.ends.clone().map(|ends| ends.map(pairs)),
             outputs: [first.plain_outputs().to_vec()]
@@ -101,7 +105,7 @@ impl Output {
                 .map(in_mva)
                 .collect(),
             devices,
-            gains: Some(first.gains(day).into()),
+            gains: Some(gains.into()),
             ..Self::hold(cycle, day.start)
         }
     }

@@ -177,6 +177,22 @@ impl Account {
         [0, 1].map(|way| recent.doubt[way] + old[way])
     }
 
+    /// The same for what another area may have told it within `span`, while it had no row here.
+    pub fn doubt_untold(
+        &self,
+        store: &Device,
+        span: Range<Timestamp>,
+        has_row: impl Fn(&Gains) -> bool,
+    ) -> [f64; 2] {
+        let within = |it: &Range<Timestamp>| {
+            let length = (it.end.min(span.end)).duration_since(it.start.max(span.start));
+            length.max(SignedDuration::ZERO)
+        };
+        let told = self.stretches().filter(|it| has_row(it.1));
+        let untold = told.fold(within(&span), |rest, it| rest - within(&it.0));
+        doubt(store, untold.div_duration_f64(PERIOD), 0.0)
+    }
+
     pub fn unseen(&self, store: &Device, span: Range<Timestamp>) -> Unseen {
         let within = (self.gaps.iter()).map(|it| it.start.max(span.start)..it.end.min(span.end));
         let mut sum = Unseen::default();

@@ -43,6 +43,9 @@ use crate::agent::Setting;
 /// By tie: its last revision, when the area first heard of that, and its feeder.
 pub type News = BTreeMap<String, (u64, Timestamp, String)>;
 
+/// By tie: its revision, and until when the outputs of the feeder before may stand.
+pub type Overlaps = BTreeMap<String, (u64, Timestamp)>;
+
 /// By who refers to a branch, and how: the element that it has always meant.
 pub type Pins = BTreeMap<(String, String), grid::Identity>;
 
@@ -83,6 +86,7 @@ pub struct Record {
     /// Those that the registry has yet to take, in order.
     pub switches: Vec<Switch>,
     pub news: News,
+    pub overlaps: Overlaps,
     pub pins: Pins,
     pub points: Arc<Points>,
     pub wiring: Arc<Wiring>,
@@ -148,6 +152,7 @@ pub enum Entry {
     News(News),
     AddedTies(BTreeSet<String>),
     Wiring(Arc<Wiring>),
+    Overlaps(Overlaps),
 }
 
 impl Entry {
@@ -175,6 +180,7 @@ impl Default for Record {
             recall: Recall::default(),
             switches: Vec::new(),
             news: News::new(),
+            overlaps: Overlaps::new(),
             pins: Pins::new(),
             points: Arc::default(),
             wiring: Arc::default(),
@@ -216,6 +222,7 @@ impl Record {
             Entry::Sheets(sheets) => self.recall.set_sheets(sheets),
             Entry::Switches(switches) => self.switches = switches,
             Entry::News(news) => self.news = news,
+            Entry::Overlaps(overlaps) => self.overlaps = overlaps,
             Entry::Pins(pins) => self.pins = pins,
             Entry::AddedTies(ties) => self.added_ties = ties,
             Entry::Points(points) => self.points = points,
@@ -259,6 +266,7 @@ impl Record {
             Entry::Foreign(self.is_foreign),
             Entry::Writer(self.writer),
             Entry::News(self.news.clone()),
+            Entry::Overlaps(self.overlaps.clone()),
             Entry::Pins(self.pins.clone()),
             Entry::Points(self.points.clone()),
             Entry::Wiring(self.wiring.clone()),

@@ -85,6 +85,7 @@ impl State {
         if !heard.is_live {
             return self.book_whole_period();
         }
+        self.note_overlaps();
         let first_written = self.booking.first_written.map(|it| self.time_at(it));
         if let Some(began) = self.booking.began.take() {
             self.booking.are_files_known |= self.record.until.is_none();
@@ -337,6 +338,6 @@ impl State {
     }
 }
 
-fn may_be_clipped(device: &Device) -> bool {
+pub(super) fn may_be_clipped(device: &Device) -> bool {
     device.kind == Kind::Charger && device.limit_profile != Profile::Constant
 }

@@ -1,5 +1,6 @@
 //! What goes into the state machine, and what comes out.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use jiff::Timestamp;
 
 use super::{Deliveries, Report, Witnessed};
 use crate::Alarm;
-use crate::agent::Setting;
+use crate::agent::{Setting, Unheeded};
 use crate::station::clock::Answers;
 use crate::station::inputs::{Horizon, Revision, Switch};
 use crate::station::outputs::{Draft, Output, Writing, Written};
@@ -30,6 +31,7 @@ pub enum Event {
     Opened(Box<Setting>),
     /// The registry's newest word, whatever the agent is at work on.
     Viewed(Box<Setting>),
+    Unheeded(BTreeMap<String, Unheeded>),
     /// Another copy is active, for this cause.
     StandBy(String),
     /// That copy has made these entries.

@@ -13,6 +13,7 @@ mod device_ids;
 mod masters;
 mod messages;
 mod outlook;
+mod overlaps;
 mod pins;
 mod report;
 mod role;
@@ -46,7 +47,7 @@ use super::outputs::{Output, Told};
 use super::record::{Entry, Recall, Record};
 use super::search::Checked;
 use crate::Config;
-use crate::agent::Setting;
+use crate::agent::{Setting, Unheeded};
 
 /// How often ages are checked, a failed write or call is tried again, and the record notes the time.
 pub const TICK: Duration = Duration::from_secs(1);
@@ -91,6 +92,8 @@ pub struct State {
     /// What the registry said last.
     heard: Option<Setting>,
     viewed: Option<Setting>,
+    /// By the newest view, until the record has it.
+    unheeded: Option<BTreeMap<String, Unheeded>>,
     role: role::Role,
 
     record: Record,
@@ -146,6 +149,7 @@ impl State {
             horizon: Horizon::default(),
             heard: None,
             viewed: None,
+            unheeded: None,
             role: role::Role::new(start.is_paired, !start.is_behind, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
@@ -272,6 +276,7 @@ impl State {
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
             Event::Viewed(setting) => self.take_view(*setting),
+            Event::Unheeded(ties) => self.unheeded = Some(ties),
             Event::Time(answers) => self.take_time(&answers),
             Event::Failed(checked) => self.failed = Some(*checked),
             Event::Decided(checked) => self.take_orders(*checked),

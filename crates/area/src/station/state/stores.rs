@@ -9,11 +9,12 @@ use grid::{Conditions, Device, Kind, PERIOD};
 use jiff::Timestamp;
 
 use super::State;
+use super::booking::may_be_clipped;
 use crate::agent::Setting;
 use crate::station::clock::TOLERANCE;
 use crate::station::inputs::charge::{Charges, LONGEST_PROJECTION, in_future};
 use crate::station::inputs::{CHARGE, Inputs};
-use crate::station::record::gain::Gain;
+use crate::station::record::gain::{Gain, Gains};
 use crate::station::record::{Entry, Gauges, Record, Unseen};
 use crate::station::search::Case;
 
@@ -103,7 +104,13 @@ impl State {
             .any(|it| it.is_live && it.start == start && it.schedule.is_some());
         let is_fresh = is_ordered || self.check_age(CHARGE).is_ok();
         let gauges = setting.is_live.then_some(&*self.readings.gauges);
-        let switched = gauges.map(|_| self.switched(inputs, setting, &conditions.branches));
+        let by_ties = gauges.map(|_| {
+            let present = &conditions.branches;
+            [
+                latest_behind(inputs, present, |tie| self.last_switch(tie, setting)),
+                latest_behind(inputs, present, |tie| self.overlap_end(tie, start)),
+            ]
+        });
         let mut amiss = Amiss::default();
         for (store, row) in inputs.charges.rows() {
             let id = &store.id;
@@ -116,10 +123,9 @@ impl State {
                 (Some(Ok(row)), None) if row.0 > start + PERIOD * 2 => Err(in_future(row.0)),
                 (Some(row), _) => row.clone(),
             };
-            let switched = switched.as_ref().and_then(|it| it.get(id).copied());
-            let carry = |time, mwh| {
-                self.carry_forward(store, (time, mwh), setting.is_live, switched, start)
-            };
+            let by_ties = [0, 1].map(|it| by_ties.as_ref()?[it].get(id).copied());
+            let carry =
+                |time, mwh| self.carry_forward(store, (time, mwh), setting.is_live, by_ties, start);
             let mut state = reading.and_then(|(time, mwh)| carry(Some(time), mwh));
             let is_charger = store.kind == Kind::Charger;
             // One bad row undoes no promise that counted on that battery.
@@ -187,14 +193,20 @@ impl State {
         store: &Device,
         (read_at, mwh): (Option<Timestamp>, f64),
         is_live: bool,
-        switched: Option<Timestamp>,
+        [switched, overlap_end]: [Option<Timestamp>; 2],
         start: Timestamp,
     ) -> Result<Gain, String> {
         let account = &self.record.account;
-        let (mut state, spread) = (
+        let (mut state, mut spread) = (
             account.gain(&store.id, read_at, start),
             account.doubt(store, read_at, start),
         );
+        if let Some((from, until)) = read_at.zip(overlap_end) {
+            // Such a charger's plan is booked too.
+            let has_row = |it: &Gains| it.contains_key(&store.id) && !may_be_clipped(store);
+            let more = account.doubt_untold(store, from..until, has_row);
+            spread = [0, 1].map(|way| spread[way] + more[way]);
+        }
         state = state + Gain { mwh, spread };
         if let (Some(time), Kind::Battery) = (read_at, store.kind) {
             state.mwh -= account.spilled(store, (time, mwh), start);
@@ -217,35 +229,6 @@ impl State {
         };
         let when = read_at.map_or("never read".into(), |time| format!("read at {time}"));
         Err(format!("it was {when}, {cause}"))
-    }
-
-    /// When each device behind a tie that has switched last changed its feeder.
-    fn switched(
-        &self,
-        inputs: &Inputs,
-        setting: &Setting,
-        present: &BTreeMap<usize, bool>,
-    ) -> HashMap<String, Timestamp> {
-        let mut apart = present.clone();
-        apart.extend(inputs.ties.values().map(|row| (*row, false)));
-        let mut switched = HashMap::new();
-        for (tie, &row) in &inputs.ties {
-            let Some(time) = self.last_switch(tie, setting) else {
-                continue;
-            };
-            // The section may have been switched within, or lie behind or beside another tie.
-            for states in [&BTreeMap::new(), present, &apart] {
-                for id in inputs
-                    .area
-                    .devices_behind_with(row, states)
-                    .unwrap_or_default()
-                {
-                    let last = switched.entry(id).or_insert(time);
-                    *last = time.max(*last);
-                }
-            }
-        }
-        switched
     }
 
     /// Records when it heard of each tie's revision. An earlier release's record has only the revision.
@@ -296,4 +279,29 @@ impl State {
         let heard = self.record.news.get(id).map(|it| it.1);
         Some(heard.filter(|it| *it > date + TOLERANCE).unwrap_or(date))
     }
+}
+
+/// For each device, the latest time of any tie that it stands behind.
+fn latest_behind(
+    inputs: &Inputs,
+    present: &BTreeMap<usize, bool>,
+    time_of: impl Fn(&str) -> Option<Timestamp>,
+) -> HashMap<String, Timestamp> {
+    let mut apart = present.clone();
+    apart.extend(inputs.ties.values().map(|row| (*row, false)));
+    let mut latest = HashMap::new();
+    for (tie, &row) in &inputs.ties {
+        let Some(time) = time_of(tie) else {
+            continue;
+        };
+        // The section may have been switched within, or lie behind or beside another tie.
+        for states in [&BTreeMap::new(), present, &apart] {
+            let behind = inputs.area.devices_behind_with(row, states);
+            for id in behind.unwrap_or_default() {
+                let last = latest.entry(id).or_insert(time);
+                *last = time.max(*last);
+            }
+        }
+    }
+    latest
 }

@@ -111,6 +111,36 @@ fn a_reading_from_before_the_news_of_a_switch_does_not_count() {
 }
 
 #[tokio::test]
+async fn a_store_with_no_row_may_obey_a_feeder_that_has_not_heard_of_the_switch() {
+    for has_rows in [false, true] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.add_tie();
+        plant.study();
+        match has_rows {
+            true => plant.pass_fallback(1.0).await,
+            false => plant.registry.start = at(1, 0.0),
+        }
+        let tell = |plant: &Plant, until| {
+            let tie = crate::agent::Unheeded { revision: 1, until };
+            plant.rig.station.note_unheeded([("k".into(), tie)].into());
+        };
+        let unsure =
+            |plant: &Plant| Vec::from_iter(plant.study().conditions.spreads.keys().cloned());
+        let expected = &["b"][usize::from(has_rows)..];
+        plant.go_to(0, 12.0);
+        tell(&plant, Some(at(1, 0.0)));
+        plant.read();
+        assert_eq!(unsure(&plant), expected);
+        plant.go_to(0, 13.0);
+        tell(&plant, None);
+        assert_eq!(unsure(&plant), expected);
+        plant.go_to(0, 13.5);
+        plant.read();
+        assert!(unsure(&plant).is_empty());
+    }
+}
+
+#[tokio::test]
 async fn a_passed_period_keeps_its_batteries_when_their_file_ages() {
     let mut plant = draining([1.0; 2]).await;
     let mut config = plant.rig.station.config.clone();
