@@ -83,6 +83,12 @@ fn so_does_one_with_more_equipment_under_more_faults() {
 }
 
 #[test]
+fn a_successor_reports_no_switch_that_a_later_one_has_overtaken() {
+    let (verdict, _) = simulate_rough(10580, 2);
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs the flags in .cargo/config.toml")]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

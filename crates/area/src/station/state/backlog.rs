@@ -110,17 +110,24 @@ impl State {
         self.set_own_switches(kept);
     }
 
+    /// One that the active copy missed goes too, once the registry has one that came after it. It could
+    /// then only dispute the tie.
     pub(super) fn drop_reported_switches(&mut self, setting: &Setting) {
-        let (Ok(inputs), mut kept) = (&self.revision.value, self.record.own_switches.clone())
-        else {
+        let (Ok(inputs), own) = (&self.revision.value, &self.record.own_switches) else {
             return;
         };
-        kept.retain(|switch| {
-            (setting.ties.get(&switch.tie)).is_some_and(|it| {
-                !it.has_report(&inputs.area.settings.id, &switch.feeder, Some(switch.at))
-            })
-        });
-        self.set_own_switches(kept);
+        let is_saved = |it: &Switch| {
+            let (tie, area) = (setting.ties.get(&it.tie), &inputs.area.settings.id);
+            tie.is_none_or(|tie| tie.has_report(area, &it.feeder, Some(it.at)))
+        };
+        let is_news = |(place, switch): &(usize, &Switch)| {
+            let overtakes = |it: &Switch| it.tie == switch.tie && it.at > switch.at && is_saved(it);
+            let newest = Some(&inputs.switches).filter(|it| !it.contains(switch));
+            let mut later = own[*place..].iter().chain(newest.into_iter().flatten());
+            !is_saved(switch) && !later.any(overtakes)
+        };
+        let kept = own.iter().enumerate().filter(is_news);
+        self.set_own_switches(kept.map(|it| it.1.clone()).collect());
     }
 
     /// They join the queue of the record that it takes over.
