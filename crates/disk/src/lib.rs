@@ -94,6 +94,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Runs blocking work where it holds up no other task.
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+
+    /// The same for work that writes nothing, and so goes on while a simulated disk hangs.
+    fn spawn_apart(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        self.spawn(work)
+    }
 }
 
 fn check_reach(length: u64, offset: u64) -> io::Result<()> {

@@ -10,12 +10,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
 
 use crate::Disk;
 
 /// A simulated disk. Work that is offloaded to it takes a random time on tokio's clock.
 pub struct SimulatedDisk {
     state: Mutex<State>,
+    is_hung: watch::Sender<bool>,
 }
 
 struct State {
@@ -100,6 +102,7 @@ impl SimulatedDisk {
         };
         Self {
             state: Mutex::new(state),
+            is_hung: watch::Sender::default(),
         }
     }
 
@@ -170,6 +173,11 @@ impl SimulatedDisk {
     /// Sets the longest time that offloaded work may take.
     pub fn set_max_latency(&self, latency: Duration) {
         self.state().max_latency = latency;
+    }
+
+    /// No work that is offloaded from now on ends until the disk is well again.
+    pub fn set_hung(&self, is_hung: bool) {
+        self.is_hung.send_replace(is_hung);
     }
 
     /// Flips a bit in one file whose path starts with `prefix`, and returns that path.
@@ -320,6 +328,17 @@ impl Disk for SimulatedDisk {
     }
 
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        let (mut is_hung, work) = (self.is_hung.subscribe(), self.spawn_apart(work));
+        if !*is_hung.borrow() {
+            return work;
+        }
+        Box::pin(async move {
+            _ = is_hung.wait_for(|it| !it).await;
+            work.await
+        })
+    }
+
+    fn spawn_apart(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         let State {
             random,
             max_latency,

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use flexgate_simulation::{
-    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_orders,
-    simulate_pair, simulate_plant, simulate_rough,
+    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_hung,
+    simulate_orders, simulate_pair, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -35,6 +35,9 @@ struct Args {
     /// Give the plant a charger, a tie and a curve, and play unwritable outputs and missed gates as well
     #[arg(long, requires = "plant")]
     rough: bool,
+    /// Make its disks hang as well
+    #[arg(long, requires = "rough")]
+    hung: bool,
     /// Deliver inputs, and move old history to faulty stores as well
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant"])]
     horizon: bool,
@@ -50,12 +53,15 @@ fn main() -> ExitCode {
         plant,
         standby,
         rough,
+        hung,
         horizon,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
         _ if deliveries => simulate_deliveries,
+        _ if hung && standby => |seed| simulate_hung(seed, 2).0,
+        _ if hung => |seed| simulate_hung(seed, 1).0,
         _ if rough && standby => |seed| simulate_rough(seed, 2).0,
         _ if rough => |seed| simulate_rough(seed, 1).0,
         _ if standby => |seed| simulate_pair(seed).0,

@@ -1,8 +1,8 @@
 //! Random runs: the shipping code keeps every promise.
 
 use flexgate_simulation::{
-    simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_orders,
-    simulate_pair, simulate_plant, simulate_rough,
+    simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_hung,
+    simulate_orders, simulate_pair, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 
@@ -80,6 +80,14 @@ fn so_does_one_with_more_equipment_under_more_faults() {
     };
     let followed: usize = (0..16).into_par_iter().map(run).sum();
     assert!(followed > 16, "{followed}");
+}
+
+#[test]
+fn a_disk_that_hangs_raises_a_fault_and_spoils_no_later_outputs() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let (verdict, _) = simulate_hung(seed, 1 + seed as usize / 4);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+    });
 }
 
 #[test]

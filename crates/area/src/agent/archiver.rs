@@ -61,7 +61,7 @@ impl<S: Site> Agent<'_, S> {
         if let Basis::Summary { digest, .. } = basis {
             match self.store.read_proof(cycle, digest).await? {
                 Some(private) => {
-                    self.watch_disk("archive", self.site.archive(cycle, private))
+                    super::watch_disk(self.site, "archive", self.site.archive(cycle, private))
                         .await?
                 }
                 None => tracing::error!(cycle, "a proof was lost before it could be archived"),

@@ -123,17 +123,6 @@ impl<S: Site> Agent<'_, S> {
         self.views.borrow().clone()
     }
 
-    /// A write to a share that has hung never fails, so one that takes long shows as a fault.
-    async fn watch_disk<T>(&self, what: &'static str, write: impl Future<Output = T>) -> T {
-        let mut write = std::pin::pin!(write);
-        if let Ok(done) = tokio::time::timeout(HUNG_AFTER, &mut write).await {
-            return done;
-        }
-        let cause = format!("writing the {what} has taken over {HUNG_AFTER:?}");
-        self.site.fault(what, Some(cause));
-        write.await
-    }
-
     async fn watch_registry(&self) -> Result<(), Error> {
         loop {
             let seen = self.view();
@@ -196,6 +185,21 @@ impl<S: Site> Agent<'_, S> {
             survive(persist(|| self.session.set_alarms(saved.clone())).await)?;
         }
     }
+}
+
+/// A write to a share that has hung never fails, so one that takes long shows as a fault.
+pub(crate) async fn watch_disk<T>(
+    site: &impl Site,
+    what: &'static str,
+    write: impl Future<Output = T>,
+) -> T {
+    let mut write = std::pin::pin!(write);
+    if let Ok(done) = tokio::time::timeout(HUNG_AFTER, &mut write).await {
+        return done;
+    }
+    let cause = format!("writing the {what} has taken over {HUNG_AFTER:?}");
+    site.fault(what, Some(cause));
+    write.await
 }
 
 fn is_earlier(view: &AreaView, seen: &AreaView) -> bool {

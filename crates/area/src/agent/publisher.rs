@@ -388,7 +388,7 @@ impl<S: Site> Work<'_, S> {
         let Agent { store, site, .. } = self.agent;
         loop {
             let saved = store.save_proof(self.task.cycle, summary, private);
-            let saved = self.agent.watch_disk("proof", saved).await;
+            let saved = super::watch_disk(self.agent.site, "proof", saved).await;
             let cause = saved.as_ref().err();
             site.fault(
                 "proof",

@@ -119,16 +119,17 @@ impl Station {
         let mut running = FuturesUnordered::new();
         loop {
             tokio::select! {
-                biased;
-                Some(job) = jobs.0.recv() => running.push(async move {
-                    match job {
-                        Job::AskTime => self.ask_time.notify_one(),
-                        Job::Switch(switch) => self.send_switch(client, switch).await,
-                        job => self.blocking(|station| station.work(job)).await,
-                    }
-                }),
-                Some(()) = running.next() => {}
-            }
+                            biased;
+                            Some(job) = jobs.0.recv() => running.push(async move {
+                                match job {
+                                    Job::AskTime => self.ask_time.notify_one(),
+                                    Job::Switch(switch) => self.send_switch(client, switch).await,
+            Job::Search(..) | Job::JudgeAgain => self.blocking(|it| it.work(job)).await,
+                                    job => self.on_disk(|it| it.work(job)).await,
+                                }
+                            }),
+                            Some(()) = running.next() => {}
+                        }
         }
     }
 
@@ -208,10 +209,11 @@ impl Station {
     }
 
     async fn send_switch(self: &Arc<Self>, client: &Client, switch: Switch) {
-        // Its sender may have synced nothing, and a blank file would stop the area.
+        // Its sender may have synced nothing, and a blank file would stop the area. But the neighbour
+        // must hear of the switch, whatever the disk does.
         let sync =
             |station: &Self| File::open(station.config.folder.join(TIE_SWITCHES))?.sync_all();
-        self.blocking(sync).await.ok();
+        _ = timeout(TICK, self.on_disk(sync)).await;
         let send = async {
             client
                 .switch(&self.area, &switch.tie, &switch.feeder, Some(switch.at))

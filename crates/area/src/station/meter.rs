@@ -14,7 +14,7 @@ use super::Station;
 use super::clock::{Answers, Now};
 use super::inputs::{self, Inputs, METER, Reading};
 use super::state::{Event, State, TICK};
-use crate::agent::{Setting, Site, Tick};
+use crate::agent::{Setting, Site, Tick, watch_disk};
 use crate::turns::Urgency;
 
 /// How far the stated errors can move the exchange in the day's first period, losses aside.
@@ -70,7 +70,8 @@ impl Station {
     pub(super) async fn keep_readings_saved(self: &Arc<Self>) -> Infallible {
         loop {
             self.seek_time();
-            let failure = self.blocking(|it| it.meter_log.save()).await.err();
+            let save = self.on_disk(|it| it.meter_log.save());
+            let failure = watch_disk(self, "readings", save).await.err();
             self.fault("readings", failure.clone());
             match failure {
                 Some(_) => tokio::time::sleep(TICK).await,

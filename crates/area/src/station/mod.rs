@@ -333,6 +333,17 @@ impl Station {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
+        let (station, (sender, done)) = (self.clone(), tokio::sync::oneshot::channel());
+        let work = move || drop(sender.send(work(&station)));
+        self.around.disk.spawn_apart(Box::new(work)).await;
+        done.await.expect("some of the station's work has crashed")
+    }
+
+    /// The same for work that waits for the disk.
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
         let station = self.clone();
         let done = disk::offload(&self.around.disk, move |_| Ok(work(&station))).await;
         done.expect("some of the station's work has crashed")

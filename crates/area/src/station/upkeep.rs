@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::Station;
 use super::state::TICK;
 use crate::Status;
-use crate::agent::Site;
+use crate::agent::{Site, watch_disk};
 
 /// How long the status file may lag while a summary is being worked on.
 const PASSING: Duration = Duration::from_millis(500);
@@ -41,8 +41,8 @@ impl Station {
             let status = statuses.borrow_and_update().clone();
             if written.as_ref() != Some(&status) {
                 let copy = status.clone();
-                let write = self.blocking(move |station| copy.write(&station.config.state));
-                let cause = write.await.err();
+                let write = self.on_disk(move |station| copy.write(&station.config.state));
+                let cause = watch_disk(self, "status", write).await.err();
                 let cause = cause.map(|it| format!("the status can't be written: {it}"));
                 self.fault("status", cause.clone());
                 if cause.is_some() {

@@ -5,6 +5,7 @@
 
 mod feeder;
 mod host;
+mod hung;
 mod pair;
 mod returns;
 mod rough;
@@ -54,21 +55,35 @@ struct Run {
 
 /// Also gives how many cycles had scheduled outputs.
 pub fn simulate_plant(seed: u64) -> (Verdict, usize) {
-    play(seed, 1, false)
+    play(seed, 1, Faults::Plain)
 }
 
 /// The same with a standby. Faults strike either machine, or the link between them.
 pub fn simulate_pair(seed: u64) -> (Verdict, usize) {
-    play(seed, 2, false)
+    play(seed, 2, Faults::Plain)
 }
 
 /// Either of those with a charger, a tie and a curve, and with outputs that can't be written and gates
 /// that are missed.
 pub fn simulate_rough(seed: u64, copies: usize) -> (Verdict, usize) {
-    play(seed, copies, true)
+    play(seed, copies, Faults::Rough)
 }
 
-fn play(seed: u64, copies: usize, is_rough: bool) -> (Verdict, usize) {
+/// A rough run in which disks hang too.
+pub fn simulate_hung(seed: u64, copies: usize) -> (Verdict, usize) {
+    play(seed, copies, Faults::Hung)
+}
+
+/// Each has all of the one before.
+#[derive(PartialEq, PartialOrd)]
+enum Faults {
+    Plain,
+    Rough,
+    Hung,
+}
+
+fn play(seed: u64, copies: usize, faults: Faults) -> (Verdict, usize) {
+    let is_rough = faults >= Faults::Rough;
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
     let mut run = Run::new(seed, copies, folder.path());
     if is_rough {
@@ -88,6 +103,9 @@ fn play(seed: u64, copies: usize, is_rough: bool) -> (Verdict, usize) {
         run.change_input();
         if is_rough {
             run.play_rough();
+        }
+        if faults == Faults::Hung {
+            run.hang_disk();
         }
         run.play_fault();
         run.watch(PROMISED);

@@ -93,16 +93,31 @@ impl Run {
             ..rights
         });
         set_mode(0o555);
+        self.change_load();
+        self.watch(PROMISED);
+        self.skip();
+        set_mode(0o755);
+        set_rights(rights);
+    }
+
+    /// That of the running period, which it returns.
+    pub(super) fn change_load(&mut self) -> i32 {
         let (period, load) = (
             self.feeder.period(),
             self.world.random.random_range(0.5..1.5),
         );
         self.feeder.loads.insert(period, load);
         self.forecast(period);
-        self.watch(PROMISED);
-        self.skip();
-        set_mode(0o755);
-        set_rights(rights);
+        period
+    }
+
+    /// `None` for a copy that is down or paused.
+    pub(super) fn status(&self, copy: usize) -> Option<area::Status> {
+        let running = self.world.machines[COPIES[copy]].running.as_ref();
+        let station = self.hosts[copy]
+            .station()
+            .filter(|_| running.is_some_and(|it| !it.paused));
+        station.map(|it| it.status.borrow().clone())
     }
 
     /// A running period whose gate was missed must have an alarm, if the plans overload the line.
@@ -112,11 +127,7 @@ impl Run {
         self.forecast(period);
         self.watch(PROMISED);
         let (copy, time) = (self.followed(), self.feeder.time);
-        let running = self.world.machines[COPIES[copy]].running.as_ref();
-        let station = self.hosts[copy]
-            .station()
-            .filter(|_| running.is_some_and(|it| !it.paused));
-        let Some(status) = station.map(|it| it.status.borrow().clone()) else {
+        let Some(status) = self.status(copy) else {
             return;
         };
         let is_unsafe =

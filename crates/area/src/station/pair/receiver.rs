@@ -89,7 +89,7 @@ impl Station {
                     .await,
             ),
             Request::Piece(item, offset, bytes) => encode(
-                self.blocking(move |it| it.take_piece(&pair, &item, offset, &bytes))
+                self.on_disk(move |it| it.take_piece(&pair, &item, offset, &bytes))
                     .await,
             ),
         }
