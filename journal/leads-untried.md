@@ -11,7 +11,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
-| Ties | `simulate --plant --rough --standby --first 10580 --seeds 1` ends with a disputed tie and no outputs. The successor may report an old switch again | Seen |
 | Payments | A statement after a whole fleet's backfill is untimed, and so is `explain` over its events | Reading |
 | | Corrections at different copies may be misordered if most replicas' clocks step back, or a machine on a wrong clock reboots before it learns the time | Reading |
 | Certificates | `revoke --keep` misses an unrecorded certificate that is dated over a day ahead. A sale's revocation goes by date alone | Reading |
@@ -20,7 +19,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | A solve that begins before the gate may end as the rough stopgap, and be published with its deadline unused | Reading |
 | | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
-| Area | The syncs of the meter log and the inbox have no deadline. Nothing removes its files in `/dev/shm` | Reading |
+| Area | Nothing removes its files in `/dev/shm` | Reading |
 | | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
