@@ -20,12 +20,12 @@ The sum ahead of a claim is its wait.
 | Assume that it may close at once, always | As the release did. It costs a saturated machine a tenth, even with the gate ten minutes off |
 | The registry announces it | The only one that is right for every gate. It needs a new command, a new form of the saved cycle and a call from each scheduler. Not built |
 | A key for the scheduler's lead | Every operator would have to copy it, and a wrong one is unsafe |
-| **Learn it from the last gate** | Chosen. If that kept to the clock, the next is due a period later. Otherwise it may close at once |
+| **Learn it from the last gate** | Chosen at first. If that kept to the clock, the next is due a period later. Otherwise it may close at once |
 
 A drill's gates keep to no clock, so its areas make coarse summaries unless told that every gate waits. The drill tells them when that is so (`gate_waits`).
-**The storm benchmark is such a drill**, and so is timed without coarse summaries, as a live storm is unless it comes in the last 20 s or so before its gate.
+**The storm benchmark is such a drill**, and so is timed without coarse summaries.
 
-What this misses: an administrator who closes a live gate minutes early, within seconds of a storm, finds queued areas with no summary.
+That missed an administrator who closes a live gate minutes early, within seconds of a storm. So we [went back](bugs/early-gate-falls-back.md) to the first option, and a live storm now costs more than the benchmark's.
 
 ## Results
 

@@ -35,8 +35,8 @@ use crate::turns::Board;
 /// it has stood this long.
 const SETTLING: Duration = Duration::from_secs(1);
 
-/// A full summary may take half of the time to the gate, and at least and at most this long. If it
-/// looks like taking longer, a coarse one is made. A gate that can't be foreseen may close at once.
+/// A coarse summary is made if the full one looks like taking longer than this, since an administrator may
+/// close the gate at any time. The second is for gates that wait.
 const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
 /// How often that is judged again while it runs.
 const LOOK: Duration = Duration::from_millis(200);
@@ -97,15 +97,6 @@ impl Solver {
         Effort::expected(&case.day, *lock(&self.per_period))
     }
 
-    fn allowed(&self, left: Option<Duration>) -> Duration {
-        match self.gate_waits {
-            true => ALLOWED[1],
-            false => left.map_or(ALLOWED[0], |it: Duration| {
-                (it / 2).clamp(ALLOWED[0], ALLOWED[1])
-            }),
-        }
-    }
-
     /// As [`crate::agent::Site::summarise`], with the time until the gate, if that is known.
     pub async fn summarise(
         self: &Arc<Self>,
@@ -131,7 +122,7 @@ impl Solver {
             restless_until: self.note_new_run(),
             allowed: coarse
                 .as_ref()
-                .map(|_| self.allowed(to_gate.and_then(|it| it.checked_sub(wait)))),
+                .map(|_| ALLOWED[usize::from(self.gate_waits)]),
             threads: self.threads,
         };
         let (solver, effort) = (self.clone(), self.effort(&case));

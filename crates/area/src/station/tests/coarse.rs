@@ -4,10 +4,12 @@ use super::*;
 use crate::turns::Board;
 
 /// What it makes behind another area that expects to have the only core for `busy`. If `is_early`,
-/// the other keeps the core until a first summary has come.
+/// the other keeps the core until a first summary has come. Otherwise gates wait.
 async fn summaries(busy: Duration, gate: Option<Duration>, is_early: bool) -> Vec<Quality> {
     let (rig, case) = Rig::with_whole_day().await;
-    let mut solver = Solver::new(&rig.station.config, true);
+    let mut config = rig.station.config.clone();
+    config.gate_waits = !is_early;
+    let mut solver = Solver::new(&config, true);
     solver.board = Board::in_folder(&rig.folder, 1).patient();
     let mut other = solver.board.claim(busy);
     other.work = busy;
@@ -39,14 +41,12 @@ async fn a_queued_area_makes_a_coarse_summary_at_once_if_the_gate_may_be_near() 
 }
 
 #[tokio::test]
-async fn it_makes_none_if_the_gate_is_far_off() {
-    let far = PERIOD.unsigned_abs();
-    assert_eq!(summaries(BUSY, Some(far), false).await, [Quality::Full]);
+async fn it_makes_none_if_gates_wait() {
+    assert_eq!(summaries(BUSY, None, false).await, [Quality::Full]);
 }
 
 #[tokio::test]
-#[should_panic = "early-gate-falls-back"]
 async fn a_gate_that_closes_unannounced_while_it_queues_finds_a_summary() {
-    let made = summaries(BUSY, Some(PERIOD.unsigned_abs()), false).await;
-    assert_eq!(made[0], Quality::Coarse, "early-gate-falls-back");
+    let made = summaries(BUSY, Some(PERIOD.unsigned_abs()), true).await;
+    assert_eq!(made, [Quality::Coarse, Quality::Full]);
 }
