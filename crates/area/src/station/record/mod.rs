@@ -12,6 +12,7 @@ mod journal;
 mod lists;
 mod orders;
 mod recall;
+mod units;
 mod wiring;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,7 +4,7 @@
 //! row has been dropped thus keeps its megawatts, however the devices are restated. The next forecast
 //! tells a real change from that: its columns don't make up for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use grid::{Area, Complex, Device, Forecast, Kind, PERIOD, Profile};
@@ -14,6 +14,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 use super::Entry;
+use super::units::changes_of_unit;
 use crate::station::inputs::{FORECAST, Inputs};
 
 /// The periods that are kept before a cycle's first, and from it on.
@@ -21,12 +22,10 @@ const KEPT: [i32; 2] = [12, 24];
 
 /// A column that makes up for this share of a device's change may have been restated with it.
 const MADE_UP: f64 = 0.25;
-/// One that makes up for all of it, but for this share, has been.
-const LEFT_OVER: f64 = 0.05;
 
 pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 /// The columns that scale a device, by [`Forecast::key`], and its plan's P and Q and its range of P.
-type Scaled = ([Option<String>; 3], [f64; 4]);
+pub(super) type Scaled = ([Option<String>; 3], [f64; 4]);
 
 /// Some rows of one forecast.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -281,20 +280,15 @@ impl Recall {
             && rows.iter().all(|it| it.1.figures == digest)
         {
             let new = inputs.figures.decode().unwrap_or_default();
-            // A rating that bounds a device, or a reactive power that no column scales, is no mere unit.
-            let is_plain = |it: &&Device| it.kind == Kind::Load && it.q_profile.is_none();
-            let plain = BTreeSet::from_iter(area.devices.iter().filter(is_plain).map(|it| &it.id));
-            let mut users = users_of_columns(&new);
-            users.retain(|_, ids| ids.iter().all(|id| plain.contains(id)));
-            for (key, ids) in users {
-                let growth = rows[0].1.growth(key, newest);
-                let Some(factor) = growth.and_then(|it| change_of_unit(&ids, old, &new, it)) else {
-                    continue;
-                };
-                let own = dropped.iter_mut().filter(|it| Forecast::key(it.0) == *key);
-                own.flat_map(|it| it.1).for_each(|it| *it *= factor);
-                old.extend(ids.into_iter().map(|id| (id.clone(), new[id].clone())));
+            let loads = area.devices.iter().filter(|it| it.kind == Kind::Load);
+            let loads = loads.map(|it| &it.id).collect();
+            let units = changes_of_unit(old, &new, |key| rows[0].1.growth(key, newest), &loads);
+            for (name, values) in &mut dropped {
+                let factor = units.get(&Forecast::key(name)).map_or(1.0, |it| it.0);
+                values.iter_mut().for_each(|it| *it *= factor);
             }
+            let ids = units.into_values().flat_map(|it| it.1);
+            old.extend(ids.map(|id| (id.clone(), new[id].clone())));
         }
         let longer = forecast.after(&(start, dropped));
         Arc::make_mut(&mut area).forecast = longer.ok_or_else(|| lacking("it"))?;
@@ -316,36 +310,6 @@ impl Recall {
         }
         Ok(Model { area, restated })
     }
-}
-
-fn users_of_columns(all: &BTreeMap<String, Scaled>) -> BTreeMap<&String, Vec<&String>> {
-    let mut users = BTreeMap::<_, Vec<_>>::new();
-    for (id, (columns, _)) in all {
-        for key in columns.iter().flatten() {
-            users.entry(key).or_default().push(id);
-        }
-    }
-    users
-}
-
-/// What a column's old rows must be multiplied by, if its `growth` shows that only its unit has changed.
-/// Every device that uses it must have shrunk by that one factor, and have no other column.
-fn change_of_unit(
-    ids: &[&String],
-    old: &BTreeMap<String, Scaled>,
-    new: &BTreeMap<String, Scaled>,
-    growth: f64,
-) -> Option<f64> {
-    let factor = old.get(ids[0])?.1[0] / new[ids[0]].1[0];
-    let has_shrunk = |id: &&String| {
-        let (Some(old), new @ ([Some(_), None, None], _)) = (old.get(*id), &new[*id]) else {
-            return false;
-        };
-        let mut pairs = old.1.iter().zip(new.1);
-        old.0 == new.0 && pairs.all(|(old, new)| (new * factor - old).abs() <= 1e-6 * old.abs())
-    };
-    let is_made_up = (growth / factor.ln() - 1.0).abs() < LEFT_OVER;
-    (is_made_up && ids.iter().all(has_shrunk)).then_some(factor)
 }
 
 /// The devices with their `old` figures, or the id of one whose old rows say nothing about it.

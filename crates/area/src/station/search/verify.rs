@@ -4,22 +4,55 @@ use certificate::{ALLOWED_MISS, Evidence, Failure};
 use ledger::Verdict;
 
 use super::first::{First, Grade, Unheld};
-use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, breach_on_plan, split};
+use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, Search, breach_on_plan, split};
 use crate::agent::Rejection;
 use crate::station::record::{Duty, Orders, gain};
 
 /// Orders, with the outputs that their verification found, unless those need another search.
 pub type Checked = (Orders, Option<Decision>);
+type Outcome = (Option<Checked>, Option<Rejection>);
 
 /// Judges `orders` that would be followed if they passed. A schedule that fails leaves some too.
-pub fn verify(rest: &Rest, mut orders: Orders) -> (Option<Checked>, Option<Rejection>) {
+pub fn verify(rest: &Rest, orders: Orders) -> Outcome {
+    match rest.restated() {
+        None => verify_on(rest, orders),
+        Some(changed) => verify_either_way(rest, &changed, orders),
+    }
+}
+
+/// Nothing says whether devices have really `changed`, or were only restated. A result must hold for both.
+fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
+    let unknown = (None, Some(Rejection::unverifiable(RESTATED)));
+    match verify_on(changed, orders.clone()) {
+        (_, None) => {
+            let search = Search {
+                orders: orders.clone().into(),
+                rest: rest.clone(),
+                is_whole: true,
+                standing: None,
+                must_stay: false,
+                inherited: None,
+            };
+            let decision = search.run(|_| ());
+            let is_safe = decision.shortfall.iter().all(|it| it.period > orders.start);
+            match is_safe && decision.output.schedule_id.is_some() {
+                true => (Some((orders, Some(decision))), None),
+                false => unknown,
+            }
+        }
+        (Some(_), Some(_)) => match verify_on(rest, orders) {
+            (Some((orders, _)), failed @ Some(_)) => (Some((orders, None)), failed),
+            _ => unknown,
+        },
+        unverifiable => unverifiable,
+    }
+}
+
+fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
     let (case, day) = (&rest.case, rest.day(None));
     let schedule = orders.schedule.as_mut().expect("it was delivered");
     let (evidence, setpoints) = (&schedule.evidence, &schedule.setpoints);
     let unverifiable = |why: &dyn ToString| (None, Some(Rejection::unverifiable(why.to_string())));
-    if case.restated.is_some() {
-        return unverifiable(&RESTATED);
-    }
     if evidence.is_some()
         && let Err(short) = case.area.forecast.rows(orders.start, setpoints.len())
     {

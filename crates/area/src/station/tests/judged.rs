@@ -158,13 +158,36 @@ async fn a_schedule_is_verified_though_its_row_was_dropped_and_a_load_restated()
 }
 
 #[tokio::test]
-#[should_panic = "restated-row-unverifiable"]
 async fn a_schedule_is_verified_though_a_load_changes_after_its_row_was_dropped() {
+    for (load, setpoint, verdict) in [
+        (1.001, 1.0, Verdict::Passed),
+        (1.001, 2.5, Verdict::Failed),
+        // No outputs make the setpoint for the one load, and are safe for the other.
+        (2.5, 1.0, Verdict::Unverifiable),
+    ] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        let schedule = plant.fallback(setpoint);
+        plant.study();
+        plant.forecast(1);
+        plant.edit_devices("load,1,", &format!("load,{load},"));
+        assert_eq!(plant.receive(schedule).await, verdict);
+        plant.rig.guard();
+        assert_eq!(plant.is_scheduled(0), verdict == Verdict::Passed);
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_row_is_converted_with_its_plant() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-    let schedule = plant.fallback(1.0);
+    plant.rig.put("outages.csv", "id\na\nb");
+    plant.load = (-1..30).map(|it| (it, 2.5)).collect();
+    plant.sun = (-1..30).map(|it| (it, 0.2)).collect();
+    plant.edit_devices("solar,1,", "solar,4,");
+    plant.forecast(-1);
+    let schedule = plant.fallback(1.8);
     plant.study();
+    plant.edit_devices("solar,4,", "solar,1,");
+    plant.sun = (1..30).map(|it| (it, 0.8)).collect();
     plant.forecast(1);
-    plant.edit_devices("load,1,", "load,1.001,");
-    let verdict = plant.receive(schedule).await;
-    assert_ne!(verdict, Verdict::Unverifiable, "restated-row-unverifiable");
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
 }
