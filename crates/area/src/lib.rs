@@ -166,6 +166,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.run(jobs, client) => match never {},
+            never = station.probe_outputs() => match never {},
             never = answer_other => match never {},
             never = counter.serve_locally() => match never {},
             stop = report_unsaved => stop,

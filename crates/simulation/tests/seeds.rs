@@ -97,6 +97,12 @@ fn a_successor_reports_no_switch_that_a_later_one_has_overtaken() {
 }
 
 #[test]
+fn a_cut_off_area_says_at_once_that_it_cannot_judge_the_running_period() {
+    let (verdict, _) = simulate_rough(10101, 2);
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs the flags in .cargo/config.toml")]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

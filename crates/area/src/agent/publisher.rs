@@ -22,8 +22,9 @@ use crate::Saved;
 /// How long a summary that was refused for what it is waits before it is offered again.
 const REFUSED_FOR: Duration = Duration::from_mins(1);
 
-/// How long a withdrawal may go unanswered before the area's own status says so.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
+/// How long a withdrawal may go unanswered before the area's own status says so. The second is for
+/// input that gives no summary, since that may be the only sign of a period that can't be judged.
+const CUT_OFF_AFTER: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(1)];
 
 /// One question put to the area. Any difference calls for a new summary.
 #[derive(Clone, PartialEq)]
@@ -312,7 +313,7 @@ impl<S: Site> Work<'_, S> {
             }
             Ok::<_, Error>(())
         });
-        match timeout(CUT_OFF_AFTER, &mut withdrawn).await {
+        match timeout(CUT_OFF_AFTER[usize::from(uncertified)], &mut withdrawn).await {
             Ok(done) => done?,
             Err(_) => {
                 let cause = format!("{cause}, and it has not reached the registry");

@@ -1,6 +1,7 @@
 //! Keeps a station's status, and its file.
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,23 @@ impl Station {
         }
     }
 
+    /// A waiting copy writes no outputs, and must not learn only at its takeover that it can't.
+    pub(crate) async fn probe_outputs(self: &Arc<Self>) -> Infallible {
+        const WHAT: &str = "folder for outputs";
+        loop {
+            let mut cause = None;
+            if self.status.borrow().waiting.is_some() {
+                let probe = self.on_disk(|station| probe(&station.outputs));
+                cause = watch_disk(self, WHAT, probe).await.err();
+            }
+            self.fault(
+                WHAT,
+                cause.map(|it| format!("the outputs can't be written: {it}")),
+            );
+            sleep(TICK).await;
+        }
+    }
+
     pub(super) async fn write_status(self: &Arc<Self>) -> Infallible {
         let mut statuses = self.status.subscribe();
         let mut written = None;
@@ -63,4 +81,16 @@ impl Station {
             _ = timeout(PASSING, statuses.wait_for(is_settled)).await;
         }
     }
+}
+
+/// It writes nothing, since the plant may be watching that folder.
+fn probe(folder: &Path) -> std::io::Result<()> {
+    let nearest = folder
+        .ancestors()
+        .find(|it| it.exists())
+        .unwrap_or(Path::new("."));
+    Ok(rustix::fs::access(
+        nearest.join("."),
+        rustix::fs::Access::WRITE_OK,
+    )?)
 }

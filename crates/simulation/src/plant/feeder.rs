@@ -82,6 +82,19 @@ impl Feeder {
     }
 
     pub fn told(&self, period: i32) -> Option<Told> {
+        self.read(period, |row| Complex::new(row[0], row[1]))
+    }
+
+    /// The exchange at the middle of the band. Rows that have columns for its ends promise it only for those.
+    pub fn made(&self, period: i32) -> Option<Complex> {
+        let told = self.read(period, |row| match *row {
+            [_, _, p, q, p_high, q_high, ..] => Complex::new(p + p_high, q + q_high) / 2.0,
+            _ => Complex::new(row[0], row[1]),
+        })?;
+        Some(self.current(period, &told, 1.0).conj())
+    }
+
+    fn read(&self, period: i32, output: fn(&[f64]) -> Complex) -> Option<Told> {
         let folder = self.outputs.as_ref()?;
         let read = |name| std::fs::read_to_string(folder.join(name)).unwrap_or_default();
         let (text, time) = (read("running.csv") + &read("now.csv"), start_of(period));
@@ -96,10 +109,10 @@ impl Feeder {
         let at_rest = || self.extras.map(|_| vec![0.0; 2]);
         let rows = [row(BATTERIES[0])?, row(BATTERIES[1]).or_else(at_rest)?];
         Some(Told {
-            above_plan_mw: row("vans").map_or(0.0, |it| -it[0] - PLAN_MW),
+            above_plan_mw: row("vans").map_or(0.0, |it| -output(&it).re - PLAN_MW),
             // The other columns come in pairs.
             is_scheduled: rows[0].len() % 2 == 0 || rows[0].last() == Some(&0.0),
-            outputs: rows.map(|it| Complex::new(it[0], it[1])),
+            outputs: rows.map(|it| output(&it)),
         })
     }
 
@@ -172,8 +185,8 @@ impl Feeder {
         low.max(high) / RATING
     }
 
-    /// The exchange that a period's outputs make, or the limit that they break.
-    pub fn judge(&self, period: i32, told: &Told) -> Result<Complex, String> {
+    /// The limit that a period's outputs break, if any.
+    pub fn judge(&self, period: i32, told: &Told) -> Result<(), String> {
         let loading = self.loading(period, told);
         if loading > 1.0 + 1e-5 {
             return Err(format!("period {period} loads the line to {loading}"));
@@ -191,6 +204,6 @@ impl Feeder {
         if ahead < before.min(-LEEWAY_MWH) - LATENESS_MWH {
             return Err(format!("period {period} takes the charger to {ahead} MWh"));
         }
-        Ok(self.current(period, told, 1.0).conj())
+        Ok(())
     }
 }

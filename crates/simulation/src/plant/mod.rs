@@ -335,11 +335,15 @@ impl Run {
             let Some(told) = self.feeder.told(period) else {
                 continue;
             };
-            match self.feeder.judge(period, &told) {
-                Ok(made) if told.is_scheduled => {
-                    self.made.entry(period as u64 + 1).or_default().push(made)
-                }
-                Ok(_) => {}
+            let (outcome, load) = (self.feeder.judge(period, &told), self.feeder.load(period));
+            tracing::info!(time = %self.feeder.time, period, load, mwh = ?self.feeder.mwh, ahead = self.feeder.extras.map(|it| it.ahead_mwh), ?told, ?outcome, "judged");
+            match outcome {
+                Ok(()) if told.is_scheduled => self
+                    .made
+                    .entry(period as u64 + 1)
+                    .or_default()
+                    .extend(self.feeder.made(period)),
+                Ok(()) => {}
                 Err(cause) => {
                     (self.world.failures).push(format!("at {}, {cause}", self.feeder.time))
                 }

@@ -78,6 +78,11 @@ impl Charges {
         (self.stores.iter()).map(|(place, row)| (&self.devices[*place], row.as_ref()))
     }
 
+    pub fn reading(&self, id: &str) -> Option<(Timestamp, f64)> {
+        let found = (self.stores).binary_search_by_key(&id, |it| &self.devices[it.0].id);
+        self.stores[found.ok()?].1.clone()?.ok()
+    }
+
     fn within_range(&mut self, row: Row, mwh: f64, store: &Device) -> grid::Result<f64> {
         // A battery can hold less than the least that it should.
         let (least, most) = (store.energy_min.min(0.0), store.energy_max);

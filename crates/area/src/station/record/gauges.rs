@@ -50,8 +50,15 @@ impl Gauges {
         after
     }
 
-    /// A sender's late retry gives way to the reading that overtook it.
-    pub fn take(&mut self, charges: &Charges, came: Timestamp, now: Timestamp) {
+    /// A sender's late retry gives way to the reading that overtook it. A row that the `last` file had
+    /// keeps its date, which may have been cut back to when that came.
+    pub fn take(
+        &mut self,
+        charges: &Charges,
+        last: Option<&Charges>,
+        came: Timestamp,
+        now: Timestamp,
+    ) {
         if charges.file != self.file {
             // It came after the last, whatever its sender says, unless the time has been set back.
             (self.file, self.came) = (charges.file, came.max(self.came.min(now)));
@@ -68,9 +75,11 @@ impl Gauges {
             let refused = row.take_if(|row| self.judge(id, *row).is_err());
             self.rows.refused.remove(id);
             self.rows.refused.extend(refused.map(|it| (id.clone(), it)));
-            let row = row.map(|(time, mwh)| (time.min(self.came), mwh));
             // One from after this file came was dated by a time that has since been set back.
             let earlier = before.remove(id).filter(|it| it.0 <= self.came);
+            let is_repeated = || last.is_some_and(|it| it.reading(id) == row);
+            let row = row.filter(|row| !earlier.is_some_and(|it| it.1 == row.1 && is_repeated()));
+            let row = row.map(|(time, mwh)| (time.min(self.came), mwh));
             let newest = earlier.into_iter().chain(row).max_by_key(|it| it.0);
             self.rows.newest.extend(newest.map(|it| (id.clone(), it)));
             self.rows.read.extend(newest.map(|_| id.clone()));

@@ -26,7 +26,9 @@ const MOST_UNDATED: usize = 64;
 pub struct Readings {
     /// Each file that came while the time was in doubt, and when that was by the boot clock.
     undated: Vec<(Arc<Charges>, Duration, Duration)>,
-    /// The record's, after those.
+    /// The last that the record has.
+    dated: Option<Arc<Charges>>,
+    /// The record's, after the undated ones.
     gauges: Arc<Gauges>,
     /// Each tie's revision, and when this process first heard of it.
     pub noticed: BTreeMap<String, (u64, Duration)>,
@@ -36,6 +38,7 @@ impl Readings {
     pub fn of(record: &Record) -> Self {
         Self {
             undated: Vec::new(),
+            dated: None,
             gauges: record.gauges.clone(),
             noticed: BTreeMap::new(),
         }
@@ -71,9 +74,11 @@ impl State {
             Gauges::clone(&self.record.gauges),
             self.horizon.clock.latest(self.now),
         );
+        let mut last = self.readings.dated.clone();
         for (charges, seen, waited) in &self.readings.undated {
             gauges.take(
                 charges,
+                last.replace(charges.clone()).as_deref(),
                 now - self.now.steady.saturating_sub(*seen) - *waited,
                 now,
             );
@@ -82,6 +87,7 @@ impl State {
         self.change();
         if self.horizon.clock.is_sure(self.now) {
             self.readings.undated.clear();
+            self.readings.dated = last;
             if !self.config.trial && self.readings.gauges != self.record.gauges {
                 self.note(Entry::Gauges(self.readings.gauges.clone()));
             }

@@ -77,6 +77,19 @@ async fn a_battery_is_booked_no_fuller_than_it_can_be() {
 }
 
 #[tokio::test]
+async fn a_fast_gauges_row_keeps_its_date_when_another_file_repeats_it() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    let row = format!("time,id,mwh\n{},a,{}", at(0, 1.9), plant.mwh[0]);
+    for minute in [2.0, 3.0, 4.0] {
+        let text = format!("{row}\n{},b,{}", plant.now(), plant.mwh[1]);
+        plant.rig.put("charge.csv", &text);
+        assert_knows(&plant);
+        plant.go_to(0, minute);
+    }
+}
+
+#[tokio::test]
 async fn time_that_the_machine_has_missed_is_a_gap() {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 1.0);
