@@ -19,6 +19,7 @@ use disk::{Disk, RealDisk};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
+use crate::deadline::HUNG;
 use crate::{Effect, Inbox, Reader};
 
 /// The name of the token's file in a role's state folder.
@@ -26,6 +27,8 @@ pub const TOKEN_FILE: &str = "api-token";
 const TOKEN_CHECK: Duration = Duration::from_secs(2);
 /// How long the server gets to see that a connection was closed behind its request.
 const HANGING_UP: Duration = Duration::from_millis(10);
+/// How long a delivery still gets while another write hangs.
+const LAST_CHANCE: Duration = Duration::from_secs(5);
 
 /// Reads the token in `state`. If it is missing or damaged, makes one that only its owner can read.
 pub fn token(state: &Path) -> io::Result<String> {
@@ -103,6 +106,22 @@ async fn deliver<R: Reader>(
     extract::Path(name): extract::Path<String>,
     body: Bytes,
 ) -> (StatusCode, String) {
+    let mut is_missed = inbox.deadline.is_missed.subscribe();
+    let hung = async {
+        tokio::time::sleep(LAST_CHANCE).await;
+        _ = is_missed.wait_for(|it| *it).await;
+    };
+    tokio::select! {
+        answer = deliver_and_wait(inbox.clone(), name, body) => answer,
+        () = hung => (StatusCode::SERVICE_UNAVAILABLE, format!("it may be in force, but {HUNG}\n")),
+    }
+}
+
+async fn deliver_and_wait<R: Reader>(
+    inbox: Arc<Inbox<R>>,
+    name: String,
+    body: Bytes,
+) -> (StatusCode, String) {
     // A sender that gave up may since have sent newer files. The server drops this call once it sees
     // that, and the file is then not placed.
     let ((ask, asked), (answer, answered)) = (oneshot::channel(), oneshot::channel());
@@ -122,6 +141,9 @@ async fn deliver<R: Reader>(
         Ok(Ok(Effect::Pending(cause))) => (StatusCode::ACCEPTED, format!("{cause}\n")),
         Ok(Ok(Effect::Replaced(cause))) => (StatusCode::CONFLICT, format!("{cause}\n")),
         Ok(Ok(Effect::Unsaved(cause))) => (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n")),
+        Ok(Err(cause)) if cause.ends_with(HUNG) => {
+            (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n"))
+        }
         Ok(Err(cause)) => (StatusCode::UNPROCESSABLE_ENTITY, format!("{cause}\n")),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
     }

@@ -11,6 +11,7 @@ use summary::Digest;
 use tokio::sync::watch;
 
 use crate::bell::Bell;
+use crate::deadline::Deadline;
 use crate::draft::Draft;
 use crate::entry::{STANDING, likeness};
 use crate::folder::{Folder, Found};
@@ -25,6 +26,8 @@ const POLL: Duration = Duration::from_millis(400);
 const STUCK_AFTER: u32 = 25;
 /// After this many, only a new process may help.
 const LOST_AFTER: u32 = 60 * STUCK_AFTER;
+/// A write that takes this many has failed.
+const HUNG_AFTER: u32 = 75;
 /// Stands for every file, among those that are refused.
 pub const WHOLE_FOLDER: &str = "folder";
 
@@ -46,6 +49,7 @@ pub struct Inbox<R: Reader> {
     is_in_doubt: AtomicBool,
     snapshots: watch::Sender<Arc<Snapshot<R::Value>>>,
     saved: Mutex<Option<Saved>>,
+    pub(crate) deadline: Deadline,
     unsaved: watch::Sender<Option<String>>,
     /// Wakes the thread that saves. A slow disk must not keep a file out of force.
     save_soon: mpsc::SyncSender<()>,
@@ -111,6 +115,7 @@ impl<R: Reader> Inbox<R> {
             is_in_doubt: false.into(),
             snapshots: watch::Sender::new(first),
             saved: saved.into(),
+            deadline: Deadline::default(),
             unsaved: watch::Sender::new(None),
             save_soon,
             failure: watch::Sender::new(None),
@@ -144,6 +149,10 @@ impl<R: Reader> Inbox<R> {
         let (mut seen, mut polls) = (0, 0);
         while let Some(inbox) = inbox.upgrade() {
             lock(&inbox.pulse).beat(Instant::now());
+            inbox.deadline.poll(HUNG_AFTER);
+            if let Err(cause) = inbox.deadline.check() {
+                inbox.set_unsaved(Some(cause));
+            }
             let scans = inbox.scans.load(SeqCst);
             (seen, polls) = (scans, if scans == seen { polls + 1 } else { 0 });
             let (folder, waited) = (inbox.path.display(), (POLL * polls).as_secs());
@@ -195,18 +204,22 @@ impl<R: Reader> Inbox<R> {
     pub fn sync(&self) -> Result<(), String> {
         let (mut saved, snapshot) = (lock(&self.saved), self.snapshot());
         let (Some(saved), Some((files, _))) = (saved.as_mut(), snapshot.in_force()) else {
+            self.set_unsaved(self.deadline.check().err());
             return Ok(());
         };
-        let outcome = (saved.save(files))
+        let outcome = (self.deadline.time(|| saved.save(files)))
             .map_err(|error| format!("the inputs in force can't be saved: {error}"));
-        let cause = outcome.clone().err();
+        self.set_unsaved(self.deadline.check().and(outcome.clone()).err());
+        outcome
+    }
+
+    fn set_unsaved(&self, cause: Option<String>) {
         self.unsaved.send_if_modified(|before| {
             if let (None, Some(cause)) = (&before, &cause) {
                 tracing::error!("{cause}");
             }
             std::mem::replace(before, cause.clone()) != cause
         });
-        outcome
     }
 
     /// Returns once a file is valid, in the folder and in force. After an error nothing has
@@ -226,8 +239,11 @@ impl<R: Reader> Inbox<R> {
             return Err(cause.clone());
         }
         let sent = lock(&self.pulse).earliest(Instant::now(), SystemTime::now());
+        if self.delivering.try_lock().is_err() {
+            self.deadline.check()?;
+        }
         let delivering = lock(&self.delivering);
-        let draft = Draft::write(&self.path, bytes);
+        let draft = self.deadline.time(|| Draft::write(&self.path, bytes));
         let mut scanned = lock(&self.scanned);
         self.take_in(&mut scanned);
         let (old, found) = (self.snapshot(), scanned.1.clone().unwrap_or_default());
@@ -273,11 +289,17 @@ impl<R: Reader> Inbox<R> {
         scanned.1 = Some(found);
         self.publish(new);
         drop((scanned, delivering));
+        let save = |()| self.deadline.time(|| self.save_delivery(name));
+        let saved = self.deadline.check().and_then(save);
+        saved.map_err(|cause| format!("it is in force, but {cause}"))
+    }
+
+    fn save_delivery(&self, name: &str) -> Result<(), String> {
         let synced = std::fs::File::open(&self.path).and_then(|it| it.sync_all());
-        synced.map_err(|error| format!("it is in force, but could not be synced: {error}"))?;
+        synced.map_err(|error| format!("could not be synced: {error}"))?;
         // It is synced in the folder, so it outlasts a restart even if this fails.
         self.sync().ok();
-        (self.reader.save(name)).map_err(|cause| format!("it is in force, but {cause}"))
+        self.reader.save(name)
     }
 
     /// Puts in force, and in the folder, a set that another inbox has judged. It replaces only what the

@@ -9,6 +9,7 @@ mod arrival;
 mod bell;
 mod catch;
 mod cut;
+mod deadline;
 mod draft;
 mod entry;
 mod folder;
