@@ -103,6 +103,12 @@ fn a_cut_off_area_says_at_once_that_it_cannot_judge_the_running_period() {
 }
 
 #[test]
+fn a_period_whose_result_is_unverifiable_gets_no_outputs_that_a_successor_would_miss() {
+    let (verdict, _) = simulate_rough(10229, 2);
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs the flags in .cargo/config.toml")]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

@@ -370,6 +370,9 @@ impl Site for Arc<Station> {
     }
 
     fn reported(&self, cycle: u64, verdict: ledger::Verdict) {
+        if verdict == ledger::Verdict::Unverifiable {
+            self.post.send(Event::Unverifiable(cycle));
+        }
         let result = Some(crate::Reported { cycle, verdict });
         self.status
             .send_if_modified(|it| std::mem::replace(&mut it.result, result) != result);

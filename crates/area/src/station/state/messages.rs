@@ -52,6 +52,8 @@ pub enum Event {
     Time(Answers),
     /// A verification failed, and its result is about to be sent.
     Failed(Box<Checked>),
+    /// That result stands for this cycle, so a successor will take it to have had no outputs.
+    Unverifiable(u64),
     /// The registry has a pass for these, or else they are a hold.
     Decided(Box<Checked>),
     /// Why the proof's outputs won't do, which a search knows long before its answer.

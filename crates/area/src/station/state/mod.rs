@@ -279,6 +279,7 @@ impl State {
             Event::Unheeded(ties) => self.unheeded = Some(ties),
             Event::Time(answers) => self.take_time(&answers),
             Event::Failed(checked) => self.failed = Some(*checked),
+            Event::Unverifiable(cycle) => drop(self.failed.take_if(|it| it.0.cycle == cycle)),
             Event::Decided(checked) => self.take_orders(*checked),
             Event::Cause(search, alarm) => self.steering.take_cause(search, &alarm),
             Event::Found(search, decision) => self.steering.take_answer(search, *decision),
