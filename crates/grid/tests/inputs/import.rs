@@ -495,6 +495,30 @@ fn an_offered_plant_with_a_capability_curve_is_refused() {
 }
 
 #[test]
+fn a_column_of_ranges_clocks_or_names_leaves_the_rows_in_steps() {
+    let periods = |[first, second]: [&str; 2]| {
+        let rows = json!([[first, 1], [second, 2]]);
+        let series = frame(json!(["time", 7]), json!([0, 1]), rows);
+        let import = Import {
+            start: Some("2027-06-01T00:00Z".parse().unwrap()),
+            ..plain()
+        };
+        let net = controlled(town(), ["load", "p_mw"], json!(0), &series);
+        imported(&import, &net).map(|it| it.periods).ok()
+    };
+    for cells in [
+        ["00:00-00:15", "00:15-00:30"],
+        ["00:00:00 - 00:15:00", "00:15:00 - 00:30:00"],
+        ["23:45–24:00", "0:00–0:15"],
+        ["12:45 AM", "1:00 AM"],
+        ["t0001", "t0002"],
+    ] {
+        assert_eq!(periods(cells), Some(2), "{cells:?}");
+    }
+    assert_eq!(periods(["00:00-01:00", "01:00-02:00"]), None);
+}
+
+#[test]
 fn a_column_of_times_is_utc_however_it_is_written_or_else_is_refused() {
     let start = |name: &str, [first, second]: [Value; 2], index: &Value| {
         let series = frame(
@@ -517,6 +541,10 @@ fn a_column_of_times_is_utc_however_it_is_written_or_else_is_refused() {
         ("time", hours("01.06.2027 HH:00", 12)),
         ("time", hours("01.06.2027 HH:00:00", 12)),
         ("Time", hours("2027-06-01 HH:00", 12)),
+        ("time", hours("01.06.2027 HH:00 - 01.06.2027 HH:59", 12)),
+        ("time", hours("2027-06-01 HH:00 - HH:59", 12)),
+        ("time", hours("2027-06-01THH:00Z/2027-06-01THH:59Z", 12)),
+        ("time", hours("2027-06-01 HH:00-02:00", 10)),
         ("timestamp", [json!(1_811_851_200), json!(1_811_854_800)]),
     ] {
         assert_eq!(start(name, cells, &counted), noon);

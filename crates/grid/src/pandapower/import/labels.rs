@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use jiff::civil::DateTime;
+use jiff::civil::{DateTime, Time};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Span, SpanTotal, Timestamp, Unit};
 use serde_json::Value;
@@ -17,6 +17,10 @@ const SIMBENCH_ZONE: &str = "CET-1CEST,M3.5.0,M10.5.0/3";
 const GERMAN: [&str; 2] = ["%d.%m.%Y %H:%M", "%d.%m.%Y %H:%M:%S"];
 /// What a column of times may be called, in any case.
 const TIME_COLUMNS: [&str; 4] = ["time", "timestamp", "datetime", "date_time"];
+/// What may stand between the two ends of a range of times.
+const RANGE_MARKS: [&str; 5] = [" - ", "–", " to ", "/", "-"];
+/// A number with fewer digits is no date.
+const DATE_DIGITS: usize = 6;
 /// An index from here up counts milliseconds since 1970, or a finer unit.
 const LEAST_MILLISECONDS: i64 = 100_000_000_000;
 /// One from here up counts seconds since 1970, if it rises by [`GAPS_OF_SECONDS`].
@@ -64,19 +68,46 @@ fn civil(value: &Value) -> Option<DateTime> {
     text.parse().ok().or_else(german)
 }
 
-/// The first such column that has any text, or counts from 1970. Smaller numbers say no more than an index.
+/// The start of a range such as `00:00-00:15`, or else the cell itself.
+fn start_of(cell: &Value) -> Value {
+    let is_time = |it: &Value| {
+        it.as_str().is_some_and(|it| it.contains(':'))
+            && (clock(it).is_some() || time(it).is_some())
+    };
+    let start = RANGE_MARKS.iter().find_map(|mark| {
+        let ends: [&str; 2] = cell.as_str()?.split_once(mark)?.into();
+        let [start, end] = ends.map(|it| Value::from(it.trim()));
+        // After a date, that is an offset.
+        let is_offset = *mark == "-" && time(&start).is_some() && time(&end).is_none();
+        (is_time(&start) && is_time(&end) && !is_offset).then_some(start)
+    });
+    start.unwrap_or_else(|| cell.clone())
+}
+
+/// Whether it is a name such as `t0001`, which has no room for a time.
+fn is_name(cell: &Value) -> bool {
+    let is_digit = |it: char| it.is_ascii_digit();
+    let digits = cell.as_str().map(|it| it.trim_matches(|it| !is_digit(it)));
+    digits.is_some_and(|it| it.len() < DATE_DIGITS && it.chars().all(is_digit))
+}
+
+/// The first such column that has text, or counts from 1970. Smaller numbers and names say no more than an index.
 fn time_column<'a>(frame: &'a Table) -> Option<&'a str> {
     let first = frame.rows().next()?;
     let is_time =
         |cell: &Value| !cell.is_null() && number(cell).is_none_or(|it| it >= LEAST_SECONDS);
     TIME_COLUMNS.iter().find_map(|name| {
-        (frame.columns()).find(|it| it.trim().eq_ignore_ascii_case(name) && is_time(first.cell(it)))
+        frame.columns().find(|it| {
+            it.trim().eq_ignore_ascii_case(name)
+                && is_time(first.cell(it))
+                && !frame.rows().all(|row| is_name(row.cell(it)))
+        })
     })
 }
 
 /// Whether its rows have times of day, or durations.
 pub(super) fn has_clocks(frame: &Table) -> bool {
-    let in_column = |row: Row| clock(row.cell(time_column(frame)?));
+    let in_column = |row: Row| clock(&start_of(row.cell(time_column(frame)?)));
     (frame.rows().next()).is_some_and(|it| clock(it.index).or(in_column(it)).is_some())
 }
 
@@ -88,6 +119,10 @@ fn number(value: &Value) -> Option<f64> {
 /// The minutes of a clock, or of a duration such as `1 days 10:15:00` or `PT15M`.
 fn clock(value: &Value) -> Option<f64> {
     let text = value.as_str()?.trim();
+    let twelve_hours = ["%I:%M %p", "%I:%M:%S %p"].map(|it| Time::strptime(it, text));
+    if let Some(time) = twelve_hours.into_iter().flatten().next() {
+        return Some(time.duration_since(Time::MIN).as_secs_f64() / 60.0);
+    }
     let span: Span = (text.parse().or_else(|_| format!("{text}:00").parse())).ok()?;
     span.total(SpanTotal::from(Unit::Minute).days_are_24_hours())
         .ok()
@@ -175,7 +210,11 @@ pub(super) fn order(frame: &Table, step_minutes: i64) -> Result<(Vec<usize>, Spa
     rows.sort_by_cached_key(|it| (time(it.1.index), thousandths(it.1.index)));
     let (order, column) = (rows.iter().map(|it| it.0).collect(), time_column(frame));
     let index = Vec::from_iter(rows.iter().map(|it| it.1.index));
-    let cells = Vec::from_iter(rows.iter().filter_map(|it| Some(it.1.cell(column?))));
+    let starts = Vec::from_iter(
+        rows.iter()
+            .filter_map(|it| Some(start_of(it.1.cell(column?)))),
+    );
+    let cells = Vec::from_iter(&starts);
     let dated = match (times(&cells, &zone), times(&index, &TimeZone::UTC)) {
         (Some(of_cells), Some(of_index)) if of_cells != of_index => {
             let has_offset = |label| instant(label).is_some();
