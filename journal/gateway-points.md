@@ -22,6 +22,18 @@ These were weighed by reading, and only the chosen one was built.
 | An open tie | Report the neighbour, and let its point object | A neighbour with no point would count on a dead section |
 | A repeated tie | Report it whenever the registry differs | Two closed breakers would trade the section for ever |
 
+## Whether the plant follows a master
+
+Stores idle while no master is linked, unless the plant follows the files. An area learns which from the first master, and used to forget that with its process. We weighed these by reading.
+
+| option | why, or why not |
+| --- | --- |
+| A setting of the area | Whoever leaves it out keeps the bug |
+| The gateway remembers | It may have stopped along with the area |
+| The journal alone | A wiped copy, or a standby that was never shipped to, would forget |
+| The journal, witnessed by the registry | Built |
+| Any gateway with no outputs ends it | One that only brings readings would do so after each takeover. So only one that had outputs can |
+
 ## Costs
 
 - The registry can't say that nobody feeds a section, so an area holds while its tie is tripped.

@@ -52,7 +52,7 @@ struct Round {
 }
 
 pub struct Courier {
-    gateway: String,
+    pub gateway: String,
     pub gauges: Vec<Gauge>,
     pub dropped: Vec<PointId>,
     pub devices: Vec<DevicePoint>,

@@ -182,12 +182,14 @@ impl Hub {
         &mut self.image
     }
 
-    pub fn masters(&self, area: usize, now: Instant) -> Option<Masters> {
-        self.areas[area].commanded.as_ref()?;
-        Some(Masters {
+    pub fn masters(&self, area: usize, now: Instant) -> Masters {
+        let area = &self.areas[area];
+        Masters {
+            gateway: area.courier.gateway.clone(),
+            has_outputs: area.commanded.is_some(),
             is_linked: self.image.master_count() > 0,
-            silent_for: now.saturating_duration_since(self.master_heard_at?),
-        })
+            silent_for: (self.master_heard_at).map(|it| now.saturating_duration_since(it)),
+        }
     }
 
     pub fn dismiss(&mut self, master: u64) {

@@ -82,7 +82,7 @@ pub async fn watch(hub: Shared, area: usize, route: Arc<Route>, copy: usize) -> 
         .map_or("this machine", |it| &route.peers[it]);
     loop {
         let (sent, seen) = (Instant::now(), known.as_ref().map(|it| it.0));
-        let masters = hub.lock().masters(area, sent);
+        let masters = Some(hub.lock().masters(area, sent));
         let outlook = route
             .call::<Outlook>(copy, &Request::Look { seen, masters }, LEASE)
             .await;

@@ -136,6 +136,7 @@ impl Journal {
         // readings carry their own times.
         let is_heartbeat = entries.iter().all(|it| match it {
             Entry::Until(_) | Entry::Active(_) | Entry::Heard(_) | Entry::Proved(_) => true,
+            Entry::Control(control) => !control.is_lost,
             Entry::Delivered(name, _) => !is_witnessed(name),
             _ => false,
         });

@@ -4,6 +4,7 @@
 //! names a path, and only [`Entry::Heard`] uses the machine's own clocks, so that may be another machine.
 
 mod account;
+mod control;
 mod deliveries;
 mod earlier;
 pub mod gain;
@@ -26,6 +27,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 pub use account::{Account, Unseen};
+pub use control::{Carriers, Control};
 pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy, slack_of_copy, trails_copy};
 use gain::Gains;
 pub use gauges::{CLOCK_ERROR, Gauges};
@@ -91,6 +93,8 @@ pub struct Record {
     pub pins: Pins,
     pub points: Arc<Points>,
     pub wiring: Arc<Wiring>,
+    pub carriers: Carriers,
+    pub control: Option<Control>,
     /// A cycle's start, and how many bytes of its quota are used.
     pub quota: (Timestamp, u64),
     pub refusals: Refusals,
@@ -154,6 +158,8 @@ pub enum Entry {
     AddedTies(BTreeSet<String>),
     Wiring(Arc<Wiring>),
     Overlaps(Overlaps),
+    Carriers(Carriers),
+    Control(Control),
 }
 
 impl Entry {
@@ -185,6 +191,8 @@ impl Default for Record {
             pins: Pins::new(),
             points: Arc::default(),
             wiring: Arc::default(),
+            carriers: Carriers::default(),
+            control: None,
             quota: Default::default(),
             refusals: Refusals::new(),
             heard: None,
@@ -228,6 +236,11 @@ impl Record {
             Entry::AddedTies(ties) => self.added_ties = ties,
             Entry::Points(points) => self.points = points,
             Entry::Wiring(wiring) => self.wiring = wiring,
+            Entry::Carriers(carriers) => {
+                self.control.take_if(|_| carriers.is_empty());
+                self.carriers = carriers;
+            }
+            Entry::Control(control) => self.control = Some(control),
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
@@ -271,6 +284,7 @@ impl Record {
             Entry::Pins(self.pins.clone()),
             Entry::Points(self.points.clone()),
             Entry::Wiring(self.wiring.clone()),
+            Entry::Carriers(self.carriers.clone()),
             Entry::AddedTies(self.added_ties.clone()),
             Entry::Switches(self.switches.clone()),
             Entry::Quota(self.quota.0, self.quota.1),
@@ -287,6 +301,7 @@ impl Record {
         let told = self.told.iter();
         entries.extend(told.map(|(start, rows)| Entry::Told(*start, Some(rows.clone()))));
         entries.extend(self.account.entries().chain(self.recall.entries()));
+        entries.extend(self.control.map(Entry::Control));
         entries.extend(self.active.map(Entry::Active));
         entries.push(Entry::Until(self.until));
         entries

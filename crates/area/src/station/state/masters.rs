@@ -1,12 +1,16 @@
 //! Books the time in which no gateway has a master as a gap, since the plant then follows no outputs.
 //!
-//! That begins once a gateway has had one. Many only bring readings, to a plant that follows the files.
+//! That begins once a gateway has had one, and lasts until it runs without outputs, whatever becomes of this
+//! process. Many gateways only bring readings, to a plant that follows the files.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
-use jiff::Timestamp;
+use grid::PERIOD;
+use jiff::{Timestamp, ToSpan};
 
 use super::State;
+use crate::station::record::{Control, Entry};
 use crate::station::telecontrol::Masters;
 
 /// A gateway that hasn't looked for this long has no valid outputs.
@@ -18,51 +22,102 @@ pub struct Contact {
     /// When a gateway last said that it had a master, by the boot clock.
     linked_at: Duration,
     /// When a master was last heard, likewise.
-    heard_at: Duration,
-    /// The time then, or the end of the gap that is booked. A machine that sleeps misses some of it.
-    settled_until: Timestamp,
-    is_lost: bool,
+    heard_at: Option<Duration>,
 }
 
 impl State {
     pub(super) fn take_masters(&mut self, masters: Masters) {
-        let heard_at = self.now.steady.saturating_sub(masters.silent_for);
-        let time = self.time_at(heard_at);
-        let contact = self.switchyard.masters.get_or_insert(Contact {
-            // Another gateway may have one, and is given time to say so.
-            linked_at: self.now.steady,
-            heard_at,
-            settled_until: time,
-            is_lost: false,
-        });
-        if !masters.is_linked {
+        if !self.is_booking() {
             return;
         }
-        contact.linked_at = self.now.steady;
-        if !contact.is_lost && heard_at > contact.heard_at + SILENCE {
-            (contact.heard_at, contact.settled_until) = (heard_at, time);
+        let (carriers, writer, now) = (&self.record.carriers, self.record.writer, self.now.steady);
+        let heard_at = masters.silent_for.map(|it| now.saturating_sub(it));
+        match (masters.has_outputs, carriers.has(&masters.gateway)) {
+            (true, true) => {}
+            (true, false) if heard_at.is_some() || !carriers.is_empty() => {
+                self.note(Entry::Carriers(carriers.with(&masters.gateway, writer)));
+            }
+            // The others may be gone for good. One that has had a master says so again.
+            (false, true) => {
+                let emptied = carriers.emptied(writer);
+                if let Some(lost) = self.record.control.filter(|it| it.is_lost) {
+                    self.book_loss(lost.settled_until, false);
+                }
+                return self.note(Entry::Carriers(emptied));
+            }
+            _ => return,
+        }
+        let Some(heard_at) = heard_at else {
+            return;
+        };
+        let (control, contact) = (self.record.control, self.contact());
+        let is_later = contact.heard_at.is_none_or(|it| heard_at > it + SILENCE);
+        if masters.is_linked {
+            contact.linked_at = now;
+        }
+        if control.is_none_or(|it| masters.is_linked && !it.is_lost && is_later) {
+            contact.heard_at = Some(heard_at);
+            self.note_control(self.time_at(heard_at), false);
         }
     }
 
     pub(super) fn review_masters(&mut self) {
-        let now = self.time();
-        if !self.is_booking() {
-            self.switchyard.masters = None;
-        }
-        let Some(contact) = &mut self.switchyard.masters else {
-            return;
-        };
-        let (since, is_lost) = (
-            contact.settled_until,
-            self.now.steady > contact.linked_at + SILENCE,
-        );
-        let has_grown = is_lost && now.duration_since(since).unsigned_abs() >= STRIDE;
-        if std::mem::replace(&mut contact.is_lost, is_lost) != is_lost || has_grown {
-            contact.settled_until = now;
-            // A store that was told to do nothing did that either way.
-            if self.record.account.has_gains(since..now) {
-                self.add_gap(since..now);
+        let is_booking = self.is_booking();
+        let witnessed = &mut self.dating.witnessed.carriers;
+        match self.record.carriers.cmp(witnessed) {
+            Ordering::Greater => witnessed.clone_from(&self.record.carriers),
+            Ordering::Less if is_booking => {
+                let later = witnessed.clone();
+                self.note(Entry::Carriers(later));
             }
+            _ => {}
         }
+        if !is_booking || self.record.carriers.is_empty() {
+            self.switchyard.masters = None;
+            return;
+        }
+        let (now, linked_at) = (self.time(), self.contact().linked_at);
+        let Some(control) = self.record.control else {
+            // Whatever a lost record had is a gap already.
+            return self.note_control(now, false);
+        };
+        let (since, is_lost) = (control.settled_until, self.now.steady > linked_at + SILENCE);
+        let has_grown = is_lost && now.duration_since(since).unsigned_abs() >= STRIDE;
+        if is_lost && !control.is_lost {
+            tracing::warn!("no gateway has a master, so the stores may follow no outputs");
+        }
+        if control.is_lost != is_lost || has_grown {
+            self.book_loss(since, is_lost);
+        }
+    }
+
+    fn contact(&mut self) -> &mut Contact {
+        self.switchyard.masters.get_or_insert(Contact {
+            // Some gateway may have one, and is given time to say so.
+            linked_at: self.now.steady,
+            heard_at: None,
+        })
+    }
+
+    fn book_loss(&mut self, since: Timestamp, lasts: bool) {
+        let (now, account) = (self.time(), &self.record.account);
+        // A store that was told to do nothing did that either way.
+        let starts = since
+            .series(PERIOD.as_secs().seconds())
+            .take_while(|it| *it < now);
+        let parts = starts.map(|it| it..now.min(it + PERIOD));
+        let parts = parts.filter(|it| account.has_gains(it.clone()));
+        if let Some(gap) = parts.reduce(|first, last| first.start..last.end) {
+            let ends = account.gaps.iter().map(|it| it.end.min(now));
+            self.add_gap(gap.start..ends.fold(gap.end, Timestamp::max));
+        }
+        self.note_control(now, lasts);
+    }
+
+    fn note_control(&mut self, settled_until: Timestamp, is_lost: bool) {
+        self.note(Entry::Control(Control {
+            settled_until,
+            is_lost,
+        }));
     }
 }

@@ -9,6 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 use summary::Digest;
 
 use crate::station::inputs::{FORECAST, OUTAGES, SWITCHING, absence};
+use crate::station::record::Carriers;
 use crate::station::telecontrol::LastMove;
 
 /// How many earlier deliveries of each file it names.
@@ -20,6 +21,7 @@ pub struct Witnessed {
     /// Each has a date, which only rises, and tells the later of two views.
     files: BTreeMap<String, (Timestamp, Delivery)>,
     pub points: Option<LastMove>,
+    pub carriers: Carriers,
     /// When a copy first vouched for its files.
     pub began: Option<Timestamp>,
 }
@@ -46,6 +48,7 @@ impl Witnessed {
     pub fn only_points(&self) -> Self {
         Self {
             points: self.points,
+            carriers: self.carriers.clone(),
             ..Self::new()
         }
     }
@@ -56,7 +59,8 @@ impl Witnessed {
         let bytes = match *self == Self::new() {
             true => postcard::to_stdvec(&Tags::new()),
             false => {
-                postcard::to_stdvec(&(Tags::from_iter(tags), &self.files, self.points, self.began))
+                let rest = (&self.files, self.points, self.began, &self.carriers);
+                postcard::to_stdvec(&(Tags::from_iter(tags), rest))
             }
         };
         bytes.expect("it is plain data")
@@ -66,14 +70,20 @@ impl Witnessed {
         let Ok((tags, rest)) = postcard::take_from_bytes::<Tags>(bytes) else {
             return Self::unknown(bytes);
         };
-        let (files, points, began) = postcard::from_bytes(rest).unwrap_or_else(|_| {
+        let (files, points, began, carriers) = postcard::from_bytes(rest).unwrap_or_else(|_| {
             let file = |(name, (at, tag))| (name, (at, Delivery::at(Some(tag), at)));
-            (tags.into_iter().map(file).collect(), None, None)
+            (
+                tags.into_iter().map(file).collect(),
+                None,
+                None,
+                Carriers::default(),
+            )
         });
         Self {
             files,
             points,
             began,
+            carriers,
         }
     }
 
@@ -106,6 +116,7 @@ impl Witnessed {
             }
         }
         self.points = self.points.max(other.points);
+        self.carriers = other.carriers.max(self.carriers.clone());
         self.began = self.began.into_iter().chain(other.began).min();
     }
 

@@ -33,12 +33,15 @@ pub enum Request {
     Take(Readings),
 }
 
-/// A gateway's link to its control room, once it has had one for this area's outputs.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// A gateway's link to its control room.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Masters {
+    pub gateway: String,
+    /// Whether it uses any of this area's setpoints or outputs.
+    pub has_outputs: bool,
     pub is_linked: bool,
-    /// A cut shows only when a timer runs out, so it counts from the last frame.
-    pub silent_for: Duration,
+    /// A cut shows only when a timer runs out, so it counts from the last frame, if any has come.
+    pub silent_for: Option<Duration>,
 }
 
 impl Request {

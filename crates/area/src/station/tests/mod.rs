@@ -12,6 +12,7 @@ mod judged;
 mod live;
 mod machine;
 mod margins;
+mod masters;
 mod networks;
 mod pair;
 mod plant;
