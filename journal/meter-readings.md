@@ -75,6 +75,7 @@ A feed may send a growing file every 10 s, and an operator may repeat a row to o
 | The registry tells areas which dates were corrected | It can't compare closed periods' rows, so two copies would answer each other for ever |
 | Send repeats only after the copies were out of touch | Built. In step, each is shipped the other's files, so a repeat is already news at one of them |
 
+That alone lost a repeat if the other copy died before it had sent it. So a repeated row is also sent once it leaves the file.
 A start counts as out of touch, since the disk may be old. An allowance of a row a second bounds the cost while a standby stays down.
 
 ## The standby

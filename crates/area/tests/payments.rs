@@ -358,6 +358,37 @@ fn a_repeated_row_corrects_the_other_copys() {
 }
 
 #[test]
+fn a_repeated_row_counts_though_the_other_copy_never_passes_it_on() {
+    let mut world = World::new();
+    for (now, copy, row) in [
+        (900, 0, (900, 1.0)),
+        (910, 1, (900, 2.0)),
+        (920, 0, (900, 1.0)),
+        (1000, 0, (1000, 3.0)),
+    ] {
+        world.now = now;
+        world.deliver(copy, &[row]);
+        world.send(copy);
+    }
+    world.assert_integral(&[(900, 1.0), (1000, 3.0)], "a repeat in step");
+}
+
+#[test]
+fn a_file_of_the_last_few_rows_costs_each_twice_at_most() {
+    for (length, most) in [(1, 361), (30, 721)] {
+        let mut world = World::new();
+        let rows = Vec::from_iter((1..=360).map(|it| (10 * it, it as f64)));
+        for count in 1..=rows.len() {
+            world.now += 10;
+            world.deliver(0, &rows[count.saturating_sub(length)..count]);
+            world.send(0);
+        }
+        assert!(world.sent <= most, "{}", world.sent);
+        world.assert_integral(&rows, "a sliding file");
+    }
+}
+
+#[test]
 fn a_growing_file_costs_nothing_in_step_and_a_row_a_second_apart() {
     for (is_apart, most) in [(false, 361), (true, 361 + 2400 + 3600 + 360)] {
         let mut world = World::new();
@@ -372,5 +403,30 @@ fn a_growing_file_costs_nothing_in_step_and_a_row_a_second_apart() {
         }
         assert!(world.sent <= most, "{}", world.sent);
         world.assert_integral(&rows, "a growing file");
+    }
+}
+
+/// The file grows, so that it only repeats that row once it has the period's end.
+#[test]
+fn a_period_that_is_sent_whole_replaces_samples_but_keeps_its_own_row_with_a_fraction() {
+    for first in [0, 1] {
+        let mut world = World::new();
+        let row = |ms, mw| (START + SignedDuration::from_millis(ms), [mw, 0.0]);
+        let [first, between] = [row(1000 * first, 1.0), row(450_000, 1.0)];
+        let between = (between.0 + SignedDuration::from_micros(1), between.1);
+        world.now = 900;
+        for file in [
+            vec![row(100_250, 9.0), row(700_250, 9.0)],
+            vec![between],
+            vec![first, between, row(900_000, 3.0)],
+            vec![first, between, row(900_000, 2.0)],
+        ] {
+            let mut file = MeterRows::from_iter(file);
+            mark_whole_periods(&mut file);
+            world.now += 10;
+            (world.copies[0].log).add(file, Source::Sent, SignedDuration::ZERO, world.tick(0));
+            world.send(0);
+        }
+        world.assert_integral(&[(450, 1.0), (900, 2.0)], "a fraction");
     }
 }

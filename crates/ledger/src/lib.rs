@@ -39,7 +39,7 @@ use serde::{Deserialize, Serialize};
 
 pub use accounts::{
     AddReadings, Booked, Booking, Course, Line, MAX_READINGS, Mean, MeterReading, Metered,
-    MeteredV6, Metering, Target, mark_whole_periods, period_of, statement,
+    MeteredV6, Metering, Target, mark_whole_periods, period_of, samples_under, statement,
 };
 pub use bounds::check_summary;
 pub use checks::{MAX_ALARMS, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};

@@ -24,7 +24,7 @@ pub(crate) use meters::Meters;
 pub use meters::{AddReadings, FiledRows, Metered};
 use misses::Misses;
 use rows::before;
-pub use rows::{Mean, MeterReading, mark_whole_periods, period_of};
+pub use rows::{Mean, MeterReading, mark_whole_periods, period_of, samples_under};
 pub use statement::{Course, Line, statement};
 pub use sums::{MeteringV6, ReadingV6};
 pub use tally::MeteredV6;

@@ -13,6 +13,9 @@ const GRACE: SignedDuration = SignedDuration::from_mins(1);
 /// How far into its period a [mark](is_mark) is dated.
 const MARK: SignedDuration = SignedDuration::from_nanos(1);
 
+/// How far into a period the rows are dated that may [restate](restated) it.
+const RESTATING: [SignedDuration; 3] = [MARK, SignedDuration::from_secs(1), PERIOD];
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MeterReading {
     pub at: Timestamp,
@@ -77,8 +80,9 @@ pub(super) fn mean(rows: &Rows, start: Timestamp) -> Mean {
     let end = before(start, -1);
     let restated = restated(rows, start);
     let counts = |&(at, row): &(&Timestamp, &Row)| {
-        let is_sample = at.subsec_nanosecond() != 0;
-        !(is_sample && row.accepted < restated || is_mark(*at) || is_overwritten(rows, *at, row))
+        !(is_sample(*at) && row.accepted < restated
+            || is_mark(*at)
+            || is_overwritten(rows, *at, row))
     };
     let Some((&last, last_row)) = rows.range(..=end).rfind(counts) else {
         return Mean::Unread;
@@ -126,9 +130,26 @@ pub(super) fn sum_again(rows: &Rows, start: Timestamp, since: Timestamp) -> Opti
 /// Together they replace the samples from before that, since nobody can name a gateway's dates. One at
 /// its very start won't do: that ends the period before.
 fn restated(rows: &Rows, start: Timestamp) -> Option<Timestamp> {
-    let dates = [MARK, SignedDuration::from_secs(1), PERIOD].map(|it| start.checked_add(it).ok());
+    let dates = RESTATING.map(|it| start.checked_add(it).ok());
     let [mark, first, last] = dates.map(|at| rows.get(&at?)?.accepted);
     mark.max(first).min(last)
+}
+
+fn is_sample(at: Timestamp) -> bool {
+    at.subsec_nanosecond() != 0 && !is_mark(at)
+}
+
+/// A file's own rows that the one at this date could replace, unless they are accepted along with it.
+pub fn samples_under(
+    file: &BTreeMap<Timestamp, [f64; 2]>,
+    at: Timestamp,
+) -> impl Iterator<Item = Timestamp> {
+    let start = period_of(at, Timestamp::UNIX_EPOCH);
+    let start = start.filter(|it| RESTATING.contains(&at.duration_since(*it)));
+    let own = start
+        .into_iter()
+        .flat_map(|it| file.range(it..before(it, -1)));
+    own.map(|it| *it.0).filter(|it| is_sample(*it))
 }
 
 /// Whether a row says only that its period was sent whole.
@@ -140,11 +161,7 @@ pub(super) fn is_mark(at: Timestamp) -> bool {
 pub fn mark_whole_periods(file: &mut BTreeMap<Timestamp, [f64; 2]>) {
     let marks = file.iter().filter_map(|(&end, &exchange)| {
         let start = period_of(end, Timestamp::UNIX_EPOCH)?;
-        let is_whole = end.duration_since(start) == PERIOD
-            && file.contains_key(&start)
-            && file
-                .range(start..end)
-                .all(|it| it.0.subsec_nanosecond() == 0);
+        let is_whole = end.duration_since(start) == PERIOD && file.contains_key(&start);
         is_whole.then(|| (start + MARK, exchange))
     });
     file.extend(Vec::from_iter(marks));

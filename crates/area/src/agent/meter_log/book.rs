@@ -27,8 +27,8 @@ pub struct Book {
     timing: Timing,
     /// The last file's rows. One that grows brings them again.
     last: Option<MeterRows>,
-    /// When those were sent to this copy, unless all bear that date.
-    repeated: Option<Arrival>,
+    /// Those that were sent to this copy again since they were last taken, if any file has been since the last renewal.
+    repeated: Option<BTreeMap<Timestamp, Undated>>,
     /// Whether the registry may have had other rows in their place, from the other copy or a later disk.
     is_apart: bool,
     /// Until when the repeats so far use up their allowance, by the boot clock.
@@ -78,22 +78,25 @@ impl Book {
             || source == Source::Found && self.last.is_none();
         let newest = rows.keys().next_back().copied();
         let dated_from = newest.filter(|_| matches!(source, Source::Sampled | Source::Backlog));
+        let mut news = BTreeSet::new();
         for (&at, &exchange) in &rows {
             let is_repeat = self.last.as_ref().and_then(|it| it.get(&at)) == Some(&exchange);
             if !(is_repeat || is_copy && self.figure(at) == Some(exchange)) {
-                let older = dated_from.unwrap_or(at).duration_since(at);
-                self.take(at, (exchange, self.timing.arrival(age + older, now)));
+                news.extend(ledger::samples_under(&rows, at).chain([at]));
             }
         }
+        for &at in &news {
+            let older = dated_from.unwrap_or(at).duration_since(at);
+            self.take(at, (rows[&at], self.timing.arrival(age + older, now)));
+        }
         if let Some(newest) = newest.filter(|_| source != Source::Backlog) {
-            if let (true, Some(arrival), Some(last)) =
-                (self.is_apart, self.repeated, self.last.take())
-            {
-                let gone = last.into_iter().filter(|it| !rows.contains_key(&it.0));
-                gone.for_each(|(at, exchange)| self.take(at, (exchange, arrival)));
+            self.take_last_repeats(&rows, &news);
+            if source == Source::Sent {
+                let repeats = rows.iter().filter(|it| !news.contains(it.0));
+                let repeats = repeats.map(|(at, exchange)| (*at, (*exchange, arrival)));
+                self.repeated.get_or_insert_default().extend(repeats);
             }
             self.last = Some(rows);
-            self.repeated = (source == Source::Sent).then_some(arrival);
             self.renew(now);
             if let Some(time) = time {
                 self.remove_after(newest.max(time + METER_AHEAD));
@@ -126,13 +129,23 @@ impl Book {
         }
     }
 
-    /// While the copies are in step, each sees the other's files, so a repeat can have nothing to correct.
+    /// Those that this file no longer has. The other copy may yet fail to pass them on.
+    fn take_last_repeats(&mut self, file: &MeterRows, news: &BTreeSet<Timestamp>) {
+        let Some(repeated) = &mut self.repeated else {
+            return;
+        };
+        repeated.retain(|at, _| !news.contains(at));
+        for (at, row) in Vec::from_iter(repeated.extract_if(.., |at, _| !file.contains_key(at))) {
+            self.take(at, row);
+        }
+    }
+
+    /// While the copies are in step, each sees the other's files, so a repeat can wait.
     fn renew(&mut self, now: Tick) {
         let is_due = self.is_apart && self.spent_until <= now.steady + PER_REPEAT * BATCH as i32;
-        if let Some(arrival) = self.repeated.take_if(|_| is_due) {
-            let rows = self.last.clone().unwrap_or_default();
+        if let Some(rows) = self.repeated.take_if(|_| is_due) {
             self.spent_until = self.spent_until.max(now.steady) + PER_REPEAT * rows.len() as i32;
-            (rows.into_iter()).for_each(|(at, exchange)| self.take(at, (exchange, arrival)));
+            rows.into_iter().for_each(|(at, row)| self.take(at, row));
             self.is_apart = false;
         }
     }
