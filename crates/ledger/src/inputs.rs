@@ -10,7 +10,7 @@ use summary::Digest;
 
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{EventKind, Ledger, MAX_REFREEZES, Outcome, Record, Refusal, Reply};
+use crate::{EventKind, Ledger, MAX_REFREEZES, Outcome, Particulars, Record, Refusal, Reply};
 
 /// Removed ones count too, since they are remembered.
 pub const MAX_INPUT_FILES: usize = 32;
@@ -118,6 +118,12 @@ impl Inputs {
     }
 }
 
+impl Needed {
+    fn would_rise(&self, used: u64, newest: u64) -> bool {
+        (self.version..newest).contains(&used) && self.rises < MAX_REFREEZES
+    }
+}
+
 impl Ledger {
     pub fn inputs(&self) -> &Inputs {
         &self.inputs
@@ -157,10 +163,24 @@ impl Ledger {
         self.inputs_needed = Needed { version, rises: 0 };
     }
 
+    /// With a third of its time left, a schedule that was refused might get no successor. So it stands, and admits what it lacks.
+    pub(crate) fn waive_late_inputs(&mut self, particulars: &mut Particulars, now: Timestamp) {
+        let closed_at = self.frozen.as_ref().and_then(|it| it.cycle.closed_at);
+        let is_late = (closed_at.zip(particulars.deadline)).is_some_and(|(from, until)| {
+            until.duration_since(now) < until.duration_since(from) / 3
+        });
+        let (newest, needed) = (self.inputs.version, &mut self.inputs_needed);
+        if is_late && particulars.inputs.is_some_and(|it| needed.would_rise(it, newest)) {
+            needed.rises = MAX_REFREEZES;
+            let alarm = format!("lacks version {newest} of the inputs, which came after its gate");
+            particulars.alarms.push(alarm);
+        }
+    }
+
     /// A delivery after the gate counts too, but only so often, or a busy feed would starve publishing.
     pub(crate) fn check_inputs(&mut self, used: u64, step: &mut Step) -> Result<(), Refusal> {
         let (newest, needed) = (self.inputs.version, &mut self.inputs_needed);
-        if (needed.version..newest).contains(&used) && needed.rises < MAX_REFREEZES {
+        if needed.would_rise(used, newest) {
             (needed.version, needed.rises) = (newest, needed.rises + 1);
             let detail =
                 format!("the schedule must be made again, for version {newest} of the inputs");

@@ -186,7 +186,8 @@ impl Ledger {
             Command::Delay(delay) => self.delay(delay, step),
             Command::Close(close, delay_s) => self.close(close, delay_s, step),
             Command::Deliver(deliver) => self.deliver(deliver, step),
-            Command::Publish(publish, particulars) => {
+            Command::Publish(publish, mut particulars) => {
+                self.waive_late_inputs(&mut particulars, step.at);
                 self.publish(publish, particulars, Self::refreeze, step)
             }
             Command::Skip(skip) => {

@@ -271,16 +271,12 @@ impl Gate {
     }
 
     async fn draft(&self, cycle: u64, window: Window) -> anyhow::Result<Draft> {
-        let solve_time = window.solve_time();
-        stand_by(
-            &self.is_eager,
-            window.seen + STANDBY_PATIENCE.min(solve_time),
-        )
-        .await;
+        let patience = STANDBY_PATIENCE.min(window.solve_time());
+        stand_by(&self.is_eager, window.seen + patience).await;
         let (frozen, shared) =
             tokio::join!(self.client.frozen(cycle), self.solver.deliveries.newest());
         let (frozen, shared) = (Arc::new(frozen?), shared?);
-        let solved = self.solver.solve(shared.inputs()?, &frozen, solve_time);
+        let solved = (self.solver).solve(shared.inputs()?, &frozen, window.solve_time());
         let solved = solved.await?;
         stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
         let Plan { parts, outcome, .. } = &solved.plan;

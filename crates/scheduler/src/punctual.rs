@@ -26,16 +26,55 @@ pub enum Stopgap {
     Unguarded,
 }
 
-/// The solve hurries after `time`, a quarter of all that it has. If it takes long, a `stopgap` is made ready beside it.
+/// A solve's time. It runs from the gate, so whatever holds up one that began ahead takes none of it.
+pub struct Allowance {
+    /// Its start, and a quarter of its length.
+    running: OnceLock<(Instant, Duration)>,
+    /// Until then, an answer waits for a search.
+    patient_until: Instant,
+}
+
+impl Allowance {
+    pub fn new(patient_until: Instant) -> Self {
+        Self {
+            running: OnceLock::new(),
+            patient_until,
+        }
+    }
+
+    pub fn start(&self, at: Instant, quarter: Duration) {
+        self.running.get_or_init(|| (at, quarter));
+    }
+
+    /// Until so many quarters have gone. Before the gate, until it is worth asking again.
+    fn left(&self, quarters: f64) -> Duration {
+        let left = |&(at, quarter): &(Instant, Duration)| {
+            quarter.mul_f64(quarters).saturating_sub(at.elapsed())
+        };
+        self.running.get().map_or(Duration::from_millis(20), left)
+    }
+
+    /// For work that begins `after` so many quarters, and hurries after `own` more.
+    fn haste(&self, after: f64, own: f64) -> Haste {
+        self.running.get().map_or(Haste::None, |&(at, quarter)| {
+            Haste::after(
+                (at + quarter.mul_f64(after)).elapsed(),
+                quarter.mul_f64(own),
+            )
+        })
+    }
+}
+
+/// The solve hurries after a quarter of its allowance. If it takes long, a `stopgap` is made ready beside it.
 ///
 /// If haste cut short a search for less violation, or a large grid put it off, a second solve makes it. The first
-/// answer waits for that until `time` is up. The search goes on even then, so that the next gate's solve has its leads.
+/// answer waits a while for that. The search goes on even then, so that the next gate's solve has its leads.
 pub fn solve_in_time<T: Send>(
     solve: impl Fn(Hurry) -> T,
     stopgap: impl Fn(Stopgap, Hurry) -> Option<T> + Sync,
     is_unfinished: impl Fn(&T, bool) -> bool,
     better: impl FnOnce(T, T) -> T + Send,
-    (began, time): (Instant, Duration),
+    allowance: &Allowance,
     sender: oneshot::Sender<T>,
     is_latest: &Weak<()>,
 ) {
@@ -43,28 +82,33 @@ pub fn solve_in_time<T: Send>(
         return;
     }
     let sender = RwLock::new(Some(sender));
-    let haste = &|since: Instant, time| match &*sender.read().expect("no holder panics") {
-        Some(it) if !it.is_closed() => Haste::after(since.elapsed(), time),
+    let haste = &|after, own| match &*sender.read().expect("no holder panics") {
+        Some(it) if !it.is_closed() => allowance.haste(after, own),
         _ => Haste::Cancelled,
     };
     let send = &|answer| {
         let first = sender.write().expect("no holder panics").take();
         first.map(|it| it.send(answer)).is_some()
     };
-    let left = &|quarters| time.mul_f64(quarters).saturating_sub(began.elapsed());
     let (stopgap, rough_is_done) = (&stopgap, &OnceLock::new());
     let unfinished = std::thread::scope(|scope| {
         let (_running, ended) = channel::<()>();
         scope.spawn(move || {
-            let lasts_until =
-                |quarters| ended.recv_timeout(left(quarters)) == Err(RecvTimeoutError::Timeout);
+            let lasts_until = |quarters| {
+                while ended.recv_timeout(allowance.left(quarters)) == Err(RecvTimeoutError::Timeout)
+                {
+                    if allowance.left(quarters).is_zero() {
+                        return true;
+                    }
+                }
+                false
+            };
             if !lasts_until(STOPGAP_START) {
                 return;
             }
             let (ready, made) = channel();
             scope.spawn(move || {
-                let since = began + time.mul_f64(STOPGAP_START);
-                let own_haste = || haste(since, time.mul_f64(STOPGAP_TIME));
+                let own_haste = || haste(STOPGAP_START, STOPGAP_TIME);
                 let kinds = [Stopgap::Rough, Stopgap::Unguarded].into_iter();
                 for kind in kinds.take_while(|_| own_haste() < Haste::Cancelled) {
                     // The solve must not wait for one that has crashed.
@@ -82,13 +126,13 @@ pub fn solve_in_time<T: Send>(
             }
         });
         let answer = solve(&|| {
-            if left(GIVING_WAY).is_zero() {
+            if allowance.left(GIVING_WAY).is_zero() {
                 rough_is_done.wait();
             }
-            haste(began, time)
+            haste(0.0, 1.0)
         });
-        let was_hurried = began.elapsed() >= time;
-        let goes_on = is_unfinished(&answer, was_hurried) && haste(began, time) < Haste::Cancelled;
+        let was_hurried = allowance.left(1.0).is_zero();
+        let goes_on = is_unfinished(&answer, was_hurried) && haste(0.0, 1.0) < Haste::Cancelled;
         let mut held = Some(answer);
         held.take_if(|_| was_hurried || !goes_on).map(send);
         goes_on.then_some(held)
@@ -105,7 +149,7 @@ pub fn solve_in_time<T: Send>(
         scope.spawn(move || {
             let first = held?;
             Some(send(
-                match found.recv_timeout(time.saturating_sub(began.elapsed())) {
+                match found.recv_timeout(allowance.patient_until - Instant::now()) {
                     Ok(second) => better(first, second),
                     Err(_) => first,
                 },
@@ -125,6 +169,12 @@ mod tests {
 
     use super::*;
 
+    fn from_now(quarter: Duration) -> Allowance {
+        let allowance = Allowance::new(Instant::now() + quarter);
+        allowance.start(Instant::now(), quarter);
+        allowance
+    }
+
     /// Each solve's haste at its start, and once the next job has begun, which is during the second.
     fn hastes(is_violating: bool, time: Duration) -> Vec<Haste> {
         let (latest, seen) = (RefCell::new(Arc::new(())), RefCell::new(Vec::new()));
@@ -142,7 +192,7 @@ mod tests {
             |_, _| None,
             |(), was_hurried| is_violating && was_hurried,
             |(), ()| (),
-            (Instant::now(), time),
+            &from_now(time),
             sender,
             &is_latest,
         );
@@ -169,7 +219,7 @@ mod tests {
                 }
                 count.get()
             };
-            let time = (Instant::now(), Duration::from_millis(time_ms));
+            let time = &from_now(Duration::from_millis(time_ms));
             solve_in_time(
                 solve,
                 |_, _| None,
@@ -181,6 +231,20 @@ mod tests {
             );
             assert_eq!(result.try_recv(), Ok(sent));
         }
+    }
+
+    #[test]
+    fn time_before_the_gate_brings_no_haste_and_no_stopgap() {
+        let (sender, mut result) = oneshot::channel();
+        let allowance = &Allowance::new(Instant::now());
+        let held_up = |haste: Hurry| {
+            std::thread::sleep(Duration::from_millis(100));
+            let before = haste();
+            allowance.start(Instant::now(), Duration::from_secs(3600));
+            Some([before, haste()])
+        };
+        solve_in_time(held_up, |_, _| Some(None), |_, _| false, |first, _| first, allowance, sender, &Weak::new());
+        assert_eq!(result.try_recv(), Ok(Some([Haste::None; 2])));
     }
 
     #[test]
@@ -197,7 +261,7 @@ mod tests {
             |kind, haste| Some(make(Some(kind), haste)),
             |_, _| false,
             |first, _| first,
-            (Instant::now(), Duration::from_millis(20)),
+            &from_now(Duration::from_millis(20)),
             sender,
             &Weak::new(),
         );
@@ -219,7 +283,7 @@ mod tests {
             |_, _| Some("stopgap"),
             |_, _| false,
             |first, _| first,
-            (began, time),
+            &from_now(time),
             sender,
             &Weak::new(),
         );

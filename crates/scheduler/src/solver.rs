@@ -11,10 +11,11 @@ use summary::{Basis, Part};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use crate::clock::SOLVES_IN_TIME;
 use crate::deliveries::Deliveries;
 use crate::earlier::Recall;
 use crate::plan::Plan;
-use crate::punctual::solve_in_time;
+use crate::punctual::{Allowance, solve_in_time};
 use crate::sets::{Cache, Effort};
 use crate::{Inputs, plan};
 
@@ -42,6 +43,7 @@ struct Ahead {
 struct Job {
     inputs: Arc<Inputs>,
     frozen: Arc<Frozen>,
+    allowance: Arc<Allowance>,
     result: oneshot::Receiver<anyhow::Result<Plan>>,
 }
 
@@ -86,14 +88,14 @@ impl Solver {
         frozen: &Arc<Frozen>,
         time: Duration,
     ) -> anyhow::Result<Solved> {
-        let job = self.close(frozen.cycle.number);
+        let (job, gate) = (self.close(frozen.cycle.number), Instant::now());
         if let Some(job) = job.filter(|job| job.is_for(&inputs, frozen)) {
             // Only the solve shows which summaries are unusable, and so which fallbacks count.
             let holds = |(part, area): (&Part, &FrozenArea)| {
                 part.basis.version().is_some()
                     || part.setpoints.iter().all(|it| *it == area.fallback)
             };
-            if let Ok(solved) = job.finish(frozen, true).await
+            if let Ok(solved) = job.finish(frozen, (gate, time), true).await
                 && solved
                     .plan
                     .parts
@@ -105,7 +107,7 @@ impl Solver {
             }
         }
         self.begin(inputs, frozen.clone(), time)
-            .finish(frozen, false)
+            .finish(frozen, (gate, time), false)
             .await
     }
 
@@ -124,9 +126,11 @@ impl Solver {
         let (cache, threads, began) = (self.cache.clone(), self.threads, Instant::now());
         let (leads, recall, is_latest) =
             (self.leads.clone(), self.recall.clone(), self.supersede());
+        let allowance = Arc::new(Allowance::new(began + time));
         let job = Job {
             inputs: inputs.clone(),
             frozen: frozen.clone(),
+            allowance: allowance.clone(),
             result,
         };
         let taken = self.taken.clone();
@@ -152,7 +156,8 @@ impl Solver {
                         let plan =
                             plan::plan(&inputs, &frozen, sets, (earlier, leads), threads, haste);
                         if haste() < Haste::Cancelled && is_first.replace(false) {
-                            *taken.lock().expect("no holder panics") = began.elapsed();
+                            *taken.lock().expect("no holder panics") =
+                                began.elapsed().min(time * SOLVES_IN_TIME);
                         }
                         plan
                     }
@@ -172,7 +177,7 @@ impl Solver {
                     stopgap,
                     is_unfinished,
                     |first, second| Ok(first?.or_searched(second)),
-                    (began, time),
+                    &allowance,
                     sender,
                     &is_latest,
                 );
@@ -217,7 +222,13 @@ impl Job {
                 .all(is_same)
     }
 
-    async fn finish(self, frozen: &Frozen, began_ahead: bool) -> anyhow::Result<Solved> {
+    async fn finish(
+        self,
+        frozen: &Frozen,
+        (gate, time): (Instant, Duration),
+        began_ahead: bool,
+    ) -> anyhow::Result<Solved> {
+        self.allowance.start(gate, time);
         let mut plan = self.result.await.context("the optimiser crashed")??;
         for (part, area) in plan.parts.iter_mut().zip(frozen.areas.values()) {
             part.ties.clone_from(&area.ties);
