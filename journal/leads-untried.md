@@ -17,8 +17,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Deliveries | `rsync --delete` removes a scheduler's mark and an area's link. A whole export copied over an active copy, with a former list, may hold. A heartbeat at a follower may lose to a claim in the same round | Reading |
 | Networks | A scheduler's renumbered list that comes before its case stays in force if the case is refused. [Four more](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
-| Scheduler | A solve that begins before the gate may end as the rough stopgap, and be published with its deadline unused | Reading |
-| | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
+| Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | Nothing removes its files in `/dev/shm` | Reading |
 | | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |

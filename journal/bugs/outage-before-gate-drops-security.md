@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A solve that began ahead counted its time from its own start, and had spent it waiting for the registry.
 - **Fix:** A solve's time runs from the gate. Before that it never hurries.
 - **Cost:** A day that must hurry is now published after its time from the gate, even if it began ahead.
-- **Test:** `tests/bugs/schedules/outage-before-gate-drops-security.py`, which fails on `215113ca`.
+- **Test:** `tests/bugs/schedules/outage-before-gate-drops-security.py`, which fails on `215113ca`. `time_before_the_gate_brings_no_haste_and_no_stopgap` pins the rule.

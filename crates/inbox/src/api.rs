@@ -126,10 +126,17 @@ async fn deliver_and_wait<R: Reader>(
     // that, and the file is then not placed.
     let ((ask, asked), (answer, answered)) = (oneshot::channel(), oneshot::channel());
     let delivery = tokio::task::spawn_blocking(move || {
-        // Readings and events carry their own times.
-        let is_dated = inbox.reader().absence(&name).is_harmless();
-        let is_awaited = || is_dated || ask.send(()).is_ok() && answered.blocking_recv().is_ok();
-        inbox.deliver_if(&name, &body, is_awaited)?;
+        // What the role takes away are events, which undo nothing.
+        let is_event = inbox.reader().absence(&name) == crate::Absence::Usual;
+        let mut is_abandoned = false;
+        let placed = inbox.deliver_if(&name, &body, || {
+            is_abandoned = !(is_event || ask.send(()).is_ok() && answered.blocking_recv().is_ok());
+            !is_abandoned
+        });
+        if is_abandoned {
+            inbox.reader().salvage(&name, &body);
+        }
+        placed?;
         Ok::<_, String>(inbox.reader().confirm(&name, &body))
     });
     if asked.await.is_ok() {

@@ -145,6 +145,9 @@ pub trait Reader: Send + Sync + 'static {
         None
     }
 
+    /// Is given a valid file that was not placed, since its sender had hung up.
+    fn salvage(&self, _name: &str, _sent: &[u8]) {}
+
     /// Waits a while for a sent file to have its full effect.
     fn confirm(&self, _name: &str, _sent: &[u8]) -> Effect {
         Effect::Full

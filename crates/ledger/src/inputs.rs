@@ -170,7 +170,11 @@ impl Ledger {
             until.duration_since(now) < until.duration_since(from) / 3
         });
         let (newest, needed) = (self.inputs.version, &mut self.inputs_needed);
-        if is_late && particulars.inputs.is_some_and(|it| needed.would_rise(it, newest)) {
+        if is_late
+            && particulars
+                .inputs
+                .is_some_and(|it| needed.would_rise(it, newest))
+        {
             needed.rises = MAX_REFREEZES;
             let alarm = format!("lacks version {newest} of the inputs, which came after its gate");
             particulars.alarms.push(alarm);

@@ -243,7 +243,15 @@ mod tests {
             allowance.start(Instant::now(), Duration::from_secs(3600));
             Some([before, haste()])
         };
-        solve_in_time(held_up, |_, _| Some(None), |_, _| false, |first, _| first, allowance, sender, &Weak::new());
+        solve_in_time(
+            held_up,
+            |_, _| Some(None),
+            |_, _| false,
+            |first, _| first,
+            allowance,
+            sender,
+            &Weak::new(),
+        );
         assert_eq!(result.try_recv(), Ok(Some([Haste::None; 2])));
     }
 

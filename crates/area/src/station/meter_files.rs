@@ -6,6 +6,7 @@ use grid::table::Table;
 use inbox::{File, Way};
 use jiff::{SignedDuration, Timestamp};
 
+use super::clock::{Clock, Now};
 use super::inputs::{self, METER, Reader, Revision};
 use super::lock;
 use crate::agent::{MeterRows, Source};
@@ -29,27 +30,42 @@ impl Reader {
             Some(Way::Imposed) => Source::Shipped,
             Some(Way::Found) | None => Source::Found,
         };
+        let ages = self.ages();
         let older = match source {
-            Source::Sampled => Some(self.age_of_newest(&rows)),
-            _ => self.age_if_restored(revision),
+            Source::Sampled => Some(ages.of_newest(&rows)),
+            _ => ages.if_restored(revision),
         };
         self.log(
             rows,
             source,
-            self.age_of(file).max(older.unwrap_or(SignedDuration::MIN)),
+            ages.of(file).max(older.unwrap_or(SignedDuration::MIN)),
         );
     }
 
     /// For rows whose file never comes into force. It blocks.
     pub(super) fn log_backlog(&self, rows: MeterRows) -> Result<(), String> {
-        let age = self.age_of_newest(&rows);
+        let age = self.ages().of_newest(&rows);
         self.log(rows, Source::Backlog, age);
         self.meter_log.save()
     }
 
+    fn log(&self, mut rows: MeterRows, source: Source, age: SignedDuration) {
+        ledger::mark_whole_periods(&mut rows);
+        (self.meter_log).add(rows, source, age, (self.clocks)().into());
+    }
+
+    fn ages(&self) -> Ages {
+        Ages(self.horizon.borrow().clock, (self.clocks)())
+    }
+}
+
+/// Says how old things are, by the area's clock at some instant.
+pub(super) struct Ages(pub Clock, pub Now);
+
+impl Ages {
     /// The age of the meter file's last row, if the file was found among settings and a network that
     /// are all newer than that. A restore may then have dated it.
-    pub(super) fn age_if_restored(&self, revision: &Revision) -> Option<SignedDuration> {
+    pub(super) fn if_restored(&self, revision: &Revision) -> Option<SignedDuration> {
         let arrival = revision.arrivals.get(METER);
         arrival
             .is_none_or(|it| it.way == Way::Found)
@@ -58,29 +74,22 @@ impl Reader {
         let network = grid::AreaFiles::network_file(&settings.bytes).ok()?;
         let (files, age) = (
             [settings, revision.files.get(&network)?],
-            self.age_of_newest(&rows_of(revision)),
+            self.of_newest(&rows_of(revision)),
         );
-        files.iter().all(|it| self.age_of(it) < age).then_some(age)
+        files.iter().all(|it| self.of(it) < age).then_some(age)
     }
 
-    fn log(&self, mut rows: MeterRows, source: Source, age: SignedDuration) {
-        ledger::mark_whole_periods(&mut rows);
-        (self.meter_log).add(rows, source, age, (self.clocks)().into());
+    fn of(&self, file: &File) -> SignedDuration {
+        self.since(self.0.date(file.delivered, self.1))
     }
 
-    fn age_of(&self, file: &File) -> SignedDuration {
-        let clock = self.horizon.borrow().clock;
-        self.since(clock.date(file.delivered, (self.clocks)()))
-    }
-
-    fn age_of_newest(&self, rows: &MeterRows) -> SignedDuration {
+    fn of_newest(&self, rows: &MeterRows) -> SignedDuration {
         let age = rows.keys().next_back().map(|it| self.since(*it));
         age.unwrap_or_default().max(SignedDuration::ZERO)
     }
 
     fn since(&self, time: Timestamp) -> SignedDuration {
-        let clock = self.horizon.borrow().clock;
-        clock.time((self.clocks)()).duration_since(time)
+        self.0.time(self.1).duration_since(time)
     }
 }
 

@@ -214,6 +214,14 @@ impl inbox::Reader for Reader {
         }
     }
 
+    fn salvage(&self, name: &str, sent: &[u8]) {
+        let file = inbox::File::new(sent.into(), std::time::UNIX_EPOCH);
+        if let (METER, Ok(rows)) = (name, meter(&[(name.into(), file)].into())) {
+            // A failure to save has its own alarm.
+            self.log_backlog(rows).ok();
+        }
+    }
+
     fn confirm(&self, name: &str, _: &[u8]) -> inbox::Effect {
         self.post.confirm(name)
     }

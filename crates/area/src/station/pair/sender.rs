@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Pair;
 use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
 use crate::station::inputs::AGEING;
+use crate::station::inputs::METER;
+use crate::station::meter_files::Ages;
 use crate::station::record::Entry;
 use crate::station::state::{Event, State, TICK};
 use crate::station::{Revision, Station, lock};
@@ -230,10 +232,13 @@ impl Station {
 
     fn age(&self, revision: &Revision, name: &str) -> Duration {
         let (now, delivered) = (self.now(), revision.files[name].delivered);
-        match revision.value.iter().find_map(|it| it.sightings.get(name)) {
-            Some(sighting) => self.horizon.borrow().clock.age(sighting, now),
+        let clock = self.horizon.borrow().clock;
+        let restored = (name == METER).then(|| Ages(clock, now).if_restored(revision));
+        let own = match revision.value.iter().find_map(|it| it.sightings.get(name)) {
+            Some(sighting) => clock.age(sighting, now),
             None => now.files.duration_since(delivered).unwrap_or_default(),
-        }
+        };
+        own.max(restored.flatten().unwrap_or_default().unsigned_abs())
     }
 
     async fn ship_files(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Infallible {
