@@ -4,7 +4,7 @@
 //! branches. If one that hasn't turns up under another number, the file was renumbered, and no number is
 //! trusted: each bus is then looked for by the branches round it, and from its neighbours.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use super::{Elements, Identity, Reference, is_counted, site};
@@ -181,13 +181,22 @@ impl Buses {
         marks
     }
 
-    /// Each branch of a bus, by the number at its other end and its figures.
-    fn branches(&self, bus: &Bus) -> Vec<(u64, u64)> {
-        let mut all = Vec::from_iter(
-            bus.ways
+    /// Whether most branches' figures are nowhere in a `later` file, as with another season's ratings.
+    fn is_rerated_in(&self, later: &Self) -> bool {
+        let [then, now] = [self, later].map(|it| {
+            it.all
                 .iter()
-                .map(|it| (self.all[it.to].number, it.figures[0])),
-        );
+                .flat_map(|it| &it.ways)
+                .map(|it| it.figures[0])
+        });
+        let now = HashSet::<_>::from_iter(now);
+        2 * then.clone().filter(|it| now.contains(it)).count() < then.count()
+    }
+
+    /// Each branch of a bus, by the number at its other end, and its figures or just its impedance.
+    fn branches(&self, bus: &Bus, is_rerated: bool) -> Vec<(u64, u64)> {
+        let mark = |it: &Way| (self.all[it.to].number, it.figures[usize::from(is_rerated)]);
+        let mut all = Vec::from_iter(bus.ways.iter().map(mark));
         all.sort_unstable();
         all
     }
@@ -246,7 +255,7 @@ impl Matching<'_> {
 
     /// Matches the buses that are just as they were. Gives those that have only gained branches, with their heirs.
     fn keep_whole_buses(&mut self) -> BTreeMap<usize, usize> {
-        let mut grown = BTreeMap::new();
+        let (mut grown, is_rerated) = (BTreeMap::new(), self.then.is_rerated_in(self.now));
         for (old, bus) in self.then.all.iter().enumerate() {
             let Some(new) = self
                 .heir(old)
@@ -255,8 +264,8 @@ impl Matching<'_> {
                 continue;
             };
             let (had, has) = (
-                self.then.branches(bus),
-                self.now.branches(&self.now.all[new]),
+                self.then.branches(bus, is_rerated),
+                self.now.branches(&self.now.all[new], is_rerated),
             );
             if had == has {
                 self.join((old, new));
