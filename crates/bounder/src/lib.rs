@@ -8,6 +8,7 @@
 //! | 1 | `network` | The equations of each line, in a trunk and its laterals |
 //! | 2, 5 | `ceilings` | Each line's flow is enclosed, which bounds its losses and gives a loose polygon |
 //! | 3 | `bound` | Any prices then give a bound |
+//! | 6 | `slopes` | Responses are tied to their voltages, for further bounds |
 //! | 4 | `polygon` | The bounds cut the polygon |
 //! | | `search` | Good prices follow from a [`Hint`]. A bound holds whatever they are |
 
@@ -17,6 +18,7 @@ mod network;
 mod polygon;
 mod problem;
 mod search;
+mod slopes;
 #[cfg(test)]
 mod tests;
 
@@ -154,13 +156,11 @@ impl<'a> Bounder<'a> {
         &self,
         period: &Period,
         curbed: &[Curbed],
-        (hints, offered): (&[Hinted], &Polygon),
+        guide: (&[Hinted], &Polygon),
         tolerance_mva: f64,
         disputed: &[Complex],
     ) -> (Vec<[f64; 3]>, Polygon) {
-        let problem = self.problem(period, curbed, tolerance_mva);
-
-        let (curves, slack, exchanges) = self.curves(&problem, hints);
+        let mut problem = self.problem(period, curbed, tolerance_mva);
         let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
         let mut loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
         let base = self.day.network.base_mva;
@@ -168,7 +168,32 @@ impl<'a> Bounder<'a> {
         let limits = &self.day.outer_limits.exchange;
         let limits = (limits.sides()).map(|(normal, mva)| widen(&(normal, mva / base)));
         loose.extend(limits.filter(|side| corners.iter().any(|&it| dot(side.0, it) > side.1)));
-        let mut hull = polygon::cut(Polygon::within(loose.iter().copied()), &curves);
+        let mut hull = Polygon::within(loose.iter().copied());
+        hull = self.cut(&problem, hull, guide, disputed);
+        // This comes second, so that the polygon lies within an earlier release's.
+        if !period.responses.is_empty() {
+            problem.tie_responses(self.day);
+            hull = self.cut(&problem, hull, guide, disputed);
+        }
+        let Polygon(hull) = hull;
+        let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
+        (
+            facets,
+            Polygon(hull.into_iter().map(|corner| corner * base).collect()),
+        )
+    }
+
+    /// Cuts a polygon by the first pass's bounds, and by the careful pass's where those may gain.
+    fn cut(
+        &self,
+        problem: &Problem,
+        hull: Polygon,
+        (hints, offered): (&[Hinted], &Polygon),
+        disputed: &[Complex],
+    ) -> Polygon {
+        let (curves, slack, exchanges) = self.curves(problem, hints);
+        let base = self.day.network.base_mva;
+        let mut hull = polygon::cut(hull, &curves);
         let tangents = problem.feed_tangents(&hull.0);
         hull = polygon::cut(hull, &tangents);
 
@@ -194,7 +219,7 @@ impl<'a> Bounder<'a> {
             aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
             let mut progress = Progress::new(self.care, strain, &hull, &outline);
-            self.refine(&problem, &aims, |curves| {
+            self.refine(problem, &aims, |curves| {
                 hull = polygon::cut(hull.clone(), curves);
                 progress.goes_on(curves, &hull)
             });
@@ -203,17 +228,12 @@ impl<'a> Bounder<'a> {
             let mut aims = aims::towards(hints, disputed.iter().copied());
             aims.iter_mut().for_each(|(hint, _)| hint.end ^= pass);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
-            self.refine(&problem, &aims, |curves| {
+            self.refine(problem, &aims, |curves| {
                 hull = polygon::cut(hull.clone(), curves);
                 true
             });
         }
-        let Polygon(hull) = hull;
-        let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
-        (
-            facets,
-            Polygon(hull.into_iter().map(|corner| corner * base).collect()),
-        )
+        hull
     }
 
     /// The bounds from the hints' own prices, about the most that ceilings add to one of them, and about their exchanges.

@@ -3,6 +3,7 @@
 use grid::Period;
 use grid::cache::{ahead, prefetch};
 use grid::lanes::dispatch;
+use num_complex::Complex32;
 
 use super::ceilings::{Ceiling, Flows};
 use super::network::Lines;
@@ -18,6 +19,8 @@ pub struct Problem<'a> {
     pub tolerance: f64,
     pub period: &'a Period,
     pub ranges: Vec<Range>,
+    /// By bus, once the responses are [tied](Self::tie_responses): what its injection gains with w.
+    pub slopes: Vec<Complex32>,
     /// For each bus of the trunk, the size of its own and its laterals' devices.
     pub sizes: Vec<f32>,
     pub flows: Flows,
@@ -57,6 +60,7 @@ impl Bounder<'_> {
             tolerance: tolerance_mva / self.day.network.base_mva,
             period,
             ranges,
+            slopes: Vec::new(),
             sizes,
             feed: Ceiling {
                 current: lines.feed.map_or(0.0, |feed| flows.ceilings[feed].current),

@@ -54,6 +54,7 @@ impl Problem<'_> {
         }
         for &Line { child, .. } in part.tree {
             let (price, of_voltage) = (prices.power[child].load(simd), voltages[child].load(simd));
+            let of_voltage = self.with_slope(&mut sum, (child, price), of_voltage);
             sum.add_bus(
                 &lines.buses[child],
                 narrow(self.period.fixed[child]),

@@ -149,13 +149,9 @@ impl Outskirts {
 
             voltages[lateral.root].accumulate(cells[0].drop.load(simd));
             for (twig, cell) in zip(twigs, &cells[1..]) {
-                let fixed = narrow(fixed[twig.line.child]);
-                sum.add_bus(
-                    &twig.bus,
-                    fixed,
-                    cell.power.load(simd),
-                    cell.drop.load(simd),
-                );
+                let (bus, price) = (twig.line.child, cell.power.load(simd));
+                let of_voltage = problem.with_slope(sum, (bus, price), cell.drop.load(simd));
+                sum.add_bus(&twig.bus, narrow(fixed[bus]), price, of_voltage);
             }
             for range in ranges {
                 sum.add_device(range, cells[range.cell].power.load(simd));

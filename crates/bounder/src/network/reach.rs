@@ -2,7 +2,7 @@
 
 use certificate::exact::{dot, size};
 use grid::lanes::{C32, F32, Simd, prelude::*};
-use grid::{Curve, Day, Period, Response};
+use grid::{Complex, Curve, Day, Period, Response};
 use num_complex::Complex32;
 
 use super::{ROUNDING, least, up};
@@ -65,9 +65,12 @@ impl Range {
     /// The box that holds all that a response gives at any lawful voltage.
     fn round_response(&self, day: &Day, response: &Response) -> Self {
         let (bus, limits) = (response.bus, &day.network.buses[response.bus]);
-        let [low, high] = response.span([limits.v_min, limits.v_max]);
+        Self { bus, ..*self }.round_box(response.span([limits.v_min, limits.v_max]))
+    }
+
+    pub fn round_box(&self, [low, high]: [Complex; 2]) -> Self {
         let q = [-up(-low.im), up(high.im)];
-        Self { bus, q, ..*self }.with_power(low.re, high.re)
+        Self { q, ..*self }.with_power(low.re, high.re)
     }
 
     #[inline(always)]

@@ -11,6 +11,7 @@ mod idle;
 pub mod refine;
 mod state;
 mod steps;
+mod tied;
 
 use std::iter::zip;
 
@@ -28,9 +29,12 @@ use super::network::{End, Line, Lines, Part};
 use super::polygon::Curve;
 use super::{Hinted, LANES, Problem, of_lane};
 use state::{State, gather};
+use tied::Tied;
 
 /// Rounds towards the state's own prices, before those that allow for the ceilings.
 const TANGENT_ROUNDS: usize = 2;
+/// The responses' slopes feed back on the prices, which then need so many more.
+const SLOPE_ROUNDS: usize = 4;
 
 /// What the first pass finds, with one hint in each lane.
 pub struct Found {
@@ -54,6 +58,8 @@ pub struct Search {
     sources: Vec<F32s>,
     /// The price of each loop.
     loops: Vec<F32s>,
+    /// Empty unless the problem has slopes.
+    tied: Vec<Tied>,
 }
 
 impl Search {
@@ -66,6 +72,7 @@ impl Search {
             voltage_prices: vec![F32s::ZERO; lines.buses.len()],
             sources: vec![F32s::ZERO; lines.buses.len()],
             loops: vec![F32s::ZERO; lines.loops.len()],
+            tied: Vec::new(),
         }
     }
 
@@ -76,21 +83,23 @@ impl Search {
         self.start(simd, (problem, trunk), hints);
         let exchanges = self.state.exchanges(simd, lines, &self.prices.flows);
         let mut hinted_price = C32::zero(simd);
-        for round in 0..TANGENT_ROUNDS + 2 {
+        let by_tangents = TANGENT_ROUNDS + SLOPE_ROUNDS * usize::from(!self.tied.is_empty());
+        for round in 0..by_tangents + 2 {
             // Ceilings shift the prices that devices see, which would move them off the hint's
             // outputs. Any direction gives a valid bound, so turn it to cancel the mean shift.
-            if round >= TANGENT_ROUNDS {
+            if round >= by_tangents {
                 let mean = self.mean_price(simd, problem);
-                if round > TANGENT_ROUNDS {
+                if round > by_tangents {
                     self.prices.power[0].accumulate(hinted_price - mean);
                 }
                 hinted_price = mean;
             }
             // The loops' prices settle at once, so every other round is enough for them.
             let loops = (lines.is_thorough || round % 2 == 1).then_some(&problem.loops);
-            self.reprice(simd, (problem, trunk), loops, round >= TANGENT_ROUNDS);
+            self.reprice(simd, (problem, trunk), loops, round >= by_tangents);
         }
 
+        self.price_slopes_in_laterals(problem);
         // From here on the sources hold what the sum has on each w.
         for bus in trunk.buses() {
             self.sources[bus] = F32s::ZERO;
@@ -117,6 +126,7 @@ impl Search {
         responses.fill(C32s::ZERO);
         let flows = &mut self.prices.flows;
         (self.state).find(simd, (problem, part), (hints, &self.outputs), flows);
+        self.start_responses(simd, (problem, part), hints);
 
         self.prices.clear(problem.lines);
         self.outskirts.clear();
@@ -190,6 +200,7 @@ impl Search {
         loops: Option<&Loops>,
         is_capped: bool,
     ) {
+        self.price_slopes(simd, problem);
         let (lines, prices, sources) = (problem.lines, &mut self.prices, &mut self.sources[..]);
         let (drops, own) = (&mut prices.drops[..], &self.voltage_prices[..]);
         for line in part.chords {

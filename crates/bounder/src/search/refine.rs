@@ -84,6 +84,7 @@ impl Refiner {
     ) -> [[Curve; 2]; LANES] {
         for _ in 0..ROUNDS {
             if self.round > 0 {
+                search.move_slopes(simd, problem);
                 self.move_devices(simd, search, problem);
                 self.move_limits(simd, search, problem);
                 self.move_totals(simd, search, (problem, totals), TOTAL_STRIDE * self.decay);
@@ -118,6 +119,7 @@ impl Refiner {
         hints: &[Hinted],
     ) {
         search.start(simd, (problem, problem.lines.whole()), hints);
+        search.part_slopes(simd, problem);
         self.idle.start(simd, problem.lines, search);
         (self.round, self.decay) = (0, 1.0);
         let (lines, prices) = (problem.lines, &mut search.prices);

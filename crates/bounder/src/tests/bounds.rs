@@ -212,7 +212,7 @@ fn a_priced_limit_adds_its_bound_outside_the_long_sum() {
 }
 
 /// Those of two stages.
-fn careful_curves(bounder: &Bounder, problem: &Problem, hints: &[Hinted]) -> Vec<Curve> {
+pub fn careful_curves(bounder: &Bounder, problem: &Problem, hints: &[Hinted]) -> Vec<Curve> {
     staged_curves(bounder, problem, hints, 2)
 }
 

@@ -3,6 +3,7 @@
 mod awkward;
 mod bounds;
 mod ceilings;
+mod responses;
 
 use grid::testing::{Solution, newton, random_day};
 use grid::{Complex, Day, Period, narrow, widen};
