@@ -4,8 +4,7 @@ use crate::circuit::Stride;
 use crate::{AreaFiles, Day, Error, PowerFlow, Result};
 
 pub(crate) const RISING: &str = "it gives more as its voltage rises, which widens the steps of the regulator in front of it: make it a shunt";
-/// The share of a step that such loads may send back. The whole day pays for its worst period, and the estimate is of the first order.
-const MOST_FEEDBACK: f64 = 0.1;
+const BOUNDLESS: &str = "it gives more as its voltage rises, by so much that a step of the regulator in front of it has no bound";
 /// A band moves by a multiple of this, so that most new forecasts leave the network as it is.
 const NOTCH: f64 = 0.0005;
 /// A band that is this much wider at each end leaves no set.
@@ -62,10 +61,10 @@ impl Day {
             for (index, regulator) in network.regulators.iter().enumerate().rev() {
                 let [p, q] = slopes[index].map(|it: f64| it.max(0.0));
                 let power: f64 = powers[index] + 0.5 * p.hypot(q) * regulator.band[1].powi(2);
-                if strides[index].feedback_of(power) >= MOST_FEEDBACK {
+                if strides[index].runs_away(power) {
                     let bus = &network.buses[steepest[index].1].name;
                     let place = format!("a load at {bus}, at {}", self.time(period));
-                    return Err(Error::new(AreaFiles::DEVICES, place, RISING));
+                    return Err(Error::new(AreaFiles::DEVICES, place, BOUNDLESS));
                 }
                 most[index] = power.max(most[index]);
                 // It may rest through a step of the one in front.

@@ -37,13 +37,18 @@ impl Stride {
         1.0 / (1.0 - self.feedback)
     }
 
-    pub fn feedback_of(&self, power: f64) -> f64 {
-        self.per_power * power
+    /// Whether further shunts of that `power` leave a step no bound.
+    pub fn runs_away(&self, power: f64) -> bool {
+        self.feedback_with(power) > MOST_FEEDBACK
+    }
+
+    fn feedback_with(&self, power: f64) -> f64 {
+        self.feedback + self.per_power * power
     }
 
     /// How far the voltage may stand beyond each end of the band, with further shunts of that `power`.
     pub fn overshoot(&self, power: f64) -> [f64; 2] {
-        let feedback = self.resonance * (self.feedback + self.feedback_of(power));
+        let feedback = self.resonance * self.feedback_with(power);
         let [low, high] = self.motion.reach(self.loaded * self.widening());
         let [least, most] = (self.motion).exact_reach(self.loaded / (1.0 - feedback.min(RUNAWAY)));
         [low - least, most - high]
