@@ -5,7 +5,15 @@ State: open. Rank 3.
 - **Found by:** a model tester, with a generator of its own.
 - **How it showed:** With flexible plants at unity up to half power and then down to 0.95, four areas' sets left out 12 to 69% of their range of P at noon. All of it is curtailment.
 - **Cause:** A set uses [one straight stretch](../../docs/internals/curves.md#flexible-plants) of each Q(P) curve.
-- **Fix:** None. Taking the bend as an error at every witness would, by our estimate, take 1 MVA off each side of the worst set, and so leave out its plan.
-  It needs a gap for each edge, as Q(U) has. The tracer, the stored witnesses, `dispatch` and the outputs across the band must then all follow a bent curve. That was not built.
+- **Fix:** None. We tried the two ways that need no new proof, by restating the plants in the files. These are ranges of P in MW at noon, in generated areas of 600 buses:
+
+  | a set uses | radial | rings | weak feeders | why it fails |
+  | --- | --- | --- | --- | --- |
+  | The top stretch, as now | 56.1 | 55.0 | 16.6 | |
+  | The chord, with the bend as an error | 58.5 | 57.7 | 22.1 | The bends sum to 1.9 to 3.0 Mvar, about ten times what a set may miss by |
+  | The lower stretch | 56.3 | 57.1 | 22.7 | Every schedule would curtail 4.6 to 7.6 MW |
+
+  A device at the same bus could make up the bend exactly. That would pass the script, but only 15 to 29% of those plants have a battery beside them.
+  **Not built:** cells that each keep to one stretch, with the centre, the poles and a seam of witnesses at the knees. The network's proof would stand, but the tracer, the layout, the stored positions and the verifier's check of curves must change.
 - **Cost:** None. The set is safe, and `outer` holds the whole curve.
 - **Test:** Its script in `tests/bugs` is an expected failure.

@@ -1,6 +1,6 @@
 # fixed-export-refused
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, with its own generator.
 - **How it showed:** Four of 36 areas were refused at noon, though the worst stated errors seemed to take a branch that exports fixed generation to only 94 to 99% of its rating.
@@ -19,5 +19,5 @@ State: open. Rank 2.
 - **Cost:** A rating with a shortfall below it is judged twice.
 - **Test:** `fixed_generation_may_export_nearly_all_that_its_cable_carries` and `a_small_branch_leaves_no_room_for_the_losses_beside_it`, in `crates/summariser/tests/summaries/forecast_error.rs`.
   The build before the fix refused both of their areas.
-- **Reopened:** Model testers showed on `7cef2689` that the fix left a case. Its script of this name in `tests/bugs` is an expected failure.
-  [An appeal to the verifier](../appeals.md) certified that area up to 99.7%, but could take minutes on others, and was undone.
+- **Reopened:** Model testers showed on `7cef2689` that the fix left a case at 96%. [An appeal to the verifier](../appeals.md) now bounds a flow and its voltage together.
+  Its script in `tests/bugs` failed without that, and `last_resort.rs` in the summariser's tests has 99% and 100.1%. Where an appeal can't help, any limit may still be [too near](narrow-room-refused.md).

@@ -5,12 +5,14 @@ use num_complex::Complex32;
 
 use crate::failure::ROUNDING;
 use crate::peaks::highest_peak;
-use crate::physics::{Model, Prover, Unproven};
+use crate::physics::{Budget, Model, Prover, Unproven};
 use crate::polygon::dot;
 use crate::{ALLOWED_MISS, Failure, LANES};
 
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
+/// Of the appeals for one period's outputs, and for a day's.
+const APPEAL_VISITS: [usize; 2] = [5_000_000, 25_000_000];
 /// How often the band may be halved round a curve's knee.
 const MOST_HALVINGS: u8 = 6;
 /// How far single precision may move an output, as a share of its device's size.
@@ -49,6 +51,7 @@ pub struct Judge<'a> {
     may_err: bool,
     /// `None` if power flows are enough.
     model: Option<Result<Model<'a>, Unproven>>,
+    budget: Option<Budget>,
 }
 
 fn fail<T>(limit: String, shortfall_mw: f64) -> Result<T, Failure> {
@@ -70,7 +73,7 @@ fn check_curve(device: &Flexible, off: f64) -> Result<(), Failure> {
 impl<'a> Judge<'a> {
     /// In the first period, limits must hold within the stated forecast errors, by the proof that a summary has.
     pub fn new(day: &'a Day) -> Self {
-        Self::of_period(day, 0)
+        Self::of_period(day, 0).appealing(Some(Self::budget(1)))
     }
 
     /// The same in any period. After the first, the stores' energy is unknown, so ask only what it [carries](Self::carries).
@@ -97,7 +100,19 @@ impl<'a> Judge<'a> {
             figures,
             may_err,
             model: needs_proof.then(|| Model::new(day)),
+            budget: None,
         }
+    }
+
+    /// With a `budget`, it takes outputs that its proof leaves no room to the verifier.
+    pub fn appealing(self, budget: Option<Budget>) -> Self {
+        Self { budget, ..self }
+    }
+
+    /// For the outputs of so many periods.
+    pub fn budget(periods: usize) -> Budget {
+        let [each, most] = APPEAL_VISITS;
+        Budget::new(most.min(each * periods), each)
     }
 
     pub fn figures(&self) -> &Period {
@@ -316,10 +331,19 @@ impl<'a> Judge<'a> {
                 *output = narrow(given);
             }
         };
-        let mut prover = Prover::new(model.as_ref().map_err(Clone::clone)?);
+        let model = model.as_ref().map_err(Clone::clone)?;
+        let mut prover = Prover::new(model);
         let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
         let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
-        quick.or_else(thorough).map(|proof| proof.drifts)
+        let found = quick.or_else(thorough).or_else(|refusal| {
+            let (Some(budget), Unproven::Centre { .. }) = (&self.budget, &refusal) else {
+                return Err(refusal);
+            };
+            Prover::new(&model.as_last_resort(budget.clone()))
+                .prove_period((self.period, &figures), &mut outputs, (&[[0]], &[]))
+                .or(Err(refusal))
+        });
+        found.map(|proof| proof.drifts)
     }
 }
 

@@ -3,8 +3,9 @@
 //! Power flows can't stand in for that: no current is monotone in the loads' errors, or in the states of
 //! capacitors and regulators.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 
+use certificate::physics::Budget;
 use certificate::{ALLOWED_MISS, Failure, Judge};
 use grid::{Complex, Day};
 
@@ -20,6 +21,9 @@ pub struct Afresh<'a> {
     roomy_from: usize,
     /// The day at that one voltage: with no forecast error, and with the stated one.
     days: [OnceCell<Day>; 2],
+    /// The period whose proof failed last, and the budget for appeals once those have begun.
+    refused: Cell<Option<usize>>,
+    budget: OnceCell<Budget>,
 }
 
 impl<'a> Afresh<'a> {
@@ -30,6 +34,8 @@ impl<'a> Afresh<'a> {
             changes,
             roomy_from,
             days: Default::default(),
+            refused: Cell::new(None),
+            budget: OnceCell::new(),
         }
     }
 
@@ -53,7 +59,14 @@ impl<'a> Afresh<'a> {
         let Some(day) = day else { return Ok(()) };
         let mut figures = day.period(period);
         self.changes[period].deduct(&mut figures);
-        Judge::within(day, period, figures).carries(outputs)
+        let judge = Judge::within(day, period, figures).appealing(self.budget.get().cloned());
+        (judge.carries(outputs)).inspect_err(|_| self.refused.set(Some(period)))
+    }
+
+    /// Appeals are slow, so they begin only at a period that fails for want of a proof. Returns whether they do now.
+    pub fn begins_appeals(&self, period: usize) -> bool {
+        self.refused.get() == Some(period)
+            && self.budget.set(Judge::budget(self.day.periods)).is_ok()
     }
 
     /// About the room that mended outputs need for that.

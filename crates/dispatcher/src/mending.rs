@@ -88,7 +88,7 @@ impl Mending<'_> {
             target: lane.own_target(),
             room: None,
         };
-        let start = self.wishes.get(period).map_or(blend, <[_]>::to_vec);
+        let start = self.wishes.get(period).unwrap_or(&blend).to_vec();
         // A running area holds its first period to the whole band.
         let voltages = &[course.voltages[0], day.band[0], day.band[1]];
         let verdict = with_room(afresh, period, |room| {
@@ -98,6 +98,10 @@ impl Mending<'_> {
             Some(self.settle(period, (lane, &figures), flows))
         });
         let verdict = verdict.unwrap_or(Err(failure));
+        if verdict.is_err() && afresh.begins_appeals(period) {
+            lane.outputs = blend;
+            return self.carry(period, lane, flows);
+        }
         if verdict.is_err() && period > 0 && !day.stores.is_empty() {
             self.wish = self.wish_for(period, &mender, start);
         }

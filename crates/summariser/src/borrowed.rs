@@ -14,7 +14,7 @@ use crate::centres::{self, Known};
 use crate::interface::Interface;
 use crate::progress::Meter;
 use crate::reserves::SURE_SLACK;
-use crate::{Error, Progress, Settings, WarmStart, summarise};
+use crate::{Error, Progress, Run, Settings, WarmStart};
 
 /// The slack that a day seeks at the limits on the exchange, each tried until the set has it.
 const AIMS: [f64; 5] = [0.04, 0.012, 0.004, 0.0015, 0.0007];
@@ -22,7 +22,7 @@ const AIMS: [f64; 5] = [0.04, 0.012, 0.004, 0.0015, 0.0007];
 /// Outputs for the first period that make an exchange, or come as near as its set does.
 pub fn dispatch_for(day: &Day, exchange: Complex) -> Option<Dispatch> {
     let day = day.first_period();
-    let certified = certified(&day, &()).ok()?;
+    let certified = certified(bounder::checker(&day).ok()?, &()).ok()?;
     let setpoints = complete(certified.summary(), &[[exchange.re, exchange.im]])?;
     let Carried { outputs, ends, .. } = verify_while(&day, certified.evidence(), &setpoints);
     let middle = outputs.into_iter().next()?;
@@ -42,7 +42,8 @@ pub fn days_within_limits(checker: &Checker, meter: &Meter) -> Result<Vec<Vec<Kn
         Ok(()) => std::ops::ControlFlow::Continue(()),
         Err(_) => std::ops::ControlFlow::Break(()),
     };
-    let Ok(certified) = certified(&free, &pulse) else {
+    let own = bounder::checker(&free).map(|it| it.appealing(checker.model().budget()));
+    let Ok(Ok(certified)) = own.map(|it| certified(it, &pulse)) else {
         return meter.pulse().map(|()| Vec::new());
     };
     let plan = Vec::from_iter(certified.summary().periods.iter().map(|it| it.plan));
@@ -126,13 +127,13 @@ fn known(
     })
 }
 
-fn certified(day: &Day, progress: &dyn Progress) -> Result<Certified, Error> {
-    summarise(
-        day,
-        &Settings::default(),
+/// It has no last resort of its own, since a search may want many.
+fn certified<'a>(checker: Checker<'a>, progress: &'a dyn Progress) -> Result<Certified, Error> {
+    let (meter, warm) = (
+        Meter::new(progress, checker.day().periods),
         &mut WarmStart::default(),
-        progress,
-    )
+    );
+    Run::start(checker, meter.into(), warm)?.try_full(&Settings::default(), warm)
 }
 
 /// A set, cut down to each period's `limits`.

@@ -52,6 +52,15 @@ struct Stance {
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
+        match &self.first_refusal {
+            // The full summary may spend all of this run's budget.
+            Some(refusal) => self.appeal(refusal.clone(), Self::try_coarse),
+            None => self.settle(self.try_coarse(), Self::try_coarse),
+        }
+    }
+
+    /// By this run's bounds alone.
+    fn try_coarse(&self) -> Result<Certified, Error> {
         let plain = self.prove_coarse().or_else(|refusal| {
             let warm = &mut WarmStart::default();
             Self::all_firm(&self.checker, &self.meter, refusal, warm)?.prove_coarse()
@@ -62,7 +71,7 @@ impl Run<'_> {
     fn prove_coarse(&self) -> Result<Certified, Error> {
         // It has no poles, and without them only a baseline on the plan has the plan at no cost.
         if let Some(run) = self.without_classes() {
-            return run?.coarse();
+            return run?.try_coarse();
         }
         let day = self.day;
         let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();

@@ -23,6 +23,15 @@ impl Run<'_> {
         self.begin_full(settings, warm).finish()
     }
 
+    /// By this run's bounds alone.
+    pub(crate) fn try_full(
+        &self,
+        settings: &Settings,
+        warm: &mut WarmStart,
+    ) -> Result<Certified, Error> {
+        self.begin_full(settings, warm).prove()
+    }
+
     /// The quick first step of [`Self::full`], which moves `warm` on to this day.
     pub fn begin_full<'a>(&'a self, settings: &Settings, warm: &'a mut WarmStart) -> Pending<'a> {
         let mut frames = self.frames.clone();
@@ -47,15 +56,26 @@ impl Pending<'_> {
         self.open.len()
     }
 
-    pub fn finish(self) -> Result<Certified, Error> {
-        let (run, warm) = (self.run, self.warm);
+    pub fn finish(mut self) -> Result<Certified, Error> {
+        let (outcome, settings) = (self.prove(), self.settings);
+        // No later run may keep periods that only the check of this summary vouches for.
+        if self.run.first_refusal.is_some() {
+            *self.warm = WarmStart::default();
+        }
+        (self.run).settle(outcome, |it| {
+            it.try_full(&settings, &mut WarmStart::default())
+        })
+    }
+
+    fn prove(&mut self) -> Result<Certified, Error> {
+        let (run, warm) = (self.run, &mut *self.warm);
         run.meter.finish(run.day.periods - self.open.len())?;
         let job = Job {
             run,
             tolerance: self.settings.tolerance,
             frames: &self.frames,
             prices: &Default::default(),
-            levels: self.levels,
+            levels: self.levels.clone(),
             outlines: &warm.outlines,
             endings: &warm.endings,
         };
@@ -63,9 +83,9 @@ impl Pending<'_> {
             Ok(walked) => walked,
             Err(refusal) => {
                 return match Run::all_firm(&run.checker, &run.meter, refusal, warm) {
-                    Ok(firm) => firm.full(&self.settings, warm),
+                    Ok(firm) => firm.try_full(&self.settings, warm),
                     Err(refusal) => run.or_with_play(refusal, |played| {
-                        played.full(&self.settings, &mut WarmStart::default())
+                        played.try_full(&self.settings, &mut WarmStart::default())
                     }),
                 };
             }
@@ -85,7 +105,7 @@ impl Pending<'_> {
             .is_err_and(|it| *it == Rejected::Overdrawn)
             && let Some(run) = run.without_classes()
         {
-            return run?.full(&self.settings, &mut WarmStart::default());
+            return run?.try_full(&self.settings, &mut WarmStart::default());
         }
         Ok(certified?)
     }

@@ -24,6 +24,7 @@ mod hopeless;
 mod hub;
 mod interface;
 mod join;
+mod last_resort;
 mod layout;
 mod level;
 mod model;

@@ -85,5 +85,10 @@ pub fn prove(
             *output = Complex32::new(p, q);
         }
     };
-    (prover.prove(&checker.figures(period), &mut outputs, &[[0]], &[])).ok()
+    (prover.prove_period(
+        (period, &checker.figures(period)),
+        &mut outputs,
+        (&[[0]], &[]),
+    ))
+    .ok()
 }

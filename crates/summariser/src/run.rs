@@ -38,6 +38,8 @@ pub struct Run<'a> {
     pub(crate) levelling: Vec<Vec<f64>>,
     /// Each device's step between positions.
     pub(crate) steps: Vec<f32>,
+    /// Why the usual bounds gave it no start, if it is of last resort for that.
+    pub(crate) first_refusal: Option<Error>,
 }
 
 impl<'a> Run<'a> {
@@ -54,8 +56,17 @@ impl<'a> Run<'a> {
         warm: &mut WarmStart,
     ) -> Result<Self, Error> {
         let bounder = Bounder::new(day).map_err(Rejected::from)?;
-        let mut checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool);
+        let checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool.clone());
         let meter = Arc::new(Meter::new(progress, day.periods));
+        Self::start(checker, meter.clone(), warm)
+            .or_else(|refusal| Self::restart((day, spool, &meter), refusal, warm))
+    }
+
+    pub(crate) fn start(
+        mut checker: Checker<'a>,
+        meter: Arc<Meter<'a>>,
+        warm: &mut WarmStart,
+    ) -> Result<Self, Error> {
         let mut model = Model::new(&checker);
         firm::choose(&mut checker, &mut model, &meter, warm)?;
         let checker = Arc::new(checker);
@@ -87,6 +98,7 @@ impl<'a> Run<'a> {
             fleet: Fleet::default(),
             levelling: Vec::new(),
             steps: point::steps(day),
+            first_refusal: None,
         }))
     }
 
@@ -119,7 +131,8 @@ impl<'a> Run<'a> {
         if !firm::could_mend(refused, &refusal) {
             return Err(refusal);
         }
-        let mut checker = bounder::checker(refused.day())?.spooling_to(refused.spool().clone());
+        let checker = bounder::checker(refused.day())?.spooling_to(refused.spool().clone());
+        let mut checker = checker.appealing(refused.model().budget());
         let mut model = Model::new(&checker);
         firm::hold_all(&mut checker, &mut model);
         *warm = WarmStart::default();
@@ -204,6 +217,7 @@ impl<'a> Run<'a> {
             fleet,
             levelling: baseline.levelling,
             steps: point::steps(day),
+            first_refusal: None,
         })
     }
 

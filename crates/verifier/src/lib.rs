@@ -13,6 +13,8 @@
 //! It makes no choice that a prover could make otherwise, so evidence need hold only the claim. It may gain
 //! ways to confirm a claim, but must never lose one: archives depend on that.
 
+mod appeal;
+mod budget;
 mod claim;
 mod devices;
 mod energy;
@@ -29,6 +31,8 @@ mod skeleton;
 use grid::Period;
 use summary::columns::Layout;
 
+pub use appeal::Appeal;
+pub use budget::Budget;
 pub use claim::{Cells, Claim, Witness};
 use energy::{Energy, Role};
 use network::Network;
@@ -53,6 +57,7 @@ pub struct Verifier<'a> {
     layout: Layout,
     network: Network,
     energy: Energy<'a>,
+    budget: Budget,
 }
 
 impl<'a> Verifier<'a> {
@@ -75,7 +80,13 @@ impl<'a> Verifier<'a> {
             network: Network::new(day)?,
             claim,
             layout,
+            budget: Budget::default(),
         })
+    }
+
+    /// It then gives up once its periods have spent that.
+    pub fn within(self, budget: Budget) -> Self {
+        Self { budget, ..self }
     }
 
     /// Confirms one period of the day. Gives the most that dead bands move its exchange by, in MVA.
@@ -84,7 +95,8 @@ impl<'a> Verifier<'a> {
     }
 
     fn confirm(&self, index: usize, cells: &Cells) -> Result<f64, Cause> {
-        let (day, skeleton) = (self.claim.day, Skeleton::new(cells)?);
+        let (day, mut skeleton) = (self.claim.day, Skeleton::new(cells)?);
+        skeleton.budget = self.budget.clone();
         let period = (index, &day.period(index));
         let witnesses = self.fit(period, cells, &skeleton)?;
         let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();

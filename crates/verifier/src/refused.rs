@@ -31,6 +31,8 @@ pub enum Cause {
     Limit(String),
     #[error("{0}")]
     Facets(&'static str),
+    #[error("its proof would take too long")]
+    TooCostly,
 }
 
 /// Why one try didn't confirm a period, and which edges the next might halve.

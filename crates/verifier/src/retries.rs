@@ -60,7 +60,7 @@ fn follow<T>(
         spent += parts;
         let is_stuck = edges.is_empty() || halvings >= patience;
         match effort {
-            _ if spent >= most => return Err(cause),
+            _ if spent >= most || cause == Cause::TooCostly => return Err(cause),
             Effort::Usual if is_stuck || !has_knees => effort = Effort::Utmost,
             _ if has_knees && is_stuck => (parts, halvings) = (2 * parts, 0),
             _ => {

@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Cause, Cells};
+use crate::{Budget, Cause, Cells};
 
 /// Usually, and where whole stars are halved. A false claim soon has that many.
 const MOST_CELLS: [usize; 2] = [50_000, 3_000];
+/// What a term's sweeps cost at each bus, and what one face of a cell does, in a [`Budget`]'s visits.
+const SWEEP_VISITS: usize = 8;
+const FACE_VISITS: usize = 16;
 
 /// A *star* is the witnesses of all cells that have some vertex or edge. Only their blends give its term any weight.
 pub type Star = BTreeSet<usize>;
@@ -25,6 +28,7 @@ pub struct Skeleton {
     pub weights: Vec<BTreeMap<usize, f64>>,
     /// Whether errors are followed outwards from each limit that fails, and a witness that fails has its edges blamed.
     pub is_last_resort: bool,
+    pub budget: Budget,
     /// Each edge that was halved, in turn, with its middle.
     halved: Vec<([usize; 2], usize)>,
 }
@@ -53,7 +57,6 @@ impl Skeleton {
     }
 
     /// One witness, with nothing round it.
-    #[cfg(test)]
     pub fn lone() -> Self {
         let mut skeleton = Self {
             weights: vec![[(0, 1.0)].into()],
@@ -78,6 +81,18 @@ impl Skeleton {
         }
         self.join(cells);
         Some(())
+    }
+
+    /// Takes about one proof's work from the budget, in a network of that `size`.
+    pub fn charge(&self, size: usize) -> Result<(), Cause> {
+        let stars = self.vertices.values().chain(self.edges.values());
+        let faces = self.cells.iter().map(|it| FACE_VISITS << it.len());
+        (self.budget).afford(
+            stars
+                .map(|it| (it.len() + SWEEP_VISITS) * size)
+                .chain(faces)
+                .sum(),
+        )
     }
 
     /// The edges to blame for the witnesses that fail. Their own terms take their gains over their stars, which halving shrinks.

@@ -1,7 +1,8 @@
 """An area gets a set if its plan keeps every limit under its stated errors.
 
 A feeder's 42 branches are in turn mostly resistance and mostly reactance. With the load at its end 8% off the worst way,
-and the interface at its lowest, that bus keeps its lower limit by 0.0003 pu. With `--control` it does by 0.005 pu.
+and the interface at its lowest, that bus keeps its lower limit by 0.0003 pu. Two such feeders make a ring.
+With `--control` there is one, of half the impedance.
 """
 
 import numpy as np
@@ -9,7 +10,8 @@ from harness import CONTROL, TOP, Stuck, main
 from harness.networks import battery, town
 from harness.summaries import summarize
 
-ROOM_PU = 0.005 if CONTROL else 0.0003
+ROOM_PU = 0.0003
+FEEDERS = [[*range(1, 44)], [1, *range(44, 85), 43]][: 1 if CONTROL else 2]
 IMPEDANCES, LOAD, ERROR = [0.0015 + 0.0003j, 0.0003 + 0.0015j] * 21, 1 + 0.3j, 0.08
 
 
@@ -20,8 +22,14 @@ def check():
     settings = {"interface_voltage_pu": [0.99, 1.01], "forecast_error.load": ERROR}
     area = town([], settings, periods=1) | dict(
         base=1.0,
-        buses=[[0.0, 0.0, 0.9, 1.1]] * 42 + [[0.0, 0.0, float(abs(voltages).min()) - ROOM_PU, 1.1]],
-        branches=[[n, n + 1, z.real, z.imag, 0, 0, 0, 0] for n, z in enumerate(IMPEDANCES, 1)],
+        buses=[[0.0, 0.0, 0.9, 1.1]] * 42
+        + [[0.0, 0.0, float(abs(voltages).min()) - ROOM_PU, 1.1]]
+        + [[0.0, 0.0, 0.9, 1.1]] * 41 * (len(FEEDERS) - 1),
+        branches=[
+            [*buses[n : n + 2], z.real * len(FEEDERS), z.imag * len(FEEDERS), 0, 0, 0, 0]
+            for buses in FEEDERS
+            for n, z in enumerate(IMPEDANCES)
+        ],
         devices=[
             dict(id="village", bus=43, kind="load", p_mw=LOAD.real, q_mvar=LOAD.imag),
             battery("store", 1, 1, 1, 4),

@@ -1,6 +1,6 @@
 """A stiff feeder, far from every limit, has a fixed solar park on IEEE 1547's Q(U) curve, and a battery.
 
-The curve's knee lies inside the band. The battery has about twice the Q that it takes to hold one exchange across
+The curve's knee lies inside the band. The battery has 1.6 times the Q that it takes to hold one exchange across
 the band, which pandapower confirms. The area is refused all the same. The control's curve has the same
 swing across the band, with no knee in it.
 """
@@ -10,7 +10,7 @@ from harness.replay import Refused, battery, flow, imported, pp
 from harness.script import CONTROL, Stuck, main
 from pandapower.control import Characteristic, CharacteristicControl
 
-MOST_Q = 0.3
+MOST_Q = 0.2
 
 
 def check():

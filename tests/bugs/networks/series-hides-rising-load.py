@@ -1,6 +1,6 @@
 """A capacitor behind a regulator is given as a constant-impedance load, whose Q is a ConstControl series.
 
-Such a load must be refused, since it widens the regulator's steps. The check reads only the sign of `q_mvar`, which
+Such a load widens the regulator's steps, so it must be allowed for or refused. The check reads only the sign of `q_mvar`, which
 `import` moves into the profile. The taps then hunt past a voltage limit. The control has no series, and is refused.
 """
 

@@ -3,7 +3,7 @@
 use std::iter::zip;
 
 use certificate::exact::along;
-use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32s, Simd};
 use grid::narrow;
 
 use super::Search;

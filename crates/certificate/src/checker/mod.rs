@@ -16,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 
 use grid::Day;
 use summary::Digest;
+use verifier::Budget;
 
 use crate::energy::Gains;
 use crate::evidence::Page;
@@ -113,6 +114,14 @@ impl<'a> Checker<'a> {
     /// Sends each period's evidence there as soon as it is proved.
     pub fn spooling_to(self, spool: Spool) -> Self {
         Self { spool, ..self }
+    }
+
+    /// With a `budget`, its provers use a model of [last resort](Model::as_last_resort).
+    pub fn appealing(mut self, budget: Option<Budget>) -> Self {
+        if let Some(budget) = budget {
+            self.model = self.model.as_last_resort(budget);
+        }
+        self
     }
 
     pub fn spool(&self) -> &Spool {

@@ -103,8 +103,9 @@ impl<'a> Stage<'a> {
         if !prover.is_for(&self.checker.model) {
             return Err(Rejected::Foreign("prover"));
         }
-        self.prove_by(draft, |figures, outputs, (faces, poles)| {
-            prover.prove(figures, outputs, faces, poles)
+        let period = self.period;
+        self.prove_by(draft, |figures, outputs, cells| {
+            prover.prove_period((period, figures), outputs, cells)
         })
     }
 

@@ -156,7 +156,10 @@ impl Enclosure {
             self.tops.push(follower.found.top);
             match group.checked_sub(batches) {
                 None => {
-                    dispatch!(simd => judge.vertices(simd, (scene, tube), follower, group))
+                    dispatch!(simd => judge.vertices(simd, (scene, tube), follower, group));
+                    if model.is_last_resort() && period.has_ramps() {
+                        self.tops[group] = follower.peaks((scene, tube), &self.terms, group)?;
+                    }
                 }
                 Some(index) => {
                     dispatch!(simd => judge.edges(simd, (skeleton, tube), follower, index))

@@ -16,6 +16,7 @@
 //! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
 //! gets the same bits. `reference` mirrors it in plain `f64` for the tests. Start with the `verifier` crate.
 
+mod appeal;
 mod deviations;
 mod enclosure;
 mod error;
@@ -36,6 +37,7 @@ mod tube;
 use grid::{Period, narrow, widen};
 use num_complex::Complex32;
 
+pub use appeal::budget;
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
 pub(crate) use lanes::prefetch;
@@ -46,6 +48,7 @@ pub use room::Room;
 pub use skeleton::CENTRE;
 use skeleton::Skeleton;
 pub use states::Outputs;
+pub use verifier::Budget;
 
 /// The pulls that every witness gets in turn, for as long as no tube holds their blends.
 const LEAST_PULLS: [f64; 9] = [0.0, 0.04, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
@@ -62,6 +65,8 @@ pub struct Prover<'a> {
     space: Enclosure,
     /// Whether that holds a proof whose room hasn't been asked for.
     has_room: bool,
+    /// What every witness in it has been pulled by already.
+    least_pull: f64,
     /// The model in full and its own space, once [`Self::confirm`] has needed them.
     in_full: Option<Box<(Model<'a>, Enclosure)>>,
 }
@@ -72,6 +77,7 @@ impl<'a> Prover<'a> {
             model,
             space: Enclosure::default(),
             has_room: false,
+            least_pull: 0.0,
             in_full: None,
         }
     }
@@ -101,6 +107,7 @@ impl<'a> Prover<'a> {
         };
         self.has_room = false;
         for pull in LEAST_PULLS {
+            self.least_pull = pull;
             if let Some(proof) = attempt(&mut self.space, claim, outputs, &|_| pull)? {
                 self.has_room = model.day.forecast_error != Default::default();
                 let again = self.prove_halfway(claim, outputs, &proof, pull);
@@ -188,19 +195,7 @@ fn attempt(
     outputs: Outputs,
     pull: &dyn Fn(usize) -> f64,
 ) -> Result<Option<Proof>, Unproven> {
-    let mut central = Vec::new();
-    let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
-        let slot = claim.skeleton.vertices[place];
-        outputs(slot, end, own);
-        if let pull @ f64::MIN_POSITIVE.. = pull(slot) {
-            central.resize(own.len(), Complex32::ZERO);
-            outputs(CENTRE, end, &mut central);
-            for (own, &central) in own.iter_mut().zip(&central) {
-                *own = narrow(widen(*own) * (1.0 - pull) + widen(central) * pull);
-            }
-        }
-    };
-    if space.find(claim, &mut pulled)?.is_none() {
+    if !enclose(space, claim, outputs, pull)? {
         return Ok(None);
     }
     let (odds, exchanges) = (
@@ -213,4 +208,26 @@ fn attempt(
         &exchanges,
         &odds,
     )))
+}
+
+/// Whether a tube holds those blends.
+fn enclose(
+    space: &mut Enclosure,
+    claim: Claim,
+    outputs: Outputs,
+    pull: &dyn Fn(usize) -> f64,
+) -> Result<bool, Unproven> {
+    let mut central = Vec::new();
+    let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
+        let slot = claim.skeleton.vertices[place];
+        outputs(slot, end, own);
+        if let pull @ f64::MIN_POSITIVE.. = pull(slot) {
+            central.resize(own.len(), Complex32::ZERO);
+            outputs(CENTRE, end, &mut central);
+            for (own, &central) in own.iter_mut().zip(&central) {
+                *own = narrow(widen(*own) * (1.0 - pull) + widen(central) * pull);
+            }
+        }
+    };
+    Ok(space.find(claim, &mut pulled)?.is_some())
 }

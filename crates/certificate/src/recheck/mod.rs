@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use grid::Day;
 use summary::{Encoded, Summary};
+use verifier::Budget;
 
 use crate::{Certified, Evidence, Rejected};
 pub use first::is_first_provers;
@@ -40,6 +41,32 @@ pub fn check_by(
     evidence: Evidence,
     progress: &(dyn Fn(usize) + Sync),
 ) -> Result<Certified, Rejected> {
+    confirm(
+        (method, Budget::default()),
+        day,
+        summary,
+        evidence,
+        progress,
+    )
+}
+
+/// [`check`] for a summariser, which can't wait long for the verifier.
+pub fn check_within(
+    day: &Day,
+    summary: Summary,
+    evidence: Evidence,
+) -> Result<Certified, Rejected> {
+    let budget = crate::physics::budget(day);
+    confirm((Method::Quickest, budget), day, summary, evidence, &|_| ())
+}
+
+fn confirm(
+    (method, budget): (Method, Budget),
+    day: &Day,
+    summary: Summary,
+    evidence: Evidence,
+    progress: &(dyn Fn(usize) + Sync),
+) -> Result<Certified, Rejected> {
     let record = Record::new(day, &summary, &evidence)?;
     let most_chosen = record.check_plans()?;
     let count = AtomicUsize::new(0);
@@ -47,7 +74,7 @@ pub fn check_by(
     let doubted = (method == Method::Quickest).then(|| quick::doubted(&record, &advance));
     let doubted = (doubted.flatten()).unwrap_or_else(|| Vec::from_iter(0..day.periods));
     count.store(day.periods - doubted.len(), Relaxed);
-    plain::confirm(&record, &doubted, most_chosen, &advance)?;
+    plain::confirm(&record, &doubted, most_chosen, budget, &advance)?;
     // Last, so that a claim which is false is refused for that.
     let encoded = Encoded::new(&summary);
     if evidence.summary != encoded.digest() {

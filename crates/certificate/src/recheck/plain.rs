@@ -3,7 +3,7 @@
 use grid::{Complex, widen};
 use num_complex::Complex32;
 use rayon::prelude::*;
-use verifier::{Cause, Cells, Claim, Refused, Verifier};
+use verifier::{Budget, Cause, Cells, Claim, Refused, Verifier};
 
 use super::record::{CHANGED, Record, Sheet, TOO_TOLERANT};
 use crate::physics::{CENTRE, Unproven};
@@ -20,6 +20,7 @@ pub fn confirm(
     record: &Record,
     periods: &[usize],
     most_chosen: f64,
+    budget: Budget,
     advance: &(dyn Fn() + Sync),
 ) -> Result<(), Rejected> {
     if periods.is_empty() {
@@ -34,7 +35,7 @@ pub fn confirm(
             .ok_or(Rejected::period(period, CHANGED))
     })?;
     let claim = claim(record);
-    let verifier = Verifier::new(&claim)?;
+    let verifier = Verifier::new(&claim)?.within(budget);
     each(periods, |period| {
         let play = verifier.period(period, &cells(record, period, &record.sheet(period)?))?;
         let claimed = record.summary.periods[period].tolerance_mva;

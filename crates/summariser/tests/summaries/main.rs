@@ -15,6 +15,7 @@ mod forecast_error;
 mod hard_cases;
 mod interface;
 mod judge;
+mod last_resort;
 mod lattice;
 mod machines;
 mod mending;

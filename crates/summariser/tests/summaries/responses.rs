@@ -56,6 +56,26 @@ fn the_verifier_confirms_witnesses_that_were_pulled_past_a_knee() {
     }
 }
 
+#[test]
+fn the_stated_error_counts_little_of_what_a_response_gives_at_other_voltages() {
+    let rules = [
+        "1.2,0.3,,,1,,,",
+        "1.2,0.3,,,,1,,",
+        "-1,0,,,,,0.96:-0.44 0.98:0 1.04:0 1.05:0.44,",
+        "-1,0,,,,,,1.04:-1 1.05:0",
+    ];
+    for rule in rules {
+        let mut files = crate::feeder::files(&[]);
+        let header = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,const_z_p,const_i_p,q_of_u,p_of_u";
+        files.devices =
+            Some(format!("{header}\na,2,load,{rule}\nb,2,battery,0.3,0.3,10,0.5,,,,\n").into());
+        let certified = full(&crate::feeder::day_of(&files).first_period()).unwrap();
+        let period = &certified.summary().periods[0];
+        let share = period.error_mva / slice(period, &[1.0]).diameter();
+        assert!(share < 0.1, "{rule}: {share}");
+    }
+}
+
 /// The area of a set near noon, with every other solar plant on IEEE 1547's Q(U) or else at no Q.
 fn area_with_curves(kind: AreaKind, has_curves: bool) -> f64 {
     let mut files = AreaSpec::of_kind(kind, 1, 600).files(96);

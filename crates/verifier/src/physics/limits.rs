@@ -109,6 +109,7 @@ impl<'a> Blends<'a> {
         effects: &ByTerm<Effect>,
         sharper: Option<&Outwards>,
     ) -> Result<(), Setback> {
+        let sharper = || sharper.filter(|_| !self.skeleton.budget.is_spent());
         let voltages = watched
             .voltages
             .iter()
@@ -117,7 +118,7 @@ impl<'a> Blends<'a> {
                 let mut added = effects.map(|it| outwards(side, it.voltages[place]));
                 let limit = [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side];
                 let verdict = self.keeps_voltage(bus, side, &added).or_else(|edges| {
-                    let (sharper, sign) = (sharper.ok_or(edges)?, outwards(side, 1.0.into()));
+                    let (sharper, sign) = (sharper().ok_or(edges)?, outwards(side, 1.0.into()));
                     for (&k, errors) in &mut added.errors {
                         for (kind, own) in errors.iter_mut().enumerate() {
                             *own = own.meet(sharper.bound((k, kind), bus, (Disc::ZERO, sign)));
@@ -131,7 +132,7 @@ impl<'a> Blends<'a> {
             let y = effects.map(|it| it.ratings[place]);
             let keeps = |y: &ByTerm<_>| {
                 self.keeps_current(rating, y, None)
-                    .or_else(|edges| self.keeps_current(rating, y, Some(sharper.ok_or(edges)?)))
+                    .or_else(|edges| self.keeps_current(rating, y, Some(sharper().ok_or(edges)?)))
             };
             let verdict = keeps(&y).or_else(|edges| {
                 let outcomes = self.outcomes(rating, &y).ok_or(edges)?;

@@ -96,6 +96,7 @@ impl<'a> Blends<'a> {
                 "an injection in a mesh follows its voltage",
             ));
         }
+        skeleton.charge(network.len())?;
         let (states, misfits) = (BTreeMap::new(), vec![[0.0; 2]; network.len()]);
         let mut blends = Self {
             day,

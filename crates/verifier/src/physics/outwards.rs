@@ -74,6 +74,7 @@ impl<'a> Outwards<'a> {
                 deviations,
             },
         ) = (self.blends.network, self.errors(k));
+        self.blends.skeleton.budget.spend(network.len());
         let (term, y) = (&terms[kind], &deviations[kind]);
 
         // Its w is a sum of steps, from the first bus above it that no plain branch feeds.

@@ -191,9 +191,30 @@ impl Follower {
                 &mut self.sweeper.responses,
                 group >= scene.witnesses.batches(),
             );
-            dispatch!(simd => responses.find_gaps(simd, (scene, tube), terms.witnesses(group), of_edges));
+            dispatch!(simd => responses.find_gaps(simd, (scene, tube), terms.witnesses(group), (of_edges, false)));
         }
         self.sweep_group((scene, tube), terms, group, is_thorough)
+    }
+
+    /// After [`Self::follow`] for some vertices: discs that hold what they add at the interface anywhere in the band. A knee
+    /// near an end of it needs as large a term as one in the middle, but its gap never comes to that.
+    pub fn peaks(&mut self, within: (Scene, &Tube), terms: &Terms, group: usize) -> Option<Discs> {
+        let (mut found, responses) = (self.found.top, &mut self.sweeper.responses);
+        dispatch!(simd => responses.find_gaps(simd, within, terms.witnesses(group), (false, true)));
+        self.sweep_group(within, terms, group, true)?;
+        let with_peaks = self.found.top;
+        // The rest of the term has the weight τ, so it may be missing.
+        self.sweeper.responses.leave_out_gaps();
+        self.sweep_group(within, terms, group, true)?;
+        for lane in 0..LANES {
+            let ((centre, radius), rest) = (with_peaks.lane(lane), self.found.top.lane(lane));
+            let radius = (radius + rest.0.l1_norm() + rest.1) * within.0.model.round_up();
+            if radius < found.radius.0[lane] {
+                found.centre.set_lane(lane, centre);
+                found.radius.0[lane] = radius;
+            }
+        }
+        Some(found)
     }
 
     /// Narrower [`Self::strays`]. Many edges' gaps come to far more than any blend's, so this takes those as a whole.

@@ -21,6 +21,9 @@ const BLUR: f32 = 8.0 * UNIT as f32;
 /// of this much could make it. A larger one brings enough of the spokes' gaps with it.
 const SMALL_PULL: f32 = 0.2;
 
+/// The verifier comes near a peak only by halving the band, so that gets this share of its length more.
+const SPARE_PEAK: f32 = 0.03;
+
 /// Lists are in the order of the period's responses.
 #[derive(Clone, Debug, Default)]
 pub struct Responses {
@@ -31,14 +34,15 @@ pub struct Responses {
 }
 
 impl Responses {
-    /// Each lane's term has two `witnesses`, which are the same unless it is an edge's.
+    /// Each lane's term has two `witnesses`, which are the same unless it is an edge's. With `as_peaks`, a vertex gets
+    /// the most of its gap anywhere in the band, which has no weight τ.
     #[inline(always)]
     pub fn find_gaps<S: Simd>(
         &mut self,
         simd: S,
         (scene, tube): (Scene, &Tube),
         witnesses: [[usize; 2]; LANES],
-        of_edges: bool,
+        (of_edges, as_peaks): (bool, bool),
     ) {
         self.gaps.clear();
         let responses = &scene.witnesses.responses;
@@ -83,7 +87,12 @@ impl Responses {
                     (top, narrow(slope), -lower + top),
                 ] {
                     let straddles = hull[0].simd_lt(knee) & hull[1].simd_gt(knee);
-                    let own = straddles.select(weighted * width / depth.max(width), zero.re);
+                    let mut own = straddles.select(weighted * width / depth.max(width), zero.re);
+                    if as_peaks {
+                        let [below, above] = [-a.min(b) + knee, a.max(b) - knee];
+                        let peak = (below + blur).max(0.0) * (above + blur).max(0.0) / length;
+                        own = own.min(fused(length, SPARE_PEAK, peak));
+                    }
                     low =
                         add_multiple(own, Complex32::new(bend.re.min(0.0), bend.im.min(0.0)), low);
                     high = add_multiple(

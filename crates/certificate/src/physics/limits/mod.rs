@@ -28,6 +28,9 @@ pub use pull::Quadratics;
 
 /// A witness is near a rating if its g is above this.
 const NEAR: f32 = -0.2;
+/// The range of the misses that [`Judge::waive`] goes by.
+const LEAST_WAIVED: f32 = 1e-3;
+const MOST_WAIVED: f32 = 0.25;
 
 /// The limits that are judged.
 #[derive(Clone, Copy, Debug)]
@@ -323,6 +326,25 @@ impl Judge {
             }
             [most[0].reduce_max(), most[1].reduce_max()]
         })
+    }
+
+    /// Moves each limit that the centre misses, until it has that share of the miss as `room`. This proves nothing of
+    /// those limits. `None` if it misses one by too much for any bound.
+    pub fn waive(&mut self, room: f32) -> Option<()> {
+        for limit in 0..self.limits() {
+            let excesses = self.excesses[limit * self.batches..][..self.batches].as_flattened_mut();
+            if excesses[CENTRE] < 0.0 {
+                continue;
+            }
+            let miss = Some(excesses[CENTRE]).filter(|&it| it < MOST_WAIVED)?;
+            let by = miss + room * miss.max(LEAST_WAIVED);
+            excesses.iter_mut().for_each(|it| *it -= by);
+            let pairs = self.failing[limit].iter_mut().map(|it| &mut it.1);
+            pairs
+                .chain(&mut self.highest[limit])
+                .for_each(|it| *it -= 2.0 * by);
+        }
+        Some(())
     }
 
     /// The parts of the quadratics that may call for a pull. Fails with the limit that the centre is

@@ -30,8 +30,10 @@ use std::sync::Arc;
 
 use grid::lanes::C32s;
 use grid::{Complex, Day, narrow};
+use verifier::Budget;
 use num_complex::Complex32;
 
+use super::appeal::Appeals;
 use super::error::Unproven;
 use super::lanes::{FORMULA_ROUNDING, LANES, UNIT};
 use crate::Last;
@@ -65,6 +67,8 @@ const MOST_ROUNDING: f32 = 0.1;
 pub struct Model<'a> {
     pub(super) day: &'a Day,
     pub(super) tables: Arc<Tables>,
+    /// Only a model of last resort has one.
+    pub(super) appeal: Option<Arc<Appeals>>,
 }
 
 impl Deref for Model<'_> {
@@ -122,13 +126,38 @@ impl<'a> Model<'a> {
         static LAST: Last<[u8; 32], Tables> = Last::empty();
         // Nothing that the digest leaves out may go into them.
         let tables = LAST.or_build(day.lasting_digest(), || Self::build(&day.lasting(), true))?;
-        Ok(Self { day, tables })
+        Ok(Self {
+            day,
+            tables,
+            appeal: None,
+        })
+    }
+
+    /// The same with sharper and far slower bounds, for what would otherwise be refused.
+    pub fn as_last_resort(&self, budget: Budget) -> Self {
+        Self {
+            appeal: Some(Appeals::new(self.day, budget).into()),
+            ..self.clone()
+        }
+    }
+
+    /// That of its appeals, if it is of last resort.
+    pub fn budget(&self) -> Option<Budget> {
+        self.appeal.as_ref().map(|it| it.budget.clone())
+    }
+
+    pub(super) fn is_last_resort(&self) -> bool {
+        self.appeal.is_some()
     }
 
     /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
     pub(super) fn in_full(&self) -> Result<Self, Unproven> {
         let (day, tables) = (self.day, Self::build(self.day, false)?);
-        Ok(Self { day, tables })
+        Ok(Self {
+            day,
+            tables,
+            appeal: None,
+        })
     }
 
     fn build(day: &Day, has_laterals: bool) -> Result<Arc<Tables>, Unproven> {
