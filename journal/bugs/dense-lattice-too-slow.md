@@ -8,5 +8,7 @@ State: open. Rank 2.
 - **Fix:** In part. An order of least fill now meets the limit at 3,000 buses, and saves a third of the tracer's products: [cliffs](../cliffs.md). A day at 682 loops went from 19 s to about 11. The prover now orders by least fill too. [What is left](../mesh-tail.md#what-is-left) still takes minutes.
 - **Cost:** A lattice that was refused at once now takes minutes. On one busy core, four of 2,526 to 2,974 buses and 2,039 to 2,405 loops each got a full summary of 96 periods in 116 to 196 CPU s.
   Two coarse ones took 33 and 38. That is within a cycle, but late for input that comes just before a gate. A larger lattice is refused as it is read.
+- **Tried:** A refusal by size. No limit will do, since 0.4.0 certifies the lattice of 2,405 loops in 80 CPU s, well within a cycle. We then drilled that lattice, on a machine with three times too much load.
+  Its first full summary came after six minutes. New weather 60 s before a gate left it on its fallback for that cycle, and every promise held. So its results are true, but late, and only speed can mend that.
 - **Test:** `dense_streets.rs` in the summariser has a safe set at 1,521 loops, that refusal, and an expected failure: four times the buses take eleven times the counted work.
   `bench/other_grids.py OUT --kinds lattice --least 2000 --areas 8` writes the areas above.
