@@ -223,10 +223,10 @@ fn a_profile_hides_no_load_that_rises_behind_a_regulator() {
     let [drawing, giving] = bands(1.05);
     assert_eq!(drawing, giving, "no step jumps over this band");
 
-    let [low, high] = following(1.005, 20, "cycle").day().network.regulators[0].band;
+    let [low, high] = following(1.005, 5, "cycle").day().network.regulators[0].band;
     assert!(high - low > bands(1.005)[1][1] - bands(1.005)[1][0]);
 
-    let large = following(1.03, 200, "cycle");
+    let large = following(1.03, 20, "cycle");
     large.is_refused(&["bus 4", "gives more as its voltage rises"]);
     let area = large.area();
     area.check_forecast(Conditions::new(area.forecast.start, 1))

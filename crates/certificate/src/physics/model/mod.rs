@@ -30,8 +30,8 @@ use std::sync::Arc;
 
 use grid::lanes::C32s;
 use grid::{Complex, Day, narrow};
-use verifier::Budget;
 use num_complex::Complex32;
+use verifier::Budget;
 
 use super::appeal::Appeals;
 use super::error::Unproven;
