@@ -1,10 +1,10 @@
 # second-converter-ignored
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester's control for [tripped-converter-holds-voltage](tripped-converter-holds-voltage.md).
-- **How it showed:** A becalmed farm with two DC lines is called unsecured against either's trip, though the other could hold it.
-- **Cause:** An island with no responding generator has no power flow once it loses any DC line.
-- **Fix:** None. Releasing only the tripped line's bus, and moving the balance to another's, is untried.
+- **How it showed:** A becalmed farm with two DC lines was called unsecured against either's trip, though the other could hold it.
+- **Cause:** An island with no responding generator had no power flow once it lost any DC line.
+- **Fix:** A tripped line lets go of its bus, and the first that is left takes the balance. Those that are left must keep their ranges of Q, after any trip. Nothing had checked that.
 - **Cost:** None.
-- **Test:** Its script, an expected failure.
+- **Test:** `a_becalmed_farm_outlasts_one_of_two_dc_lines_only_if_the_other_can_hold_it`, and its script, which was an expected failure.

@@ -34,11 +34,13 @@ pub fn solve(
         for (bus, power) in &trial.drawn {
             x[*bus] += power;
         }
+        let converters_last = point.converters_last(trial, |bus| x[bus].im);
         for (mismatch, _) in x.iter_mut().zip(&equations.is_held).filter(|it| *it.1) {
             mismatch.im = 0.0;
         }
         let size = x.iter().map(Complex::norm_sqr).sum::<f64>().sqrt();
         if size <= TOLERANCE_MVA {
+            converters_last.then_some(())?;
             let changes = voltages.iter().zip(&point.voltages);
             return Some((
                 changes.map(|(new, old)| new / old - 1.0).collect(),
@@ -81,7 +83,7 @@ fn equations(point: &Point, trial: &Trial) -> Equations {
         it.is_held[bus] = false;
     }
     it.weights.fill(0.0);
-    if let Some(bus) = point.converter {
+    if let Some(bus) = point.balancing_converter(outage) {
         it.weights[bus] = 1.0;
     }
     for (row, unit) in point.units.iter().enumerate() {

@@ -24,8 +24,21 @@ pub struct Point<'a> {
     /// How many generators hold each bus's voltage, and how many have a weight.
     holders: Vec<usize>,
     responders: usize,
-    /// If none has, the bus of a DC line's end, which then takes up a slight imbalance.
-    pub(super) converter: Option<usize>,
+    /// If none has, the DC lines' ends. The first that is left takes up a slight imbalance.
+    converters: Vec<Converter>,
+}
+
+struct Converter {
+    row: usize,
+    bus: usize,
+    /// How far its Q may fall and rise, in Mvar.
+    room: [f64; 2],
+}
+
+impl Converter {
+    fn holds(&self, bus: usize) -> bool {
+        self.bus == bus && self.room[0] < self.room[1]
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -94,12 +107,17 @@ impl<'a> Point<'a> {
             .filter(|(row, it)| {
                 !has_responder && it.in_service && !outlook.dc_lines_out.contains(row)
             })
-            .flat_map(|(_, it)| it.buses.into_iter().zip(it.q_ranges))
-            .filter_map(|(bus, mvar)| Some((grid.numbers[bus]?, mvar)));
-        let mut converter = None;
-        for (bus, [least, most]) in ends.filter(|it| topology.is_live[it.0]) {
-            weights[*converter.get_or_insert(bus)] = 1.0;
-            holders[bus] += usize::from(most > least);
+            .flat_map(|(row, it)| {
+                [0, 1].map(|end| {
+                    let bus = grid.numbers[it.buses[end]].filter(|bus| topology.is_live[*bus])?;
+                    let room = it.q_ranges[end].map(|mvar| mvar + state.dc_flows[row][end].im);
+                    Some(Converter { row, bus, room })
+                })
+            });
+        let converters = Vec::from_iter(ends.flatten());
+        for it in &converters {
+            weights[converters[0].bus] = 1.0;
+            holders[it.bus] += usize::from(it.holds(it.bus));
         }
         let mut voltages = vec![Complex::ONE; size];
         for (bus, voltage) in grid.numbers.iter().zip(&state.voltages) {
@@ -127,13 +145,46 @@ impl<'a> Point<'a> {
             voltages,
             equations,
             holders,
-            converter,
+            converters,
         }
     }
 
-    /// Whether anything on the island can give this response. One that rests on DC lines needs them all.
+    /// Only Newton's method knows what they can do.
+    pub(super) fn rests_on_converters(&self) -> bool {
+        !self.converters.is_empty()
+    }
+
+    fn converters_after(&self, outage: &Outage) -> impl Iterator<Item = &Converter> + Clone {
+        let is_left = |it: &&Converter| !outage.dc_lines.contains(&it.row) && !outage.loses(it.bus);
+        self.converters.iter().filter(is_left)
+    }
+
+    /// The bus of the converter that takes up the imbalance, on an island that rests on DC lines.
+    pub(super) fn balancing_converter(&self, outage: &Outage) -> Option<usize> {
+        self.converters_after(outage).next().map(|it| it.bus)
+    }
+
+    /// Whether anything on the island can give this response.
     pub(super) fn can_give(&self, trial: &Trial, mw: f64) -> bool {
-        self.converter.is_none() || trial.outage.dc_lines.is_empty() && mw.abs() <= SLIGHT_MW
+        self.converters.is_empty()
+            || self.balancing_converter(trial.outage).is_some() && mw.abs() <= SLIGHT_MW
+    }
+
+    /// Whether the converters that alone hold a bus can give the `rise` in its Q.
+    pub(super) fn converters_last(&self, trial: &Trial, rise: impl Fn(usize) -> f64) -> bool {
+        let left = self.converters_after(trial.outage);
+        left.clone().all(|&Converter { bus, .. }| {
+            let has_help = self.running().any(|(row, it)| {
+                it.bus == bus && it.holds_voltage && !trial.outage.generators.contains(&row)
+            });
+            let room = |side: usize| {
+                left.clone()
+                    .filter(|it| it.bus == bus)
+                    .map(|it| it.room[side])
+                    .sum::<f64>()
+            };
+            has_help || (room(0) - SLIGHT_MW..=room(1) + SLIGHT_MW).contains(&rise(bus))
+        })
     }
 
     /// The largest share of every bus's power at which a contingency that leaves no power flow would leave one.
@@ -184,7 +235,7 @@ impl<'a> Point<'a> {
             outage,
             drawn: Vec::new(),
             released: Vec::new(),
-            weighting: usize::from(responders == self.responders && self.converter.is_none()),
+            weighting: usize::from(responders == self.responders && self.converters.is_empty()),
             unweighted: Vec::new(),
         };
         for unit in lost().filter(|it| !outage.loses(it.bus)) {
@@ -192,10 +243,17 @@ impl<'a> Point<'a> {
             if unit.weights[0] > 0.0 {
                 trial.unweighted.push((unit.bus, unit.weights[0]));
             }
-            let holders = lost().filter(|it| it.bus == unit.bus && it.holds_voltage);
-            let is_last = unit.holds_voltage && holders.count() == self.holders[unit.bus];
-            if is_last && !trial.released.contains(&unit.bus) {
-                trial.released.push(unit.bus);
+        }
+        let tripped = self
+            .converters
+            .iter()
+            .filter(|it| outage.dc_lines.contains(&it.row) && it.holds(it.bus));
+        let units = lost().filter(|it| it.holds_voltage).map(|it| it.bus);
+        let unheld = units.chain(tripped.map(|it| it.bus));
+        for bus in unheld.clone().filter(|it| !outage.loses(*it)) {
+            let is_last = unheld.clone().filter(|it| *it == bus).count() == self.holders[bus];
+            if is_last && !trial.released.contains(&bus) {
+                trial.released.push(bus);
             }
         }
         for &row in &outage.dc_lines {

@@ -102,6 +102,52 @@ fn a_store_that_was_out_ramps_from_standstill() {
     }
 }
 
+/// Its cables give 100 Mvar, which one converter and its branch must take up if the other trips.
+#[test]
+fn a_becalmed_farm_outlasts_one_of_two_dc_lines_only_if_the_other_can_hold_it() {
+    for (rating, mvar, unsecured) in [(150.0, 150.0, 0), (70.0, 150.0, 2), (150.0, 70.0, 2)] {
+        let mut fleet = pair(0.0, &[1.0]);
+        let case = &mut fleet.case;
+        for (id, mvar) in [(10, 0.0), (11, 0.0), (12, -100.0)] {
+            let load = Complex::new(0.0, mvar);
+            case.buses.push(Bus {
+                id,
+                load,
+                ..case.buses[1].clone()
+            });
+        }
+        for from in [2, 3] {
+            let impedance = Complex::new(0.0005, 0.02);
+            case.branches.push(Branch {
+                from,
+                to: 4,
+                impedance,
+                rate_mva: rating,
+                ..case.branches[0].clone()
+            });
+            case.dc_lines.push(DcLine {
+                buses: [from, 1],
+                in_service: true,
+                p_range: [-60.0, 60.0],
+                q_ranges: [[-mvar, 10.0]; 2],
+                losses: [0.0, 0.02],
+                cost: None,
+            });
+        }
+        case.generators.push(plant(4, 200.0, 0.0));
+        (case.generators[1].q_min, case.generators[1].q_max) = (0.0, 0.0);
+        fleet.outlooks[0].outputs = vec![None, Some([0.0; 2])];
+        fleet.rules.contingencies = vec![tripping(&[], &[], &[0]), tripping(&[], &[], &[1])];
+        let security = fleet.solve().security;
+        assert_eq!(
+            security.unsecured().count(),
+            unsecured,
+            "{rating} {mvar}: {:?}",
+            security.verdicts
+        );
+    }
+}
+
 /// It never outlasts that of the DC line itself.
 #[test]
 fn a_becalmed_farm_behind_a_dc_line_outlasts_a_trip_unless_its_island_has_a_real_load() {

@@ -179,8 +179,11 @@ impl<'a> Sweep<'a> {
     /// Solves those that chord steps can, which are well short of collapse.
     pub fn solve_easy(&mut self, trials: &[Trial]) {
         self.begin(trials);
-        let mut is_open: [_; TRIALS] =
-            std::array::from_fn(|lane| trials.get(lane).is_some_and(|it| it.weighting == 0));
+        let mut is_open: [_; TRIALS] = std::array::from_fn(|lane| {
+            trials
+                .get(lane)
+                .is_some_and(|it| it.weighting == 0 && !self.point.rests_on_converters())
+        });
         self.progress = [Progress::NONE; TRIALS];
         self.is_solved = [false; TRIALS];
         for step in 0..MOST_STEPS {
