@@ -6,3 +6,7 @@
 | A standby's alarm named a proof that had just been removed | Harmless, by reading. The alarm needs 15 s in which no offer of proofs was met, so it was true. A proof that is removed while it is sent only supplies the cause, and the next try lists them anew |
 | A process with no inotify instance can miss that its folder was restored | True. It now asks for one at each look, and a scheduler meanwhile goes by its [mark](folder-evidence.md). `restored-folder-undoes-case.py` shows it |
 | A scheduler's `meter.csv` with no reading in the period before is ignored with no alarm | Harmless, by reading. Ramps then start from the last schedule, as with no file. A single reading is the documented way past a split plant, so an alarm for an old one would sound in plain use |
+| `rsync --delete` removes a scheduler's mark and an area's link | True, and safe, by reading. A running process needs neither for a file that is renamed in. After a stop, the area holds a dropped row's period and the scheduler doubts a former file, each with an alarm. The manual now says to exclude them |
+| A whole export that is copied over an active copy, with a former list, may hold | Not so. On the real programs, both the active copy and its successor used the list, at 97% |
+| A heartbeat at a follower may lose to a claim in the same round | True, by reading, and only after 8 s of silence. The takeover was then due anyway, and the old copy is displaced as by any other |
+| A scheduler's renumbered list that comes before its case stays in force if the case is refused | True, and it was silent. The list was acknowledged and may be a real move, so it stays. The refusal and an alarm now say so, until either file is delivered again or that scheduler restarts. `a_list_that_went_ahead_of_a_refused_case_raises_an_alarm_until_either_is_mended` shows it |

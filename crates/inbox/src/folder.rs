@@ -239,7 +239,9 @@ impl Folder {
             let alike = |it: &&&String| reader.is_misnamed(name, it, false);
             for other in others.iter().filter(alike) {
                 if (self.namesakes).supersedes(other, (&self.path, name), own, company) {
-                    let cause = format!("{name}: {other:?} came after it: rename or remove that");
+                    let cause = format!(
+                        "{name}: {other:?} came after it: rename that, or deliver the right one again"
+                    );
                     found.unreadable.entry(name.clone()).or_insert(cause);
                 }
             }

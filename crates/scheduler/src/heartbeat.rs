@@ -76,6 +76,9 @@ impl Heartbeat {
             self.judge_contact(answer.as_ref().map(|it| &it.0), &mut failing_since);
             if let Ok((mut health, at)) = answer {
                 self.allow_for_delay(&mut health, at, took).await;
+                if health.serving {
+                    deliveries.hear_cluster(&health.cluster);
+                }
                 let is_alone = is_waiting || replicas.len() == 1 || health.members.len() == 1;
                 latest.insert(address.clone(), (health, at));
                 latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);

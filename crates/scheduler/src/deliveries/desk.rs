@@ -1,5 +1,6 @@
 //! What this scheduler knows of its own folder and of the registry's inputs. It does no I/O.
 
+mod ahead;
 mod outages;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use tokio::time::Instant;
 
 use super::receipt::{CLOCK_ERROR, MOMENT, Now, Receipt, Sighting};
 use crate::Inputs;
-use crate::inputs::{InputReader, OUTAGES};
+use crate::inputs::{CASE, InputReader, OUTAGES};
 use crate::time::Time;
 
 /// How long a sender waits to hear that the registry has its file.
@@ -66,6 +67,7 @@ pub struct State {
     pub reader: InputReader,
     /// Why files that are due don't fit those in the registry.
     pub misfits: BTreeMap<String, String>,
+    pub ahead: ahead::Ahead,
 }
 
 impl Desk {
@@ -83,6 +85,7 @@ impl Desk {
             shared: Shared { version, set }.into(),
             reader: InputReader::default(),
             misfits: BTreeMap::new(),
+            ahead: ahead::Ahead::default(),
         };
         Self {
             state: state.into(),
@@ -117,7 +120,8 @@ impl Desk {
                 seen.insert(name.clone(), Sighting { dated, at });
             }
         }
-        state.shared = shared;
+        let old = std::mem::replace(&mut state.shared, shared.clone());
+        state.ahead.follow(&old, &shared);
         self.changed.send_replace(());
     }
 
@@ -310,7 +314,16 @@ impl Reader for Desk {
         }
         let (mut set, _) = trial.proposal(now);
         set.value?;
-        set.refused.remove(name).map_or(Ok(()), Err)
+        let Some(mut cause) = set.refused.remove(name) else {
+            return Ok(());
+        };
+        if name == CASE {
+            let stranded = trial.ahead.meant_for(&files[CASE].bytes, &trial.shared);
+            let ahead = &mut self.state().ahead;
+            ahead.stranded.extend(stranded);
+            cause.extend(ahead.alarms().map(|it| format!(". {}", it.1)));
+        }
+        Err(cause)
     }
 
     fn arrived(&self, arrivals: &Arrivals) {

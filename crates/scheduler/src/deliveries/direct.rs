@@ -17,7 +17,7 @@ use super::{Deliveries, HISTORY_PATIENCE, MOST_LOOKED_BACK, Shared};
 use crate::gate::RETRY_PAUSE;
 use crate::inputs::FILES;
 
-type Changes = BTreeMap<String, FileChange>;
+pub type Changes = BTreeMap<String, FileChange>;
 
 #[derive(Default)]
 pub struct Direct(Mutex<Known>);

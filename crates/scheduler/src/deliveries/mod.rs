@@ -4,6 +4,7 @@
 
 mod desk;
 mod direct;
+mod lost;
 mod marking;
 mod receipt;
 mod stored;
@@ -57,6 +58,7 @@ pub struct Deliveries {
     /// Held while settling. It says whether the time has been waited for.
     turn: Mutex<bool>,
     direct: direct::Direct,
+    lost: Arc<lost::Lost>,
 }
 
 impl Deliveries {
@@ -77,6 +79,7 @@ impl Deliveries {
             time,
             turn: Mutex::default(),
             direct: direct::Direct::default(),
+            lost: lost::Lost::load(state).into(),
         };
         // Files that make no set by themselves can be judged only beside the registry's.
         let (own, now) = (deliveries.desk().state().clone(), deliveries.desk().now());
@@ -177,6 +180,9 @@ impl Deliveries {
                 _ = timeout(READING_PATIENCE, self.time.next_reading()).await;
             }
             let mut changes = self.undoing(&shared).await;
+            if changes.is_empty() {
+                changes = self.returning(&shared).await?;
+            }
             if changes.is_empty() {
                 let search = timeout(HISTORY_PATIENCE, self.find_replaced(&shared.version));
                 let has_history = matches!(search.await, Ok(Ok(())));
@@ -321,9 +327,12 @@ impl Deliveries {
             let snapshot = self.inbox.snapshot();
             let (state, receipts) = (self.state.clone(), self.desk().state().receipts.clone());
             let is_saved = saved.take().as_ref() == Some(&receipts);
-            let keep = move || match is_saved && state.join(RECEIPTS).exists() {
-                true => Ok(receipts),
-                false => save(&state, &receipts).map(|()| receipts),
+            let lost = self.lost.clone();
+            let keep = move || {
+                if !is_saved || !state.join(RECEIPTS).exists() {
+                    save(&state, &receipts)?;
+                }
+                lost.save().map(|()| receipts)
             };
             match spawn_blocking(keep)
                 .await
@@ -346,7 +355,10 @@ impl Deliveries {
                     format!("the inputs' receipts can't be saved: {error}"),
                 ),
             }
-            _ = timeout(CHECK_RECEIPTS_EVERY, changed.changed()).await;
+            tokio::select! {
+                _ = timeout(CHECK_RECEIPTS_EVERY, changed.changed()) => {}
+                () = self.lost.has_more.notified() => {}
+            }
         }
     }
 
@@ -364,7 +376,8 @@ impl Deliveries {
         let snapshot = self.inbox.snapshot();
         let state = self.desk().state();
         let mut causes = self.direct.refusals(&state.shared.version);
-        causes.extend(state.misfits.clone());
+        causes.extend(self.lost.refusals());
+        causes.extend(state.ahead.alarms().chain(state.misfits.clone()));
         for (name, receipt) in state.having(Order::Conflict, self.desk().now()) {
             let saved = &state.shared.version.files[name];
             let what = match receipt.digest {

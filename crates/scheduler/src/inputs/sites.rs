@@ -41,7 +41,7 @@ impl Inputs {
     }
 
     /// Names a list that has changed since `before` to follow its buses or elements into another `case`.
-    pub(super) fn list_meant_for(&self, case: &[u8], before: &Self) -> Option<&'static str> {
+    pub(crate) fn list_meant_for(&self, case: &[u8], before: &Self) -> Option<&'static str> {
         let case = Case::parse(CASE, case).ok()?;
         let renumbering = case.renumbering(before.grid.case());
         let follows =

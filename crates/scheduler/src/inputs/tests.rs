@@ -69,11 +69,11 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
     }
 }
 
-const TO_TWO: &str = "1 2 0.01 0.1 0 90 0 0 0 0 1";
-const TO_THREE: &str = "1 3 0.01 0.1 0 90 0 0 0 0 1";
+pub const TO_TWO: &str = "1 2 0.01 0.1 0 90 0 0 0 0 1";
+pub const TO_THREE: &str = "1 3 0.01 0.1 0 90 0 0 0 0 1";
 const ACROSS: &str = "2 3 0.01 0.1 0 90 0 0 0 0 1";
 
-fn files(branches: &[&str], interfaces: &str, outages: &str) -> Files {
+pub fn files(branches: &[&str], interfaces: &str, outages: &str) -> Files {
     let case = format!(
         "mpc.baseMVA = 100;
         mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 5 0 0 0 1 1 0 110 1 1.1 0.9;

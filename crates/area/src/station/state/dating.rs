@@ -40,12 +40,14 @@ pub struct Dating {
     shipped: Deliveries,
     /// As its [`State::pair_began`].
     pair_began: Option<Timestamp>,
-    /// Whether this process began with no record of the area.
+    /// Whether this process began with no record of the area, and has yet to run it.
     is_new: bool,
     /// The forecasts from before one that came unwatched. Another that nobody saw may have changed their rows.
     pub unsure_forecasts: Vec<Digest>,
     /// Whether the last process ran the area on this record, and this one hasn't had to wait.
     has_ruled: bool,
+    /// What the standby last had in force.
+    held: Deliveries,
     /// Whether the standby took the last update.
     is_heard: bool,
     pub witnessed: Witnessed,
@@ -101,6 +103,7 @@ impl Dating {
 
     pub fn stand_by(&mut self) {
         self.has_ruled = false;
+        self.held.clear();
     }
 
     /// The active copy has these in force, and its files are about to follow.
@@ -138,6 +141,8 @@ impl Dating {
                 (own.last, self.is_due) = (own.in_force.clone(), true);
             }
         }
+        self.is_due |= self.held != held;
+        self.held = held;
     }
 
     /// Whether the last delivery here is earlier or later than the `shipped` one.
@@ -455,6 +460,15 @@ impl State {
             }) {
                 missed.insert(name.clone(), format!("{name}: {CONFLICT}"));
             }
+            // A copy with no record vouched for what it found, though the other may have had a later one.
+            let was_passed_over = |it: &Delivery| {
+                logged.in_force.until < it.until
+                    && Some(it.until) < own.witnessed.resumed
+                    && matches!(logged.in_force.order(it), Order::Earlier | Order::Conflict)
+            };
+            if own.held.get(name).is_some_and(was_passed_over) {
+                missed.insert(name.clone(), format!("{name}: {CONFLICT}"));
+            }
             let Some(mut seen) = own.witnessed.of(name, &logged.in_force, &network) else {
                 continue;
             };
@@ -497,6 +511,10 @@ impl State {
         let (time, own) = (self.time(), &mut self.dating);
         let network = own.in_force(&inputs.network_file);
         own.witnessed.retain(|name| inputs.reads(name));
+        let has_run = self.heard.as_ref().is_some_and(|it| it.incarnation > 1);
+        if std::mem::take(&mut own.is_new) && own.shipped.is_empty() && has_run {
+            own.witnessed.resume(time);
+        }
         own.witnessed.begin_by(time);
         own.shipped.clear();
         for (name, logged) in own.log.iter_mut().filter(|it| inputs.reads(it.0)) {

@@ -24,6 +24,8 @@ pub struct Witnessed {
     pub carriers: Carriers,
     /// When a copy first vouched for its files.
     pub began: Option<Timestamp>,
+    /// When one last took over with no record, as after a restore of the registry.
+    pub resumed: Option<Timestamp>,
 }
 
 /// All that 0.4.0 writes and reads. It goes first, so either copy may be upgraded first.
@@ -59,7 +61,8 @@ impl Witnessed {
         let bytes = match *self == Self::new() {
             true => postcard::to_stdvec(&Tags::new()),
             false => {
-                let rest = (&self.files, self.points, self.began, &self.carriers);
+                let times = [self.began, self.resumed];
+                let rest = (&self.files, self.points, times, &self.carriers);
                 postcard::to_stdvec(&(Tags::from_iter(tags), rest))
             }
         };
@@ -70,19 +73,21 @@ impl Witnessed {
         let Ok((tags, rest)) = postcard::take_from_bytes::<Tags>(bytes) else {
             return Self::unknown(bytes);
         };
-        let (files, points, began, carriers) = postcard::from_bytes(rest).unwrap_or_else(|_| {
-            let file = |(name, (at, tag))| (name, (at, Delivery::at(Some(tag), at)));
-            (
-                tags.into_iter().map(file).collect(),
-                None,
-                None,
-                Carriers::default(),
-            )
-        });
+        let (files, points, [began, resumed], carriers) = postcard::from_bytes(rest)
+            .unwrap_or_else(|_| {
+                let file = |(name, (at, tag))| (name, (at, Delivery::at(Some(tag), at)));
+                (
+                    tags.into_iter().map(file).collect(),
+                    None,
+                    [None; 2],
+                    Carriers::default(),
+                )
+            });
         Self {
             files,
             points,
             began,
+            resumed,
             carriers,
         }
     }
@@ -118,6 +123,13 @@ impl Witnessed {
         self.points = self.points.max(other.points);
         self.carriers = other.carriers.max(self.carriers.clone());
         self.began = self.began.into_iter().chain(other.began).min();
+        self.resumed = self.resumed.max(other.resumed);
+    }
+
+    /// A restored registry may not know that the pair had begun.
+    pub fn resume(&mut self, time: Timestamp) {
+        self.resumed = self.resumed.max(Some(time));
+        self.began.get_or_insert(Timestamp::MIN);
     }
 
     /// 0.4.0 noted no beginning, but had begun by its earliest date.

@@ -241,3 +241,33 @@ fn a_list_that_may_be_an_old_copy_ends_no_outage_and_loses_none() {
     let late_retry = SystemTime::now() - Duration::from_hours(1);
     assert_eq!(found(&outage(3), Some(late_retry)), (outage(3), true));
 }
+
+#[test]
+fn a_list_that_went_ahead_of_a_refused_case_raises_an_alarm_until_either_is_mended() {
+    use crate::inputs::tests::{TO_THREE, TO_TWO, files};
+    const INTERFACES: &str = "interfaces.csv";
+    let weak = |branch: &str, mva| branch.replace("0.1 0 90", &format!("0.3 0 {mva}"));
+    let first = files(&[&weak(TO_TWO, 60), TO_THREE], "a,2", "");
+    for (area, cure) in [("a,3", CASE), ("a,3", INTERFACES), ("a,1", CASE)] {
+        let next = |mva| files(&[&weak(TO_THREE, mva), TO_TWO], area, "");
+        let [folder, state] = [(); 2].map(|()| TempDir::new().unwrap());
+        for (name, file) in &first {
+            rename_in(&folder.path().join(name), &file.bytes, None);
+        }
+        let desk = Desk::new(Receipts::default(), Time::default());
+        let inbox = Inbox::unwatched(folder.path(), state.path(), desk);
+        let send = |files: &Files, name: &str| {
+            let outcome = inbox.deliver(name, &files[name].bytes);
+            save(inbox.reader());
+            (
+                outcome.is_ok(),
+                inbox.reader().state().ahead.alarms().count(),
+            )
+        };
+        save(inbox.reader());
+        assert_eq!(send(&next(0), INTERFACES), (true, 0));
+        assert_eq!(send(&next(0), CASE), (false, usize::from(area == "a,3")));
+        let mended = if cure == CASE { &next(60) } else { &first };
+        assert_eq!(send(mended, cure), (true, 0));
+    }
+}
