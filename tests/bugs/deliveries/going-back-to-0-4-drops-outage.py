@@ -45,6 +45,8 @@ def check():
     x.go_live()
     x.await_summaries()
     if "--without-step" not in sys.argv:
+        # The summaries may be the backup's, so they don't show that anything runs yet.
+        x.expect("the scheduler", lambda: "scheduler-1" in x.ping(x.leader()).schedulers)
         x.deliver("scheduler-1", "outages.csv", LATER)
     time.sleep(3)
     schedule = x.outputs("scheduler-1", x.gate())
