@@ -27,6 +27,7 @@ pub use error::Error;
 pub use grpc::{Grpc, Resolver, Trunk, pair, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};
 pub use membership::{Expected, Membership};
+pub use memo::Memo;
 pub use revoked::Revoked;
 pub use room::Room;
 pub use transport::{Admission, Answer, Flow, Handler, Transport};

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -150,10 +150,13 @@ pub(crate) struct Depot {
     keep: Option<Duration>,
     /// It starts by the clock, so that the audit goes on after a restart.
     looks: usize,
+    /// How long a backlog is sent for, between two looks for new proofs.
+    pub stint: Duration,
+    fault: watch::Sender<Option<String>>,
 }
 
 impl Depot {
-    /// `None` if the config names no store.
+    /// `None` if the config names no store, or is a rehearsal's.
     pub fn open(area: &str, config: &Config) -> Result<Option<Self>> {
         let Some(store) = &config.archive_store else {
             ensure!(
@@ -163,6 +166,11 @@ impl Depot {
             return Ok(None);
         };
         let archive = (config.archive.clone()).context("archive_store needs an archive")?;
+        // Its config is a copy of the live one, and it uses the same cycles' numbers.
+        if config.registry.rehearsal {
+            tracing::info!("a rehearsal writes nothing to archive_store, and prunes nothing");
+            return Ok(None);
+        }
         let keep = (config.archive_days).map(|days| Duration::try_from_secs_f64(days * 86_400.0));
         Ok(Some(Self {
             shelf: Shelf {
@@ -174,20 +182,29 @@ impl Depot {
             working: config.state.join(PAGES),
             keep: keep.transpose().context("archive_days")?,
             looks: age(SystemTime::UNIX_EPOCH).div_duration_f64(LOOK_EVERY) as usize,
+            stint: LOOK_EVERY / 2,
+            fault: watch::Sender::default(),
         }))
     }
 
     /// Works on a thread of its own, for as long as the result is kept. That says what is wrong.
     pub fn keep_filled(mut self) -> Result<watch::Receiver<Option<String>>> {
-        let (fault, faults) = watch::channel(None);
+        let faults = self.fault.subscribe();
         std::thread::Builder::new().spawn(move || {
-            let name = self.shelf.store.name().to_owned();
-            let describe = |error| format!("the archive can't be copied to {name}: {error:#}");
-            while fault.send(self.tidy().err().map(describe)).is_ok() {
-                std::thread::sleep(LOOK_EVERY);
+            while !self.fault.is_closed() {
+                let (began, outcome) = (Instant::now(), self.tidy());
+                self.report(&outcome);
+                std::thread::sleep(LOOK_EVERY.saturating_sub(began.elapsed()));
             }
         })?;
         Ok(faults)
+    }
+
+    fn report(&self, outcome: &Result<()>) {
+        let name = self.shelf.store.name();
+        let describe = |error| format!("the archive can't be copied to {name}: {error:#}");
+        self.fault
+            .send_replace(outcome.as_ref().err().map(describe));
     }
 
     #[cfg(test)]
@@ -200,12 +217,25 @@ impl Depot {
         self.looks += 1;
         // An old object that can't be read must not keep new proofs out.
         let (mut old, mut outcome) = (Vec::new(), self.audit(&proofs));
+        let mut looked = Instant::now();
+        let mut send = |(modified, name): &(SystemTime, String)| {
+            (self.receipt(name, *modified, &mut read_back)).with_context(|| name.clone())
+        };
         // The newest first, since all the others may have to be sent again.
-        for (modified, name) in proofs.into_iter().rev() {
+        for proof in proofs.iter().rev() {
             // One that can't be sent must not keep the others out.
-            match (self.receipt(&name, modified, &mut read_back)).with_context(|| name.clone()) {
-                Ok(Some(_)) if self.is_old(modified) => old.push(name),
+            match send(proof) {
+                Ok(Some(_)) if self.is_old(proof.0) => old.push(proof.1.clone()),
                 other => outcome = outcome.and(other.map(drop)),
+            }
+            if looked.elapsed() >= self.stint {
+                for new in self.proofs()?.difference(&proofs) {
+                    outcome = outcome.and(send(new).map(drop));
+                }
+                if outcome.is_err() {
+                    self.report(&outcome);
+                }
+                looked = Instant::now();
             }
         }
         outcome.and(self.prune(old))

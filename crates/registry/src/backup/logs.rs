@@ -6,7 +6,7 @@
 
 use std::cmp::max_by_key;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use disk::{Disk, Format};
 
 use crate::consensus::{Image, LOG_FILE, LOG_FORMAT};
@@ -108,13 +108,39 @@ pub fn save_sure(disk: &dyn Disk, image: &Image, committed: Option<Position>) ->
 /// How far the backup's log counts as committed. Without a note, all of it does.
 pub fn sure_until(disk: &dyn Disk, image: &Image) -> Option<Position> {
     let names = image.old_version.map_or(OWN, Names);
-    match SURE.load::<(Option<Position>, Option<Position>)>(disk, &names.file("sure")) {
-        Ok(Some((end, Some(committed)))) if end == image.last() => Some(committed).min(end),
+    match names.sure(disk) {
+        Some((end, Some(committed))) if end == image.last() => Some(committed).min(end),
         _ => image.last(),
     }
 }
 
+/// Holds the best log against the notes that each backup leaves. An earlier release's log stays
+/// for going back, and may be months old, so it never stands in for a lost one unasked.
+pub fn check_is_last(disk: &dyn Disk, best: &Image) -> Result<()> {
+    for names in (FIRST_WITH_COPIES..=OWN.0).map(Names) {
+        let is_newer = best.old_version.is_some_and(|it| it < names.0);
+        if is_newer && names.is_resumed(disk, best.last()) {
+            continue;
+        }
+        let logs = names.copies().join(" and ");
+        let went_further = names.sure(disk).is_some_and(|(end, _)| end > best.last());
+        ensure!(
+            !(is_newer && went_further),
+            "{logs} are missing or damaged, so only an earlier release's log is left: use another copy, or remove {} to go back as far as that",
+            names.file("sure")
+        );
+        if went_further || is_newer && names.outdone(disk).is_some() {
+            tracing::warn!("{logs} are missing, or not the last backup's: this log is older");
+        }
+    }
+    Ok(())
+}
+
 impl Names {
+    fn sure(&self, disk: &dyn Disk) -> Option<(Option<Position>, Option<Position>)> {
+        SURE.load(disk, &self.file("sure")).ok().flatten()
+    }
+
     fn file(&self, stem: &str) -> String {
         match self.0 {
             ..=FIRST_WITH_COPIES => stem.into(),

@@ -193,6 +193,7 @@ fn restore_as(
         );
     }
     let mut image = best_log(source)?.context("its log is empty or damaged")?;
+    logs::check_is_last(source, &image)?;
     target.remove(INVENTORY_FILE)?;
     let mut held = image.replay()?.held()?;
     if image.old_version.is_some_and(|it| it < FIRST_WITH_LOOKBACK) {

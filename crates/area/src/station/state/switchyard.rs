@@ -41,6 +41,8 @@ pub struct Switchyard {
     stores: BTreeMap<String, BTreeSet<String>>,
     /// How many entries the record had once it had the last move.
     noted: u64,
+    /// A move that the last process on this machine knew of, and that the record lacked at the start.
+    forgotten: Option<LastMove>,
     pub(super) masters: Option<super::masters::Contact>,
 }
 
@@ -207,6 +209,7 @@ impl State {
         let (yard, now) = (&mut self.switchyard, self.now.steady);
         let witnessed = &mut self.dating.witnessed.points;
         *witnessed = self.record.points.last_move.max(*witnessed);
+        *witnessed = (yard.forgotten.and_then(|it| it.after(*witnessed))).or(*witnessed);
         yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
         let before = std::mem::replace(&mut yard.laid, self.record.points.clone());
         if !Arc::ptr_eq(&before, &yard.laid) {
@@ -240,6 +243,16 @@ impl State {
         self.check_device_points()?;
         let doubt = self.switchyard.outcome.doubt.clone();
         doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
+    }
+
+    pub fn recall_move(&mut self, last: Option<LastMove>) {
+        self.switchyard.forgotten = last.and_then(|it| it.after(self.record.points.last_move));
+        let witnessed = &mut self.dating.witnessed.points;
+        *witnessed = self.switchyard.forgotten.max(*witnessed);
+    }
+
+    pub fn witnessed_move(&self) -> Option<LastMove> {
+        self.dating.witnessed.points
     }
 
     /// The registry's last move of a point, if the record lacks that.

@@ -1,5 +1,6 @@
 //! Answers an operator's gateway, which holds the area's own key as its other copy does.
 
+mod memento;
 mod messages;
 mod points;
 mod readings;
@@ -16,6 +17,7 @@ use summary::Digest;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use memento::Memento;
 pub use messages::*;
 pub(super) use points::{LastMove, Point, Points};
 pub(super) use row::Row;
@@ -32,19 +34,31 @@ pub(crate) struct Counter {
     inbox: Arc<Inbox<Reader>>,
     /// One look and one delivery at a time, so a stuck disk holds two threads.
     turns: [Arc<Mutex<()>>; 2],
+    memento: Option<Memento>,
 }
 
 impl Counter {
     pub fn new(station: Arc<Station>, inbox: Arc<Inbox<Reader>>) -> Self {
         Self {
+            memento: Memento::open(&station),
             station,
             inbox,
             turns: Default::default(),
         }
     }
 
-    /// An area runs on without it, since most have no gateway.
     pub async fn serve_locally(&self) -> Infallible {
+        let Some(memento) = &self.memento else {
+            return self.listen().await;
+        };
+        tokio::select! {
+            never = self.listen() => never,
+            never = memento.keep(&self.station) => never,
+        }
+    }
+
+    /// An area runs on without it, since most have no gateway.
+    async fn listen(&self) -> Infallible {
         let config = &self.station.config;
         let serve = async {
             let link = Link::new(&config.registry.identity)?;

@@ -32,6 +32,17 @@ pub struct LastMove {
     unused: usize,
 }
 
+impl LastMove {
+    /// This move, if it came after the other, numbered in that one's history. A restore uses
+    /// incarnations again, so only the times can be compared.
+    pub fn after(self, other: Option<Self>) -> Option<Self> {
+        other.is_none_or(|it| it.at < self.at).then_some(Self {
+            incarnation: other.map_or(0, |it| it.incarnation),
+            ..self
+        })
+    }
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Point {
     pub state: PointState,

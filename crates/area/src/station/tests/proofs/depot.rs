@@ -148,3 +148,25 @@ async fn a_new_proof_is_stored_whole_though_the_store_has_lost_the_pages_that_it
     depot.tidy().unwrap();
     rig.retrieve(2).unwrap();
 }
+
+#[tokio::test]
+async fn a_new_proof_does_not_wait_for_a_backlog() {
+    let rig = Rig::with_readings();
+    rig.reprove(1, rig.prove().await).await;
+    let folder = rig.folder.path().to_owned();
+    let proof = move |at: &str, cycle| folder.join(format!("{at}/cycle-{cycle}.proof"));
+    for cycle in 2..=4 {
+        fs::copy(proof("archive", 1), proof("archive", cycle)).unwrap();
+    }
+    let archive = move || {
+        if !proof("archive", 5).exists() {
+            fs::copy(proof("archive", 1), proof("archive", 5)).unwrap();
+        }
+        assert!(proof("store/t", 5).exists() || !proof("store/t", 2).exists());
+    };
+    let mut depot = rig.depot();
+    depot.stint = Duration::ZERO;
+    depot.use_store(Arc::new(Meanwhile(rig.store().open().unwrap(), archive)));
+    depot.tidy().unwrap();
+    (1..=5).for_each(|cycle| rig.retrieve(cycle).unwrap());
+}
