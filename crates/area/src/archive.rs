@@ -30,6 +30,7 @@ const FIRST_FORMAT: Format = Format {
 pub(crate) const PAGES: &str = "pages";
 /// Digests, end to end.
 const PRUNED: &str = "stored/pruned";
+const COMPARED_BYTES: u64 = 1 << 20;
 
 /// How an area marks the folders that are its own.
 pub(crate) fn owner(area: &str) -> String {
@@ -136,6 +137,35 @@ fn copy_pages(pages: &Path, folder: PathBuf, cycle: u64, private: &[u8]) -> io::
     names.iter().try_for_each(|name| copies.sync(name))?;
     if !is_archived() {
         tracing::error!(cycle, "some of a proof's pages were lost before archiving");
+    }
+    Ok(())
+}
+
+/// Before a longer `draft` replaces one of the archive's files of pages, gives it those that are sound
+/// there. It may have been damaged where it came from.
+pub(crate) fn carry_over_pages(archive: &Path, pack: &str, draft: &str) -> io::Result<()> {
+    let folder = archive.join(PAGES);
+    let (proofs, pages) = (RealDisk::open(archive)?, RealDisk::open(&folder)?);
+    let Some(length) = pages.length(pack)? else {
+        return Ok(());
+    };
+    let is_same = |at: u64| {
+        let read = |name| pages.read_span(name, at..length.min(at + COMPARED_BYTES));
+        matches!((read(pack), read(draft)), (Ok(old), Ok(new)) if old == new)
+    };
+    if (0..length).step_by(COMPARED_BYTES as usize).all(is_same) {
+        return Ok(());
+    }
+    let open = |name: String| {
+        let proof = proofs.read(&name).ok()?.filter(|it| refers_to(it, pack))?;
+        let index = Private::decode(&name, &proof).ok()?.evidence;
+        Evidence::from_bytes(&index, Some(&folder)).ok()
+    };
+    let names = proofs.list("")?.into_iter().filter(|it| is_proof(it));
+    for evidence in names.filter_map(open) {
+        for (_, offset, page) in evidence.intact_pages().filter(|it| it.0 == pack) {
+            pages.write(draft, offset, &page)?;
+        }
     }
     Ok(())
 }

@@ -138,7 +138,10 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         }
     };
     let fill_depot = async {
-        if let Some(depot) = depot {
+        if let Some(mut depot) = depot {
+            let own = Arc::downgrade(&station);
+            depot.may_take_names =
+                Box::new(move || own.upgrade().is_some_and(|it| it.is_sure_of_names()));
             let mut faults = depot.keep_filled()?;
             while faults.changed().await.is_ok() {
                 agent::Site::fault(&station, "store", faults.borrow_and_update().clone());

@@ -105,11 +105,13 @@ impl Shelf {
             .filter(|it| Digest::of(it) == digest))
     }
 
-    fn has_whole(&self, name: &str) -> Result<bool> {
+    /// Whether that name has a whole proof, and no other than `meant`.
+    fn has_whole(&self, name: &str, meant: Option<Vec<u8>>) -> Result<bool> {
         let Some(Ok(parcel)) = self.get(name)?.map(|it| PARCEL.decode::<Parcel>(name, &it)) else {
             return Ok(false);
         };
-        (parcel.pages.iter()).try_fold(true, |all, it| Ok(all && self.page(it.2)?.is_some()))
+        let is_meant = meant.is_none_or(|it| it == *parcel.proof);
+        (parcel.pages.iter()).try_fold(is_meant, |all, it| Ok(all && self.page(it.2)?.is_some()))
     }
 
     fn bring_pages(&self, parcel: &Parcel, to: &dyn Disk) -> Result<()> {
@@ -152,6 +154,8 @@ pub(crate) struct Depot {
     looks: usize,
     /// How long a backlog is sent for, between two looks for new proofs.
     pub stint: Duration,
+    /// Whether a proof may displace another in the store, which both copies of a pair may use.
+    pub may_take_names: Box<dyn Fn() -> bool + Send>,
     fault: watch::Sender<Option<String>>,
 }
 
@@ -183,6 +187,7 @@ impl Depot {
             keep: keep.transpose().context("archive_days")?,
             looks: age(SystemTime::UNIX_EPOCH).div_duration_f64(LOOK_EVERY) as usize,
             stint: LOOK_EVERY / 2,
+            may_take_names: Box::new(|| true),
             fault: watch::Sender::default(),
         }))
     }
@@ -210,6 +215,11 @@ impl Depot {
     #[cfg(test)]
     pub fn use_store(&mut self, store: Arc<dyn Store>) {
         self.shelf.store = store;
+    }
+
+    #[cfg(test)]
+    pub fn keep_for(&mut self, time: Option<Duration>) {
+        self.keep = time;
     }
 
     pub fn tidy(&mut self) -> Result<()> {
@@ -251,7 +261,10 @@ impl Depot {
             is_sound = is_sound && self.shelf.has(nth(self.looks * SOUGHT_A_LOOK + turn))?;
         }
         if !sent.is_empty() && self.looks.is_multiple_of(LOOKS_AN_AUDIT) {
-            is_sound = is_sound && self.shelf.has_whole(nth(self.looks / LOOKS_AN_AUDIT))?;
+            let name = nth(self.looks / LOOKS_AN_AUDIT);
+            let own = self.disk.read(name).ok().flatten();
+            let own = own.filter(|it| Private::decode(name, it).is_ok());
+            is_sound = is_sound && self.shelf.has_whole(name, own)?;
         }
         if !is_sound {
             tracing::warn!("the archive's store has lost something, so every proof is sent again");
@@ -301,7 +314,8 @@ impl Depot {
         Ok(Some(receipt))
     }
 
-    /// Stores all that can be read, and fails unless that is everything. `None` if pages may yet arrive.
+    /// Stores all that can be read, and fails unless that is everything. `None` if it must wait for its
+    /// pages or its name.
     fn send(
         &self,
         name: &str,
@@ -318,6 +332,9 @@ impl Depot {
         let stored = self.shelf.get(name)?;
         let mut earlier = (stored.as_ref()).and_then(|it| PARCEL.decode::<Parcel>(name, it).ok());
         if let Some((other, bytes)) = earlier.take_if(|it| *it.proof != proof).zip(stored) {
+            if !(self.may_take_names)() {
+                return Ok(None);
+            }
             (self.shelf).put(&name_aside(name, Digest::of(&other.proof)), bytes)?;
         }
         if let Some(earlier) = earlier.as_ref().filter(|_| !is_intact) {

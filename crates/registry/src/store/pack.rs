@@ -255,10 +255,14 @@ impl Place {
     pub fn remove(self, disk: &dyn Disk) -> io::Result<()> {
         let Range { start, end } = self.span();
         disk.extend(&path(self.pack), start, REMOVED)?;
-        match self.length {
-            // A hole of no length is refused.
-            0 => Ok(()),
-            _ => disk.erase(&path(self.pack), start + HEAD_BYTES as u64..end),
+        // A hole of no length is refused.
+        if self.length == 0 {
+            return Ok(());
+        }
+        match disk.erase(&path(self.pack), start + HEAD_BYTES as u64..end) {
+            // With no holes, the space comes back once the whole pack is spent.
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
+            erased => erased,
         }
     }
 

@@ -273,3 +273,46 @@ fn a_power_cut_at_any_step_of_clearing_loses_nothing_else_and_shows_no_loss() {
         }
     }
 }
+
+#[test]
+fn spent_packs_are_deleted_on_a_file_system_with_no_holes() {
+    let (disk, all) = (SimulatedDisk::new(0), payloads(0..200));
+    let (packs, (old, kept)) = (filled(&disk, &all), all.split_at(110));
+    let (before, disk) = (packs.lengths().len(), WithoutHoles(disk));
+    (old.chunks(7)).for_each(|lot| packs.clear(&disk, &digests(lot)).unwrap());
+    let packs = Packs::open(&disk, PACK_BYTES).unwrap();
+    assert_eq!(lacking(&packs, &disk, kept), 0);
+    assert_eq!(lacking(&packs, &disk, old), old.len());
+    assert!(disk.list(PAYLOAD_FOLDER).unwrap().len() <= before * 2 / 3);
+}
+
+struct WithoutHoles(SimulatedDisk);
+
+macro_rules! pass_on {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty;)*) => {
+        $(fn $name(&self, $($argument: $kind),*) -> $result {
+            self.0.$name($($argument),*)
+        })*
+    };
+}
+
+impl Disk for WithoutHoles {
+    fn erase(&self, _: &str, _: std::ops::Range<u64>) -> io::Result<()> {
+        const EOPNOTSUPP: i32 = 95;
+        Err(io::Error::from_raw_os_error(EOPNOTSUPP))
+    }
+
+    pass_on! {
+        read(path: &str) -> io::Result<Option<Vec<u8>>>;
+        read_spans(path: &str, spans: &[std::ops::Range<u64>]) -> io::Result<Vec<Vec<u8>>>;
+        exists(path: &str) -> io::Result<bool>;
+        write(path: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+        append(path: &str, bytes: &[u8]) -> io::Result<()>;
+        sync(path: &str) -> io::Result<()>;
+        rename(from: &str, to: &str) -> io::Result<()>;
+        remove(path: &str) -> io::Result<()>;
+        list(folder: &str) -> io::Result<Vec<String>>;
+        free_bytes() -> io::Result<u64>;
+        spawn(work: Box<dyn FnOnce() + Send>) -> futures::future::BoxFuture<'static, ()>;
+    }
+}

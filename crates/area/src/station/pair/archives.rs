@@ -39,6 +39,12 @@ pub struct Owed {
 }
 
 impl Station {
+    /// A copy that has been away may have an abandoned proof under a name that now means another.
+    pub(crate) fn is_sure_of_names(&self) -> bool {
+        let is_active = self.to_witness.borrow().is_some();
+        is_active || (self.pair.as_ref()).is_none_or(|it| lock(&it.stock).is_compared)
+    }
+
     /// The active copy's call. Afterwards a name means the same proof in both archives.
     pub(super) async fn compare_archives(self: &Arc<Self>, pair: &Pair) -> Result<Vec<Owed>> {
         let Some(folder) = self.config.archive.clone() else {
@@ -78,6 +84,7 @@ impl Station {
             }
             anyhow::Ok(())
         })?;
+        lock(&pair.stock).is_compared = true;
         let shared = BTreeSet::from_iter(active.values());
         Ok(own
             .into_values()

@@ -33,6 +33,8 @@ pub struct Stock {
     dropped_at: BTreeMap<String, u64>,
     /// Of its archive, in either role.
     pub digests: super::archives::Digests,
+    /// Whether its archive's names have been held against the active copy's.
+    pub is_compared: bool,
 }
 
 impl Stock {
@@ -159,14 +161,13 @@ impl Station {
         };
         ensure!(item.lot == Lot::Archive && item.is_pack && self.has(&original)?);
         let (disk, path) = self.place(item)?;
-        let folder = self
-            .config
-            .archive
-            .as_ref()
-            .context("it has a place")?
-            .join(PAGES);
+        let folder = self.config.archive.as_ref().context("it has a place")?;
         Ok(disk::replace_with(&*disk, &path, |draft| {
-            std::fs::copy(self.solver.pages.join(&path), folder.join(draft)).map(drop)
+            std::fs::copy(
+                self.solver.pages.join(&path),
+                folder.join(PAGES).join(draft),
+            )?;
+            archive::carry_over_pages(folder, &path, draft)
         })?)
     }
 
@@ -224,6 +225,9 @@ impl Station {
         written.inspect_err(|_| drop(disk.remove(&part)))?;
         if offset + (bytes.len() as u64) < item.length {
             return Ok(());
+        }
+        if let (Lot::Archive, true, Some(folder)) = (item.lot, item.is_pack, &self.config.archive) {
+            archive::carry_over_pages(folder, &path, &part)?;
         }
         disk.sync(&part)?;
         disk.rename(&part, &path)?;

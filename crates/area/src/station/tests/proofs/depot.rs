@@ -1,5 +1,7 @@
 //! The archive's object store: nothing is pruned that it hasn't given back whole.
 
+mod seeded;
+
 use std::ops::Range;
 use std::path::Path;
 
@@ -19,10 +21,14 @@ impl Rig {
     }
 
     fn depot(&self) -> Depot {
+        Depot::open("t", &self.depot_config()).unwrap().unwrap()
+    }
+
+    fn depot_config(&self) -> Config {
         fs::create_dir_all(self.folder.path().join("store")).unwrap();
         let mut config = self.station.config.clone();
         (config.archive_store, config.archive_days) = (Some(self.store()), Some(2.0));
-        Depot::open("t", &config).unwrap().unwrap()
+        config
     }
 
     /// As after days in which the area was down, and its state dropped these pages.
@@ -169,4 +175,24 @@ async fn a_new_proof_does_not_wait_for_a_backlog() {
     depot.use_store(Arc::new(Meanwhile(rig.store().open().unwrap(), archive)));
     depot.tidy().unwrap();
     (1..=5).for_each(|cycle| rig.retrieve(cycle).unwrap());
+}
+
+#[tokio::test]
+async fn a_stored_proof_keeps_its_name_against_a_copy_that_is_unsure_and_regains_it_from_any() {
+    let (live, other) = (Rig::with_readings(), Rig::with_readings());
+    live.reprove(1, live.prove().await).await;
+    other.put("profiles.csv", &forecast([0.5; 4]));
+    other.reprove(1, other.prove().await).await;
+    let stored = || fs::read(live.folder.path().join("store/t/cycle-1.proof")).unwrap();
+    let (mut depot, mut others) = (live.depot(), other.depot());
+    depot.tidy().unwrap();
+    let right = stored();
+    others.use_store(live.store().open().unwrap());
+    for is_sure in [false, true] {
+        others.may_take_names = Box::new(move || is_sure);
+        others.tidy().unwrap();
+        assert_eq!(stored() != right, is_sure);
+    }
+    (0..5).for_each(|_| depot.tidy().unwrap());
+    assert!(stored() == right);
 }
