@@ -23,10 +23,16 @@ const SPARE_TRIES: usize = 5;
 const MOST_VISITS: usize = 150_000_000;
 /// What this prover's own work on an appeal counts as, at each bus, beyond one visit for each witness.
 const OWN_VISITS: usize = 100;
+/// The verifier visits each bus at least so often for each edge.
+const EDGE_VISITS: usize = 12;
+
+fn visits_of_a_try(day: &Day) -> usize {
+    VISITS_OF_A_TRY[0].max(VISITS_OF_A_TRY[1] * day.network.buses.len())
+}
 
 /// For a day's appeals, and as much again for the check of its summary.
 pub fn budget(day: &Day) -> Budget {
-    let each = VISITS_OF_A_TRY[0].max(VISITS_OF_A_TRY[1] * day.network.buses.len());
+    let each = visits_of_a_try(day);
     let all = MOST_VISITS.min(each * (day.periods + SPARE_TRIES));
     Budget::new(all, each.min(all))
 }
@@ -78,7 +84,9 @@ impl Prover<'_> {
         let Appeals { verifier, budget } = model.appeal.as_deref()?;
         (!budget.is_spent() && !matches!(verifier.get(), Some(None))).then_some(())?;
         let skeleton = &Skeleton::new(faces, poles);
-        budget.spend((OWN_VISITS + skeleton.vertices.len()) * day.network.buses.len());
+        let buses = day.network.buses.len();
+        (EDGE_VISITS * skeleton.edges.len() * buses <= visits_of_a_try(day)).then_some(())?;
+        budget.spend((OWN_VISITS + skeleton.vertices.len()) * buses);
         let claim = Claim {
             model,
             period: period.1,
