@@ -18,8 +18,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Networks | A scheduler's renumbered list that comes before its case stays in force if the case is refused. [Four more](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
-| Area | Nothing removes its files in `/dev/shm` | Reading |
-| | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
+| Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
 | | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |

@@ -127,6 +127,13 @@ impl Tie {
         last.at == at && last.feeder == feeder || last.at >= at && self.knows(area, feeder, at)
     }
 
+    /// Whether a switch of that date is older than `area`'s last report, and than every one that is kept.
+    pub fn may_have_forgotten(&self, area: &str, at: Timestamp) -> bool {
+        self.spells.len() >= KEPT
+            && self.spells.iter().all(|it| it.since >= Some(at))
+            && self.reports.get(area).is_some_and(|it| it.at > at)
+    }
+
     /// Whether `area` has itself reported the switch to the present feeder.
     pub(crate) fn has_reported_last(&self, area: &str) -> bool {
         let run = self.spells.iter().rev();

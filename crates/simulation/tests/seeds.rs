@@ -92,8 +92,10 @@ fn a_disk_that_hangs_raises_a_fault_and_spoils_no_later_outputs() {
 
 #[test]
 fn a_successor_reports_no_switch_that_a_later_one_has_overtaken() {
-    let (verdict, _) = simulate_rough(10580, 2);
-    assert!(verdict.is_clean(), "{verdict}");
+    for seed in [10422, 10580] {
+        let (verdict, _) = simulate_rough(seed, 2);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+    }
 }
 
 #[test]

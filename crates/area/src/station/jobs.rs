@@ -15,7 +15,7 @@ use super::clock::{Answers, Moment};
 use super::inputs::{FORECAST, SAVED_SWITCHES, Switch, TIE_SWITCHES};
 use super::outputs::Writing;
 use super::record::Entry;
-use super::state::{Event, Job, TICK};
+use super::state::{Event, Job, Sending, TICK};
 use super::{Jobs, Station, lock};
 use crate::agent::{HUNG_AFTER, Setting, Site};
 use crate::status::CUT_OFF;
@@ -123,7 +123,7 @@ impl Station {
                             Some(job) = jobs.0.recv() => running.push(async move {
                                 match job {
                                     Job::AskTime => self.ask_time.notify_one(),
-                                    Job::Switch(switch) => self.send_switch(client, switch).await,
+                                    Job::Switch(sending) => self.send_switch(client, sending).await,
             Job::Search(..) | Job::JudgeAgain => self.blocking(|it| it.work(job)).await,
                                     job => self.on_disk(|it| it.work(job)).await,
                                 }
@@ -208,15 +208,20 @@ impl Station {
         claim
     }
 
-    async fn send_switch(self: &Arc<Self>, client: &Client, switch: Switch) {
+    async fn send_switch(self: &Arc<Self>, client: &Client, sending: Sending) {
         // Its sender may have synced nothing, and a blank file would stop the area. But the neighbour
         // must hear of the switch, whatever the disk does.
         let sync =
             |station: &Self| File::open(station.config.folder.join(TIE_SWITCHES))?.sync_all();
         _ = timeout(TICK, self.on_disk(sync)).await;
+        let is_void = |tie: &_| sending.is_void(&lock(&self.queued_switches), &self.area, tie);
         let send = async {
+            let Switch {
+                tie, feeder, at, ..
+            } = &sending.switch;
+            tracing::info!(tie, feeder, %at, "passing on a switch");
             client
-                .switch(&self.area, &switch.tie, &switch.feeder, Some(switch.at))
+                .switch_unless(&self.area, tie, feeder, Some(*at), is_void)
                 .await?;
             Ok(client.view(&self.area).await?.ties_revision)
         };

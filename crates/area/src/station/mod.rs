@@ -164,6 +164,8 @@ pub struct Station {
     /// When the last such question that has ended was put, by the boot clock. `None` if none is ever put.
     time_asked: watch::Sender<Option<Duration>>,
     revision: watch::Sender<Revision>,
+    /// More may join them while one is on its way.
+    queued_switches: Mutex<Vec<inputs::Switch>>,
     /// What the registry should witness, once this copy is active.
     to_witness: watch::Sender<Option<Witnessed>>,
 
@@ -258,6 +260,7 @@ impl Station {
             running_changed: watch::Sender::default(),
             state: Mutex::new((State::new(config, start, (around.clocks)()), events)),
             post,
+            queued_switches: Mutex::default(),
             jobs,
             wake: watch::Sender::default(),
             stepped: watch::Sender::default(),
@@ -324,6 +327,7 @@ impl Station {
         }
         self.revision
             .send_if_modified(|own| !Arc::ptr_eq(&std::mem::replace(own, state.revision()), own));
+        *lock(&self.queued_switches) = state.queued_switches();
         self.stepped.send_if_modified(|()| has_news);
         question(state)
     }

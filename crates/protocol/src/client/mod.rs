@@ -234,12 +234,24 @@ impl Client {
         feeder: &str,
         at: Option<Timestamp>,
     ) -> Result<(), Error> {
+        self.switch_unless(area, tie, feeder, at, |_| false).await
+    }
+
+    /// The same, but nothing is reported if the tie, as the report would find it, shows that it `is_void`.
+    pub async fn switch_unless(
+        &self,
+        area: &str,
+        tie: &str,
+        feeder: &str,
+        at: Option<Timestamp>,
+        is_void: impl Fn(&ledger::Tie) -> bool,
+    ) -> Result<(), Error> {
         let read = async || {
             let found = self.view(area).await?.ties.remove(tie);
             found.ok_or_else(|| Error::NotFound(format!("area {area} has no tie {tie}")))
         };
         let mut known = read().await?;
-        while !known.has_report(area, feeder, at) {
+        while !known.has_report(area, feeder, at) && !is_void(&known) {
             let switch = Switch {
                 tie: tie.to_owned(),
                 feeder: feeder.to_owned(),

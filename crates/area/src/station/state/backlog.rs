@@ -116,15 +116,15 @@ impl State {
         let (Ok(inputs), own) = (&self.revision.value, &self.record.own_switches) else {
             return;
         };
-        let is_saved = |it: &Switch| {
-            let (tie, area) = (setting.ties.get(&it.tie), &inputs.area.settings.id);
-            tie.is_none_or(|tie| tie.has_report(area, &it.feeder, Some(it.at)))
-        };
+        let area = &inputs.area.settings.id;
         let is_news = |(place, switch): &(usize, &Switch)| {
-            let overtakes = |it: &Switch| it.tie == switch.tie && it.at > switch.at && is_saved(it);
-            let newest = Some(&inputs.switches).filter(|it| !it.contains(switch));
-            let mut later = own[*place..].iter().chain(newest.into_iter().flatten());
-            !is_saved(switch) && !later.any(overtakes)
+            setting.ties.get(&switch.tie).is_some_and(|tie| {
+                let outlasts = |others| !switch.is_overtaken(others, area, tie);
+                !tie.has_report(area, &switch.feeder, Some(switch.at))
+                    && outlasts(&own[*place..])
+                    && (inputs.switches.contains(switch)
+                        || outlasts(&inputs.switches) && !tie.may_have_forgotten(area, switch.at))
+            })
         };
         let kept = own.iter().enumerate().filter(is_news);
         self.set_own_switches(kept.map(|it| it.1.clone()).collect());

@@ -10,7 +10,7 @@ use super::{Deliveries, Report, Witnessed};
 use crate::Alarm;
 use crate::agent::{Setting, Unheeded};
 use crate::station::clock::Answers;
-use crate::station::inputs::{Horizon, Revision, Switch};
+use crate::station::inputs::{Horizon, Revision};
 use crate::station::outputs::{Draft, Output, Writing, Written};
 use crate::station::record::{Entry, Orders, Proved, Record};
 use crate::station::search::{Checked, Decision, Search};
@@ -94,7 +94,7 @@ pub enum Job {
     /// The entries, and the record that they lead to. Ends in [`Event::Saved`].
     Save(Vec<Entry>, Box<Record>),
     /// Ends in [`Event::Switched`].
-    Switch(Switch),
+    Switch(super::Sending),
     /// Renames `ties.csv`.
     Receipt,
     AskTime,

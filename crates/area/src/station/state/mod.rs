@@ -39,6 +39,7 @@ pub use course::PATIENCE;
 pub use dating::Deliveries;
 pub use messages::{Command, Event, Job};
 pub use report::Report;
+pub use switches::Sending;
 pub use witness::{Witnessed, is_witnessed};
 
 use super::clock::{Moment, Now};

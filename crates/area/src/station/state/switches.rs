@@ -58,6 +58,33 @@ impl Switching {
     }
 }
 
+/// A switch on its way to the registry.
+pub struct Sending {
+    pub switch: Switch,
+    /// Whether it may be left from before a long stop, in which another copy ran.
+    may_be_old: bool,
+}
+
+impl Sending {
+    /// Whether the area has since reported later ones, so that this could only dispute the tie.
+    pub fn is_void(&self, queue: &[Switch], area: &str, tie: &ledger::Tie) -> bool {
+        let place = queue.iter().position(|it| *it == self.switch);
+        self.switch
+            .is_overtaken(&queue[place.unwrap_or(queue.len())..], area, tie)
+            || self.may_be_old && tie.may_have_forgotten(area, self.switch.at)
+    }
+}
+
+impl Switch {
+    /// Whether `area` has reported one of those that came `later`, and it is dated later too.
+    pub fn is_overtaken(&self, later: &[Self], area: &str, tie: &ledger::Tie) -> bool {
+        let mut later = later
+            .iter()
+            .filter(|it| it.tie == self.tie && it.at > self.at);
+        later.any(|it| tie.has_report(area, &it.feeder, Some(it.at)))
+    }
+}
+
 impl State {
     pub(super) fn take_switches(&mut self, inputs: &Inputs) {
         let own = &mut self.switching;
@@ -114,7 +141,8 @@ impl State {
         let next = due.min_by_key(|it| own.refused.contains_key(&it.tie));
         if let Some(switch) = next.filter(|_| own.sending.is_none()).cloned() {
             own.sending = Some(switch.clone());
-            return self.order(Job::Switch(switch));
+            let may_be_old = switch.is_receipt || self.role.is_paired && !self.role.is_confirmed;
+            return self.order(Job::Switch(Sending { switch, may_be_old }));
         }
         let is_whole = self.revision.value.iter().any(|it| !it.switches.is_empty())
             && !self.revision.refused.contains_key(TIE_SWITCHES);
@@ -154,6 +182,10 @@ impl State {
         own.refused.remove(&switch.tie);
         self.note(Entry::Switches(queue));
         self.change();
+    }
+
+    pub fn queued_switches(&self) -> Vec<Switch> {
+        self.record.switches.clone()
     }
 
     /// Whether the plant has reported a switch that `setting` lacks.
