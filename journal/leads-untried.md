@@ -19,6 +19,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
+| | In the simulation's `--plant --rough --standby --first 11027 --seeds 1`, two later periods' `unscheduled` rows would overdraw a charger 3 s after a switch. They have an alarm, and are replaced before they begin. Their searches may end before the running period's | Seen |
 | Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
 | Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
 | | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |
