@@ -37,6 +37,8 @@ pub struct Area {
     /// Until when the image is true of it, if nothing happens.
     good_until: Instant,
     misinformed_until: Instant,
+    /// Whether the masters are shown whatever outputs it has.
+    is_relayed: bool,
     /// What the image's orders were taken from.
     picture: Option<Arc<Picture>>,
     periods: [PeriodKey; 2],
@@ -154,6 +156,7 @@ impl Hub {
                 bell: Arc::default(),
                 good_until: now,
                 misinformed_until: now,
+                is_relayed: false,
                 picture: None,
                 periods: [None; 2],
                 complaint: None,
@@ -187,7 +190,7 @@ impl Hub {
         Masters {
             gateway: area.courier.gateway.clone(),
             has_outputs: area.commanded.is_some(),
-            is_linked: self.image.master_count() > 0,
+            is_linked: self.image.master_count() > 0 && area.is_relayed,
             silent_for: (self.master_heard_at).map(|it| now.saturating_duration_since(it)),
         }
     }
@@ -213,6 +216,7 @@ impl Hub {
             is_misinformed: now < area.misinformed_until,
             lacks_point,
         };
+        area.is_relayed = view.relayed().is_some();
         let complaint = lack.or(complaint);
         let incarnation = view.picture.and_then(|it| it.incarnation);
         let key = |next| {

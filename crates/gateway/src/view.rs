@@ -25,14 +25,15 @@ pub struct View<'a> {
 }
 
 impl<'a> View<'a> {
+    /// The picture, unless its outputs are withheld.
+    pub fn relayed(&self) -> Option<&'a Picture> {
+        (self.picture).filter(|_| !self.is_misinformed && !self.lacks_point)
+    }
+
     /// The running period, or the `next`.
     pub fn period(&self, next: bool) -> Option<&'a Period> {
         let time = self.time + PERIOD * i32::from(next);
-        let mut periods = self
-            .picture
-            .filter(|_| !self.is_misinformed && !self.lacks_point)?
-            .periods
-            .iter();
+        let mut periods = self.relayed()?.periods.iter();
         periods.find(|it| match it.is_trial {
             true => !next,
             false => (it.start..it.start + PERIOD).contains(&time),

@@ -373,8 +373,11 @@ fn a_setpoint_is_invalid_while_any_device_has_no_row() {
     let unused = |count| String::from_iter((0..count).map(|it| format!("a,p,d{it},,,,0\n")));
     for count in [0, DEVICES - 1, DEVICES] {
         let mut rig = Rig::with_rows(&unused(count));
+        let _master = rig.master();
         rig.after(0);
         assert_eq!(rig.has_outputs(), count == DEVICES, "{count}");
+        let told = rig.hub.lock().masters(0, rig.now);
+        assert_eq!(told.is_linked, count == DEVICES);
     }
 }
 

@@ -60,22 +60,22 @@ impl Visit<'_> {
         };
         // Where the exchange has gone back, a period's last cycle stands. But if that only skips what
         // was metered before, it was the clocks that went back which were wrong.
-        let mut standing = BTreeMap::<_, Vec<Line>>::new();
-        let is_scheduled = |lines: &[Line]| lines[0].setpoint.is_some();
-        let is_read = |lines: &[Line]| lines.iter().any(|it| it.metered.is_some());
+        // Each area is judged alone, so that its line is the same whoever asks.
+        let mut standing = BTreeMap::<_, Line>::new();
+        let is_read = |line: &Line| line.metered.is_some();
         for stretch in stretches {
-            let lines = self.lines_of(stretch, since..until, &is_shown).await?;
-            for later in lines.chunk_by(|a, b| a.start == b.start) {
-                let earlier = standing.get(&later[0].start);
-                if is_scheduled(later) || is_read(later) || earlier.is_none_or(|it| !is_read(it)) {
-                    standing.insert(later[0].start, later.into());
+            for later in self.lines_of(stretch, since..until, &is_shown).await? {
+                let key = (later.start, later.area.clone());
+                let was_read = standing.get(&key).is_some_and(is_read);
+                if later.setpoint.is_some() || is_read(&later) || !was_read {
+                    standing.insert(key, later);
                 }
             }
         }
         Ok(Statement {
             since,
             until,
-            lines: standing.into_values().flatten().collect(),
+            lines: standing.into_values().collect(),
             more: until < end,
         })
     }

@@ -1,6 +1,6 @@
-//! Books the time in which no gateway has a master as a gap, since the plant then follows no outputs.
+//! Books the time in which no master gets the outputs as a gap, since the plant then follows none.
 //!
-//! That begins once a gateway has had one, and lasts until it runs without outputs, whatever becomes of this
+//! That begins once a gateway has had a master, and lasts until it runs without outputs, whatever becomes of this
 //! process. Many gateways only bring readings, to a plant that follows the files.
 
 use std::cmp::Ordering;
@@ -84,7 +84,7 @@ impl State {
         let (since, is_lost) = (control.settled_until, self.now.steady > linked_at + SILENCE);
         let has_grown = is_lost && now.duration_since(since).unsigned_abs() >= STRIDE;
         if is_lost && !control.is_lost {
-            tracing::warn!("no gateway has a master, so the stores may follow no outputs");
+            tracing::warn!("no gateway passes the outputs to a master, so the stores may idle");
         }
         if control.is_lost != is_lost || has_grown {
             self.book_loss(since, is_lost);

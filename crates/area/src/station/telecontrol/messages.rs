@@ -39,6 +39,7 @@ pub struct Masters {
     pub gateway: String,
     /// Whether it uses any of this area's setpoints or outputs.
     pub has_outputs: bool,
+    /// Whether a master gets them: one is connected, and the gateway withholds none.
     pub is_linked: bool,
     /// A cut shows only when a timer runs out, so it counts from the last frame, if any has come.
     pub silent_for: Option<Duration>,

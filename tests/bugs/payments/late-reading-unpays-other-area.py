@@ -1,0 +1,58 @@
+"""A party's statement has the same figures as Northmark's, and a passed period is paid (docs/statements.md).
+
+The script makes a scheduler's `Skip` and `Redate` itself, as when clocks fall behind for a while after an outage.
+So a period that was scheduled, passed and read is skipped again. Then another area's late readings come for it.
+In `--control` they don't.
+"""
+
+from harness import CONTROL, PERIOD_S, calls, iso, main, records, unix
+from harness.api import Caller
+from harness.capped import Capped
+
+
+def check():
+    x = Capped(schedulers=1)
+    first = unix(x.cycle().start)
+    start = first + 8 * PERIOD_S
+    x.issue("clock", "scheduler:clock")
+    clock = Caller(x, "clock")
+
+    def skip(periods):
+        clock.call("Skip", calls.SkipRequest(cycle=x.close(), advance=periods, cause="late"))
+
+    def read(hand):
+        exchange = records.Exchange(p_mw=0.1)
+        rows = [calls.MeterReading(at=iso(start + it), exchange=exchange) for it in (450, 900)]
+        hand.client.call("AddReadings", calls.AddReadingsRequest(area=hand.area, readings=rows))
+
+    x.gate()
+    skip(7)
+    for hand in x.hands:
+        x.submit(hand)
+    cycle = x.gate()
+    report = records.AreaReport(
+        area="a001",
+        incarnation=1,
+        cycle=cycle,
+        schedule_id=x.ended(cycle).schedule.id,
+        ties_revision=x.view("a001").ties_revision,
+        verification=records.Verification(verdict=records.VERDICT_PASSED),
+    )
+    x.hands[0].client.call("Report", report)
+    read(x.hands[0])
+    back = calls.RedateRequest(cycle=cycle + 1, start=iso(first + 2 * PERIOD_S), cause="clocks")
+    clock.call("Redate", back)
+    skip(8)
+    if not CONTROL:
+        read(x.hands[1])
+
+    def line(who):
+        request = calls.ReadStatementRequest(since=iso(start), until=iso(start + 1))
+        it = who.call("ReadStatement", request).lines[0]
+        return f"{it.area}, cycle {it.cycle}, read: {it.HasField('metered')}, paid {it.payment}"
+
+    own, whole = line(x.hands[0].client), line(x.admin)
+    return own == whole, f"its own statement says {own}; and Northmark's {whole}"
+
+
+main(check)
