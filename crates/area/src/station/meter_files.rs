@@ -100,6 +100,6 @@ fn rows_of(revision: &Revision) -> MeterRows {
     }
 }
 
-fn is_sampled(file: &File) -> bool {
+pub(super) fn is_sampled(file: &File) -> bool {
     Table::parse(METER, &file.bytes, &[]).is_ok_and(|it| it.column(SAMPLED).is_some())
 }

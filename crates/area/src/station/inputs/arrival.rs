@@ -143,7 +143,11 @@ impl Arrivals {
         // A trial's time is its cycle's, which may be long past.
         let has_come =
             |time| time <= now + CLOCK_ERROR && (time <= start + PERIOD || self.known.is_live);
-        match held.filter(|it| time < it.0 && has_come(it.0)) {
+        // Nobody can outrun a gateway's samples, and no other sender's file is a retry of theirs.
+        let is_mending = previous.is_some_and(|it| it.is_meter_sampled)
+            && !inputs.is_meter_sampled
+            && self.is_present(time);
+        match held.filter(|it| time < it.0 && has_come(it.0) && !is_mending) {
             Some((held, _)) => Err(format!(
                 "{METER}: its last reading is from {time}, and a later one stands, from {held}"
             )),
@@ -166,8 +170,7 @@ impl Arrivals {
                 .unwrap_or(format!("{METER} has no reading")));
         };
         // Wrong clocks may have put the cycle far ahead, and it is readings of the present that show it.
-        let is_present = self.known.is_live && self.now.duration_since(time).abs() <= PERIOD * 2;
-        if start.duration_since(time) > LONGEST_PROJECTION && !is_present {
+        if start.duration_since(time) > LONGEST_PROJECTION && !self.is_present(time) {
             return Err(format!(
                 "{METER}: the last reading is from {time}, over 2 hours before the first period"
             ));
@@ -178,6 +181,10 @@ impl Arrivals {
             ));
         }
         Ok((time, [p, q]))
+    }
+
+    fn is_present(&self, time: Timestamp) -> bool {
+        self.known.is_live && self.now.duration_since(time).abs() <= PERIOD * 2
     }
 
     /// A row can be ahead of the clock only in a trial, or where gates were closed well ahead of it.

@@ -68,6 +68,8 @@ pub struct Inputs {
     pub forecast: Digest,
     pub figures: Figures,
     pub meter: BTreeMap<Timestamp, [f64; 2]>,
+    /// Whether a gateway brought that file.
+    is_meter_sampled: bool,
     pub charges: Arc<Charges>,
     pub branches: BTreeMap<usize, bool>,
     /// What `switching.csv` calls those.
@@ -303,6 +305,7 @@ impl Reader {
             network_file: AreaFiles::network_file(&files[AreaFiles::SETTINGS].bytes)?,
             forecast,
             meter,
+            is_meter_sampled: files.get(METER).is_some_and(super::meter_files::is_sampled),
             charges,
             sightings,
             branches: switching.iter().map(|(row, it)| (*row, it.1)).collect(),
