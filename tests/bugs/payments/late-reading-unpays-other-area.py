@@ -26,10 +26,13 @@ def check():
         hand.client.call("AddReadings", calls.AddReadingsRequest(area=hand.area, readings=rows))
 
     x.gate()
+    x.stop(*x.schedulers)  # It would race the skips.
     skip(7)
+    x.start(*x.schedulers)
     for hand in x.hands:
         x.submit(hand)
     cycle = x.gate()
+    x.stop(*x.schedulers)
     report = records.AreaReport(
         area="a001",
         incarnation=1,
