@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** While a pair was in step, a copy left a repeated row to the other, and forgot it with the next file.
 - **Fix:** A copy remembers when each row was last repeated, and takes it with that time once a file comes without it, in step or not.
 - **Cost:** A feed that repeats its rows has each sent twice, and archived twice. A growing file's go again when it starts afresh.
-- **Test:** `a_repeated_row_counts_though_the_other_copy_never_passes_it_on`, and `tests/bugs/payments/repeated-row-dies-with-standby.py`, which failed without the fix.
+- **Test:** `a_repeated_row_counts_though_the_other_copy_never_passes_it_on`, and `tests/bugs/payments/repeated-row-dies-with-standby.py`. The script failed without the fix.
