@@ -7,7 +7,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Drills | `a_slowed_area_saves_nothing_in_time_but_still_reports` failed on a busy machine. A slowed area is never stopped while another of its threads waits for a core | Seen once in nine runs |
 | | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
-| | `simbench-day`'s coverage fell from 0.980 in 0.3.0 to 0.951, and `city-mesh`'s from 0.973 to 0.963. Nobody has traced why | Seen |
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |

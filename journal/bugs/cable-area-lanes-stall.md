@@ -1,6 +1,6 @@
 # cable-area-lanes-stall
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester, with a generator that it wrote from the manual alone.
 - **How it showed:** Three areas with long cables kept under half of their range in some periods, and less than 0.3.0 did. One left out its own feasible plan for most of the day.
@@ -10,4 +10,9 @@ State: open. Rank 3.
 - **Fix:** The tracer sees the guard at the scale of its flows, and tethers move with the region: [cliffs](../cliffs.md). The first area's sets grew by 158%, and the second has its evening period back. The third gained only 2%: its evening sets are still thin, and we don't know how much of that is real.
 - **Cost:** None.
 - **Test:** `taps_that_run_out_before_their_transformer_is_full_stall_no_lane`.
-- **Reopened:** The fix left the case that this account admits. No test shows it. We did not find the third area's files. Twelve areas of `bench/other_grids.py OUT --kinds island --areas 12 --least 100 --most 600` didn't repeat it: every evening set that we sampled had at least 72% of the area of its `outer`.
+- **Reopened:** The fix left the case that this account admits. We never found the third area's files, and twelve islands of `bench/other_grids.py` didn't repeat it.
+  So we made 200 small areas to its description, whose cables move Q by 0.06 to 0.14 Mvar. Five kept only 0.26 to 0.65 of the area of `outer` in some dark periods, and which ones was chance.
+- **Second cause:** Their lanes didn't stall. The inner rings had one dispatch for the whole band, and so lost all of that swing. Their facets then asked for more standing `energy_use` than a period may have, and the whole sketch was shrunk until they didn't.
+- **Second fix:** Where the no-load current's swing is over 2% of the region's diameter, every ring has a dispatch for each end of the band. The worst of the 19,200 periods now keeps 0.75. We can't tell whether the tester's area had this cause.
+- **Its cost:** Such areas trace their inner rings twice. These took 0.1 CPU s a day, before and after.
+- **Its test:** `tests/bugs/certify/cable-area-lanes-stall.py`, which failed without it.

@@ -4,6 +4,7 @@
 //! to bind, whose multipliers must climb until some device leaves its bound. Left broken, each would
 //! make the proof pull the whole witness in. Instead, only the devices below it give way, as far as
 //! the linearised network says they must. What they can't mend falls to the next larger subtree.
+//! Nothing evaluates the result, so devices behind a full line may only move in ways that relieve it.
 
 use grid::cache::ahead;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
@@ -17,6 +18,8 @@ use crate::model::Model;
 const OVERSHOOT: f32 = 1.3;
 /// The most of the way to its bound that a position goes for one limit.
 const MOST_SHARE: f32 = 0.5;
+/// A line is full within this share of its rating.
+const FULL: f32 = 0.05;
 /// How far a subtree with no watched limit is taken to be from any, in squared voltage.
 const SLACK: f32 = -1.0;
 
@@ -49,10 +52,16 @@ struct Retreat {
     share: C32s,
 }
 
+/// In the lanes whose line is full, the sign of the change in P and in Q that relieves it. Elsewhere 0.
+#[derive(Clone, Copy)]
+struct OneWay(C32s);
+
 /// The last mend's plan, and working space.
 pub struct Mender {
     /// The limbs whose subtrees retreat, in order.
     retreats: Vec<(usize, Retreat)>,
+    /// Those whose lines are full.
+    one_ways: Vec<(usize, OneWay)>,
     /// For each depth of the tree, the sum of the subtrees that wait for their parent.
     waiting: Vec<Subtrees>,
     inherited: Vec<Retreat>,
@@ -80,6 +89,34 @@ impl Retreat {
         Self {
             offset: self.apply(first.offset.load(simd)).into(),
             share: (share + before - by_parts(share, before)).into(),
+        }
+    }
+}
+
+impl OneWay {
+    /// Hides the rest of a subtree's range from the limits above it.
+    #[inline(always)]
+    fn narrow<S: Simd>(&self, subtree: &mut Subtree<S>) {
+        let side = self.0.load(subtree.high.simd);
+        let is_full = side.re.abs().simd_gt(0.0);
+        let half = (subtree.half - by_parts(side, subtree.output)) * splat(side.re.simd, 0.5);
+        subtree.half = choose(is_full, half, subtree.half);
+        subtree.output = choose(is_full, -by_parts(side, half), subtree.output);
+    }
+
+    /// What it lets through of a retreat from above.
+    #[inline(always)]
+    fn pass<S: Simd>(&self, simd: S, retreat: &Retreat) -> Retreat {
+        let (side, offset, share) = (
+            self.0.load(simd),
+            retreat.offset.load(simd),
+            retreat.share.load(simd),
+        );
+        let is_full = side.re.abs().simd_gt(0.0);
+        let own = by_parts_add(side, offset, share) * splat(simd, 0.5);
+        Retreat {
+            offset: choose(is_full, by_parts(side, own), offset).into(),
+            share: choose(is_full, own, share).into(),
         }
     }
 }
@@ -149,6 +186,7 @@ impl Mender {
         let depths = model.limbs.iter().map(|limb| limb.depth).max().unwrap_or(0) + 2;
         Self {
             retreats: Vec::new(),
+            one_ways: Vec::new(),
             waiting: vec![Subtrees::EMPTY; depths],
             inherited: vec![Retreat::default(); depths],
         }
@@ -168,6 +206,7 @@ impl Mender {
         let (waiting, mut left) = (&mut self.waiting[..], splat(simd, 0.0));
         let mut subtree = waiting[0].take(simd);
         self.retreats.clear();
+        self.one_ways.clear();
         for (index, limb) in model.limbs.iter().map(ahead).enumerate() {
             subtree = waiting[limb.depth + 1].take(simd);
             let half = devices.halves[limb.section].load(simd);
@@ -189,6 +228,7 @@ impl Mender {
                 subtree.high = subtree.high.max(is_high.select(excess, slack));
                 subtree.low = subtree.low.max(is_high.select(slack, excess));
             }
+            let mut one_way = None;
             if let Some(current) = limits.currents.get(limb.place) {
                 let excess = (current.price.excess.load(simd) - tolerance) * OVERSHOOT;
                 let gradient = current.gradient.load(simd) * limb.loading;
@@ -196,22 +236,31 @@ impl Mender {
                     self.retreats.push((index, retreat));
                 }
                 left = left.max(excess - gradient.dot(subtree.change));
+                let is_full = excess.simd_gt(-FULL * OVERSHOOT);
+                if is_full.any_true() {
+                    let one = is_full.select(splat(simd, 1.0), splat(simd, 0.0));
+                    let side = C32::new(one.copysign(gradient.re), one.copysign(gradient.im));
+                    one_way = Some(OneWay(side.into()));
+                }
             }
             let (high, low) = (subtree.high, subtree.low);
             if limb.is_held {
                 left = left.max(high.max(low) * VOLTAGE_SCALE);
                 (subtree.high, subtree.low) = (slack, slack);
-                waiting[limb.depth].join(subtree);
-                continue;
+            } else {
+                let gradient = C32::splat(simd, limb.path) * splat(simd, 2.0).copysign(low - high);
+                if limb.depth > 0
+                    && let Some(retreat) = subtree.give(gradient, high.max(low))
+                {
+                    self.retreats.push((index, retreat));
+                }
+                let rise = subtree.change.dot(C32::splat(simd, limb.impedance * 2.0));
+                (subtree.high, subtree.low) = (high + rise, low - rise);
             }
-            let gradient = C32::splat(simd, limb.path) * splat(simd, 2.0).copysign(low - high);
-            if limb.depth > 0
-                && let Some(retreat) = subtree.give(gradient, high.max(low))
-            {
-                self.retreats.push((index, retreat));
+            if let Some(one_way) = one_way {
+                one_way.narrow(&mut subtree);
+                self.one_ways.push((index, one_way));
             }
-            let rise = subtree.change.dot(C32::splat(simd, limb.impedance * 2.0));
-            (subtree.high, subtree.low) = (high + rise, low - rise);
             waiting[limb.depth].join(subtree);
         }
         for current in model
@@ -239,6 +288,9 @@ impl Mender {
     ) {
         for (index, limb) in model.limbs.iter().enumerate().rev() {
             let mut retreat = self.inherited[limb.depth];
+            if let Some((_, one_way)) = self.one_ways.pop_if(|(owner, _)| *owner == index) {
+                retreat = one_way.pass(simd, &retreat);
+            }
             while let Some((_, own)) = self.retreats.pop_if(|(owner, _)| *owner == index) {
                 retreat = retreat.after(simd, &own);
             }

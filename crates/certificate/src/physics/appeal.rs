@@ -94,7 +94,11 @@ impl Prover<'_> {
             is_thorough: false,
         };
         // Naming the limit that was missed has spoilt the states.
-        (enclose(&mut self.space, claim, outputs, &|_| self.least_pull).ok()?).then_some(())?;
+        (enclose(&mut self.space, claim, outputs, &|slot| {
+            self.least_pulls[slot]
+        })
+        .ok()?)
+        .then_some(())?;
         let is_lone = skeleton.vertices == [CENTRE];
         let triangles = faces
             .iter()
@@ -112,18 +116,18 @@ impl Prover<'_> {
         for &room in &ROOMS[..if is_lone { 1 } else { ROOMS.len() }] {
             let mut judge = self.space.judge.clone();
             judge.waive(room)?;
-            let quadratics = judge.quadratics(
+            let odds = judge.odds(
                 (skeleton, &self.space.witnesses),
                 &self.space.tube.watchlist,
             );
-            let odds = quadratics.ok()?.odds(&skeleton.edges).ok()?;
+            let odds = odds.ok()?.ok()?;
             let proof = Proof::new(
                 model,
                 skeleton,
                 &self.space.exchanges(model, skeleton),
                 &odds,
             )
-            .with_pulls(|_| self.least_pull);
+            .with_pulls(|slot| self.least_pulls[slot]);
             let witness = |(slot, place): (usize, &Option<usize>)| {
                 let slot = place.map_or(CENTRE, |_| slot);
                 let (own, pull) = (given(slot), proof.vertex(slot).pull);

@@ -185,9 +185,9 @@ impl Enclosure {
     ) -> Result<Vec<f64>, Unproven> {
         let limit = match self
             .judge
-            .quadratics((skeleton, &self.witnesses), &self.tube.watchlist)
+            .odds((skeleton, &self.witnesses), &self.tube.watchlist)
         {
-            Ok(quadratics) => return quadratics.odds(&skeleton.edges),
+            Ok(odds) => return odds,
             Err(Judged::Current(place)) => {
                 Limit::Current(self.tube.watchlist.ratings[place].rating.branch)
             }

@@ -72,12 +72,6 @@ pub fn widen<S: Simd>(range: &mut [F32<S>; 2], [least, most]: [F32<S>; 2]) {
     *range = [range[0].min(least), range[1].max(most)];
 }
 
-/// One of the values in some blocks.
-#[inline(always)]
-pub fn at(blocks: &[F32s], position: usize) -> f32 {
-    blocks[position / LANES].0[position % LANES]
-}
-
 /// Makes some working space at least this long, and allocates no more than that.
 pub fn fit<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
     if space.len() < length {

@@ -21,6 +21,7 @@ mod deviations;
 mod enclosure;
 mod error;
 mod lanes;
+mod least_pulls;
 mod limits;
 mod model;
 mod proof;
@@ -41,20 +42,20 @@ pub use appeal::budget;
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
 pub(crate) use lanes::prefetch;
+use least_pulls::{Distances, LEAST_PULLS};
 pub use model::{Model, Piece};
 pub use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
 pub use room::Room;
 pub use skeleton::CENTRE;
-use skeleton::Skeleton;
+use skeleton::{Rank, Skeleton};
 pub use states::Outputs;
 pub use verifier::Budget;
 
-/// The pulls that every witness gets in turn, for as long as no tube holds their blends.
-const LEAST_PULLS: [f64; 9] = [0.0, 0.04, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
-
 /// A mean pull above this is worth a second proof, if curves caused it.
 const FAR_PULL: f64 = 0.03;
+/// So is this one of the boundary, whatever caused it.
+const FAR_BOUNDARY_PULL: f64 = 0.02;
 
 /// Proves one period at a time. Keep one for each thread, since it holds the working space.
 ///
@@ -65,8 +66,8 @@ pub struct Prover<'a> {
     space: Enclosure,
     /// Whether that holds a proof whose room hasn't been asked for.
     has_room: bool,
-    /// What every witness in it has been pulled by already.
-    least_pull: f64,
+    /// What each slot in it has been pulled by already.
+    least_pulls: Vec<f64>,
     /// The model in full and its own space, once [`Self::confirm`] has needed them.
     in_full: Option<Box<(Model<'a>, Enclosure)>>,
 }
@@ -77,7 +78,7 @@ impl<'a> Prover<'a> {
             model,
             space: Enclosure::default(),
             has_room: false,
-            least_pull: 0.0,
+            least_pulls: Vec::new(),
             in_full: None,
         }
     }
@@ -106,12 +107,17 @@ impl<'a> Prover<'a> {
             is_thorough: false,
         };
         self.has_room = false;
-        for pull in LEAST_PULLS {
-            self.least_pull = pull;
-            if let Some(proof) = attempt(&mut self.space, claim, outputs, &|_| pull)? {
+        let mut distances = Distances::default();
+        for furthest in LEAST_PULLS {
+            if furthest == LEAST_PULLS[1] {
+                distances = Distances::measure(claim, outputs).unwrap_or_default();
+            }
+            let pull = &|slot| distances.pull(slot, furthest);
+            self.least_pulls = (0..skeleton.places.len()).map(pull).collect();
+            if let Some(proof) = attempt(&mut self.space, claim, outputs, pull)? {
                 self.has_room = model.day.forecast_error != Default::default();
                 let again = self.prove_halfway(claim, outputs, &proof, pull);
-                return Ok(again.unwrap_or_else(|| proof.with_pulls(|_| pull)));
+                return Ok(again.unwrap_or_else(|| proof.with_pulls(pull)));
             }
         }
         Err(
@@ -122,21 +128,24 @@ impl<'a> Prover<'a> {
         )
     }
 
-    /// Gaps make a long edge's bounds loose, and a pulled witness inherits them. So where the `first` proof pulled far,
+    /// Gaps and great losses make a long edge's bounds loose, and a pulled witness inherits them. So where the `first` proof pulled far,
     /// after its `least` pull, this starts again from half of each pull. That mostly needs no more.
     fn prove_halfway(
         &mut self,
         claim: Claim,
         outputs: Outputs,
         first: &Proof,
-        least: f64,
+        least: &dyn Fn(usize) -> f64,
     ) -> Option<Proof> {
-        let (slots, pull) = (&claim.skeleton.vertices, |slot: usize| {
-            first.vertex(slot).pull
-        });
-        let mean = || slots.iter().copied().map(pull).sum::<f64>() / slots.len() as f64;
-        (claim.period.has_ramps() && mean() > FAR_PULL).then_some(())?;
-        let halfway = |slot: usize| least + (1.0 - least) * 0.5 * pull(slot);
+        let pull = |slot: usize| first.vertex(slot).pull;
+        let mean = |highest: Rank| {
+            let ranked = claim.skeleton.vertices.iter().zip(&claim.skeleton.ranks);
+            let pulls = ranked.filter(|it| *it.1 <= highest).map(|it| pull(*it.0));
+            pulls.clone().sum::<f64>() / pulls.count().max(1) as f64
+        };
+        let is_curved = claim.period.has_ramps() && mean(Rank::Pole) > FAR_PULL;
+        (is_curved || mean(Rank::Boundary) > FAR_BOUNDARY_PULL).then_some(())?;
+        let halfway = |slot: usize| least(slot) + (1.0 - least(slot)) * 0.5 * pull(slot);
         let proof = attempt(&mut self.space, claim, outputs, &halfway)
             .ok()
             .flatten();

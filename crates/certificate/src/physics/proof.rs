@@ -118,7 +118,7 @@ impl Proof {
         Self {
             vertices: slots.iter().copied().map(vertex).collect(),
             swings: vec![Vec::new(); slots.len()],
-            pairs: pairs(&skeleton),
+            pairs: skeleton.pairs.clone(),
             edges: skeleton.edges.iter().map(edge).collect(),
             places: skeleton.places,
             drift_mva: 0.0,
@@ -196,7 +196,7 @@ impl Proof {
         });
         Self {
             places: skeleton.places.clone(),
-            pairs: pairs(skeleton),
+            pairs: skeleton.pairs.clone(),
             vertices: vertices.collect(),
             swings: swings.collect(),
             edges: edges.collect(),
@@ -207,15 +207,6 @@ impl Proof {
                 .map(|ways| ways.map(|way| base * f64::from(way.max(0.0)))),
         }
     }
-}
-
-fn pairs(skeleton: &Skeleton) -> Vec<u32> {
-    let count = skeleton.vertices.len();
-    let mut pairs = vec![u32::MAX; count * count];
-    for (&Edge { ends: [j, k], .. }, index) in skeleton.edges.iter().zip(0..) {
-        [pairs[j * count + k], pairs[k * count + j]] = [index; 2];
-    }
-    pairs
 }
 
 /// The least disc that holds another, and 0.

@@ -26,6 +26,11 @@ pub struct Skeleton {
     pub places: Vec<Option<usize>>,
     /// The *spokes* are first: the centre's edge to each other vertex, in order. Then come the poles' edges.
     pub edges: Vec<Edge>,
+    /// For each two vertices, their place in `edges`.
+    pub pairs: Vec<u32>,
+    pub ranks: Vec<Rank>,
+    /// Each cell's vertices by rank, with the centre last.
+    cells: Vec<usize>,
 }
 
 /// Vertices are named by their position in [`Skeleton::vertices`].
@@ -108,7 +113,7 @@ impl Skeleton {
         ranks[CENTRE] = Rank::Centre;
 
         // For each pair of vertices in a cell, the most of its higher end's rank in any such cell.
-        let mut peers = vec![0_u32; count * count];
+        let (mut peers, mut cells) = (vec![0_u32; count * count], Vec::new());
         for face in faces.iter().map(AsRef::as_ref).chain([&[][..]]) {
             fill(&mut cell, &[&[CENTRE], face, poles]);
             let mut alike = [0; Rank::Pole as usize + 1];
@@ -119,6 +124,8 @@ impl Skeleton {
                 let peers = &mut peers[low * count + high];
                 *peers = alike[ranks[high] as usize].max(*peers);
             }
+            cell.sort_by_key(|&vertex| (vertex == CENTRE, ranks[vertex]));
+            cells.extend(&cell);
         }
         let (mut edges, mut of_faces) = (Vec::new(), Vec::new());
         for (low, peers) in peers.chunks_exact(count).enumerate() {
@@ -131,11 +138,28 @@ impl Skeleton {
             }
         }
         edges.append(&mut of_faces);
+        let mut pairs = vec![u32::MAX; count * count];
+        for (&Edge { ends: [j, k], .. }, index) in edges.iter().zip(0..) {
+            [pairs[j * count + k], pairs[k * count + j]] = [index; 2];
+        }
         Self {
             vertices,
             places,
             edges,
+            pairs,
+            ranks,
+            cells,
         }
+    }
+
+    /// Each cell's vertices by rank, without the centre.
+    pub fn cells(&self) -> impl Iterator<Item = &[usize]> {
+        self.cells.split(|&vertex| vertex == CENTRE)
+    }
+
+    /// The place in `edges` of two vertices of one cell.
+    pub fn edge(&self, one: usize, other: usize) -> usize {
+        self.pairs[one * self.vertices.len() + other] as usize
     }
 }
 

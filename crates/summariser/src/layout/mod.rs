@@ -98,7 +98,7 @@ pub struct Layout {
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
     pub loss: Complex,
     /// The largest distance between two of the boundary's probes, when last adapted.
-    diameter: f64,
+    pub diameter: f64,
     /// The boundary's area over that. A dent costs in proportion to its depth over this.
     width: f64,
     pub poles: usize,

@@ -4,7 +4,7 @@ use super::course::{Choice, Course};
 use super::{Layout, Probe};
 
 /// What each ring may leave out, in tolerances. A witness has an edge to every pole, so each makes it dearer.
-const BOUNDARY_TOLERANCE: f64 = 0.4;
+const BOUNDARY_TOLERANCE: f64 = 0.2;
 /// The second is for beside a fourth ring, which would otherwise take the boundary's lanes.
 const POLE_TOLERANCES: [f64; 2] = [0.1, 0.05];
 const INNER_TOLERANCE: f64 = 30.0;

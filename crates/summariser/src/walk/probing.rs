@@ -32,6 +32,8 @@ const STRAIN_MARGIN: Margin = Margin {
 const FUTILE_PULL: f64 = 0.04;
 /// A witness's two ends have parted once they are this share of the way to the centre apart.
 const PARTED: f64 = 0.04;
+/// A ring with one dispatch for the whole band loses all that the exchange swings. From this share of the diameter, none has.
+const WIDE_SWING: f64 = 0.02;
 
 impl Walker<'_> {
     /// Runs every probe, and makes the sketch's rings of where they end.
@@ -56,6 +58,8 @@ impl Walker<'_> {
         let centre = sketch.centre.exchange / base;
         // Outputs that follow the voltage would trade power between busbars, which widens their tap steps.
         let is_steady = day.may_trade_across_steps() && sketch.centre.witness.ends.len() == 1;
+        let swing = self.job.run.checker.model().idle_swing();
+        let is_swinging = swing > WIDE_SWING * stance.layout.diameter;
         let periods = [period, firmly(&self.job.run.checker, period)];
         if periods[1] != period {
             self.leg.stance.contest.hold(
@@ -80,7 +84,7 @@ impl Walker<'_> {
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
                 margin: margin(probe, is_on_boundary(probe), is_strained),
-                one_dispatch: is_steady || (!is_on_boundary(probe) && !is_strained),
+                one_dispatch: is_steady || !(is_on_boundary(probe) || is_strained || is_swinging),
                 // Whatever a pinned one falls short by is curtailed all day.
                 rough: !(is_on_boundary(probe) || is_refined && probe.is_pinned),
                 hasty: true,

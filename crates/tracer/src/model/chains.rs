@@ -2,7 +2,6 @@
 //!
 //! A node of the core costs many times what a bus of a tree does. So each stretch of a chain keeps
 //! only its middle bus as a node. The others share that node's price, and lie along its two **spans**.
-//! A short street between two crossings keeps none, and its buses share the nearer crossing's price.
 
 use grid::{Branch, Complex, Day};
 
@@ -58,31 +57,12 @@ impl Chains {
             }
             _ => false,
         };
-        let is_crossing = |bus: usize| {
-            let looped = touching[bus].iter().filter(|&&it| is_looped(it));
-            bus > 0
-                && looped
-                    .filter(|&&it| branches[it].tap == Complex::ONE)
-                    .count()
-                    > 2
-        };
         let mut is_inside: Vec<bool> = touching.iter().enumerate().map(is_link).collect();
         let mut owners = Vec::from_iter(0..in_core.len());
         let spans = |is_inside: &[bool]| spans(branches, &touching, is_inside, is_looped);
         if is_inside.contains(&true) {
             for chain in spans(&is_inside) {
-                let (stretches, ends) = (chain.stretches(branches, sizes), chain.ends());
-                if let [inside] = stretches[..]
-                    && ends[0] != ends[1]
-                    && ends.iter().all(|&end| is_crossing(end))
-                    && chain.is_slight(branches, sizes)
-                {
-                    for (place, &bus) in inside.iter().enumerate() {
-                        owners[bus] = ends[usize::from(2 * place >= inside.len())];
-                    }
-                    continue;
-                }
-                for stretch in stretches {
+                for stretch in chain.stretches(branches, sizes) {
                     let middle = middle(stretch, sizes);
                     stretch.iter().for_each(|&bus| owners[bus] = middle);
                     is_inside[middle] = false;
@@ -141,21 +121,6 @@ fn spans(
 }
 
 impl Span {
-    pub fn ends(&self) -> [usize; 2] {
-        [self.buses[0], self.buses[self.branches.len()]]
-    }
-
-    /// Whether even all its devices together are too small to need a node.
-    fn is_slight(&self, branches: &[Branch], sizes: &[Size]) -> bool {
-        let reach: f64 = self.buses[1..self.branches.len()]
-            .iter()
-            .map(|&bus| sizes[bus].reach)
-            .sum();
-        self.branches
-            .iter()
-            .all(|&it| reach <= MOST_OF_RATING * rating(&branches[it]))
-    }
-
     /// The buses between its ends, in as few equal stretches as will do.
     fn stretches(&self, branches: &[Branch], sizes: &[Size]) -> Vec<&[usize]> {
         let inside = &self.buses[1..self.branches.len()];

@@ -1,8 +1,9 @@
 //! Hasty lanes, which mend their broken limits and pool small devices, against careful ones.
 
 use flexgate_tracer::{LANES, Model, Ring, Task, Tracer, Witness};
-use grid::Day;
 use grid::testing::random_day;
+use grid::{Area, Conditions, Day};
+use synthetic::AreaSpec;
 
 use crate::{assert_sound_to, compass, complex, congested, diameter, direction, support};
 
@@ -60,6 +61,33 @@ fn a_lane_that_jumps_to_the_opposite_side_still_keeps_the_limits() {
     let [(_, slow), (hasty, quick)] = [false, true].map(|hasty| walk(&day, hasty, jump));
     assert!(10 * quick < 9 * slow, "{quick} steps for {slow}");
     assert_within_limits(&day, &hasty, 0.0);
+}
+
+#[test]
+fn a_mend_above_a_full_line_does_not_overload_it() {
+    for seed in 0..6 {
+        // Some small plants become batteries of many times their lines' ratings.
+        let mut files = AreaSpec::new(seed, 600).files(96);
+        let text = String::from_utf8(files.devices.unwrap()).unwrap();
+        let header = Vec::from_iter(text.lines().next().unwrap().split(','));
+        let plants = text.lines().filter(|it| it.contains(",solar,"));
+        let battery = |plant: &str| {
+            let cell = |(&column, own): (&&str, &str)| match column {
+                "id" => format!("beside-{own}"),
+                "bus" => own.into(),
+                "kind" => "battery".into(),
+                "p_mw" | "e_mwh" => "2".into(),
+                "q_mvar" | "soc" => "0.5".into(),
+                _ => String::new(),
+            };
+            Vec::from_iter(header.iter().zip(plant.split(',')).map(cell)).join(",") + "\n"
+        };
+        let batteries = String::from_iter(plants.step_by(20).map(battery));
+        files.devices = Some((text.clone() + &batteries).into());
+        let area = Area::parse(&files).unwrap();
+        let day = area.day(&Conditions::new(area.forecast.start, 96)).unwrap();
+        assert_within_limits(&day, &walk(&day, true, |_, _| ()).0, 5e-3);
+    }
 }
 
 #[test]

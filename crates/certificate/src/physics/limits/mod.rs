@@ -11,6 +11,7 @@
 
 mod currents;
 mod edges;
+mod elimination;
 mod hull;
 mod pull;
 
@@ -18,13 +19,14 @@ use grid::cache::ahead;
 use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::deviations::{Follower, Single};
-use super::lanes::{Ends, LANES, at, fit, grow};
+use super::error::Unproven;
+use super::lanes::{Ends, LANES, fit, grow};
 use super::skeleton::{CENTRE, MOST_VERTICES, Rank, Skeleton};
 use super::states::Witnesses;
 use super::tube::{Scene, Tube, Watchlist};
 use currents::{Meter, exposed, loading};
 use edges::Group;
-pub use pull::Quadratics;
+use pull::Quadratics;
 
 /// A witness is near a rating if its g is above this.
 const NEAR: f32 = -0.2;
@@ -41,7 +43,7 @@ pub enum Judged {
     Current(usize),
 }
 
-/// Call `begin`, `vertices` for each batch, `survey`, `edges` for each group of those, and `quadratics`.
+/// Call `begin`, `vertices` for each batch, `survey`, `edges` for each group of those, and `odds`.
 #[derive(Clone, Debug, Default)]
 pub struct Judge {
     clusters: usize,
@@ -57,8 +59,8 @@ pub struct Judge {
     excesses: Vec<[f32; LANES]>,
     /// For each limit, the most of g_j + g_k: over all pairs, and over those with the centre or a pole.
     highest: Vec<[f32; 2]>,
-    /// For each limit, c in the first groups of edges. The skeleton's first edges are the spokes.
-    spokes: Vec<F32s>,
+    /// For each group of edges and each limit, c.
+    added: Vec<F32s>,
     /// For each limit, the entries that fail, doubled, with their edge.
     failing: Vec<Vec<(u32, f32)>>,
     quadratics: Quadratics,
@@ -102,7 +104,6 @@ impl Judge {
         // A little room to spare saves growing these over and over.
         let room = self.limits().next_multiple_of(64) * self.batches;
         fit(&mut self.excesses, room + MOST_VERTICES / LANES);
-        fit(&mut self.spokes, room);
         let limits = self.limits();
         grow(&mut self.failing, limits);
         self.failing.iter_mut().for_each(Vec::clear);
@@ -226,6 +227,8 @@ impl Judge {
             .map(|edge| edge.ends[1])
             .chain([CENTRE])
             .for_each(|hub| admit(1, hub));
+        let room = self.limits().next_multiple_of(64) * skeleton.edges.len().div_ceil(LANES);
+        fit(&mut self.added, room);
         self.highest.clear();
         for excesses in self.excesses.chunks_exact(self.batches).take(self.limits()) {
             let mut most = [F32::splat(simd, f32::MIN); 2];
@@ -293,9 +296,8 @@ impl Judge {
         limit: usize,
         added: F32<S>,
     ) {
-        if index < self.batches {
-            self.spokes[limit * self.batches + index].store(added);
-        }
+        let place = index * self.limits() + limit;
+        self.added[place].store(added);
         if !group.is_clear(added, self.highest[limit]) {
             let excesses = self.excesses[limit * self.batches..]
                 .as_flattened()
@@ -347,54 +349,61 @@ impl Judge {
         Some(())
     }
 
-    /// The parts of the quadratics that may call for a pull. Fails with the limit that the centre is
+    /// Each vertex's odds of the centre, which make every cell safe. Fails with the limit that the centre is
     /// furthest beyond, if it lacks room at any.
-    pub fn quadratics(
+    pub fn odds(
         &mut self,
         (skeleton, witnesses): (&Skeleton, &Witnesses),
         watchlist: &Watchlist,
-    ) -> Result<&Quadratics, Judged> {
+    ) -> Result<Result<Vec<f64>, Unproven>, Judged> {
         let central =
             (0..self.limits()).map(|limit| (self.excesses[limit * self.batches][CENTRE], limit));
         let broken = central.filter(|(excess, _)| !(*excess < 0.0 && excess.is_normal()));
         if let Some((_, limit)) = broken.max_by(|one, other| one.0.total_cmp(&other.0)) {
             return Err(self.judged(limit));
         }
-        let vertices = skeleton.vertices.len();
-        self.quadratics.clear(vertices);
-        for limit in 0..self.limits() {
-            // Few of a rating's entries fail without its variance, so only those are given it.
-            let judged = self.judged(limit);
-            let variance = |edge: usize| match judged {
-                Judged::Current(place) if !self.is_by_hull => {
-                    let states = &watchlist.states[place * self.batches..];
-                    let (watched, ends) = (&watchlist.ratings[place], skeleton.edges[edge].ends);
-                    let outcomes = self.meters[place].outcomes().iter();
-                    let each = outcomes.map(|it| it.variance(watched, (states, witnesses), ends));
-                    each.fold(f32::MAX, f32::min)
-                }
-                _ => 0.0,
-            };
+        let limits = self.limits();
+        let excesses = |limit: usize| self.excesses[limit * self.batches..].as_flattened();
+        let rough = |limit: usize, edge: usize| {
+            let [j, k] = skeleton.edges[edge].ends.map(|end| excesses(limit)[end]);
+            j + k + self.added[edge / LANES * limits + limit].0[edge % LANES]
+        };
+        // Few of a rating's entries fail without its variance, so only those and the spokes are given it.
+        let variance = |limit: usize, edge: usize| match limit.checked_sub(2 * self.clusters) {
+            Some(place) if !self.is_by_hull => {
+                let states = &watchlist.states[place * self.batches..];
+                let (watched, ends) = (&watchlist.ratings[place], skeleton.edges[edge].ends);
+                let outcomes = self.meters[place].outcomes().iter();
+                let each = outcomes.map(|it| it.variance(watched, (states, witnesses), ends));
+                each.fold(f32::MAX, f32::min)
+            }
+            _ => 0.0,
+        };
+        self.quadratics.clear();
+        for limit in 0..limits {
             let mut is_kept = self.highest[limit][0] > 0.0;
             for &(edge, twice) in &self.failing[limit] {
-                let twice = twice - variance(edge as usize);
+                let twice = twice - variance(limit, edge as usize);
                 if twice > 0.0 {
                     self.quadratics.enter(edge as usize, twice);
                     is_kept = true;
                 }
             }
             if is_kept {
-                let excesses = self.excesses[limit * self.batches..].as_flattened();
-                let spokes = &self.spokes[limit * self.batches..];
-                let added = |k: usize| {
-                    k.checked_sub(1)
-                        .map_or(0.0, |edge| at(spokes, edge) - variance(edge))
+                // The skeleton's first edges are the spokes.
+                let spoke = |k: usize| match k.checked_sub(1) {
+                    Some(edge) => rough(limit, edge) - variance(limit, edge),
+                    None => 2.0 * excesses(limit)[CENTRE],
                 };
-                let entry = |k: usize| [excesses[k], excesses[CENTRE] + excesses[k] + added(k)];
-                self.quadratics.keep((0..vertices).map(entry));
+                let entry = |k: usize| [excesses(limit)[k], spoke(k)];
+                (self.quadratics).keep(limit, (0..skeleton.vertices.len()).map(entry));
             }
         }
-        Ok(&self.quadratics)
+        let twice = |limit: usize, edge: usize| match rough(limit, edge) {
+            twice if twice > 0.0 => twice - variance(limit, edge),
+            twice => twice,
+        };
+        Ok(self.quadratics.odds(skeleton, &twice))
     }
 }
 

@@ -244,6 +244,12 @@ impl<'a> Model<'a> {
             .ok_or(Unproven::IllConditioned)
     }
 
+    /// How far cables and shunts alone move the exchange across the band, per unit.
+    pub fn idle_swing(&self) -> f64 {
+        let [low, high] = self.day.band;
+        disc::abs(self.idle_current.centre) * (high * high - low * low)
+    }
+
     /// Whether parts of the network may stand at different voltages of the band. A vertex's term then
     /// has a weight of its own in each, so its bounds must hold any share of it.
     #[inline(always)]

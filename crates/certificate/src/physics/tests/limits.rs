@@ -8,7 +8,7 @@ use super::cases::{self, Case, POLES};
 use super::pair::{Pair, with_pair};
 use crate::physics::reference::Quadratic;
 use crate::physics::skeleton::Edge;
-use crate::physics::{Model, Proof, Prover, Unproven};
+use crate::physics::{Claim, Model, Proof, Unproven, attempt};
 
 /// The reference's.
 fn quadratics(pair: &mut Pair) -> Vec<Quadratic> {
@@ -21,9 +21,16 @@ fn quadratics(pair: &mut Pair) -> Vec<Quadratic> {
         .quadratics(&vertices, &edges, &found.next().unwrap())
 }
 
+/// One proof of the witnesses as they stand. A second, from pulled ones, has other quadratics.
 fn prove(case: &Case) -> Result<Proof, Unproven> {
     let mut outputs = |slot, end, outputs: &mut _| case.write(slot, end, outputs);
-    Prover::new(&Model::new(&case.day)?).prove(&case.period, &mut outputs, &cases::faces(), &POLES)
+    let claim = Claim {
+        model: &Model::new(&case.day)?,
+        period: &case.period,
+        skeleton: &cases::skeleton(),
+        is_thorough: false,
+    };
+    attempt(&mut Default::default(), claim, &mut outputs, &|_| 0.0)?.ok_or(Unproven::NearCollapse)
 }
 
 /// Opens every limit, and then closes one of them in on the witnesses.
