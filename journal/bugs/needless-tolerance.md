@@ -8,6 +8,9 @@ State: open. Rank 3.
   on 11 MVA of currents. The injections add 0.007 kVA, and the residuals 0.002.
 - **Fix:** None. Settling the witnesses' flows 200 times further left the allowance and the tolerance as they were. It needs the flow that reaches a mesh's root in `f64`, and a noise that
   moves the mesh's voltages but not that flow.
-  The script has since held, with no change to that allowance. So it stays open.
+- **Second attempt:** The script had stopped showing it, since it tried only the full summary with no band. Of 13 generated street grids, 11 coarse summaries and 2 full ones declare a tolerance, of up to 5.6 kVA.
+  The sweep counts 700 to 920 units of rounding on its longest path, and about half as many on the way to the root. We scaled that allowance, unsoundly, to see what a count of the root's own could buy.
+  With none of it, no area declared a tolerance. With 0.4 of it one did, and with half five. So that count would leave cases, and wasn't built. The flow to the root in `f64` remains to be tried.
+  With its band, a125 declared 73 kVA in both summaries. Now only the coarse one does, so that is needless too. We did not look for its cause.
 - **Cost:** None. The declared tolerance is true.
-- **Test:** `tests/bugs/certify/needless-tolerance.py`, an expected failure that may hold by chance.
+- **Test:** `tests/bugs/certify/needless-tolerance.py`, an expected failure.

@@ -37,7 +37,7 @@ def check():
 
     full, coarse = declared(), declared("--coarse")
     settings.write_text(re.sub(r"(interface|supply)_voltage_pu.*\n", "", settings.read_text()))
-    bare = declared()
+    bare = max(declared(), declared("--coarse"))
     return (
         not (bare > 0 or (coarse > 0 and full == 0)),
         f"with no band it declares {bare:.1f} kVA. With its band, the full summary declares {full:.1f} and the coarse one {coarse:.1f}",
