@@ -48,7 +48,21 @@ Seeded histories drive the real inbox (`histories.rs`, in the area's and the sch
 
 By reading, a successor heeded only the witness, and not a shipment that it was in conflict with. A replay could also put an older forecast's rows over the shipped record's.
 
+## Do the histories catch 0.4.0's mistakes?
+
+They need calls that 0.4.0 lacks, so [a patch](alternatives/deliveries-of-0-4.patch) plants its guesses back, one for each value of `OLD`.
+The area's histories at first caught one of six: another delivery nearly always hid a loss before a takeover showed it. A workload in which each event is followed by a takeover catches all.
+
+| `OLD` | two copies | two schedulers |
+| --- | --- | --- |
+| `undated-is-oldest`, `last-arrival-wins` | Fails | Fails |
+| `stamp-decides`, `shipment-overwrites`, `removal-forgotten`, `unreadable-overwritten` | Fails | Not theirs |
+| `restore-is-delivery` | Not theirs | Fails |
+
+One copy passes with each, since it orders nothing. The new workload also found [a bug](bugs/fresh-list-taken-for-restore.md).
+
 ## What can't be known
 
 - After a restore that gives new dates, an area's list that comes again within 20 ms, and twenty of the copy's own steps, is part of the copy.
+- So is a former list with an old date, if it comes within 10 s of a stopped standby's whole folder. It gives way with no alarm, and is kept in `state/replaced`.
 - A delivery that only a lost disk had is lost.

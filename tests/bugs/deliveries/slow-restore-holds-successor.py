@@ -22,17 +22,17 @@ def restore_slowly():
     for old in [TOP / "backup", *sorted((TOP / "backup").rglob("*"))]:
         new = TOP / "b" / old.relative_to(TOP / "backup")
         new.mkdir() if old.is_dir() else shutil.copy(old, new)
-        if old.parent.name == "input" and not (CONTROL or TWICE):
+        if old.parent.name == "input" and not CONTROL:
             time.sleep(0.05)
 
 
-def restore_with_a_stall():
+def restore_quickly(stalls):
     old = (TOP / "backup/t/input/outages.csv").rename(TOP / "outages.csv")
     (folder := TOP / "b/t/input").mkdir(parents=True)
-    if CONTROL:
+    if not stalls:
         shutil.copy(old, folder)
     shutil.copytree(TOP / "backup", TOP / "b", copy_function=shutil.copy, dirs_exist_ok=True)
-    if not CONTROL:
+    if stalls:
         time.sleep(3)
         shutil.copy(old, folder)
 
@@ -55,7 +55,10 @@ def check():
 
     x.fail("b")
     shutil.rmtree(TOP / "b")
-    (restore_with_a_stall if "--stalled" in sys.argv else restore_slowly)()
+    if TWICE or "--stalled" in sys.argv:
+        restore_quickly(stalls=not (TWICE or CONTROL))
+    else:
+        restore_slowly()
     time.sleep(1)
     if TWICE and not CONTROL:
         x.links.cut(["b"], ["a", 1, 2, 3])

@@ -62,11 +62,10 @@ pub fn is_part_of_copy(log: &Log, arrivals: &Arrivals, name: &str) -> bool {
     };
     let is_near = |it: SystemTime| it < own.placed + TOGETHER && own.placed < it + TOGETHER;
     // A copy that keeps dates has none from after its making.
+    let keeps_dates = needed.clone().any(|it| it.1.stamp + APART < it.1.placed);
     let was_there = |(name, it): (&String, &Arrival)| {
-        it.placed < own.stamp
-            && log
-                .get(name)
-                .is_some_and(|logged| logged.arrival.stamp == it.stamp)
+        let is_logged = (log.get(name)).is_some_and(|logged| logged.arrival.stamp == it.stamp);
+        is_logged && it.placed < own.stamp || keeps_dates && it.placed + APART < own.stamp
     };
     own.way == Way::Found
         && !needed.clone().all(was_there)

@@ -321,6 +321,7 @@ impl State {
         let (now, own) = (self.now, &mut self.dating);
         let logged = own.log.entry(name.into()).or_default();
         let trails = |time| trails_copy(&self.revision.arrivals, name, time);
+        let is_copy = is_copy && !trails(arrival.stamp - slack_of_copy(&self.revision.arrivals));
         let is_gone = matches!(arrival.content, Content::Removed | Content::Missing);
         if arrival.way == Way::Imposed {
             logged.last = own.shipped.get(name).cloned().unwrap_or_default();
@@ -338,10 +339,7 @@ impl State {
                 .filter(|_| stands)
                 .unwrap_or_default();
             return logged.arrival = Arrival::MISSING;
-        } else if logged.is_news(
-            &arrival,
-            is_copy && !trails(arrival.stamp - slack_of_copy(&self.revision.arrivals)),
-        ) {
+        } else if logged.is_news(&arrival, is_copy) {
             let unique = (
                 name,
                 arrival,

@@ -322,6 +322,55 @@ impl History {
         self.tell(format_args!("{at} {what}"));
     }
 
+    /// One thing happens at the standby alone, which then takes over before another delivery can hide it.
+    async fn play_takeovers(mut self) {
+        // Or these new folders would pass for copies that are still being made.
+        for copy in &self.copies {
+            let settings = fs::File::open(copy.path().with_file_name("area.toml")).unwrap();
+            (settings.set_modified(SystemTime::now() - Duration::from_hours(2))).unwrap();
+        }
+        for _ in 0..6 {
+            let at = 1 - self.active;
+            let late = self.sent.len();
+            for _ in 0..2 {
+                self.send(&[0, 1], false);
+                assert_eq!(self.work(), None, "{}", self.story);
+            }
+            self.ship().await;
+            let (absence, event) = (
+                self.random.random_range(0..4),
+                self.random.random_range(0..5),
+            );
+            self.tell(format_args!("{at} has absence {absence} and event {event}"));
+            let copy = &mut self.copies[at];
+            copy.is_running = absence < 2;
+            match (event, &self.sent[late]) {
+                (0, (Some(text), made)) => rename_in(&copy.path(), text.as_bytes(), Some(*made)),
+                (1, _) => {
+                    make_unreadable(&copy.path());
+                    copy.least = self.sent.len();
+                    self.sent
+                        .push((Some("unreadable".into()), SystemTime::now()));
+                }
+                (2, _) => self.remove(&[at]),
+                // A former list with an old date, in a folder this new, would be a restore's.
+                (3, _) if absence >= 2 => {
+                    self.send_text(format!("id,note\nfarm,new {late}\n"), &[at], true);
+                }
+                _ => self.send(&[at], event == 3),
+            }
+            if absence == 3 {
+                fs::remove_dir_all(&self.copies[at].rig.station.config.state).unwrap();
+            }
+            self.wake(at).await;
+            if self.random.random_bool(0.7) {
+                self.ship().await;
+            }
+            self.claim(at).await;
+            self.work();
+        }
+    }
+
     async fn play(mut self, has_faults: bool) {
         for _ in 0..30 {
             match has_faults && self.random.random_bool(0.6) {
@@ -343,7 +392,7 @@ impl History {
 }
 
 /// They mostly wait, so many run at once. `HISTORIES` asks for more.
-fn play(copies: usize, has_faults: bool) {
+fn play(copies: usize, script: impl AsyncFn(History) + std::marker::Copy + Send) {
     const AT_ONCE: u64 = 24;
     let seeds = std::env::var("HISTORIES").map_or(2 * AT_ONCE, |it| it.parse().unwrap());
     std::thread::scope(|scope| {
@@ -354,9 +403,7 @@ fn play(copies: usize, has_faults: bool) {
                     .build()
                     .unwrap();
                 for seed in (first..seeds).step_by(AT_ONCE as usize) {
-                    runtime.block_on(async {
-                        History::new(seed, copies).await.play(has_faults).await
-                    });
+                    runtime.block_on(async { script(History::new(seed, copies).await).await });
                 }
             });
         }
@@ -365,17 +412,22 @@ fn play(copies: usize, has_faults: bool) {
 
 #[test]
 fn one_copy_uses_its_last_delivery_or_holds() {
-    play(1, true);
+    play(1, async |it| it.play(true).await);
 }
 
 #[test]
 fn two_copies_use_the_last_delivery_or_hold() {
-    play(2, true);
+    play(2, async |it| it.play(true).await);
+}
+
+#[test]
+fn a_successor_uses_what_came_to_it_alone_or_holds() {
+    play(2, History::play_takeovers);
 }
 
 #[test]
 fn with_no_fault_two_copies_never_hold() {
-    play(2, false);
+    play(2, async |it| it.play(false).await);
 }
 
 #[tokio::test]
