@@ -13,14 +13,10 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Payments | A statement after a whole fleet's backfill is untimed, and so is `explain` over its events | Reading |
 | | Corrections at different copies may be misordered if most replicas' clocks step back, or a machine on a wrong clock reboots before it learns the time | Reading |
 | Certificates | `revoke --keep` misses an unrecorded certificate that is dated over a day ahead. A sale's revocation goes by date alone | Reading |
-| Deliveries | `rsync --delete` removes a scheduler's mark and an area's link. A whole export copied over an active copy, with a former list, may hold. A heartbeat at a follower may lose to a claim in the same round | Reading |
-| Networks | A scheduler's renumbered list that comes before its case stays in force if the case is refused. [Four more](leads-networks.md) are unfixed | Reading |
+| Networks | [Four more](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | | In the simulation's `--plant --rough --standby --first 11027 --seeds 1`, two later periods' `unscheduled` rows would overdraw a charger 3 s after a switch. They have an alarm, and are replaced before they begin. Their searches may end before the running period's | Seen |
-| Backups | A rollback that loses only writes with no event may replace a backup silently. Nothing is pruned on a file system with no holes | Reading |
-| Archives | A pair compares pages by length. A returning standby may give an abandoned proof its name in a shared store | Reading |
-| | A store that is swapped for a partial copy under the same name is found only by the slow audit | Reading |
 | Optimiser | On `case179_goc`, a trip that overloads a branch was said to leave no power flow, though a damped Newton's method finds one. On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
 | | The topologies take memory for each contingency, island and distinct set of outages | Reading |
