@@ -4,7 +4,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 
 | part | lead | from |
 | --- | --- | --- |
-| Drills | `a_slowed_area_saves_nothing_in_time_but_still_reports` failed on a busy machine. A slowed area is never stopped while another of its threads waits for a core | Seen once in nine runs |
 | | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | `referee rolling` is negative on two weak networks | Seen |

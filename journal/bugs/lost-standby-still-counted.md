@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The alarm came after 15 s, and the registry waited 20 s and a round.
 - **Fix:** The registry waits 15 s too.
 - **Cost:** None.
-- **Test:** None in the project.
+- **Test:** `a_lost_standby_is_counted_no_longer_than_its_area_counts_it` in `crates/simulation/tests/scenarios/roll.rs`, which fails at 20 s.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** With ramps, the plans are solved before their guards are exact. They could then look cheaper than any secure schedule, or stand because the whole day's steps broke down.
 - **Fix:** A schedule that costs less than the bound gives way. One that is left with a surprise is solved again with the areas held. Both grids are now secure.
 - **Cost:** Up to four more solves of the grid. The second grid's steps still break down, so its first cycle saves nothing.
-- **Test:** None of its own. The tester's two grids were run again.
+- **Test:** `plans_that_cost_less_than_the_bound_under_newer_guards_give_way` in `crates/optimiser/src/incumbent.rs` fails without the fix's first half. We have none for the second. The tester's two grids were run again, and not kept.

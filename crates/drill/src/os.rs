@@ -91,6 +91,8 @@ pub struct Threads {
     pub solving: bool,
     /// One of the rest is running, or ready to.
     pub others_busy: bool,
+    /// The processor time of those that compute it.
+    pub solved_for: Duration,
 }
 
 pub fn threads(pid: Pid) -> Threads {
@@ -99,7 +101,12 @@ pub fn threads(pid: Pid) -> Threads {
         let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
         let (name, fields) = stat.split_once('(')?.1.rsplit_once(')')?;
         let is_solver = name.as_bytes() == area::SOLVER_THREAD.to_bytes();
-        Some((is_solver, fields.split_whitespace().next()? == "R"))
+        let solved_for = is_solver.then(|| {
+            let times = fs::read_to_string(thread.path().join("schedstat")).unwrap_or_default();
+            let ran_ns = times.split(' ').next().and_then(|it| it.parse().ok());
+            Duration::from_nanos(ran_ns.unwrap_or(0))
+        });
+        Some((solved_for, fields.split_whitespace().next()? == "R"))
     };
     let folder = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
     let threads: Vec<_> = folder
@@ -109,8 +116,9 @@ pub fn threads(pid: Pid) -> Threads {
         .filter_map(read)
         .collect();
     Threads {
-        solving: threads.iter().any(|(is_solver, _)| *is_solver),
-        others_busy: threads.contains(&(false, true)),
+        solving: threads.iter().any(|it| it.0.is_some()),
+        others_busy: threads.contains(&(None, true)),
+        solved_for: threads.iter().filter_map(|it| it.0).sum(),
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! An area computes summaries on threads with a name of their own. It is stopped only while
 //! it has such threads and no other has work to do, so it still talks and verifies at its own pace.
+//! Threads that only wait for a core put off no stop for long.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,24 @@ const ROUND: Duration = Duration::from_millis(200);
 const LONGEST_STOP: Duration = Duration::from_secs(1);
 /// Less work than this isn't worth reading every thread's state for.
 const LEAST_WORK: Duration = Duration::from_micros(300);
+/// How far a solve may get ahead of the other threads. A thread's time is known only to a few ms.
+const HEAD_START: Duration = Duration::from_millis(10);
+
+/// While the other threads have work, the processor time of the area and of its solve when that began.
+#[derive(Default)]
+struct Respite(Option<[Duration; 2]>);
+
+impl Respite {
+    /// Whether the others still have work, and have done a fair share of all that was done since.
+    fn lasts(&mut self, used: Duration, threads: &os::Threads) -> bool {
+        let now = [used, threads.solved_for];
+        self.0 = (threads.solving && threads.others_busy).then(|| self.0.unwrap_or(now));
+        self.0.is_some_and(|then| {
+            let [all, solve] = [0, 1].map(|it| now[it].saturating_sub(then[it]));
+            solve <= HEAD_START + 2 * all.saturating_sub(solve)
+        })
+    }
+}
 
 /// Returns only if something fails.
 pub async fn slow_down(
@@ -34,10 +53,10 @@ pub async fn slow_down(
     };
     // Its processor time when work was last counted, and when that was.
     let mut counted = None;
-    let mut owed = Duration::ZERO;
+    let (mut owed, mut respite) = (Duration::ZERO, Respite::default());
     loop {
         if *factors.borrow() <= 1.0 {
-            (counted, owed) = (None, Duration::ZERO);
+            (counted, owed, respite) = Default::default();
         }
         let factor = *factors.wait_for(|factor| *factor > 1.0).await?;
         if counted.is_some() {
@@ -52,9 +71,10 @@ pub async fn slow_down(
             continue;
         };
         let threads = os::threads(pid);
+        let has_respite = respite.lasts(used, &threads);
         if !threads.solving {
             owed = Duration::ZERO;
-        } else if !threads.others_busy {
+        } else if !has_respite {
             // Threads that work side by side are slowed side by side.
             let worked = used.saturating_sub(before).min(since.elapsed());
             owed += worked.mul_f64(factor - 1.0);
@@ -75,4 +95,21 @@ pub async fn slow_down(
         }
         counted = Some((used, Instant::now()));
     }
+}
+
+#[test]
+fn other_threads_put_off_a_stop_while_they_work_but_not_while_they_wait_for_a_core() {
+    let solved_freely_ms = |others_ms_in_each: u64| {
+        let mut respite = Respite::default();
+        let lasts = |&ms: &u64| {
+            let threads = os::Threads {
+                solving: true,
+                others_busy: true,
+                solved_for: Duration::from_millis(ms),
+            };
+            respite.lasts(Duration::from_millis(ms + others_ms_in_each * ms), &threads)
+        };
+        (0..=1000).take_while(lasts).last()
+    };
+    assert_eq!([0, 1].map(solved_freely_ms), [Some(10), Some(1000)]);
 }

@@ -191,3 +191,15 @@ impl Incumbent {
         (ending, self.best, self.bound)
     }
 }
+
+#[test]
+fn plans_that_cost_less_than_the_bound_under_newer_guards_give_way() {
+    let mut incumbent = Incumbent::new(Candidate::new(Vec::new(), 100.0));
+    incumbent.allow_for_guards();
+    let bound = Bound {
+        trusting: 101.0,
+        ..Bound::NONE
+    };
+    incumbent.update(Candidate::new(Vec::new(), 102.0), bound);
+    assert!(incumbent.best.cost > 101.0);
+}

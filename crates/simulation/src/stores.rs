@@ -70,6 +70,21 @@ impl Stores {
         }
         all
     }
+
+    /// A bundle that one of these moves' manifests names, and that the store doesn't have.
+    fn lacked_bundle(&self, store: usize, moves: &[Digest]) -> Option<String> {
+        self.note_shipped();
+        let (shipped, objects) = (self.shipped.borrow(), self.both[store].objects());
+        let is_moved = |key: &&String| {
+            let name = key.rsplit('/').next().and_then(|it| it.parse().ok());
+            let Digest(name) = name.expect("a bundle is named by its digest");
+            (moves.iter())
+                .filter_map(|it| objects.get(&format!("manifests/{it:.2}/{it}")))
+                .any(|manifest| manifest.windows(name.len()).any(|it| it == name))
+        };
+        let mut lacked = shipped.keys().filter(|it| !objects.contains_key(*it));
+        lacked.find(is_moved).cloned()
+    }
 }
 
 /// It shares no code with the registry's reader, which goes by manifests.
@@ -144,6 +159,14 @@ impl World {
             return;
         }
         for store in [0, 1] {
+            // A move may take pages without passing a whole cycle.
+            let lacked = self.stores.lacked_bundle(store, &horizon.moves);
+            if let Some(key) = lacked.filter(|_| !self.stores.is_harmed[store]) {
+                self.on_disks.push(Violation {
+                    promise: Promise::Saved,
+                    evidence: format!("{key} has moved, but store {store} lacks it"),
+                });
+            }
             let held = self.stores.holdings(store);
             let is_wrong = |&(digest, &cycle): &(&Digest, &u64)| match held.contains(digest) {
                 true => present

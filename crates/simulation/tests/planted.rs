@@ -1,19 +1,19 @@
 //! The checks can fail: for each promise, a planted bug is caught.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use flexgate_simulation::{Loss, World, simulate, simulate_deliveries};
+use flexgate_simulation::{Loss, Verdict, World, simulate, simulate_deliveries};
 use objects::Condition;
 use planted::Bug;
 use promises::Promise;
 use protocol::{Error, Role, Submission};
+use registry::{Holding, Packs};
 use summary::Summary;
 
 const REPLICAS: [&str; 3] = ["registry-1", "registry-2", "registry-3"];
 const LIMIT: Duration = Duration::from_secs(15);
-const EVERY_SEED: usize = 20;
-/// Where chance decides what a fault destroys, only about three seeds in five show the bug.
-const SOME_SEEDS: usize = 5;
+const SEEDS: Range<u64> = 0..20;
 
 /// Tries seeds in turn until the checker names the promise.
 fn assert_caught(bug: Bug, promise: Promise) {
@@ -73,31 +73,43 @@ fn a_schedule_from_old_inputs_is_caught() {
     assert!(violations.any(|it| it.promise == Promise::Inputs));
 }
 
-/// For a bug whose moment is too brief for random faults to find soon.
-fn assert_caught_in(scenario: fn(&mut World), bug: Bug, promise: Promise, least: usize) {
-    let play = |bug, seed| {
-        planted::plant(bug);
-        let mut world = World::new(seed, 3);
-        world.begin().and_then(|()| world.run_cycle()).unwrap();
-        world.run_for(Duration::from_secs(1));
-        scenario(&mut world);
-        world.finish()
+fn play(scenario: fn(&mut World), bug: Option<Bug>, seed: u64) -> Verdict {
+    planted::plant(bug);
+    let mut world = World::new(seed, 3);
+    world.begin().and_then(|()| world.run_cycle()).unwrap();
+    world.run_for(Duration::from_secs(1));
+    scenario(&mut world);
+    world.finish()
+}
+
+fn assert_harmless(scenario: fn(&mut World)) {
+    for seed in SEEDS {
+        let verdict = play(scenario, None, seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+    }
+}
+
+/// For a bug whose moment is too brief for random faults to find soon. Every seed must catch it.
+fn assert_caught_in(scenario: fn(&mut World), bug: Bug, promise: Promise) {
+    assert_harmless(scenario);
+    let misses_it = |&seed: &u64| {
+        let verdict = play(scenario, Some(bug), seed);
+        !verdict.violations.iter().any(|it| it.promise == promise)
     };
-    let is_caught = |&seed: &u64| {
-        let (planted, sound) = (play(Some(bug), seed), play(None, seed));
-        assert!(sound.is_clean(), "seed {seed}: {sound}");
-        planted.violations.iter().any(|it| it.promise == promise)
-    };
-    let caught = Vec::from_iter((0..EVERY_SEED as u64).filter(is_caught));
-    assert!(
-        caught.len() >= least,
-        "only these seeds catch it: {caught:?}"
-    );
+    let missed = Vec::from_iter(SEEDS.filter(misses_it));
+    assert!(missed.is_empty(), "these seeds miss it: {missed:?}");
+}
+
+fn cut_the_replicas_power(world: &mut World) {
+    for name in REPLICAS {
+        world.kill(name, Loss::Unsynced);
+    }
+    REPLICAS.iter().for_each(|name| world.start(name));
 }
 
 #[test]
-fn an_entry_acknowledged_before_its_sync_is_caught() {
-    let power_cut_after_a_submit = |world: &mut World| {
+fn a_power_cut_just_after_a_submit_to_slow_disks_loses_nothing() {
+    assert_harmless(|world| {
         for name in REPLICAS {
             world.disk(name).set_max_latency(Duration::from_millis(300));
         }
@@ -107,19 +119,45 @@ fn an_entry_acknowledged_before_its_sync_is_caught() {
             let submission = summary_again(&area).await?;
             area.start("a1").await?.submit(submission).await
         });
-        REPLICAS
-            .iter()
-            .for_each(|name| world.kill(name, Loss::Unsynced));
-        REPLICAS
-            .iter()
-            .chain(&["a1"])
-            .for_each(|name| world.start(name));
+        cut_the_replicas_power(world);
+        world.start("a1");
+    });
+}
+
+#[test]
+fn an_entry_acknowledged_before_its_sync_is_caught() {
+    // A majority holds the payload before the log hears of it. No disk syncs anything after that.
+    let power_cut_while_the_disks_hang = |world: &mut World| {
+        world.kill("a1", Loss::Unsynced);
+        let area = world.client(Role::Area, "a1");
+        let ready = world.call(LIMIT, async move {
+            Ok::<_, Error>((summary_again(&area).await?, area.start("a1").await?))
+        });
+        let (submission, session) = ready.unwrap().unwrap();
+        // If its copy came last, the leader would begin to write the entry within the same tick.
+        let leader = world.leader().unwrap();
+        world.disk(&leader).set_max_latency(Duration::ZERO);
+        let digest = summary::Digest::of(&submission.payload);
+        let submit = world.spawn(async move { session.submit(submission).await });
+        world.run_until(Duration::from_secs(1), |world| {
+            let holds = REPLICAS.map(|it| {
+                let disk = &world.disk(it).synced();
+                Packs::read(disk).unwrap().holding(disk, digest) != Holding::Nothing
+            });
+            let most_hold = holds.iter().filter(|it| **it).count() >= 2;
+            for (name, holds) in REPLICAS.into_iter().zip(holds) {
+                world.disk(name).set_hung(holds || most_hold);
+            }
+            submit.is_finished().then_some(())
+        });
+        submit.abort();
+        cut_the_replicas_power(world);
+        world.start("a1");
     };
     assert_caught_in(
-        power_cut_after_a_submit,
+        power_cut_while_the_disks_hang,
         Bug::EntryAcknowledgedBeforeSync,
         Promise::Saved,
-        SOME_SEEDS,
     );
 }
 
@@ -139,12 +177,7 @@ fn unchecked_ties_are_caught() {
         });
         world.start("a1");
     };
-    assert_caught_in(
-        submit_after_a_switch,
-        Bug::TiesUnchecked,
-        Promise::Ties,
-        EVERY_SEED,
-    );
+    assert_caught_in(submit_after_a_switch, Bug::TiesUnchecked, Promise::Ties);
 }
 
 /// The first area's last summary, under the next version, and with bytes that the area's own
@@ -169,32 +202,42 @@ async fn summary_again(area: &protocol::Client) -> Result<Submission, Error> {
     })
 }
 
+fn is_bundle(key: &str) -> bool {
+    key.starts_with("bundles/")
+}
+
 #[test]
 fn a_move_that_is_not_read_back_is_caught() {
-    let a_store_drops_one_bundle = |world: &mut World| {
+    let a_store_drops_bundles = |world: &mut World| {
         (0..12).for_each(|_| world.run_cycle().unwrap());
         world.use_stores();
         for name in REPLICAS {
             world.kill(name, Loss::Unsynced);
             world.start(name);
         }
-        let has = |world: &World, prefix| {
-            let objects = world.store(1).objects();
-            objects.keys().find(|it| it.starts_with(prefix)).map(drop)
+        // A bundle is gone a tick after its write, which is before any read can come.
+        let drop_bundles =
+            |world: &World| world.store(0).objects().retain(|key, _| !is_bundle(key));
+        let has_shipped = |world: &World| {
+            drop_bundles(world);
+            world
+                .store(1)
+                .objects()
+                .keys()
+                .any(|it| is_bundle(it))
+                .then_some(())
         };
-        for (prefix, then) in [
-            ("whole/none", Condition::Forgetful),
-            ("bundles", Condition::Well),
-        ] {
-            world.run_until(LIMIT, |it| has(it, prefix)).unwrap();
-            world.store(0).set_condition(then);
-        }
+        world.run_until(LIMIT, has_shipped).unwrap();
+        world.run_until(Duration::from_secs(2), |world| {
+            drop_bundles(world);
+            world.horizon().filter(|it| !it.moves.is_empty())
+        });
+        // Or else the audit could mend the store before the checker looks.
+        world.store(0).set_condition(Condition::Forgetful);
+        drop_bundles(world);
+        world.run_for(Duration::from_millis(200));
+        world.store(0).set_condition(Condition::Well);
         world.let_history_move().unwrap();
     };
-    assert_caught_in(
-        a_store_drops_one_bundle,
-        Bug::MoveNotReadBack,
-        Promise::Saved,
-        SOME_SEEDS,
-    );
+    assert_caught_in(a_store_drops_bundles, Bug::MoveNotReadBack, Promise::Saved);
 }

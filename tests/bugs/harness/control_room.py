@@ -20,6 +20,7 @@ from .waiting import until
 STATES = {"online", "alarm", "trouble", "bad_input", "unsafe_band", "certified"}
 BREAKERS = {"breaker", "tie"}
 GOOD = c104.Quality()
+LISTENS_WITHIN_S = 30
 
 
 def certify(name, authority=None):
@@ -59,9 +60,14 @@ def tunnel(port):
 
     async def dial():
         """Waits for the listener, since c104 can crash if a link closes just before its STARTDT."""
+        deadline = time.monotonic() + LISTENS_WITHIN_S
         while True:
-            with suppress(ConnectionRefusedError):
+            try:
                 return await asyncio.open_connection("127.0.0.1", port, ssl=context)
+            except ConnectionRefusedError:
+                if time.monotonic() > deadline:
+                    say(f"the gateway has refused connections for {LISTENS_WITHIN_S} s")
+                    raise
             await asyncio.sleep(0.1)
 
     async def join(reader, writer):

@@ -1,6 +1,7 @@
 """Areas as descriptions, and the folders that hold them."""
 
 import json
+import os
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -150,6 +151,8 @@ def city(districts=2, side=16, feeds=4, seed=1, length=1.0, plants=1.0, rating=0
 
 def drop_forecast_errors(fleet):
     """Leaves a generated fleet's settings the same, whichever release made it."""
+    if os.environ.get("STATED_ERRORS"):
+        return
     for settings in fleet.glob("areas/*/area.toml"):
         lines = settings.read_text().splitlines(keepends=True)
         settings.write_text("".join(it for it in lines if not it.startswith("forecast_error")))

@@ -1,9 +1,11 @@
 //! The registry and the schedulers under faults, and a quick share of the random campaign.
 
-use crate::rig::Rig;
+use rstest::rstest;
+
+use crate::rig::{EXACT, Rig, STATED};
 
 /// The gate must be passed while the faults are still in force.
-fn gate_despite(replicas: usize, faults: &[&str]) {
+fn gate_despite(errors: &str, replicas: usize, faults: &[&str]) {
     let after = [
         "0,gate,,",
         "0,wait,,results",
@@ -11,35 +13,46 @@ fn gate_despite(replicas: usize, faults: &[&str]) {
         "0,wait,,healed",
         "0,gate,,ready",
     ];
-    let left = Rig::playing(&[faults, &after].concat()).drill(replicas);
+    let left = Rig::playing_with(errors, &[faults, &after].concat()).drill(replicas);
     assert!(left.on_fallback(1).is_empty());
     left.assert_recovered();
 }
 
-#[test]
-fn a_schedule_is_published_without_the_leader_and_the_active_scheduler() {
-    gate_despite(3, &["0,kill,active-scheduler,600", "0,wipe,leader,600"]);
+#[rstest]
+fn a_schedule_is_published_without_the_leader_and_the_active_scheduler(
+    #[values(EXACT, STATED)] errors: &str,
+) {
+    gate_despite(
+        errors,
+        3,
+        &["0,kill,active-scheduler,600", "0,wipe,leader,600"],
+    );
 }
 
-#[test]
-fn a_schedule_is_published_across_one_way_cuts() {
+#[rstest]
+fn a_schedule_is_published_across_one_way_cuts(#[values(EXACT, STATED)] errors: &str) {
     gate_despite(
+        errors,
         5,
         &["0,cut-in,leader,600", "0,cut-out,active-scheduler,600"],
     );
 }
 
-#[test]
-fn a_schedule_is_published_across_partial_cuts() {
+#[rstest]
+fn a_schedule_is_published_across_partial_cuts(#[values(EXACT, STATED)] errors: &str) {
     gate_despite(
+        errors,
         3,
         &["0,cut,registry-1/registry-2,600", "0,cut,a001/leader,600"],
     );
 }
 
-#[test]
-fn a_schedule_is_published_despite_a_full_disk_a_bad_payload_and_a_clock_jump() {
+#[rstest]
+fn a_schedule_is_published_despite_a_full_disk_a_bad_payload_and_a_clock_jump(
+    #[values(EXACT, STATED)] errors: &str,
+) {
     gate_despite(
+        errors,
         5,
         &[
             "0,corrupt,registry-1,",
@@ -49,17 +62,22 @@ fn a_schedule_is_published_despite_a_full_disk_a_bad_payload_and_a_clock_jump() 
     );
 }
 
-#[test]
-fn a_whole_cluster_comes_back_from_a_power_cut_with_an_old_disk_and_a_torn_write() {
-    let rig = Rig::playing(&[
-        "0,gate,,",
-        "0,wait,,results",
-        "0,kill,*,600",
-        "0,rollback,registry-1,0",
-        "0,tear,registry-2,0",
-        "0,heal,,",
-        "0,gate,,ready",
-    ]);
+#[rstest]
+fn a_whole_cluster_comes_back_from_a_power_cut_with_an_old_disk_and_a_torn_write(
+    #[values(EXACT, STATED)] errors: &str,
+) {
+    let rig = Rig::playing_with(
+        errors,
+        &[
+            "0,gate,,",
+            "0,wait,,results",
+            "0,kill,*,600",
+            "0,rollback,registry-1,0",
+            "0,tear,registry-2,0",
+            "0,heal,,",
+            "0,gate,,ready",
+        ],
+    );
     let left = rig.drill(5);
     assert_eq!(left.end["schedules"].as_array().unwrap().len(), 2);
     left.assert_recovered();
@@ -83,28 +101,30 @@ fn a_drill_fails_when_every_replica_is_rolled_back() {
     assert!(rig.json("out/report.json")["promises_broken"].as_u64() >= Some(2));
 }
 
-fn random_drill(drill: &str, seed: u64, replicas: usize) {
+fn random_drill(errors: &str, drill: &str, seed: u64, replicas: usize) {
     let options =
         format!("--areas 5 --cycles 3 --drill {drill} --seed {seed} --replicas {replicas}");
-    Rig::new(&options).drill(replicas).assert_recovered();
+    Rig::with_errors(errors, &options)
+        .drill(replicas)
+        .assert_recovered();
 }
 
-#[test]
-fn random_faults_with_five_replicas() {
-    random_drill("faults", 1, 5);
+#[rstest]
+fn random_faults_with_five_replicas(#[values(EXACT, STATED)] errors: &str) {
+    random_drill(errors, "faults", 1, 5);
 }
 
-#[test]
-fn random_faults_with_three_replicas() {
-    random_drill("faults", 2, 3);
+#[rstest]
+fn random_faults_with_three_replicas(#[values(EXACT, STATED)] errors: &str) {
+    random_drill(errors, "faults", 2, 3);
 }
 
-#[test]
-fn random_version_skew() {
-    random_drill("skew", 3, 3);
+#[rstest]
+fn random_version_skew(#[values(EXACT, STATED)] errors: &str) {
+    random_drill(errors, "skew", 3, 3);
 }
 
-#[test]
-fn random_bad_input_with_faults() {
-    random_drill("bad-input", 4, 3);
+#[rstest]
+fn random_bad_input_with_faults(#[values(EXACT, STATED)] errors: &str) {
+    random_drill(errors, "bad-input", 4, 3);
 }

@@ -12,6 +12,10 @@ use tempfile::TempDir;
 /// `a001` feeds the tie `t001`, `a002` could, and `a003` has no tie.
 pub const THREE_AREAS: &str = "--areas 3 --seed 2 --cycles 4";
 
+/// Forecast errors: none, and those of a live area.
+pub const EXACT: &str = "none";
+pub const STATED: &str = "0.05,0.1";
+
 pub struct Rig(TempDir);
 
 /// What a drill left.
@@ -57,20 +61,32 @@ impl Left {
 
 impl Rig {
     pub fn new(options: &str) -> Self {
-        Self::with_buses(40, options)
+        Self::with_errors(EXACT, options)
+    }
+
+    pub fn with_errors(errors: &str, options: &str) -> Self {
+        Self::generate(40, errors, options)
     }
 
     pub fn with_buses(buses: usize, options: &str) -> Self {
+        Self::generate(buses, EXACT, options)
+    }
+
+    fn generate(buses: usize, errors: &str, options: &str) -> Self {
         let rig = Self(tempfile::tempdir().unwrap());
         rig.succeed(&format!(
-            "generate --out fleet --mix plain --forecast-error none --buses {buses} {options}"
+            "generate --out fleet --mix plain --forecast-error {errors} --buses {buses} {options}"
         ));
         rig
     }
 
     /// [`THREE_AREAS`], with these rows of `events.csv`.
     pub fn playing(rows: &[&str]) -> Self {
-        let rig = Self::new(THREE_AREAS);
+        Self::playing_with(EXACT, rows)
+    }
+
+    pub fn playing_with(errors: &str, rows: &[&str]) -> Self {
+        let rig = Self::with_errors(errors, THREE_AREAS);
         rig.write_events(rows);
         rig
     }

@@ -1,11 +1,15 @@
 //! An operator with two machines.
 
-use crate::rig::Rig;
+use rstest::rstest;
+
+use crate::rig::{EXACT, Rig, STATED};
 
 const NEXT_GATE: [&str; 2] = ["0,gate,,ready", "0,wait,,results"];
 
-#[test]
-fn the_standby_verifies_a_schedule_whose_summary_the_lost_machine_saved() {
+#[rstest]
+fn the_standby_verifies_a_schedule_whose_summary_the_lost_machine_saved(
+    #[values(EXACT, STATED)] errors: &str,
+) {
     // The schedulers wait, so the schedule names summaries that the first machine can't verify.
     let loss = [
         "2,wait,,shipped",
@@ -22,7 +26,7 @@ fn the_standby_verifies_a_schedule_whose_summary_the_lost_machine_saved() {
         "2,wait,,healed",
         "2,gate,,ready",
     ];
-    let left = Rig::playing(&[&NEXT_GATE[..], &loss, &back].concat()).drill(3);
+    let left = Rig::playing_with(errors, &[&NEXT_GATE[..], &loss, &back].concat()).drill(3);
     for cycle in 1..=4 {
         assert!(left.on_fallback(cycle).is_empty(), "{cycle}");
         assert_eq!(left.entry(cycle, "a001")["result"], "passed", "{cycle}");
@@ -33,8 +37,10 @@ fn the_standby_verifies_a_schedule_whose_summary_the_lost_machine_saved() {
     assert!(takeovers.iter().all(|it| it["areas"] == 2) && takeovers[1]["gaps"] == 0);
 }
 
-#[test]
-fn a_machine_that_was_cut_off_becomes_the_standby_and_an_election_moves_nothing() {
+#[rstest]
+fn a_machine_that_was_cut_off_becomes_the_standby_and_an_election_moves_nothing(
+    #[values(EXACT, STATED)] errors: &str,
+) {
     let rows = [
         "1,cut,op01@1,16",
         "1,wait,,healed",
@@ -42,7 +48,7 @@ fn a_machine_that_was_cut_off_becomes_the_standby_and_an_election_moves_nothing(
         "1,wait,,healed",
         "1,gate,,ready",
     ];
-    let rig = Rig::playing(&[&NEXT_GATE[..], &rows].concat());
+    let rig = Rig::playing_with(errors, &[&NEXT_GATE[..], &rows].concat());
     let left = rig.drill(3);
     left.assert_recovered();
     assert_eq!(left.report["takeovers"][0]["areas"], 2);

@@ -129,6 +129,28 @@ mod tests {
         }
     }
 
+    /// No battery can carry the new load, and the move may begin before the area has found that out.
+    #[test]
+    fn a_handover_asks_no_summary_of_an_area_that_could_make_none() {
+        for after_ms in [40, 60, 1000] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut run = Run::new(1, 2, folder.path());
+            run.world.begin().unwrap();
+            run.watch(TAKEOVER);
+            run.world.close_gate();
+            run.watch(TAKEOVER);
+            run.feeder.loads.extend((1..30).map(|it| (it, 50.0)));
+            run.forecast(0);
+            run.world.run_for(Duration::from_millis(after_ms));
+            let active = run.followed();
+            let client = run.world.client(Role::Area, COPIES[active]);
+            let own = run.hosts[active].remote(COPIES[active]);
+            let moved = async move { hand_over(AREA, &client, &own, TAKEOVER).await };
+            let moved = run.world.call(2 * TAKEOVER, moved).unwrap();
+            assert!(matches!(moved, Ok(true)), "after {after_ms} ms: {moved:?}");
+        }
+    }
+
     #[test]
     fn a_handover_that_has_failed_moves_nothing_later() {
         let folder = tempfile::tempdir().unwrap();

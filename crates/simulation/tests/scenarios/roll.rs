@@ -157,6 +157,19 @@ fn a_restart_is_at_once_and_a_second_copy_waits_for_a_death() {
     assert_clean(world);
 }
 
+/// The active copy raises its alarm after 15 s.
+#[test]
+fn a_lost_standby_is_counted_no_longer_than_its_area_counts_it() {
+    let mut world = world(77, 3);
+    let copy = second_copy(&mut world, "a4");
+    world.run_for(5 * SECOND);
+    copy.abort();
+    world.run_for(13 * SECOND);
+    assert!(status(&mut world, "a4").has_standby);
+    world.run_for(5 * SECOND);
+    assert!(!status(&mut world, "a4").has_standby);
+}
+
 #[test]
 fn a_rolling_restart_hides_no_dead_area() {
     let mut world = world(78, 3);

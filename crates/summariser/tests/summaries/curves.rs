@@ -132,6 +132,25 @@ fn limits_hold_while_a_cloud_moves_a_plant_along_its_curve() {
     }
 }
 
+/// The same plant with twice the slope. A cloud relieves its cable.
+#[test]
+#[should_panic = "steep-curve-refused-under-error"]
+fn a_steep_curve_that_is_safe_under_any_cloud_is_not_refused() {
+    let files = feeder::files(&["shed,3,battery,0.1,4,,5000,0.5,0.95,,"]);
+    let row = "roofs,4,load,-2,,,,,,,,-2:1.2 -1.6:0";
+    let error = "forecast_error = { load = 0, solar = 0.2 }";
+    let day = day_of(&with_curves(files, &[row.into()], error), 1);
+    for lacked in [0.0, 0.1, 0.2, 0.3, 0.4] {
+        let mut injections = day.injections(&day.period(0), &[Complex::ZERO]);
+        injections[3] += Complex::new(-lacked, 3.0 * lacked) / 10.0;
+        for voltage in day.band {
+            let flow = newton(&day.network, &injections, voltage).unwrap();
+            assert!(flow.is_within_limits(&day.network));
+        }
+    }
+    full(&day).expect("steep-curve-refused-under-error");
+}
+
 fn bent_at_1_mw(mw: f64) -> Day {
     let row = format!("roofs,4,solar,{mw},,,,,,,,1:0 2:-0.6");
     let error = "forecast_error = { load = 0, solar = 0.2 }";

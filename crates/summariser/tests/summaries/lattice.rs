@@ -91,7 +91,9 @@ fn a_refusal_says_whether_only_the_error_is_too_much() {
 
 #[test]
 fn a_solar_error_costs_a_congested_grid_little() {
-    let [exact, doubtful] = ["{ load = 0, solar = 0 }", "{ load = 0, solar = 0.2 }"]
-        .map(|error| size(&full(&lattice(LONG_AND_FLEXIBLE, 0.008, 0.04, error)).unwrap()));
-    assert!(doubtful > 0.8 * exact, "{doubtful} of {exact} MVA²");
+    for (kind, share) in [(LONG_AND_FLEXIBLE, 0.8), (SHORT_AND_RIGID, 0.85)] {
+        let [exact, doubtful] = ["{ load = 0, solar = 0 }", "{ load = 0, solar = 0.2 }"]
+            .map(|error| size(&full(&lattice(kind, 0.008, 0.04, error)).unwrap()));
+        assert!(doubtful > share * exact, "{doubtful} of {exact} MVA²");
+    }
 }

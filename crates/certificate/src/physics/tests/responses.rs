@@ -2,8 +2,8 @@
 //! The reference has no responses, so that blend is one more witness.
 
 use grid::lanes::C32s;
-use grid::testing::responding_day;
-use grid::{Complex, narrow};
+use grid::testing::{RegulatedArea, responding_day};
+use grid::{Area, Complex, Conditions, narrow};
 use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -97,4 +97,32 @@ fn a_blend_is_within_its_edges_deviation_behind_meshes_too() {
             .count();
     }
     assert!(behind > 1000 && boxed > 500, "{behind} and {boxed}");
+}
+
+/// `check` must find the very tolerance that the area declared.
+#[test]
+fn a_dead_bands_play_does_not_depend_on_the_proof_before() {
+    let devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,q_of_u
+store,5,battery,1,1,200,0.5,
+roofs,7,load,-1,,,,0.97:-0.3 1.04:0.3\n";
+    for seed in 0..12 {
+        let mut files = RegulatedArea::new(seed).files;
+        files.devices = Some(devices.into());
+        let area = Area::parse(&files).unwrap();
+        let day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
+        let claim = Claim {
+            model: &Model::new(&day).unwrap(),
+            period: &day.period(0),
+            skeleton: &Skeleton::new(&[[1, 2]], &[]),
+            is_thorough: false,
+        };
+        let mut outputs = |slot: usize, _, outputs: &mut [Complex32]| {
+            outputs.fill(Complex32::new(0.01 * slot as f32, 0.0));
+        };
+        let mut space = Enclosure::default();
+        assert!(matches!(space.find(claim, &mut outputs), Ok(Some(_))));
+        let [used, fresh] = [&mut space.follower, &mut Default::default()]
+            .map(|it| it.play(claim.model, &space.tube).to_bits());
+        assert_eq!(used, fresh, "seed {seed}");
+    }
 }
