@@ -24,7 +24,7 @@ The old scenario of a power cut on slow disks still runs on sound code.
 | item | verdict |
 | --- | --- |
 | faults-without-errors | The eleven passing drills of `faults.rs` and `standby.rs` also run with errors of 5% and 10%. The others still state none. The scripts' generated exchanges always stated 2% and 5%. `STATED_ERRORS=1` gives them the larger errors, but CI has no time for that, and we tried it on one script |
-| ignored-seeds | The optimiser's four pass. Three took 4, 21 and 22 CPU minutes, and the fourth ten minutes on several cores. The longest model check of members had not ended when we stopped. They stay outside CI, which now ends by naming them, and names each skipped Python test |
+| ignored-seeds | The optimiser's four pass. Three took 4, 21 and 22 CPU minutes, and the fourth ten minutes on several cores. So does the longest model check of members, in 13. They stay outside CI, which now ends by naming them, and names each skipped Python test |
 | passes-by-chance | CI names each skipped script |
 | c104-tunnel | It gives up after 30 s, and says so |
 | The slowed area's flaky drill | The drill forgave all of a solve's work while another thread was runnable, even one that only waited for a core. It now forgives 10 ms, and twice what the others really work. We found that by reading, and didn't reproduce the failure. A drill that is itself held up can still stop the area too late |
