@@ -20,27 +20,40 @@ pub enum Change {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ErrorLeft {
     bus: usize,
-    uncertainty: f64,
+    /// The centre and the radius of the disc that was proved.
+    disc: (Complex, f64),
     shortfall: f64,
 }
 
 impl Change {
-    /// Takes from a period's errors what its forecast has used of them.
-    pub fn deduct(&self, figures: &mut Period) {
+    /// A period's figures, less what its forecast has used of their errors. A bus needs room where its
+    /// old disc and its new one overlap, so either will do: first each old one, and then each that reaches less far.
+    pub fn with_errors_left(&self, figures: Period) -> Vec<Period> {
         let (Self::Foreseen(all) | Self::Unforeseen(all)) = self else {
-            return;
+            return vec![figures];
         };
-        for left in all {
-            for (errors, most) in [
-                (&mut figures.uncertainty, left.uncertainty),
-                (&mut figures.shortfall, left.shortfall),
-                (&mut figures.firm_shortfall, left.shortfall),
-            ] {
-                if let Some(error) = errors.get_mut(left.bus) {
-                    *error = error.min(most);
+        let mut choices = vec![figures; 2];
+        for (figures, takes_old) in choices.iter_mut().zip([true, false]) {
+            for &ErrorLeft {
+                bus,
+                disc,
+                shortfall,
+            } in all
+            {
+                let centre = &mut figures.fixed[bus];
+                if let Some(radius) = figures.uncertainty.get_mut(bus)
+                    && (takes_old || disc.0.norm() + disc.1 < centre.norm() + *radius)
+                {
+                    (*centre, *radius) = disc;
+                }
+                let lists = [&mut figures.shortfall, &mut figures.firm_shortfall];
+                for error in lists.into_iter().filter_map(|it| it.get_mut(bus)) {
+                    *error = error.min(shortfall);
                 }
             }
         }
+        choices.dedup();
+        choices
     }
 }
 
@@ -123,9 +136,13 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
                 .map_or(shortfall, |it| it.max(shortfall))
                 - lack
                 - lost;
+            let disc = match spare < 0.0 {
+                true => (now.fixed[bus], (radius - moved + spare).max(swing)),
+                false => (then.fixed[bus] - lack, radius),
+            };
             left.push(ErrorLeft {
                 bus,
-                uncertainty: (radius - moved + spare.min(0.0)).max(swing),
+                disc,
                 shortfall: spare.max(0.0),
             });
         }

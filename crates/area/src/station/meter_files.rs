@@ -2,7 +2,6 @@
 //!
 //! Where their arrival doesn't show that, they count as sent at the earliest, and so undo no correction.
 
-use grid::table::Table;
 use inbox::{File, Way};
 use jiff::{SignedDuration, Timestamp};
 
@@ -10,9 +9,6 @@ use super::clock::{Clock, Now};
 use super::inputs::{self, METER, Reader, Revision};
 use super::lock;
 use crate::agent::{MeterRows, Source};
-
-/// The column that marks a file of a gateway's samples.
-pub(super) const SAMPLED: &str = "from_gateway";
 
 impl Reader {
     /// They count even while the other files are bad.
@@ -33,6 +29,8 @@ impl Reader {
         let ages = self.ages();
         let older = match source {
             Source::Sampled => Some(ages.of_newest(&rows)),
+            // A log that ends where the file does has missed nothing, and knows of nothing later.
+            _ if self.meter_log.newest() == rows.keys().next_back().copied() => None,
             _ => ages.if_restored(revision),
         };
         self.log(
@@ -100,6 +98,22 @@ fn rows_of(revision: &Revision) -> MeterRows {
     }
 }
 
+/// Marks a table of a gateway's samples, whose last column has no title. Any edit of its rows voids the mark.
+pub(super) fn marked_as_sampled(table: &[u8]) -> Vec<u8> {
+    let (header, rows) = split_header(table);
+    [header, mark(rows).as_bytes(), rows].concat()
+}
+
 pub(super) fn is_sampled(file: &File) -> bool {
-    Table::parse(METER, &file.bytes, &[]).is_ok_and(|it| it.column(SAMPLED).is_some())
+    let (header, rows) = split_header(&file.bytes);
+    header.ends_with(mark(rows).as_bytes())
+}
+
+fn mark(rows: &[u8]) -> String {
+    format!("from_gateway_{:.8}", summary::Digest::of(rows).to_string())
+}
+
+fn split_header(table: &[u8]) -> (&[u8], &[u8]) {
+    let end = table.iter().position(|it| b"\r\n".contains(it));
+    table.split_at(end.unwrap_or(table.len()))
 }

@@ -170,21 +170,25 @@ impl<'a> Point<'a> {
             || self.balancing_converter(trial.outage).is_some() && mw.abs() <= SLIGHT_MW
     }
 
-    /// Whether the converters that alone hold a bus can give the `rise` in its Q.
+    /// Whether an island that rests on converters is still held, and those that alone hold a bus can give the `rise` in its Q.
     pub(super) fn converters_last(&self, trial: &Trial, rise: impl Fn(usize) -> f64) -> bool {
         let left = self.converters_after(trial.outage);
-        left.clone().all(|&Converter { bus, .. }| {
-            let has_help = self.running().any(|(row, it)| {
-                it.bus == bus && it.holds_voltage && !trial.outage.generators.contains(&row)
-            });
-            let room = |side: usize| {
-                left.clone()
-                    .filter(|it| it.bus == bus)
-                    .map(|it| it.room[side])
-                    .sum::<f64>()
-            };
-            has_help || (room(0) - SLIGHT_MW..=room(1) + SLIGHT_MW).contains(&rise(bus))
-        })
+        let is_held = |bus: usize| {
+            self.holders[bus] > 0 && !trial.outage.loses(bus) && !trial.released.contains(&bus)
+        };
+        (self.converters.is_empty() || (0..self.holders.len()).any(is_held))
+            && left.clone().all(|&Converter { bus, .. }| {
+                let has_help = self.running().any(|(row, it)| {
+                    it.bus == bus && it.holds_voltage && !trial.outage.generators.contains(&row)
+                });
+                let room = |side: usize| {
+                    left.clone()
+                        .filter(|it| it.bus == bus)
+                        .map(|it| it.room[side])
+                        .sum::<f64>()
+                };
+                has_help || (room(0) - SLIGHT_MW..=room(1) + SLIGHT_MW).contains(&rise(bus))
+            })
     }
 
     /// The largest share of every bus's power at which a contingency that leaves no power flow would leave one.

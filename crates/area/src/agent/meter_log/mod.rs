@@ -99,6 +99,16 @@ impl MeterLog {
         self.edit(|book| book.tell_time(now, time));
     }
 
+    /// The date of its last row.
+    pub fn newest(&self) -> Option<Timestamp> {
+        let book = lock(&self.book);
+        book.rows
+            .keys()
+            .next_back()
+            .max(book.undated.keys().next_back())
+            .copied()
+    }
+
     pub fn awaits_time(&self) -> bool {
         !lock(&self.book).undated.is_empty()
     }

@@ -9,7 +9,7 @@ use jiff::Timestamp;
 
 use super::Receipt;
 use crate::station::inputs::{self, CHARGE, METER, Reading};
-use crate::station::meter_files::SAMPLED;
+use crate::station::meter_files::marked_as_sampled;
 use crate::station::record::CLOCK_ERROR;
 use crate::station::{Reader, Station};
 
@@ -33,12 +33,7 @@ impl Station {
         if !(standing.keys()).any(|it| time < *it && *it <= now + CLOCK_ERROR) {
             // A trial's readings all have one date, so only their order of arrival tells them apart.
             let is_live = self.step(|it| it.setting()).is_some_and(|it| it.is_live);
-            let header = [
-                "time",
-                "p_mw",
-                "q_mvar",
-                if is_live { SAMPLED } else { "trial" },
-            ];
+            let header = ["time", "p_mw", "q_mvar", if is_live { "" } else { "trial" }];
             let row = |(time, [p, q]): Reading| {
                 [
                     Cell::Time(time),
@@ -47,7 +42,13 @@ impl Station {
                     Cell::Text("yes"),
                 ]
             };
-            inbox.deliver(METER, &table(header, rows.into_iter().map(row)))?;
+            let file = table(header, rows.into_iter().map(row));
+            let file = if is_live {
+                marked_as_sampled(&file)
+            } else {
+                file
+            };
+            inbox.deliver(METER, &file)?;
         } else {
             inbox.reader().log_backlog(rows)?;
         }
