@@ -63,7 +63,7 @@ waited out a pause, and a restored folder. Each now counts as sent at the earlie
 | Date every file that is found at a start by its last row | A corrected file with the same dates, put there during a restart, would lose |
 | Tell samples by the fractions in their dates | Other feeds have those too |
 
-A restore that is copied over a running area's folder is a delivery like any other.
+A restore that is copied over a running area's folder is a delivery like any other. So is a restored file once its feed appends to it, with all its rows.
 
 ## Rows that a file repeats
 

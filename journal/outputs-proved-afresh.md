@@ -22,6 +22,7 @@ estimated room at each limit, and with six other multiples of that.
 
 If a period can't be mended, it is mended again as if its stores held whatever suits it. Those outputs are its wish. The period before is then
 done again, and must leave the stores within what the wish needs. If it can't, it makes a wish of its own, and so on back to the first.
+We first took any such outputs as the wish, and they asked for more than could be charged. It is now halved down to about the least.
 Every period still passes the same judges, and the running period keeps its room across the band.
 
 One linear program over the whole day would see more, but needs a power flow for each move in each of 96 periods at every step. It was not built.

@@ -59,12 +59,19 @@ impl<'a> Afresh<'a> {
         let Some(day) = day else { return Ok(()) };
         let mut verdict = Ok(());
         for figures in self.changes[period].with_errors_left(day.period(period)) {
-            verdict = Judge::within(day, period, figures).carries(outputs);
+            let judge = Judge::within(day, period, figures).appealing(self.budget.get().cloned());
+            verdict = judge.carries(outputs);
             if verdict.is_ok() {
                 break;
             }
         }
-        verdict
+        verdict.inspect_err(|_| self.refused.set(Some(period)))
+    }
+
+    /// Appeals are slow, so they begin only at a period that fails for want of a proof. Returns whether they do now.
+    pub fn begins_appeals(&self, period: usize) -> bool {
+        self.refused.get() == Some(period)
+            && self.budget.set(Judge::budget(self.day.periods)).is_ok()
     }
 
     /// About the room that mended outputs need for that.

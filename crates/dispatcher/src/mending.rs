@@ -17,6 +17,8 @@ use crate::{Carried, Reserves};
 const ROOMS: [f64; 7] = [1.0, 0.85, 0.7, 2.0, 0.5, 0.25, 0.1];
 /// In the whole day. It bounds the time that a failure takes.
 const MOST_STEPS_BACK: usize = 48;
+/// Of the search for the least preparation.
+const HALVINGS: usize = 4;
 
 type Room<'a> = Option<(&'a Reserves, f64)>;
 
@@ -118,18 +120,33 @@ impl Mending<'_> {
         for (output, &[least, most]) in start.iter_mut().zip(mender.powers) {
             output.re = output.re.max(least).min(most);
         }
-        let powers = &self.wishes.powers_if_prepared(period, mender.figures);
-        let found = with_room(self.afresh, period, |room| {
-            let outputs = Mender {
-                room,
-                powers,
-                ..*mender
-            }
-            .mend(&start)?;
-            let verdict = self.afresh.prove_mended(period, &outputs);
-            Some(verdict.map(|()| outputs))
-        });
-        found?.ok()
+        let prepared = self.wishes.powers_if_prepared(period, mender.figures);
+        let with_share = |share: f64| {
+            let between = |(now, most): (&[f64; 2], &[f64; 2])| {
+                [0, 1].map(|it| now[it] + share * (most[it] - now[it]))
+            };
+            let powers = &Vec::from_iter(mender.powers.iter().zip(&prepared).map(between));
+            let found = with_room(self.afresh, period, |room| {
+                let outputs = Mender {
+                    room,
+                    powers,
+                    ..*mender
+                }
+                .mend(&start)?;
+                let verdict = self.afresh.prove_mended(period, &outputs);
+                Some(verdict.map(|()| outputs))
+            });
+            found?.ok()
+        };
+        // A mender takes energy that must be prepared as readily as any other.
+        let (mut least, mut shares) = (with_share(1.0)?, [0.0, 1.0_f64]);
+        for _ in 0..HALVINGS {
+            let middle = shares[0].midpoint(shares[1]);
+            let found = with_share(middle);
+            shares[usize::from(found.is_some())] = middle;
+            least = found.unwrap_or(least);
+        }
+        Some(least)
     }
 
     /// Holds a lane's outputs to the devices' limits, and takes them if they pass.

@@ -1,8 +1,10 @@
 """A valid delivery comes into force, and a schedule keeps its ratings (docs/scheduler.md).
 
 Two stations hang on like transformers, rated 100 and 90 MVA. The summer case lowers every rating by a tenth, and
-changes nothing else. In `--control` it lowers them by 11%.
+changes nothing else. In `--control` it lowers them by 11%. With `--only-twins` it lowers just those two.
 """
+
+import sys
 
 from harness import CONTROL, main, say
 from harness.grids import Exchange, branch, bus, case, generator
@@ -11,7 +13,7 @@ from harness.grids import Exchange, branch, bus, case, generator
 def grid(share):
     buses = [bus(1, kind=3), bus(2, 50), bus(3, 100), bus(4, 10)]
     branches = [branch(1, 2, 0.05, 100 * share), branch(1, 3, 0.05, 90 * share)]
-    branches.append(branch(1, 4, 0.01, 400 * share))
+    branches.append(branch(1, 4, 0.01, 400 if "--only-twins" in sys.argv else 400 * share))
     return case(buses, [generator(1, 300, 100), generator(3, 50, 50)], branches, [20, 80])
 
 

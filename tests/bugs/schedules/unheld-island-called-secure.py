@@ -39,7 +39,6 @@ def check():
         }
     )
     security = x.schedule()["security"]
-    print("reactive.csv:", x.table("reactive.csv"))
     return bool(security["unsecured"]), security["statement"]
 
 

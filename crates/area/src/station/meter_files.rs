@@ -40,10 +40,10 @@ impl Reader {
         );
     }
 
-    /// For rows whose file never comes into force. It blocks.
-    pub(super) fn log_backlog(&self, rows: MeterRows) -> Result<(), String> {
+    /// For rows whose file never comes into force, and whose dates may be so far `ahead`. It blocks.
+    pub(super) fn log_backlog(&self, rows: MeterRows, ahead: SignedDuration) -> Result<(), String> {
         let age = self.ages().of_newest(&rows);
-        self.log(rows, Source::Backlog, age);
+        self.log(rows, Source::Backlog, age + ahead);
         self.meter_log.save()
     }
 

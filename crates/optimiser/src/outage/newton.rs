@@ -18,7 +18,7 @@ pub fn solve(
     first: impl Fn(usize) -> Complex,
     mut response: f64,
 ) -> Option<(Vec<Complex>, f64)> {
-    point.can_give(trial, 0.0).then_some(())?;
+    (point.can_give(trial, 0.0) && !point.is_unheld(trial)).then_some(())?;
     let (grid, equations) = (point.grid, equations(point, trial));
     let voltages = point.voltages.iter().enumerate();
     let mut voltages = Vec::from_iter(voltages.map(|(bus, it)| it * (1.0 + first(bus))));
@@ -34,13 +34,18 @@ pub fn solve(
         for (bus, power) in &trial.drawn {
             x[*bus] += power;
         }
-        let converters_last = point.converters_last(trial, |bus| x[bus].im);
+        let spent = point.spent_converters(trial, |bus| x[bus].im);
         for (mismatch, _) in x.iter_mut().zip(&equations.is_held).filter(|it| *it.1) {
             mismatch.im = 0.0;
         }
         let size = x.iter().map(Complex::norm_sqr).sum::<f64>().sqrt();
         if size <= TOLERANCE_MVA {
-            converters_last.then_some(())?;
+            if let Some((bus, given)) = spent {
+                let mut trial = trial.clone();
+                trial.released.push(bus);
+                trial.drawn.push((bus, -given * Complex::I));
+                return solve(point, &trial, first, response);
+            }
             let changes = voltages.iter().zip(&point.voltages);
             return Some((
                 changes.map(|(new, old)| new / old - 1.0).collect(),

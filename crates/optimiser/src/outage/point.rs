@@ -170,25 +170,35 @@ impl<'a> Point<'a> {
             || self.balancing_converter(trial.outage).is_some() && mw.abs() <= SLIGHT_MW
     }
 
-    /// Whether an island that rests on converters is still held, and those that alone hold a bus can give the `rise` in its Q.
-    pub(super) fn converters_last(&self, trial: &Trial, rise: impl Fn(usize) -> f64) -> bool {
-        let left = self.converters_after(trial.outage);
+    /// Whether an island that rests on converters has no bus left that keeps its voltage.
+    pub(super) fn is_unheld(&self, trial: &Trial) -> bool {
         let is_held = |bus: usize| {
             self.holders[bus] > 0 && !trial.outage.loses(bus) && !trial.released.contains(&bus)
         };
-        (self.converters.is_empty() || (0..self.holders.len()).any(is_held))
-            && left.clone().all(|&Converter { bus, .. }| {
-                let has_help = self.running().any(|(row, it)| {
-                    it.bus == bus && it.holds_voltage && !trial.outage.generators.contains(&row)
-                });
-                let room = |side: usize| {
-                    left.clone()
-                        .filter(|it| it.bus == bus)
-                        .map(|it| it.room[side])
-                        .sum::<f64>()
-                };
-                has_help || (room(0) - SLIGHT_MW..=room(1) + SLIGHT_MW).contains(&rise(bus))
-            })
+        self.rests_on_converters() && !(0..self.holders.len()).any(is_held)
+    }
+
+    /// A bus that only converters hold, though they can't give the `rise` in its Q, and what they can give.
+    pub(super) fn spent_converters(
+        &self,
+        trial: &Trial,
+        rise: impl Fn(usize) -> f64,
+    ) -> Option<(usize, f64)> {
+        let left = self.converters_after(trial.outage);
+        left.clone().find_map(|&Converter { bus, .. }| {
+            let has_help = self.running().any(|(row, it)| {
+                it.bus == bus && it.holds_voltage && !trial.outage.generators.contains(&row)
+            });
+            let room = |side: usize| {
+                left.clone()
+                    .filter(|it| it.bus == bus)
+                    .map(|it| it.room[side])
+                    .sum::<f64>()
+            };
+            let given = rise(bus).max(room(0)).min(room(1));
+            let is_spent = (given - rise(bus)).abs() > SLIGHT_MW && !trial.released.contains(&bus);
+            (is_spent && !has_help).then_some((bus, given))
+        })
     }
 
     /// The largest share of every bus's power at which a contingency that leaves no power flow would leave one.

@@ -220,7 +220,7 @@ impl inbox::Reader for Reader {
         let file = inbox::File::new(sent.into(), std::time::UNIX_EPOCH);
         if let (METER, Ok(rows)) = (name, meter(&[(name.into(), file)].into())) {
             // A failure to save has its own alarm.
-            self.log_backlog(rows).ok();
+            self.log_backlog(rows, super::record::CLOCK_ERROR).ok();
         }
     }
 

@@ -50,7 +50,9 @@ impl Station {
             };
             inbox.deliver(METER, &file)?;
         } else {
-            inbox.reader().log_backlog(rows)?;
+            inbox
+                .reader()
+                .log_backlog(rows, jiff::SignedDuration::ZERO)?;
         }
         Ok(Vec::new())
     }
