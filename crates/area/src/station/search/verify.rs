@@ -1,9 +1,10 @@
 //! Checking a schedule against the input as it is now.
 
 use certificate::{ALLOWED_MISS, Evidence, Failure};
+use grid::Day;
 use ledger::Verdict;
 
-use super::first::{First, Grade, Unheld};
+use super::first::{First, Grade, Unheld, pinned};
 use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, Search, breach_on_plan, split};
 use crate::agent::Rejection;
 use crate::station::record::{Duty, Orders, gain};
@@ -24,7 +25,8 @@ pub fn verify(rest: &Rest, orders: Orders) -> Outcome {
 fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
     let unknown = (None, Some(Rejection::unverifiable(RESTATED)));
     match verify_on(changed, orders.clone()) {
-        (_, None) => {
+        (_, None) if verify_on(rest, orders.clone()).1.is_some() => unknown,
+        (checked, None) => {
             let search = Search {
                 orders: orders.clone().into(),
                 rest: rest.clone(),
@@ -35,7 +37,12 @@ fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
             };
             let decision = search.run(|_| ());
             let is_safe = decision.shortfall.iter().all(|it| it.period > orders.start);
-            match is_safe && decision.output.schedule_id.is_some() {
+            let unused = checked.and_then(|it| it.1?.first);
+            let is_carried = |(given, unused)| carries_on(rest, changed, &orders, given, unused);
+            match is_safe
+                && decision.output.schedule_id.is_some()
+                && (decision.first.as_ref().zip(unused.as_ref())).is_some_and(is_carried)
+            {
                 true => (Some((orders, Some(decision))), None),
                 false => unknown,
             }
@@ -46,6 +53,31 @@ fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
         },
         unverifiable => unverifiable,
     }
+}
+
+/// Whether the later periods can be carried with the `changed` figures, from where the `given` outputs leave
+/// the stores. Those are for the old figures. The `unused` ones make the first setpoint with the new.
+fn carries_on(rest: &Rest, changed: &Rest, orders: &Orders, given: &First, unused: &First) -> bool {
+    let schedule = orders.schedule.as_ref().expect("it was delivered");
+    let Some(evidence) = &schedule.evidence else {
+        return true;
+    };
+    let gains = |on: &Rest, first: &First| gain::of_outputs(&on.case.day, &first.dispatch.middle);
+    let assumed = gains(changed, unused);
+    // What a charger gains depends on its figures too.
+    [rest, changed].into_iter().all(|truth| {
+        let real = gains(truth, given);
+        let mut day = Day::clone(&changed.day(Some(&real)));
+        let base = day.network.base_mva;
+        // A proof is followed from its first period, so that is made to end where the stores really will.
+        for store in &mut day.stores {
+            let id = &day.devices[store.device].id;
+            let [real, assumed] = [&real, &assumed].map(|it| it.get(id).map_or(0.0, |it| it.mwh));
+            store.energy += (real - assumed) / base;
+        }
+        let day = pinned(&day, &unused.dispatch.middle);
+        dispatcher::verify(&day, evidence, &schedule.setpoints).is_ok()
+    })
 }
 
 fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {

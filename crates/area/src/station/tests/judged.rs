@@ -191,3 +191,36 @@ async fn a_dropped_row_is_converted_with_its_plant() {
     plant.forecast(1);
     assert_eq!(plant.receive(schedule).await, Verdict::Passed);
 }
+
+#[tokio::test]
+async fn later_periods_must_be_carried_if_a_dropped_row_keeps_its_megawatts() {
+    for (second, verdict) in [(2.5, Verdict::Passed), (3.9, Verdict::Unverifiable)] {
+        let mut plant = Plant::new([0.4; 2], [0.0; 2]);
+        plant.load = [(0, 2.5), (1, 2.5)].into();
+        plant.forecast(-1);
+        let schedule = plant.series(&[1.7, 1.7]).await;
+        plant.study();
+        plant.load.insert(1, second);
+        plant.forecast(1);
+        plant.study();
+        plant.edit_devices("load,1,", "load,0.9,");
+        assert_eq!(plant.receive(schedule).await, verdict, "{second}");
+    }
+}
+
+/// The old figures carry both periods, and so do the new ones. But the first is run on the old.
+#[tokio::test]
+async fn later_periods_start_where_the_outputs_for_a_dropped_row_leave_the_stores() {
+    let mut plant = Plant::new([0.4; 2], [0.0; 2]);
+    plant.load = [(0, 3.0), (1, 2.5)].into();
+    plant.sun = [(1, 1.0)].into();
+    plant.forecast(-1);
+    let schedule = plant.series(&[1.7, 1.0]).await;
+    plant.study();
+    plant.load.insert(1, 3.4);
+    plant.forecast(1);
+    plant.study();
+    plant.edit_devices("load,1,", "load,0.85,");
+    plant.edit_devices("solar,1,", "solar,0.1,");
+    assert_eq!(plant.receive(schedule).await, Verdict::Unverifiable);
+}
