@@ -16,6 +16,5 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
-| | In the simulation's `--plant --rough --standby --first 11027 --seeds 1`, two later periods' `unscheduled` rows would overdraw a charger 3 s after a switch. They have an alarm, and are replaced before they begin. Their searches may end before the running period's | Seen |
 | Optimiser | On `case179_goc`, a trip that overloads a branch was said to leave no power flow, though a damped Newton's method finds one. On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
 | | The topologies take memory for each contingency, island and distinct set of outages | Reading |
