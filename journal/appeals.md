@@ -33,6 +33,7 @@ and no corner broke a limit under the worst error that a power flow found.
 | One budget for the day alone | Areas of 500 and 1,500 buses spent all of it, in 40 to 64 CPU s, and were still refused. One halving of a full sketch's edges can cost the whole |
 | **A limit on each try too** | Chosen. Such a period then ends with a small sketch. With five times that limit, the smaller area ran out after 23 s |
 | Paying for the fast proof of a sketch that is too large to try | Both areas ran out before they came to a small one. Such a sketch is now passed over, and two periods are certified in 2 and 12 s. The smaller one's whole day is still refused, after 35 s |
+| Paying only an estimate for each try | With curves, the work was [over ten times the budget](bugs/appeal-outruns-budget.md). Sweeps beyond the estimate are now paid for too |
 | A last resort in each summary that a search borrows from | It did all the work twice. Those now share their caller's budget, or have none |
 | Appeals for all outputs that a verification refuses | Not kept: ordinary areas refuse many and then mend them. Appeals begin only where mending has failed |
 

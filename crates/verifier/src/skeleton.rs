@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::budget::Tally;
 use crate::{Budget, Cause, Cells};
 
 /// Usually, and where whole stars are halved. A false claim soon has that many.
@@ -84,7 +85,7 @@ impl Skeleton {
     }
 
     /// Takes about one proof's work from the budget, in a network of that `size`.
-    pub fn charge(&self, size: usize) -> Result<(), Cause> {
+    pub fn charge(&self, size: usize) -> Result<Tally<'_>, Cause> {
         let stars = self.vertices.values().chain(self.edges.values());
         let faces = self.cells.iter().map(|it| FACE_VISITS << it.len());
         (self.budget).afford(

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use grid::{Day, Period};
 
+use crate::budget::Tally;
 use crate::network::{Network, Part};
 use crate::numbers::{Disc, Interval, Region, up};
 use crate::skeleton::{Edges, Skeleton, Star};
@@ -53,6 +54,7 @@ pub struct Blends<'a> {
     /// Of each witness that is in a cell, at each end of the band.
     states: BTreeMap<usize, [State; 2]>,
     misfits: Misfits,
+    tally: Tally<'a>,
 }
 
 /// Something for each of the [terms].
@@ -96,7 +98,7 @@ impl<'a> Blends<'a> {
                 "an injection in a mesh follows its voltage",
             ));
         }
-        skeleton.charge(network.len())?;
+        let tally = skeleton.charge(network.len())?;
         let (states, misfits) = (BTreeMap::new(), vec![[0.0; 2]; network.len()]);
         let mut blends = Self {
             day,
@@ -108,6 +110,7 @@ impl<'a> Blends<'a> {
             shares,
             states,
             misfits,
+            tally,
         };
         for &k in skeleton.vertices.keys() {
             let [low, high] = [0, 1].map(|end| {
@@ -206,13 +209,14 @@ impl<'a> Blends<'a> {
         &self,
         effort: Effort,
         tube: &mut Tube,
-    ) -> Result<(Sweeper<'a>, Watched<'a>, ByTerm<Effect>), Cause> {
+    ) -> Result<(Sweeper<'_>, Watched<'a>, ByTerm<Effect>), Cause> {
         tube.0.resize(self.network.len(), Default::default());
         let mut is_to_trim = effort == Effort::Utmost;
         for _ in 0..MOST_TUBES {
+            self.tally.may_go_on()?;
             let between = self.gains(self.states.keys(), [&*tube; 2]);
-            let sweeper =
-                Sweeper::new(self.network, &between, effort).ok_or(Cause::NearCollapse)?;
+            let sweeper = Sweeper::new(self.network, &between, effort, &self.tally)
+                .ok_or(Cause::NearCollapse)?;
             let watched = self.watched(tube);
             let (effects, reached) =
                 self.follow((tube, &sweeper), |y| watched.effect(self.network, &y));

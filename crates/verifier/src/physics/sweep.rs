@@ -8,10 +8,13 @@ use grid::Complex;
 use super::couplings::{Coupling, times};
 use super::gains::Gains;
 use super::terms::Term;
+use crate::budget::Tally;
 use crate::network::{Bound, Network, Part, RatedFlow, Rating};
 use crate::numbers::{Disc, Gain, Interval, Region, max, most, up};
 
 const MOST_SWEEPS: usize = 100;
+/// What solving for the responses at a bus adds to a sweep's one visit.
+const COUPLING_VISITS: usize = 1;
 
 /// Either is sound.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,6 +41,7 @@ pub struct Deviation {
 pub struct Sweeper<'a> {
     network: &'a Network,
     effort: Effort,
+    tally: &'a Tally<'a>,
     /// What a sweep with no term makes of a box U round 0, which holds that with ½ to spare at every y_w and y_e.
     /// So sweeps contract. And if one takes a box B to within δ of itself, it takes B + 2δU into itself.
     unit: Deviation,
@@ -45,7 +49,12 @@ pub struct Sweeper<'a> {
 
 impl<'a> Sweeper<'a> {
     /// `None` if sweeps may not contract.
-    pub fn new(network: &'a Network, gains: &Gains, effort: Effort) -> Option<Self> {
+    pub fn new(
+        network: &'a Network,
+        gains: &Gains,
+        effort: Effort,
+        tally: &'a Tally<'a>,
+    ) -> Option<Self> {
         let sizes = |y: &Deviation, more: f64| {
             let disc = |it: &Region| Disc::new(Complex::ZERO, up(it.size() + more)).into();
             let interval = |it: &Interval| Interval::within(up(it.size() + more));
@@ -58,11 +67,12 @@ impl<'a> Sweeper<'a> {
         let (term, mut unit) = (Term::none(network.len()), Deviation::none(network));
         for _ in 0..MOST_SWEEPS {
             let given = sizes(&unit, 1.0);
-            unit = sweep(network, (gains, Bound::Exact), &term, &given);
+            unit = sweep(network, (gains, Bound::Exact), &term, &given, tally);
             if sizes(&unit, 0.5).beyond(network, &given) <= 0.0 {
                 return Some(Self {
                     network,
                     effort,
+                    tally,
                     unit,
                 });
             }
@@ -82,7 +92,7 @@ impl<'a> Sweeper<'a> {
         let mut y = start.cloned().unwrap_or_else(|| Deviation::none(network));
         let mut delta = 0.0;
         for _ in 0..MOST_SWEEPS {
-            let next = sweep(network, (gains, bound), term, &y);
+            let next = sweep(network, (gains, bound), term, &y, self.tally);
             let last = std::mem::replace(&mut y, next);
             delta = y.beyond(network, &last);
             let enough = share * most(y.w.iter().map(|it| it.size()));
@@ -149,7 +159,11 @@ fn sweep(
     (gains, bound): (&Gains, Bound),
     term: &Term,
     given: &Deviation,
+    tally: &Tally,
 ) -> Deviation {
+    #[cfg(test)]
+    super::tests::budget::SWEEPS.with(|it| it.set(it.get() + 1));
+    tally.add(network.len() + COUPLING_VISITS * gains.couplings.iter().flatten().count());
     // Going up, each w is only its bus's own step, and a mesh's f is y_G until the mesh is reached.
     let mut y = Deviation::none(network);
     for bus in 0..network.len() {

@@ -1,5 +1,6 @@
 //! Holds each step against what it bounds, on networks so weak that every part of a bound counts.
 
+pub mod budget;
 mod cases;
 mod exclusion;
 mod halving;

@@ -244,7 +244,7 @@ fn the_misfits_reach_from_a_poor_state_to_the_true_one() {
             i: 0.02,
         };
         let gains = blends.gains(&[0], [&Tube::none(f.len()), &Tube(vec![width; f.len()])]);
-        if let Some(sweeper) = Sweeper::new(network, &gains, case.effort) {
+        if let Some(sweeper) = Sweeper::new(network, &gains, case.effort, &blends.tally) {
             let y = sweeper.deviation(&gains, &blends.misfit_term(), None);
             for bus in 0..f.len() {
                 assert!(
