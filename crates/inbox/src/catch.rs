@@ -17,7 +17,7 @@ pub struct Catch {
     files: Vec<Caught>,
     /// How many of them had come before the present read began.
     earlier: usize,
-    /// Whether a file was made or written under the name too.
+    /// Whether a file was made, written or removed under the name too.
     pub has_others: bool,
 }
 
@@ -26,6 +26,15 @@ struct Caught {
     open: Option<(fs::File, Metadata)>,
     /// For how many renames it was what had the name. All but one were those of files that it replaced.
     renames: u32,
+    turn: u64,
+}
+
+/// A file that was replaced before a look had read it.
+pub struct Overtaken {
+    pub file: File,
+    pub arrival: Arrival,
+    /// As [`crate::writes::Writes::turn`].
+    pub turn: u64,
 }
 
 impl Caught {
@@ -50,7 +59,7 @@ impl Catch {
     }
 
     /// Call as soon as a file has been renamed to `path`.
-    pub fn add(&mut self, path: &Path) {
+    pub fn add(&mut self, path: &Path, turn: u64) {
         let flags = libc::O_NONBLOCK | libc::O_NOCTTY;
         let file = fs::File::options()
             .read(true)
@@ -66,6 +75,7 @@ impl Catch {
                 .ok()
                 .filter(|it| it.1.is_file() && it.1.len() <= grid::limits::FILE_BYTES as u64),
             renames: last.map_or(0, |it| it.renames) + 1,
+            turn,
         });
     }
 
@@ -87,7 +97,7 @@ impl Catch {
         entry: &mut Entry,
         last: Option<Arrival>,
         gap: Gap,
-    ) -> Vec<(File, Arrival)> {
+    ) -> Vec<Overtaken> {
         let read = entry.taken.as_ref().map(|it| it.identity());
         let place = (self.files.iter()).rposition(|it| read.is_some() && it.identity == read);
         let count = place.map_or(self.earlier, |it| it + 1);
@@ -100,19 +110,24 @@ impl Catch {
         let (mut overtaken, mut has_missed) = (Vec::new(), false);
         for caught in files {
             has_missed |= caught.renames > 1;
+            let turn = caught.turn;
             let Some((file, mut arrival)) = caught.read(gap) else {
                 has_missed = true;
                 continue;
             };
             arrival.follows_gap |= std::mem::take(&mut has_missed);
-            overtaken.push((file, arrival));
+            overtaken.push(Overtaken {
+                file,
+                arrival,
+                turn,
+            });
         }
         let Some(arrival) = entry.arrival.as_mut().filter(|it| Some(**it) != last) else {
             return overtaken;
         };
-        let same = overtaken.pop_if(|it| it.1.content == arrival.content);
+        let same = overtaken.pop_if(|it| it.arrival.content == arrival.content);
         has_missed |=
-            own.is_some_and(|it| it.renames > 1) || same.is_some_and(|it| it.1.follows_gap);
+            own.is_some_and(|it| it.renames > 1) || same.is_some_and(|it| it.arrival.follows_gap);
         if has_missed {
             (arrival.follows_gap, arrival.replaced) = (true, None);
         } else if is_only {

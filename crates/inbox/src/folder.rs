@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
 use crate::arrival::Gap;
-use crate::catch::Catch;
+use crate::catch::{Catch, Overtaken};
 use crate::entry::{Entry, FINISHING, Identity, Likeness, STANDING, Version, changed, identity};
 use crate::namesake::{Company, Namesakes};
 use crate::tether::Tether;
@@ -41,7 +41,7 @@ pub struct Folder {
     /// Whether it is listened to between looks.
     pub is_watched: bool,
     /// By name, the files that came and were replaced before the last look, the oldest first.
-    pub overtaken: BTreeMap<String, Vec<(File, Arrival)>>,
+    pub overtaken: BTreeMap<String, Vec<Overtaken>>,
 }
 
 impl Folder {
@@ -70,6 +70,11 @@ impl Folder {
 
     pub fn entry(&mut self, name: &str) -> &mut Entry {
         self.entries.entry(name.into()).or_default()
+    }
+
+    /// As [`Writes::turn`].
+    pub fn turn(&self, name: &str) -> u64 {
+        self.writes.turn(name)
     }
 
     /// Notes what the inbox has itself put in the folder, or removed.
@@ -304,6 +309,17 @@ impl Folder {
 }
 
 impl Found {
+    /// Takes what a `later` look says of one name.
+    pub fn follow(&mut self, later: &Self, name: &str) {
+        fn copy<T: Clone>(to: &mut BTreeMap<String, T>, from: &BTreeMap<String, T>, name: &str) {
+            to.remove(name);
+            to.extend(from.get(name).map(|it| (name.into(), it.clone())));
+        }
+        copy(&mut self.files, &later.files, name);
+        copy(&mut self.unreadable, &later.unreadable, name);
+        copy(&mut self.arrivals, &later.arrivals, name);
+    }
+
     fn take(&mut self, name: String, version: &Version, in_force: &Files) {
         let mut file = version.file.clone();
         if let Some(cut) = &version.cut {

@@ -264,7 +264,7 @@ impl<R: Reader> Inbox<R> {
         let in_force = old.in_force().map(|it| it.0.clone()).unwrap_or_default();
         let mut found = scanned.0.look(&self.reader, &in_force, Some((name, &file)));
         let last = scanned.1.clone().unwrap_or_default();
-        let old = self.replay(&mut scanned, last, &old).unwrap_or(old);
+        let old = self.replay(&mut scanned, &last, &old).unwrap_or(old);
         found.arrivals.insert(name.into(), arrival);
         self.reader.arrived(&found.arrivals);
         let mut new = judge::accept(&self.reader, &found, |it| it == name, &old);
@@ -426,28 +426,36 @@ impl<R: Reader> Inbox<R> {
         let none = Files::new();
         let in_force = old.in_force().map_or(&none, |(files, _)| files);
         let found = scanned.0.look(&self.reader, in_force, None);
-        let replayed = self.replay(scanned, found.clone(), old);
+        let replayed = self.replay(scanned, &found, old);
         self.judge(&mut scanned.1, found, replayed.as_deref().unwrap_or(old));
         self.scans.fetch_add(1, SeqCst);
     }
 
-    /// Judges in turn, with the rest of what was `found`, the files that the last look came too late for.
-    /// Gives what is then in force, if there were any.
+    /// Judges in turn the files that the last look came too late for, each with as much of what was `found`
+    /// as had come before it. Gives what is then in force, if there were any.
     fn replay(
         &self,
         (folder, judged): &mut (Folder, Option<Found>),
-        mut found: Found,
+        found: &Found,
         old: &Snapshot<R::Value>,
     ) -> Option<Arc<Snapshot<R::Value>>> {
-        let (overtaken, mut new) = (std::mem::take(&mut folder.overtaken), None);
-        for turn in 0..overtaken.values().map(Vec::len).max()? {
-            for (name, files) in &overtaken {
-                if let Some((file, arrival)) = files.get(turn) {
-                    found.files.insert(name.clone(), file.clone());
-                    found.arrivals.insert(name.clone(), *arrival);
+        let mut queue = Vec::new();
+        for (name, files) in std::mem::take(&mut folder.overtaken) {
+            queue.extend(files.into_iter().map(|it| (name.clone(), it)));
+        }
+        queue.sort_by_key(|it| it.1.turn);
+        queue.first()?;
+        let (mut then, mut new) = (judged.as_ref().unwrap_or(found).clone(), None);
+        for (name, overtaken) in queue {
+            for other in found.arrivals.keys() {
+                if folder.turn(other) < overtaken.turn {
+                    then.follow(found, other);
                 }
             }
-            self.judge(judged, found.clone(), new.as_deref().unwrap_or(old));
+            then.unreadable.remove(&name);
+            then.files.insert(name.clone(), overtaken.file);
+            then.arrivals.insert(name, overtaken.arrival);
+            self.judge(judged, then.clone(), new.as_deref().unwrap_or(old));
             new = Some(self.snapshot());
         }
         new

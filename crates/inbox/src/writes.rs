@@ -37,11 +37,14 @@ struct Heard {
     catches: BTreeMap<String, Catch>,
     /// The watch on each of those files itself.
     watches: BTreeMap<String, i32>,
+    /// How many changes have been heard, and which of them was each name's last.
+    turn: u64,
+    turns: BTreeMap<String, u64>,
 }
 
 impl Writes {
     pub fn to(folder: &Path) -> Self {
-        let kinds = WatchFlags::MODIFY | WatchFlags::CREATE | WatchFlags::MOVED_TO;
+        let kinds = WatchFlags::MODIFY | WatchFlags::CREATE | WatchFlags::MOVE | WatchFlags::DELETE;
         let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
         Self(Arc::new(Listener {
             folder: folder.into(),
@@ -75,16 +78,23 @@ impl Writes {
         self.0.listen().written.get(name).copied()
     }
 
+    /// The place of a name's last change among all that were heard, from 1. It is 0 if none was.
+    pub fn turn(&self, name: &str) -> u64 {
+        self.0.listen().turns.get(name).copied().unwrap_or(0)
+    }
+
     /// Gives access to what has been renamed to a name. The first call begins to collect that.
     pub fn catch<T>(&self, name: &str, act: impl FnOnce(&mut Catch) -> T) -> T {
         let mut heard = self.0.listen();
         if !heard.catches.contains_key(name) {
             self.0.watch(&mut heard, name);
         }
-        act(heard
-            .catches
-            .entry(name.into())
-            .or_insert_with(Catch::partial))
+        let is_watched = heard.watches.contains_key(name);
+        let catch = (heard.catches.entry(name.into())).or_insert_with(Catch::partial);
+        let outcome = act(catch);
+        // With no watch, the next two renames may be heard as one.
+        catch.has_others |= !is_watched;
+        outcome
     }
 
     /// As [`Catch::skip_to`].
@@ -95,7 +105,9 @@ impl Writes {
     }
 
     pub fn retain(&self, names: &BTreeSet<String>) {
-        (self.0.listen().written).retain(|name, _| names.contains(name));
+        let mut heard = self.0.listen();
+        heard.written.retain(|name, _| names.contains(name));
+        heard.turns.retain(|name, _| names.contains(name));
     }
 }
 
@@ -116,13 +128,20 @@ impl Listener {
             let Some(name) = event.file_name().map(|it| it.to_string_lossy()) else {
                 continue;
             };
-            match heard.catches.get_mut(&*name) {
-                Some(catch) if is(ReadFlags::MOVED_TO) => {
-                    catch.add(&self.folder.join(&*name));
+            heard.turn += 1;
+            let turn = heard.turn;
+            heard.turns.insert(name.to_string(), turn);
+            if let Some(catch) = heard.catches.get_mut(&*name) {
+                match is(ReadFlags::MOVED_TO) {
+                    true => catch.add(&self.folder.join(&*name), turn),
+                    false => catch.has_others = true,
+                }
+                if !is(ReadFlags::MODIFY) {
                     self.watch(&mut heard, &name);
                 }
-                Some(catch) => catch.has_others = true,
-                None => {}
+            }
+            if is(ReadFlags::DELETE) || is(ReadFlags::MOVED_FROM) {
+                continue;
             }
             match is(ReadFlags::MODIFY) {
                 true => heard.written.insert(name.into(), Instant::now()),

@@ -12,8 +12,9 @@ use flexgate_inbox::{Absence, FINISHING, Files, Inbox, Reader, Snapshot};
 const LIST: &str = "list.csv";
 
 /// Notes each list that comes into force, and whether one may have been missed before it.
+/// It also notes each network and list that were in force together.
 #[derive(Default)]
-struct Lists(Mutex<Vec<(u8, bool)>>);
+struct Lists(Mutex<Vec<(u8, bool)>>, Mutex<Vec<[u8; 2]>>);
 
 impl Reader for Lists {
     type Value = ();
@@ -38,6 +39,9 @@ impl Reader for Lists {
     }
 
     fn take(&self, snapshot: &Arc<Snapshot<()>>) {
+        if let [Some(network), Some(list)] = ["network", LIST].map(|it| snapshot.files.get(it)) {
+            (self.1.lock().unwrap()).push([network.bytes[0], list.bytes[0]]);
+        }
         let mut all = self.0.lock().unwrap();
         let list = snapshot.files.get(LIST).map(|it| it.bytes[0]);
         let list = list.filter(|it| all.last().is_none_or(|last| last.0 != *it));
@@ -64,6 +68,19 @@ impl Rig {
     fn put(&self, name: &str, byte: u8) {
         rename_in(&self.folder.join(name), &[byte], None);
         next_moment(self.top.path());
+    }
+
+    /// Returns once the inbox has hold of that list.
+    fn queue(&self, byte: u8) {
+        let is_open = || {
+            let links = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            (links.flat_map(|it| it.path().read_link())).any(|it| it == self.folder.join(LIST))
+        };
+        self.put(LIST, byte);
+        // On a busy machine, the listener may be slow too.
+        for _ in (0..500).take_while(|_| !is_open()) {
+            sleep(Duration::from_millis(10));
+        }
     }
 
     fn start(&self) -> Arc<Inbox<Lists>> {
@@ -125,19 +142,11 @@ fn a_draft_a_spare_copy_and_an_old_one_are_not_refused() {
 fn files_that_come_while_the_reader_is_busy_are_all_taken_in_order() {
     let rig = Rig::new();
     let inbox = Inbox::open(&rig.folder, rig.top.path(), Lists::default());
-    let is_open = || {
-        let links = fs::read_dir("/proc/self/fd").unwrap().flatten();
-        (links.flat_map(|it| it.path().read_link())).any(|it| it == rig.folder.join(LIST))
-    };
     inbox.sync().unwrap();
     let busy = inbox.reader().0.lock().unwrap();
     rig.put("network", 1);
     for byte in 1..=4 {
-        rig.put(LIST, byte);
-        // On a busy machine, the listener may be slow too.
-        for _ in (0..500).take_while(|_| !is_open()) {
-            sleep(Duration::from_millis(10));
-        }
+        rig.queue(byte);
     }
     drop(busy);
     assert_eq!(taken(&inbox), [1, 2, 3, 4].map(|it| (it, false)));
@@ -158,4 +167,42 @@ fn a_paused_process_knows_whether_it_has_missed_a_file() {
         inbox.scan();
     }
     assert_eq!(taken(&inbox), [(1, false), (3, true), (4, false)]);
+}
+
+#[test]
+fn two_files_after_one_that_was_made_anew_do_not_pass_for_one() {
+    let rig = Rig::new();
+    let (inbox, staged) = (rig.start(), rig.top.path().join("staged"));
+    // As a tether does, this outlasts the name.
+    fs::hard_link(rig.folder.join(LIST), rig.top.path().join("link")).unwrap();
+    fs::remove_file(rig.folder.join(LIST)).unwrap();
+    fs::write(rig.folder.join(LIST), [1]).unwrap();
+    assert!(!is_refused(&inbox, FINISHING));
+    for byte in [2, 3] {
+        fs::write(&staged, [byte]).unwrap();
+        fs::rename(&staged, rig.folder.join(LIST)).unwrap();
+    }
+    assert_eq!(taken(&inbox).last(), Some(&(3, true)));
+}
+
+#[test]
+fn an_overtaken_file_is_judged_with_those_that_came_before_it() {
+    let rig = Rig::new();
+    let inbox = Inbox::open(&rig.folder, rig.top.path(), Lists::default());
+    inbox.sync().unwrap();
+    let busy = inbox.reader().0.lock().unwrap();
+    rig.put("network", 1);
+    let sets = || inbox.reader().1.lock().unwrap().clone();
+    while !sets().contains(&[1, 0]) {
+        sleep(Duration::from_millis(10));
+    }
+    rig.queue(1);
+    rig.put("network", 2);
+    rig.queue(2);
+    rig.queue(3);
+    drop(busy);
+    inbox.scan();
+    let mut sets = sets();
+    sets.dedup();
+    assert_eq!(sets, [[0, 0], [1, 0], [1, 1], [2, 2], [2, 3]]);
 }

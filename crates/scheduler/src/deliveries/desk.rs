@@ -15,7 +15,7 @@ use summary::Digest;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::receipt::{CLOCK_ERROR, MOMENT, Now, Receipt, Sighting};
+use super::receipt::{CLOCK_ERROR, Now, Receipt, Sighting};
 use crate::Inputs;
 use crate::inputs::{CASE, InputReader, OUTAGES};
 use crate::time::Time;
@@ -68,6 +68,8 @@ pub struct State {
     /// Why files that are due don't fit those in the registry.
     pub misfits: BTreeMap<String, String>,
     pub ahead: ahead::Ahead,
+    /// The date of the registry's outages, if any scheduler has made those of two lists.
+    pub merged: Option<Timestamp>,
 }
 
 impl Desk {
@@ -86,6 +88,7 @@ impl Desk {
             reader: InputReader::default(),
             misfits: BTreeMap::new(),
             ahead: ahead::Ahead::default(),
+            merged: None,
         };
         Self {
             state: state.into(),
@@ -170,12 +173,8 @@ impl State {
             );
         }
         if let Some(both) = self.outages_of_both(now) {
-            // Any delivery since the registry's must outrank it.
             let dated = self.shared.version.files[OUTAGES].dated;
-            dates.insert(
-                OUTAGES.into(),
-                dated.saturating_add(MOMENT).unwrap_or(dated),
-            );
+            dates.insert(OUTAGES.into(), super::merged::date_after(dated));
             files.insert(OUTAGES.into(), undated(&both));
         }
         (inbox::accept(&self.reader, &files, &self.shared.set), dates)

@@ -34,11 +34,11 @@ struct Kept {
 }
 
 impl Kept {
-    /// Only a restore changes a file without raising its version.
+    /// Only a restore changes a file without raising its version. Its date alone may be lost,
+    /// and then another scheduler's older file would outrank it.
     fn is_lost(&self, cluster: &str, now: Option<&InputFile>) -> bool {
         let own = &self.file;
         self.cluster == cluster
-            && now.and_then(|it| it.digest) != own.digest
             && now.is_none_or(|it| it.version <= own.version && it.dated < own.dated)
     }
 }
@@ -180,6 +180,12 @@ fn only_a_file_that_its_own_cluster_has_gone_back_on_is_lost() {
     };
     assert!(kept.is_lost("live", None) && kept.is_lost("live", Some(&file(2, 20))));
     assert!(!kept.is_lost("rehearsal", None));
+    let repeated = InputFile {
+        digest: kept.file.digest,
+        ..file(2, 20)
+    };
+    assert!(kept.is_lost("live", Some(&repeated)));
+    assert!(!kept.is_lost("live", Some(&kept.file)));
     // One that has been given back, one since the restore, and one from a sender with a slow clock.
     for (version, second) in [(3, 50), (3, 60), (6, 40)] {
         assert!(!kept.is_lost("live", Some(&file(version, second))));

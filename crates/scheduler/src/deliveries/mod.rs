@@ -6,6 +6,7 @@ mod desk;
 mod direct;
 mod lost;
 mod marking;
+mod merged;
 mod receipt;
 mod stored;
 
@@ -139,6 +140,7 @@ impl Deliveries {
         tokio::select! {
             never = carry => never,
             never = self.keep_finding_undone() => never,
+            never = self.keep_finding_merged() => never,
             never = self.keep_receipts(alarms) => never,
         }
     }
@@ -393,7 +395,7 @@ impl Deliveries {
         }
         if state.has_doubted_outages(self.desk().now()) {
             let cause = format!(
-                "{OUTAGES}: the one here may be an old copy, so its outages and those before it all \
+                "{OUTAGES}: a scheduler's may be an old copy, so its outages and those before it all \
                  count. Deliver the right one by itself, with a new date"
             );
             causes.insert(OUTAGES.into(), cause);

@@ -54,8 +54,10 @@ impl State {
     /// Whether outages are in force that only such a list may have.
     pub fn has_doubted_outages(&self, now: Now) -> bool {
         let mut standing = (self.having(Order::Same, now)).chain(self.having(Order::Conflict, now));
-        self.receipts.notes.doubted_outages.is_some()
-            && standing.any(|it| it.0 == OUTAGES)
-            && self.both_lists(now).is_none()
+        let saved = self.shared.version.files.get(OUTAGES);
+        saved.is_some_and(|it| Some(it.dated) == self.merged)
+            || self.receipts.notes.doubted_outages.is_some()
+                && standing.any(|it| it.0 == OUTAGES)
+                && self.both_lists(now).is_none()
     }
 }
