@@ -60,6 +60,6 @@ We had taken [queued forecasts](bugs/queued-forecasts-pass-for-one.md) for a mat
 | --- | --- |
 | Look sooner | Judging a file takes longer than a rename |
 | Count the renames, and hold if a look finds two | Written first, and not run. Any sender with a queue would cost the running period its outputs, and lose readings as before |
-| **A thread that opens each file as it comes** | Chosen. The next look takes them in order, and the count remains for one that it was too slow for (`inbox/src/catch.rs`) |
+| **A thread that opens each file as it comes** | Chosen for readings and switches, and [undone for forecasts](bugs/quick-forecasts-withdraw-outputs.md). The next look takes them in order (`inbox/src/catch.rs`) |
 
 The kernel joins like events that follow each other, so two renames in a pause would count as one. A watch on the file itself puts another event between them.

@@ -158,8 +158,9 @@ impl inbox::Reader for Reader {
         }
     }
 
+    /// Not the forecast: a harmless one that was missed would cost the running period its outputs.
     fn is_cumulative(&self, name: &str) -> bool {
-        [FORECAST, METER, CHARGE, TIE_SWITCHES].contains(&name)
+        [METER, CHARGE, TIE_SWITCHES].contains(&name)
     }
 
     fn is_misnamed(&self, name: &str, other: &str, is_missing: bool) -> bool {
