@@ -430,3 +430,27 @@ fn a_period_that_is_sent_whole_replaces_samples_but_keeps_its_own_row_with_a_fra
         world.assert_integral(&[(450, 1.0), (900, 2.0)], "a fraction");
     }
 }
+
+/// The restart comes once the period's first rows have left the file, and its end has not.
+#[test]
+fn a_sliding_file_keeps_its_rows_with_fractions_through_a_restart() {
+    for first in [0, 1000] {
+        let mut world = World::new();
+        let rows = [(first, 1.0), (300_250, 1.0), (450_000, 1.0), (900_000, 2.0)];
+        let mut rows = rows.map(|(ms, mw)| (START + SignedDuration::from_millis(ms), [mw, 0.0]));
+        rows[2].0 += SignedDuration::from_micros(1);
+        world.now = 900;
+        for gone in [0, 0, 1, 3] {
+            if gone == 3 {
+                world.copies[0].log.save().unwrap();
+                world.copies[0].lose_power();
+            }
+            let mut file = MeterRows::from_iter(rows[gone..].iter().copied());
+            mark_whole_periods(&mut file);
+            world.now += 10;
+            (world.copies[0].log).add(file, Source::Sent, SignedDuration::ZERO, world.tick(0));
+            world.send(0);
+        }
+        world.assert_integral(&[(450, 1.0), (900, 2.0)], "a restart");
+    }
+}

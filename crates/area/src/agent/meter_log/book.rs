@@ -85,12 +85,15 @@ impl Book {
                 news.extend(ledger::samples_under(&rows, at).chain([at]));
             }
         }
+        let newest = newest.filter(|_| source != Source::Backlog);
+        if newest.is_some() {
+            self.take_last_repeats(&rows, &news);
+        }
         for &at in &news {
             let older = dated_from.unwrap_or(at).duration_since(at);
             self.take(at, (rows[&at], self.timing.arrival(age + older, now)));
         }
-        if let Some(newest) = newest.filter(|_| source != Source::Backlog) {
-            self.take_last_repeats(&rows, &news);
+        if let Some(newest) = newest {
             if source == Source::Sent {
                 let repeats = rows.iter().filter(|it| !news.contains(it.0));
                 let repeats = repeats.map(|(at, exchange)| (*at, (*exchange, arrival)));
@@ -136,8 +139,20 @@ impl Book {
         };
         repeated.retain(|at, _| !news.contains(at));
         for (at, row) in Vec::from_iter(repeated.extract_if(.., |at, _| !file.contains_key(at))) {
-            self.take(at, row);
+            self.take_repeat(at, row);
         }
+    }
+
+    /// One that restates a period would replace its own file's samples, unless they go with it.
+    fn take_repeat(&mut self, at: Timestamp, row: Undated) {
+        let own = (self.last.iter())
+            .flat_map(|file| ledger::samples_under(file, at).map(|it| (it, file[&it])));
+        let standing =
+            own.filter(|&(at, exchange)| self.figure(at).is_none_or(|it| it == exchange));
+        for (at, exchange) in Vec::from_iter(standing) {
+            self.take(at, (exchange, row.1));
+        }
+        self.take(at, row);
     }
 
     /// While the copies are in step, each sees the other's files, so a repeat can wait.
@@ -145,7 +160,8 @@ impl Book {
         let is_due = self.is_apart && self.spent_until <= now.steady + PER_REPEAT * BATCH as i32;
         if let Some(rows) = self.repeated.take_if(|_| is_due) {
             self.spent_until = self.spent_until.max(now.steady) + PER_REPEAT * rows.len() as i32;
-            rows.into_iter().for_each(|(at, row)| self.take(at, row));
+            rows.into_iter()
+                .for_each(|(at, row)| self.take_repeat(at, row));
             self.is_apart = false;
         }
     }

@@ -1,0 +1,36 @@
+"""A copy saves every meter row before it answers 200, and of two with one date the last stands.
+
+As repeated-row-dies-with-standby, but the site loses power a second after the right row was sent again, and only the
+active copy comes back. With --control the row's figure is 1 W higher.
+"""
+
+import time
+
+from harness import CONTROL, expect, main, until
+from harness.twins import Twins
+
+
+def check():
+    site = Twins()
+    right = site.asked(site.pass_gate(0))[0]
+    site.gate(1)
+    site.go_to(1, 2)
+    line, current = lambda: site.statement()[0], (site.at(1, 2), right)
+    site.give(["area"], (site.at(1), right), current)
+    due = site.expect("a payment", lambda: float(line()["payment"] or 0))
+    time.sleep(3)
+    site.give(["twin"], (site.at(1), 1.1), current)
+    expect("the standby's row", lambda: float(line()["metered_mw"]) == 1.1, 45)
+    site.give(["area"], (site.at(1), right + 1e-6 * CONTROL), (int(site.now()), right))
+    time.sleep(1)
+    site.stop("area", "twin")
+    site.start("area")
+    site.give(["area"], (int(site.now()) + 1, right))
+    holds = until(lambda: float(line()["payment"]) == due, 35, 1)
+    return bool(holds), (
+        f"the last row, {right:.3f} MW, got 200 from the copy that still runs, and earns {due}."
+        f" The statement has {line()['metered_mw']} MW, paid {line()['payment']}"
+    )
+
+
+main(check)
