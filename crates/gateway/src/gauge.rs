@@ -48,6 +48,8 @@ pub struct Gauge {
     pub owed_since: Option<Timestamp>,
     /// Why it is no longer believed, unless that is only its age.
     doubt: Option<&'static str>,
+    /// The latest tag on this link. Another server of the source has tags of its own.
+    link_tag: Option<Timestamp>,
 }
 
 impl Gauge {
@@ -58,6 +60,7 @@ impl Gauge {
             changes: 0,
             owed_since: None,
             doubt: None,
+            link_tag: None,
         }
     }
 
@@ -101,6 +104,7 @@ impl Gauge {
 
     pub fn lose(&mut self) {
         self.doubt = Some("the link to its source was lost");
+        self.link_tag = None;
     }
 
     /// `is_asked` says that it is of an interrogation or a scan, and no event. Returns whether to interrogate: a state with
@@ -124,8 +128,10 @@ impl Gauge {
         // One that is dated ahead came before the time was set back.
         let before = self.last.filter(|it| it.time <= now + CLOCK_ERROR);
         // What was asked for is the present value, however long ago it last changed. But it can't have
-        // stood since then if the source has sent another with a later tag.
-        let other_at = before.filter(|it| it.value != value).and_then(|it| it.tag);
+        // stood since then if the source has sent another with a later tag, which is still fresh.
+        let fresh = before.filter(|it| now <= it.true_at + rules.max_age);
+        let link_tag = fresh.and(self.link_tag);
+        let other_at = fresh.filter(|it| it.value != value).and(link_tag);
         let is_steady = |tag: &Option<Timestamp>| {
             tag.is_none_or(|it| now > it + rules.max_age && Some(it) >= other_at)
         };
@@ -158,6 +164,7 @@ impl Gauge {
             self.changes += 1;
             self.owed_since.get_or_insert(now);
         }
+        self.link_tag = tag.flatten().or(link_tag);
         self.last = Some(Reading {
             value,
             time,

@@ -163,6 +163,27 @@ fn an_old_value_from_before_the_last_is_not_believed_when_an_answer_repeats_it()
 }
 
 #[test]
+fn a_later_tag_contradicts_an_answer_only_on_its_own_link_and_while_its_value_is_fresh() {
+    for (is_new_link, wait_s, is_believed) in
+        [(false, 0, false), (true, 0, true), (false, 301, true)]
+    {
+        let mut rig = Rig::new();
+        rig.meter();
+        if is_new_link {
+            drop(Poller::new(&rig.hub, &[1], Duration::MAX, rig.now));
+        }
+        rig.now += Duration::from_secs(wait_s);
+        for value in [3.0, 5.0] {
+            (1..=2).for_each(|it| rig.set(it, Value::Number(4.0)));
+            rig.answer(rig.object(3, Value::Number(value), 0, 400));
+            let sent = rig.after(10);
+            let row = Readings::Meter(vec![(rig.time(), [2.0, value.into()])]);
+            assert_eq!(sent, is_believed.then_some(row).as_slice());
+        }
+    }
+}
+
+#[test]
 fn a_sum_that_is_no_number_holds_up_no_later_reading() {
     let mut rig = Rig::new();
     rig.meter();
