@@ -512,10 +512,25 @@ fn a_column_of_ranges_clocks_or_names_leaves_the_rows_in_steps() {
         ["23:45–24:00", "0:00–0:15"],
         ["12:45 AM", "1:00 AM"],
         ["t0001", "t0002"],
+        ["Step 9", "Step 10"],
+        ["PT0M", "PT15M"],
+        ["2027-06-01 00:00-00:15", "2027-06-01 00:15-00:30"],
     ] {
         assert_eq!(periods(cells), Some(2), "{cells:?}");
     }
-    assert_eq!(periods(["00:00-01:00", "01:00-02:00"]), None);
+    for cells in [
+        ["00:00-01:00", "01:00-02:00"],
+        ["PT0H", "PT1H"],
+        ["1 PM", "2 PM"],
+        ["12 Uhr", "13 Uhr"],
+        ["h1", "h2"],
+        ["T12", "T13"],
+        ["t0000", "t0100"],
+        ["2027-06-01 00:00-00:15", "2027-06-01 00:15-00:45"],
+        ["2027-05-31 00:00-12:00", "2027-06-01 00:00-12:00"],
+    ] {
+        assert_eq!(periods(cells), None, "{cells:?}");
+    }
 }
 
 #[test]
@@ -545,6 +560,9 @@ fn a_column_of_times_is_utc_however_it_is_written_or_else_is_refused() {
         ("time", hours("2027-06-01 HH:00 - HH:59", 12)),
         ("time", hours("2027-06-01THH:00Z/2027-06-01THH:59Z", 12)),
         ("time", hours("2027-06-01 HH:00-02:00", 10)),
+        ("time", hours("2027-06-01 HH:00:00-02:00", 10)),
+        ("time", hours("2027-06-01 HH:00-HH:59", 12)),
+        ("time", hours("01.06.2027 HH:00-HH:59", 12)),
         ("timestamp", [json!(1_811_851_200), json!(1_811_854_800)]),
     ] {
         assert_eq!(start(name, cells, &counted), noon);

@@ -19,8 +19,8 @@ const GERMAN: [&str; 2] = ["%d.%m.%Y %H:%M", "%d.%m.%Y %H:%M:%S"];
 const TIME_COLUMNS: [&str; 4] = ["time", "timestamp", "datetime", "date_time"];
 /// What may stand between the two ends of a range of times.
 const RANGE_MARKS: [&str; 5] = [" - ", "–", " to ", "/", "-"];
-/// A number with fewer digits is no date.
-const DATE_DIGITS: usize = 6;
+/// What may stand before a step's number. Any other word may be a unit, and `T12` is an hour.
+const STEP_NAMES: [&str; 3] = ["t", "step", "Step"];
 /// An index from here up counts milliseconds since 1970, or a finer unit.
 const LEAST_MILLISECONDS: i64 = 100_000_000_000;
 /// One from here up counts seconds since 1970, if it rises by [`GAPS_OF_SECONDS`].
@@ -77,18 +77,49 @@ fn start_of(cell: &Value) -> Value {
     let start = RANGE_MARKS.iter().find_map(|mark| {
         let ends: [&str; 2] = cell.as_str()?.split_once(mark)?.into();
         let [start, end] = ends.map(|it| Value::from(it.trim()));
-        // After a date, that is an offset.
+        // After a date that may be an offset, which only the whole column can tell.
         let is_offset = *mark == "-" && time(&start).is_some() && time(&end).is_none();
         (is_time(&start) && is_time(&end) && !is_offset).then_some(start)
     });
     start.unwrap_or_else(|| cell.clone())
 }
 
-/// Whether it is a name such as `t0001`, which has no room for a time.
-fn is_name(cell: &Value) -> bool {
-    let is_digit = |it: char| it.is_ascii_digit();
-    let digits = cell.as_str().map(|it| it.trim_matches(|it| !is_digit(it)));
-    digits.is_some_and(|it| it.len() < DATE_DIGITS && it.chars().all(is_digit))
+/// Labels such as `2027-06-01 02:00-03:00` end in an offset, or are ranges and give way to their starts.
+/// Ranges keep their length, and an offset stays but for summer time. `None` if both fit, or neither.
+fn without_ends(labels: Vec<Value>) -> Option<Vec<Value>> {
+    let split = |label: &Value| {
+        let (start, end) = label.as_str()?.rsplit_once('-')?;
+        let is_alike = end.contains(':') && start.matches(':').count() == end.matches(':').count();
+        let start = is_alike.then(|| Value::from(start))?;
+        let from = civil(&start)?.time().duration_since(Time::MIN).as_secs();
+        let until = (clock(&end.into())? * 60.0).round() as i64;
+        Some((start, until, (until - from).rem_euclid(24 * 3600)))
+    };
+    let parts = Option::<Vec<_>>::from_iter(labels.iter().map(split)).unwrap_or_default();
+    let Some(&(_, end, length)) = parts.first() else {
+        return Some(labels);
+    };
+    let is_as_long = parts.iter().all(|it| it.2 == length);
+    let moves_by = |seconds: &[i64]| parts.iter().all(|it| seconds.contains(&(it.1 - end).abs()));
+    if is_as_long {
+        (!moves_by(&[0])).then(|| parts.into_iter().map(|it| it.0).collect())
+    } else {
+        moves_by(&[0, 3600]).then_some(labels)
+    }
+}
+
+/// Whether they only count steps, as `t0001`, `t0002` and so on.
+fn are_names<'a>(cells: impl Iterator<Item = &'a Value>) -> bool {
+    let step = |cell: &Value| {
+        let digits = STEP_NAMES
+            .iter()
+            .find_map(|it| cell.as_str()?.strip_prefix(it))?;
+        digits.trim_start_matches([' ', '_']).parse::<u32>().ok()
+    };
+    Option::<Vec<_>>::from_iter(cells.map(step)).is_some_and(|mut steps| {
+        steps.sort_unstable();
+        steps.windows(2).all(|it| it[1] - it[0] == 1)
+    })
 }
 
 /// The first such column that has text, or counts from 1970. Smaller numbers and names say no more than an index.
@@ -100,7 +131,7 @@ fn time_column<'a>(frame: &'a Table) -> Option<&'a str> {
         frame.columns().find(|it| {
             it.trim().eq_ignore_ascii_case(name)
                 && is_time(first.cell(it))
-                && !frame.rows().all(|row| is_name(row.cell(it)))
+                && !are_names(frame.rows().map(|row| row.cell(it)))
         })
     })
 }
@@ -209,12 +240,14 @@ pub(super) fn order(frame: &Table, step_minutes: i64) -> Result<(Vec<usize>, Spa
     let thousandths = |label| number(label).map(|it| (it * 1e3) as i64);
     rows.sort_by_cached_key(|it| (time(it.1.index), thousandths(it.1.index)));
     let (order, column) = (rows.iter().map(|it| it.0).collect(), time_column(frame));
-    let index = Vec::from_iter(rows.iter().map(|it| it.1.index));
-    let starts = Vec::from_iter(
-        rows.iter()
-            .filter_map(|it| Some(start_of(it.1.cell(column?)))),
-    );
-    let cells = Vec::from_iter(&starts);
+    let index = rows.iter().map(|it| it.1.index.clone());
+    let cells = (rows.iter()).filter_map(|it| Some(start_of(it.1.cell(column?))));
+    let [Some(index), Some(cells)] = [index.collect(), cells.collect()].map(without_ends) else {
+        return refuse(
+            "its times may be ranges or have offsets: write 02:00 - 03:00 for a range, or 02:00:00-03:00 for an offset",
+        );
+    };
+    let [index, cells] = [&index, &cells].map(Vec::from_iter);
     let dated = match (times(&cells, &zone), times(&index, &TimeZone::UTC)) {
         (Some(of_cells), Some(of_index)) if of_cells != of_index => {
             let has_offset = |label| instant(label).is_some();
