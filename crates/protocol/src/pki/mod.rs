@@ -37,6 +37,8 @@ pub const SERVER_NAME: &str = "registry.flexgate";
 pub const DEFAULT_VALID_DAYS: u32 = 365;
 const DEFAULT_LIFE: Duration = DAY.saturating_mul(DEFAULT_VALID_DAYS);
 
+const END: &str = "-----END CERTIFICATE-----";
+
 const AUTHORITY_VALID_DAYS: u32 = 30 * 365;
 pub const DAY: Duration = Duration::from_hours(24);
 /// How long before its issue a certificate is valid, for a machine whose clock is behind.
@@ -88,7 +90,7 @@ impl Authority {
         let (key, credentials) = (new_key()?, Credentials(folder.to_owned()));
         check_replaces(&credentials, identity, &self.certificate)?;
         let answer = self.certify(&key, identity, DEFAULT_LIFE)?;
-        install(&credentials, &key, &blocks(&answer))?;
+        install(&credentials, &key, &answer)?;
         Ok(credentials)
     }
 
@@ -186,8 +188,7 @@ fn request_for(identity: &Identity, key: &KeyPair) -> Result<String> {
 
 /// Starts using the answer to the last [`request`].
 pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
-    let blocks = blocks(answer);
-    let [certificate, authority, ..] = blocks[..] else {
+    let [certificate, authority, ..] = blocks(answer)[..] else {
         anyhow::bail!("it should hold a certificate, followed by the authority's");
     };
     let ders = [decode(certificate)?, decode(authority)?];
@@ -204,7 +205,7 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
         credentials.0.display()
     );
     check_dates(&holder)?;
-    install(credentials, &key, &blocks)?;
+    install(credentials, &key, answer)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
 }
@@ -224,7 +225,6 @@ fn check_dates(holder: &Caller) -> Result<()> {
 
 /// The certificates in a text, each as PEM.
 fn blocks(text: &str) -> Vec<&str> {
-    const END: &str = "-----END CERTIFICATE-----";
     let blocks = text.split_inclusive(END).filter(|it| it.ends_with(END));
     blocks.map(str::trim).collect()
 }
@@ -291,15 +291,18 @@ fn check_replaces(credentials: &Credentials, identity: &Identity, authority: &st
     Ok(())
 }
 
-/// Takes the `blocks` of an answer of [`Authority::sign`].
-fn install(to: &Credentials, key: &KeyPair, blocks: &[&str]) -> Result<()> {
-    for (path, block) in [to.authority(), renewal::renewer_path(to)]
+/// Takes an answer of [`Authority::sign`].
+fn install(to: &Credentials, key: &KeyPair, answer: &str) -> Result<()> {
+    let parts = answer.split_inclusive(END).map(str::trim);
+    let mut parts = parts.filter(|it| it.contains("-----END"));
+    let own = parts.next().context("it holds no certificate")?;
+    for (path, part) in [to.authority(), renewal::renewer_path(to)]
         .iter()
-        .zip(&blocks[1..])
+        .zip(parts)
     {
-        write(path, format!("{block}\n"), PUBLIC)?;
+        write(path, format!("{part}\n"), PUBLIC)?;
     }
-    let identity = format!("{}{}\n", key.serialize_pem(), blocks[0]);
+    let identity = format!("{}{own}\n", key.serialize_pem());
     write(&to.identity(), &identity, PRIVATE)
 }
 

@@ -33,6 +33,11 @@ const ORIGIN: [u64; 4] = [2, 5, 4, 46];
 const PURPOSE: [u64; 3] = [2, 25, 6_129_483_170_592_837_461];
 pub(crate) const PURPOSE_DER: &[u8] = &[105, 213, 136, 147, 142, 253, 255, 175, 158, 85];
 
+/// The end of a PEM label, and of its older synonym, which 0.4.0 doesn't read. A replica's second
+/// certificate is kept under that, since 0.4.0 would sign renewals with it that it can't verify.
+const LABEL: &str = " CERTIFICATE-----";
+const OLDER_LABEL: &str = " X509 CERTIFICATE-----";
+
 /// How long before its end someone is told of a certificate that nothing renews.
 const NOTICE: Duration = Duration::from_hours(30 * 24);
 
@@ -159,7 +164,8 @@ impl Authority {
         let mut params = naming_origin(replica, replica.expires + DEFAULT_LIFE)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(params.signed_by(key, &self.issuer)?.pem())
+        let signed = params.signed_by(key, &self.issuer)?;
+        Ok(signed.pem().replace(LABEL, OLDER_LABEL))
     }
 }
 
@@ -180,6 +186,7 @@ pub fn renew(
     let key = read_request(request, &caller.identity)?;
     let own_key = read_key(&replica.identity())?;
     let renewer = read(&renewer_path(replica)).ok();
+    let renewer = renewer.map(|it| it.replace(OLDER_LABEL, LABEL));
     let renewer = (renewer.filter(|it| certifies(it, &own_key).unwrap_or(false)))
         .context("this replica's own certificate must be rotated before it can renew others")?;
     let own_end = Caller::from_certificate(&decode(&renewer)?)?.expires;
