@@ -263,8 +263,20 @@ impl Ledger {
     /// That a schedule couldn't be verified is true under any ties, so a neighbour's switches can't
     /// keep it from being said.
     pub(crate) fn report(&mut self, report: Report, step: &mut Step) -> Outcome {
-        let is_owed = self.area(&report.area)?.owed.has(report.cycle);
-        let needs_ties = !is_owed || report.verification.verdict != Verdict::Unverifiable;
+        let (id, area) = (&report.area, self.area(&report.area)?);
+        let is_verified = report.verification.verdict != Verdict::Unverifiable;
+        let needs_ties = is_verified || !area.owed.has(report.cycle);
+        let assumed = (report.incarnation, report.ties_revision);
+        if is_verified
+            && assumed == (area.incarnation, area.ties_revision)
+            && area.standing.may_call()
+        {
+            self.confirm_ties(id, step);
+            if let Some(wait) = (self.ties_of(id)).find_map(|it| self.wait_for_neighbour(id, it.0))
+            {
+                return Err(Rule::Ties.refuse(wait));
+            }
+        }
         self.take_report(report, needs_ties, step)
     }
 

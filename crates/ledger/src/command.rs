@@ -109,6 +109,8 @@ pub enum Command {
     CatchUp(Skip),
     Redate(crate::Redate),
     Sweep(crate::Sweep),
+    /// The leader's own, before the first write after a restore or an override.
+    DoubtTies,
 }
 
 /// Opens cycle 1.

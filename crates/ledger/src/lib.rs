@@ -31,6 +31,7 @@ mod submit;
 mod terms;
 mod tie;
 mod ties;
+mod unconfirmed;
 mod view;
 
 use std::collections::BTreeMap;
@@ -120,6 +121,7 @@ struct SinceV7 {
     calendar: redate::Calendar,
     /// [`Sweep::unaware_before`], by identity and by the order's time.
     revocation_reaches: BTreeMap<String, BTreeMap<jiff::Timestamp, jiff::Timestamp>>,
+    unconfirmed_ties: BTreeMap<String, unconfirmed::Unconfirmed>,
 }
 
 impl Ledger {
@@ -180,6 +182,7 @@ impl Ledger {
             }
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
+            Command::DoubtTies => self.doubt_ties(step),
             Command::NoteInputs(note) => self.note_inputs(note, step),
             Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),

@@ -70,6 +70,9 @@ impl Ledger {
         });
         let terms = version.terms.clone();
         let bytes = version.bytes;
+        if self.writer(&submit.stamp).is_ok() && version.ties == self.feeders(&id) {
+            self.confirm_ties(&id, step);
+        }
         let reply = self.save(submit.stamp, submit.version, vetted, step)?;
         if reply == Reply::Done {
             self.set_silent(&id, false, step)?;
@@ -184,9 +187,6 @@ impl Ledger {
             Ties,
             "the summary assumes other ties than the registry's, which are {feeders:?}"
         );
-        for (name, tie) in self.ties_of(id) {
-            require!(!tie.disputed, Ties, "{}", tie.dispute(name));
-        }
-        Ok(())
+        (self.tie_doubts(id).next()).map_or(Ok(()), |it| Err(Rule::Ties.refuse(it)))
     }
 }

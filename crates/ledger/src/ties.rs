@@ -21,7 +21,7 @@ const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
 const MOST_MISSED: u64 = 8;
 
 impl Area {
-    fn note_ties(&mut self, id: &str, step: &mut Step, change: String) {
+    pub(crate) fn note_ties(&mut self, id: &str, step: &mut Step, change: String) {
         self.ties_revision += 1;
         if self.last_version.is_some() {
             self.stale = Some(FallbackReason::TieSwitched);
@@ -76,6 +76,7 @@ impl Ledger {
             );
         }
         self.ties.remove(&id);
+        self.settle_tie(&id, None);
         for name in ends {
             self.forget_section(name, &id);
             let area = self.area_mut(name)?;
@@ -152,6 +153,7 @@ impl Ledger {
         if let (None, Some(at)) = (&by, at.or(now)) {
             tie.switched_at = at;
         }
+        self.settle_tie(id, at.filter(|_| by.is_some()));
         self.pin_reading(&tie.feeder);
         self.pin_reading(&tie.neighbour);
         match (by, at) {

@@ -170,7 +170,11 @@ impl Ledger {
     /// `None` unless the area is enrolled.
     pub fn view(&self, id: &str) -> Option<AreaView> {
         let area = self.areas.get(id)?;
-        let ties = self.ties_of(id).map(|(id, tie)| (id.clone(), tie.clone()));
+        let ties = self.ties_of(id).map(|(name, tie)| {
+            let mut tie = tie.clone();
+            tie.disputed |= self.wait_for_neighbour(id, name).is_some();
+            (name.clone(), tie)
+        });
         Some(AreaView {
             revision: self.area_revision(id),
             cycle: self.cycle.clone()?,
@@ -199,8 +203,7 @@ impl Ledger {
     fn status(&self, id: &str) -> AreaStatus {
         let area = &self.areas[id];
         let refusals = area.refused_summary.iter().chain(&area.refused_fallback);
-        let disputes = self.ties_of(id).filter(|(_, tie)| tie.disputed);
-        let disputes = disputes.map(|(name, tie)| tie.dispute(name));
+        let disputes = self.tie_doubts(id);
         let unstated = (self.settings.live && area.enrolled().limits.is_none()).then(|| {
             let limits = Limits::UNSTATED;
             format!("its enrolment states no limits, so it is held to {limits}: enrol it again")

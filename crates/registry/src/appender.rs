@@ -10,11 +10,12 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Unavailable;
+use crate::barrier::PATIENCE;
 use crate::clock::Clock;
-use crate::consensus::{LogId, Proposal, Raft, Types};
+use crate::consensus::{LogId, LogStore, Proposal, Raft, Types};
 use crate::payloads::Holders;
 use crate::peers::Peers;
 
@@ -65,14 +66,22 @@ impl Appender {
     }
 
     /// Runs for ever.
-    pub async fn run(&self, raft: &Raft) {
+    pub async fn run(&self, raft: &Raft, log: &LogStore) {
         let mut due = Instant::now();
         loop {
             self.any.notified().await;
             _ = timeout_at(due, self.urgent.notified()).await;
-            let (entries, answers) = self.take_group(raft);
+            let (mut entries, mut answers) = self.take_group(raft);
             if entries.is_empty() {
                 continue;
+            }
+            // Being in the group, it is in every log that has a write of the new era.
+            let begins_era = log.look(|it| it.ends_before_era(u64::MAX, it.ballot));
+            let (doubted, is_doubted) = oneshot::channel();
+            if let Some(answer) = begins_era.then_some(doubted) {
+                let entry = Entry::new(self.clock.agreed(), Command::DoubtTies);
+                entries.insert(0, Proposal(entry));
+                answers.insert(0, answer);
             }
             due = Instant::now() + GAP;
             let Ok(results) = raft
@@ -93,6 +102,8 @@ impl Appender {
                     _ = answer.send(written);
                 },
             ));
+            // Or the next group might not find it in the log yet.
+            _ = timeout(PATIENCE, is_doubted).await;
         }
     }
 

@@ -121,7 +121,7 @@ impl Leader {
             timeout(Task::TIMEOUT, self.appender.write(entry, Vec::new()))
         });
         tokio::join!(
-            self.appender.run(raft),
+            self.appender.run(raft, &self.node.log),
             finish_changes(raft),
             vouching,
             self.roll.keep_count(),

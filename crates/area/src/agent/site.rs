@@ -57,14 +57,13 @@ impl Setting {
     /// For the present cycle.
     pub fn of(view: &AreaView) -> Self {
         let ties = view.ties.iter();
-        let disputed = ties.clone().find(|(_, tie)| tie.disputed);
         Self {
             start: view.cycle.start,
             periods: view.cycle.periods as usize,
             feeders: ties.map(|(id, t)| (id.clone(), t.feeder.clone())).collect(),
             ties_revision: view.ties_revision,
             ties: view.ties.clone(),
-            dispute: disputed.map(|(id, tie)| tie.dispute(id)),
+            dispute: view.dispute(),
             gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
             is_live: Self::is_near(view.cycle.start, view.cycle.opened_at),
             saved: (view.status.last_version.as_ref()).map(|it| (it.cycle, it.digest)),

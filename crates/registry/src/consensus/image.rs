@@ -191,6 +191,14 @@ impl Image {
         self.last_log_id().map(position_of)
     }
 
+    /// Whether its last write up to `index` is of an earlier era than `ballot`. Later ones may be lost.
+    pub fn ends_before_era(&self, index: u64, ballot: Ballot) -> bool {
+        let mut entries = (self.entries.iter().rev()).filter(|it| it.log_id.index <= index);
+        let written = entries.find(|it| matches!(it.payload, EntryPayload::Normal(_)));
+        let written = written.map(|it| it.log_id).max(self.snapshot_end());
+        written.is_some_and(|it| position_of(it).written_under.era() < ballot.era())
+    }
+
     /// The identity that it has, or else is to be given. `None` while it is empty.
     pub fn identity(&self) -> Option<ClusterId> {
         let given = Some(self.cluster).filter(|&it| it != ClusterId::default());

@@ -15,7 +15,7 @@ use protocol::Revoked;
 use tokio::sync::watch;
 
 use super::waiters::{Changes, Topic, Waiters};
-use super::{Entry, LogId, LogStore, Snapshot, Types};
+use super::{Entry, LogId, LogStore, Snapshot, Types, position_of};
 use crate::archive::{Archive, Held};
 use crate::rule::ReplicaId;
 use crate::store::Store;
@@ -183,6 +183,16 @@ impl RaftStateMachine<Types> for Machine {
         }
         self.announce(changed);
         Ok(())
+    }
+
+    /// A snapshot would hide from the next leader that the ledger has yet to hear of a new era.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
+        let last = self.applied().last_log_id().map(position_of);
+        let would_hide = last.is_some_and(|at| {
+            self.log
+                .look(|it| it.ends_before_era(at.index, at.written_under))
+        });
+        (force || !would_hide).then(|| self.clone())
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {

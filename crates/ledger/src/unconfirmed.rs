@@ -1,0 +1,93 @@
+//! Ties whose last switch the log may have lost, as in a restore.
+//!
+//! Only the neighbour that reported a switch has it on file. An area reports its switches again before
+//! it offers a summary or a result, so with either it confirms its ties. It then waits for the other.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::record::Step;
+use crate::{AreaView, Ledger, Outcome, Reply, Standing};
+
+const UNCONFIRMED: &str = "the registry may have lost a switch of tie";
+/// More switches than a lost history can have had, so that no area meets a revision twice.
+const REVISIONS_SKIPPED: u64 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unconfirmed {
+    since: Timestamp,
+    awaited: BTreeSet<String>,
+}
+
+impl Ledger {
+    pub(crate) fn doubt_ties(&mut self, step: &mut Step) -> Outcome {
+        for (id, tie) in &self.ties {
+            let (since, awaited) = (step.at, [tie.feeder.clone(), tie.neighbour.clone()].into());
+            (self.v7.unconfirmed_ties).insert(id.clone(), Unconfirmed { since, awaited });
+        }
+        for (id, area) in self.areas.iter_mut().filter(|it| !it.1.ties.is_empty()) {
+            area.ties_revision += REVISIONS_SKIPPED;
+            let detail = "its ties must be confirmed, since the registry may have lost a switch";
+            area.note_ties(id, step, detail.into());
+        }
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn confirm_ties(&mut self, area: &str, step: &mut Step) {
+        self.v7.unconfirmed_ties.retain(|id, doubt| {
+            let Some(tie) = self.ties.get(id) else {
+                return false;
+            };
+            if !doubt.awaited.remove(area) {
+                return true;
+            }
+            (doubt.awaited).retain(|it| self.areas[it].standing != Standing::Retired);
+            // The first of the two begins to wait, and the second ends that wait.
+            let told = match doubt.awaited.is_empty() {
+                true => tie.other(area),
+                false => area,
+            };
+            let entry = self
+                .areas
+                .get_mut(told)
+                .expect("a tie joins enrolled areas");
+            entry.note_ties(told, step, format!("{area} has confirmed tie {id}"));
+            !doubt.awaited.is_empty()
+        });
+    }
+
+    /// A switch from after the loss makes the lost ones void. `None` stands for the present.
+    pub(crate) fn settle_tie(&mut self, id: &str, at: Option<Timestamp>) {
+        (self.v7.unconfirmed_ties)
+            .retain(|tie, it| tie != id || at.is_some_and(|at| at < it.since));
+    }
+
+    /// Why an area that has told all it knows of a tie still can't rely on its feeder.
+    pub(crate) fn wait_for_neighbour(&self, area: &str, id: &str) -> Option<String> {
+        let awaited = &self.v7.unconfirmed_ties.get(id)?.awaited;
+        let other = awaited.first().filter(|_| !awaited.contains(area))?;
+        (self.areas[other].standing != Standing::Retired).then(|| {
+            format!(
+                "{UNCONFIRMED} {id}: a summary from {other}, a new switch or an administrator settles that"
+            )
+        })
+    }
+
+    /// Why the feeder is unknown, for each such tie of an area.
+    pub(crate) fn tie_doubts(&self, area: &str) -> impl Iterator<Item = String> {
+        self.ties_of(area).filter_map(move |(id, tie)| {
+            (tie.disputed.then(|| tie.dispute(id))).or_else(|| self.wait_for_neighbour(area, id))
+        })
+    }
+}
+
+impl AreaView {
+    /// Why nobody knows who feeds one of its ties.
+    pub fn dispute(&self) -> Option<String> {
+        let (id, tie) = self.ties.iter().find(|it| it.1.disputed)?;
+        let wait = (self.status.findings.iter()).find(|it| it.starts_with(UNCONFIRMED));
+        Some(wait.cloned().unwrap_or_else(|| tie.dispute(id)))
+    }
+}
