@@ -11,3 +11,4 @@ State: open. Rank 2.
 - **Wrong guess:** that the order went to 1, which couldn't follow. Replica 1 is in no cluster of 4's, so it is never sent the order.
 - **Test:** `an_upgrade_outlasts_a_lost_disk_beside_one_that_slept_through_a_replacement` and `a_sleeper_and_a_lost_disk_follow_no_rehearsal_of_a_replacement` in `crates/simulation/tests/scenarios/unnamed.rs`, and `an_empty_replica_turns_to_no_sleeper_when_the_best_log_takes_its_name` in `crates/registry/src/rule/census_tests.rs`.
 - **Reopened:** The fix left the case that this account admits. See `tests/bugs/cluster/override-turns-empty-replica-away.py`, an expected failure. It needs 0.2.0's program, and is skipped without it. By the argument above, no rule that reads only these disks may pass it.
+- **Evidence beside the disks, weighed on paper:** Replica 2 is silent in both runs, and may be for any time, so no timeout tells them apart. 0.2.0 wrote no landmark. A client's later write could show that 4's log is a rehearsal's, but the lack of one shows nothing. Only someone who knows that 2 is gone can say so, which is what `force-join` is.

@@ -8,3 +8,6 @@ State: open. Rank 2.
 - **Fix:** Only an alarm on the timeline so far. None is possible for a scheduler, whose first key 0.4.0 threw away. An area could renew early with its own, which has not been tried.
 - **Cost:** Each needs a new certificate.
 - **Test:** `tests/bugs/cluster/rotation-after-restore-locks-out.py`, an expected failure.
+- **Why the scheduler's case has no fix:** In one run it renews under 0.4.0, and the restore loses the record. In another, a thief with a replica's key signs the same certificate for a key of its own.
+  The log, the certificate and every call are the same in both, since the first key is gone. The rotation's revocation must shut the thief out, and so shuts out both.
+  To record a tolerated renewal only after a real restore was weighed: it narrows the thief's chance to 30 days, but still lets a revoked key's work last.

@@ -62,6 +62,7 @@ pub use revocation::{
 pub use submit::MAX_BYTES_PER_CYCLE;
 pub use terms::{ForecastError, Limits, MAX_PRICE, Terms};
 pub use tie::{Sighting, Spell, Tie};
+pub use unconfirmed::may_have_lost_switches;
 pub use view::{AreaStatus, AreaView, Overview};
 
 use area::Area;

@@ -123,10 +123,24 @@ impl Ledger {
         Ok(Some(start))
     }
 
+    /// Every known switch has happened by now. With its date from the leap, it would outrank the next.
+    fn redate_ties(&mut self, step: &Step) {
+        let ahead = (self.ties.clone().into_iter()).filter(|it| it.1.switched_at > step.at);
+        for (id, mut tie) in ahead {
+            self.pin_reading(&tie.feeder);
+            self.pin_reading(&tie.neighbour);
+            self.keeping_readings(&id, &mut tie, |tie| tie.date_no_later_than(step.at));
+            self.ties.insert(id, tie);
+        }
+    }
+
     pub(crate) fn redate(&mut self, order: Redate, step: &mut Step) -> Outcome {
         let Some(next) = self.check_redate(&order, step.at)? else {
             return Ok(Reply::Repeat);
         };
+        if self.has_had_a_gate() {
+            self.redate_ties(step);
+        }
         self.close(Close { cycle: order.cycle }, u32::MAX, step)?;
         let frozen = self.frozen.take().expect("the gate has closed");
         let detail = format!("skipped, to go on from {next}: {}", order.cause);

@@ -264,6 +264,14 @@ impl Tie {
         self.spells.push(spell);
     }
 
+    /// The last reports keep their dates, by which a repeat is known.
+    pub(crate) fn date_no_later_than(&mut self, now: Timestamp) {
+        self.switched_at = self.switched_at.min(now);
+        for spell in &mut self.spells {
+            (spell.since, spell.dated) = (spell.since.min(Some(now)), spell.dated.min(Some(now)));
+        }
+    }
+
     pub(crate) fn forget_old_spells(&mut self) {
         self.spells.drain(..self.spells.len().saturating_sub(KEPT));
     }

@@ -21,6 +21,11 @@ pub(crate) struct Unconfirmed {
     awaited: BTreeSet<String>,
 }
 
+/// Whether the log may have gone back between two views, by their [`AreaView::ties_revision`].
+pub fn may_have_lost_switches(before: u64, after: u64) -> bool {
+    (after.checked_sub(before)).is_none_or(|rise| rise > REVISIONS_SKIPPED / 2)
+}
+
 impl Ledger {
     pub(crate) fn doubt_ties(&mut self, step: &mut Step) -> Outcome {
         for (id, tie) in &self.ties {

@@ -2,7 +2,7 @@
 //! disk or a long day holds up no withdrawal.
 
 use std::convert::Infallible;
-use std::fs::{self, File};
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use protocol::Client;
 use tokio::time::{sleep, timeout};
 
 use super::clock::{Answers, Moment};
-use super::inputs::{FORECAST, SAVED_SWITCHES, Switch, TIE_SWITCHES};
+use super::inputs::{FORECAST, Switch, TIE_SWITCHES};
 use super::outputs::Writing;
 use super::record::Entry;
 use super::state::{Event, Job, Sending, TICK};
@@ -163,11 +163,7 @@ impl Station {
                     self.folder.tether(FORECAST, forecast);
                 }
             }
-            Job::Receipt => {
-                let [from, to] =
-                    [TIE_SWITCHES, SAVED_SWITCHES].map(|it| self.config.folder.join(it));
-                fs::rename(from, to).ok();
-            }
+            Job::Receipt(others) => _ = super::receipts::file(&self.config.folder, &others),
             Job::JudgeAgain => self.folder.clone().reconsider(),
             Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
         }

@@ -12,6 +12,7 @@ mod meter;
 mod meter_files;
 mod outputs;
 mod pair;
+mod receipts;
 mod record;
 mod search;
 mod site;

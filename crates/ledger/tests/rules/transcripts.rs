@@ -41,6 +41,7 @@ transcripts! {
     late_orders,
     narrowed_limits,
     removed_ties,
+    lost_switches,
     a_long_lead,
     administered_ties,
     figures_after_the_gate,
@@ -340,6 +341,7 @@ impl Player {
                     verdict.unwrap(),
                 )
             }
+            ["restore"] => Command::DoubtTies,
             ["close"] => Command::Close(Close { cycle }, words.get("delay", u32::MAX)),
             ["publish", name] => {
                 let refreezes = self.ledger.frozen(cycle).map_or(0, |it| it.refreezes);

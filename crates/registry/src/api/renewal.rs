@@ -16,13 +16,18 @@ use crate::holders::GONE_AFTER;
 const EARLY: SignedDuration = SignedDuration::from_secs(10);
 /// The least time before its end at which a renewal that was put off is given. Clients ask every 25 s.
 const LAST_CALL: SignedDuration = SignedDuration::from_mins(1);
-/// A running area or scheduler calls ten times as often.
+/// A running area, scheduler or console calls ten times as often.
 const LEAST_SILENCE: Duration = Duration::from_secs(20);
 
 impl Visit<'_> {
     /// The certificate is handed over only once the log has it, which puts it before any revocation.
     pub async fn renew(self, Renew { request }: Renew) -> Result<Certified, Error> {
         self.check_holder().await?;
+        if self.replica.node.log.look(|it| it.cluster.is_rehearsal()) {
+            return Err(Error::invalid(
+                "a rehearsal renews no certificate, since the live cluster would refuse it",
+            ));
+        }
         let keys = self.service.keys.clone().ok_or_else(Error::unknown_call)?;
         let unsure = || Error::Unavailable("no other replica confirms this one's clock".into());
         let (now, caller) = (
@@ -66,8 +71,7 @@ impl Visit<'_> {
             .peek(|it| it.lines_in_the_way(new, replaces, now));
         let left = self.caller.expires.duration_since(now) - LAST_CALL;
         let left = Duration::try_from(left).unwrap_or_default();
-        if matches!(self.caller.identity.role, Role::Area | Role::Scheduler)
-            && !lines.is_empty()
+        if !lines.is_empty()
             && self.replica.unheard_for(&lines).await > Some(left.clamp(LEAST_SILENCE, GONE_AFTER))
         {
             let end = Certify::EndLines(new.renewed.clone(), lines);

@@ -54,7 +54,7 @@ impl ClusterId {
         }
     }
 
-    fn is_rehearsal(self) -> bool {
+    pub fn is_rehearsal(self) -> bool {
         self.is_minted() && self.draw.is_multiple_of(2)
     }
 

@@ -36,21 +36,25 @@ pub const OUTAGES: &str = "outages.csv";
 pub const TIE_SWITCHES: &str = "ties.csv";
 /// What `ties.csv` is renamed to once the registry has its switches.
 pub const SAVED_SWITCHES: &str = "ties.saved.csv";
+/// The last switch of each tie that is not in that file.
+pub const EARLIER_SWITCHES: &str = "ties.earlier.csv";
+pub const RECEIPTS: [&str; 2] = [EARLIER_SWITCHES, SAVED_SWITCHES];
 pub const AGEING: [&str; 3] = [FORECAST, METER, CHARGE];
 const MODEL: [&str; 3] = [AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST];
-const LIVE: [&str; 6] = [
+const LIVE: [&str; 7] = [
     METER,
     CHARGE,
     SWITCHING,
     OUTAGES,
     TIE_SWITCHES,
     SAVED_SWITCHES,
+    EARLIER_SWITCHES,
 ];
 
 pub fn absence(name: &str) -> Absence {
     match name {
         METER | CHARGE => Absence::Harmless,
-        TIE_SWITCHES | SAVED_SWITCHES => Absence::Usual,
+        TIE_SWITCHES | SAVED_SWITCHES | EARLIER_SWITCHES => Absence::Usual,
         SWITCHING | OUTAGES => Absence::Meaningful,
         _ => Absence::Mistaken,
     }
@@ -167,7 +171,7 @@ impl inbox::Reader for Reader {
         match name {
             AreaFiles::DEVICES if is_missing => AreaFiles::may_hold_devices(other),
             TIE_SWITCHES if self.ties.is_empty() => false,
-            SAVED_SWITCHES => false,
+            SAVED_SWITCHES | EARLIER_SWITCHES => false,
             _ => inbox::is_alike(name, other),
         }
     }
@@ -281,10 +285,12 @@ impl Reader {
         };
         // A power cut can blank the area's own receipt, which says nothing that the registry lacks.
         let is_blank = |file: &inbox::File| file.bytes.iter().all(|byte| *byte == 0);
-        let mut saved = match files.get(SAVED_SWITCHES).is_some_and(is_blank) {
-            true => BTreeMap::new(),
-            false => switches(SAVED_SWITCHES)?,
-        };
+        let mut saved = BTreeMap::new();
+        for name in RECEIPTS {
+            if !files.get(name).is_some_and(is_blank) {
+                saved.extend(switches(name)?);
+            }
+        }
         saved.retain(|tie, _| self.has_tie(tie));
         let new = switches(TIE_SWITCHES)?;
         let same_devices = previous.filter(|it| Arc::ptr_eq(&it.1.area.devices, &area.devices));
@@ -335,14 +341,15 @@ impl Reader {
 
     /// The area's own receipt may name a tie that has since been removed.
     fn switch(&self, file: &str, row: Row) -> Result<(String, Switch)> {
-        if file != SAVED_SWITCHES && !self.has_tie(row.text("tie")) {
+        let is_receipt = RECEIPTS.contains(&file);
+        if !is_receipt && !self.has_tie(row.text("tie")) {
             return Err(row.bad_cell("tie", "which is not in this area's config file"));
         }
         let switch = Switch {
             tie: row.text("tie").into(),
             at: row.time("time")?,
             feeder: row.text("feeder").into(),
-            is_receipt: file == SAVED_SWITCHES,
+            is_receipt,
         };
         Ok((switch.tie.clone(), switch))
     }

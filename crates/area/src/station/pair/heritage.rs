@@ -8,7 +8,7 @@ use summary::{Digest, Summary};
 use super::Pair;
 use crate::agent::{Proof, Setting, decode_proof, proof_path};
 use crate::archive::Private;
-use crate::station::inputs::{AGEING, METER, SAVED_SWITCHES};
+use crate::station::inputs::{AGEING, METER, RECEIPTS};
 use crate::station::record::{Model, Proved};
 use crate::station::search::Case;
 use crate::station::state::Event;
@@ -35,7 +35,7 @@ impl Station {
         let refused = self.status.borrow().refused.clone();
         !is_unfit
             && refused.keys().all(|it| AGEING.contains(&&**it))
-            && (mirror.differences(&revision.files)).all(|it| [METER, SAVED_SWITCHES].contains(&it))
+            && (mirror.differences(&revision.files)).all(|it| it == METER || RECEIPTS.contains(&it))
     }
 
     /// As [`crate::agent::Site::inherit`]. It blocks.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use super::{State, is_witnessed};
 use crate::agent::Setting;
 use crate::station::inputs::{
-    CHARGE, FORECAST, Inputs, METER, Revision, SAVED_SWITCHES, Switch, TIE_SWITCHES,
+    CHARGE, EARLIER_SWITCHES, FORECAST, Inputs, METER, Revision, SAVED_SWITCHES, Switch,
+    TIE_SWITCHES,
 };
 use crate::station::record::Entry;
 
@@ -37,7 +38,7 @@ impl State {
         if are_alike(
             before,
             &self.revision,
-            &[METER, TIE_SWITCHES, SAVED_SWITCHES],
+            &[METER, TIE_SWITCHES, SAVED_SWITCHES, EARLIER_SWITCHES],
         ) {
             return;
         }

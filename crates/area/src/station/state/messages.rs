@@ -10,7 +10,7 @@ use super::{Deliveries, Report, Witnessed};
 use crate::Alarm;
 use crate::agent::{Setting, Unheeded};
 use crate::station::clock::Answers;
-use crate::station::inputs::{Horizon, Revision};
+use crate::station::inputs::{Horizon, Revision, Switch};
 use crate::station::outputs::{Draft, Output, Writing, Written};
 use crate::station::record::{Entry, Orders, Proved, Record};
 use crate::station::search::{Checked, Decision, Search};
@@ -95,8 +95,8 @@ pub enum Job {
     Save(Vec<Entry>, Box<Record>),
     /// Ends in [`Event::Switched`].
     Switch(super::Sending),
-    /// Renames `ties.csv`.
-    Receipt,
+    /// Renames `ties.csv`, and keeps these switches of other ties beside it.
+    Receipt(Vec<Switch>),
     AskTime,
     JudgeAgain,
 }

@@ -393,7 +393,7 @@ impl State {
         if self
             .viewed
             .iter()
-            .any(|it| it.ties_revision > setting.ties_revision)
+            .any(|it| ledger::may_have_lost_switches(it.ties_revision, setting.ties_revision))
         {
             self.repeat_switches();
         }

@@ -26,6 +26,8 @@ pub struct Switching {
     last: BTreeMap<String, (Timestamp, String)>,
     /// What the file and its renamed copy said last.
     rows: Vec<Switch>,
+    /// By tie, the last row of any file.
+    filed: BTreeMap<String, Switch>,
     /// The stamp of `ties.csv`, and when it may be renamed, unless it has been.
     file: Option<(SystemTime, Option<Duration>)>,
     sending: Option<Switch>,
@@ -94,6 +96,8 @@ impl State {
         }
         let rows = inputs.receipts.iter().chain(&inputs.switches).cloned();
         let before = std::mem::replace(&mut own.rows, rows.clone().collect());
+        own.filed
+            .extend(rows.clone().map(|it| (it.tie.clone(), it)));
         let is_replaced =
             |it: &Switch| it.is_receipt && inputs.switches.iter().any(|new| new.tie == it.tie);
         self.queue_switches(rows.filter(|it| !before.contains(it) && !is_replaced(it)));
@@ -149,7 +153,10 @@ impl State {
         if let Some((_, due)) = own.file.as_mut().filter(|_| is_whole && queue.is_empty())
             && due.take_if(|it| self.now.steady >= *it).is_some()
         {
-            self.order(Job::Receipt);
+            let is_in_file = |tie| own.rows.iter().any(|it| !it.is_receipt && it.tie == tie);
+            let others = own.filed.values().filter(|it| !is_in_file(&*it.tie));
+            let job = Job::Receipt(others.cloned().collect());
+            self.order(job);
         }
     }
 
