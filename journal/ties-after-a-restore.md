@@ -18,11 +18,16 @@ confirms its ties, since it reports its switches before either. The first neighb
 
 The leader finds the last write's era in its log, so no snapshot is taken between a new era's election and its first write.
 
+## What failed
+
+At first the doubt made every tied area's summary stale. Three of the simulation's scenarios failed, two on promise 3. So summaries stand, and the wait for a result keeps the outputs safe.
+A refused result also showed the dispute at once, so the first of two areas that started together could not have passed. It now tries for 30 s.
+
 ## A trap
 
-Areas took a fall of the ties' revision as the sign of a restore. Raising it by one for the doubt would hide the loss of exactly one switch.
-So it leaps by 2^20, and a leap is a sign too. An area of 0.4.0 sees no sign in that, and must be restarted after a loss, as the manual says.
+When a summary is refused, both neighbours' revisions of their ties rise, so that the other offers one too. Areas took a fall of that revision
+as the sign of a restore, and a rise by one could hide the loss of one switch. So it leaps by 2^20, and a leap is a sign too.
 
 ## Cost
 
-An override that lost nothing doubts the ties too. Each tied area then proves a new summary, and the quicker of two neighbours has no outputs until the slower is done.
+A new era that lost nothing doubts the ties too. Running neighbours confirm them with their next results, at no cost. One that needs a new summary before then has no outputs until the other has proved one.

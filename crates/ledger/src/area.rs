@@ -271,7 +271,7 @@ impl Ledger {
             && assumed == (area.incarnation, area.ties_revision)
             && area.standing.may_call()
         {
-            self.confirm_ties(id, step);
+            self.confirm_ties(id, false, step);
             if let Some(wait) = (self.ties_of(id)).find_map(|it| self.wait_for_neighbour(id, it.0))
             {
                 return Err(Rule::Ties.refuse(wait));

@@ -71,7 +71,7 @@ impl Ledger {
         let terms = version.terms.clone();
         let bytes = version.bytes;
         if self.writer(&submit.stamp).is_ok() && version.ties == self.feeders(&id) {
-            self.confirm_ties(&id, step);
+            self.confirm_ties(&id, true, step);
         }
         let reply = self.save(submit.stamp, submit.version, vetted, step)?;
         if reply == Reply::Done {

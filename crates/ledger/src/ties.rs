@@ -21,11 +21,15 @@ const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
 const MOST_MISSED: u64 = 8;
 
 impl Area {
-    pub(crate) fn note_ties(&mut self, id: &str, step: &mut Step, change: String) {
-        self.ties_revision += 1;
+    fn note_ties(&mut self, id: &str, step: &mut Step, change: String) {
         if self.last_version.is_some() {
             self.stale = Some(FallbackReason::TieSwitched);
         }
+        self.revise_ties(id, step, change);
+    }
+
+    pub(crate) fn revise_ties(&mut self, id: &str, step: &mut Step, change: String) {
+        self.ties_revision += 1;
         self.tell(id, step, EventKind::Switched, change);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Only the neighbour that reported a switch has it on file. An area reports its switches again before
 //! it offers a summary or a result, so with either it confirms its ties. It then waits for the other.
+//! Saved summaries stay current, since no area follows a schedule without a result.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +10,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::record::Step;
-use crate::{AreaView, Ledger, Outcome, Reply, Standing};
+use crate::{AreaView, EventKind, Ledger, Outcome, Reply, Standing};
 
 const UNCONFIRMED: &str = "the registry may have lost a switch of tie";
 /// More switches than a lost history can have had, so that no area meets a revision twice.
@@ -19,6 +20,8 @@ const REVISIONS_SKIPPED: u64 = 1 << 20;
 pub(crate) struct Unconfirmed {
     since: Timestamp,
     awaited: BTreeSet<String>,
+    /// Whether the neighbour that waits sees the tie as disputed.
+    is_shown: bool,
 }
 
 /// Whether the log may have gone back between two views, by their [`AreaView::ties_revision`].
@@ -30,37 +33,47 @@ impl Ledger {
     pub(crate) fn doubt_ties(&mut self, step: &mut Step) -> Outcome {
         for (id, tie) in &self.ties {
             let (since, awaited) = (step.at, [tie.feeder.clone(), tie.neighbour.clone()].into());
-            (self.v7.unconfirmed_ties).insert(id.clone(), Unconfirmed { since, awaited });
-        }
-        for (id, area) in self.areas.iter_mut().filter(|it| !it.1.ties.is_empty()) {
-            area.ties_revision += REVISIONS_SKIPPED;
-            let detail = "its ties must be confirmed, since the registry may have lost a switch";
-            area.note_ties(id, step, detail.into());
+            (self.v7.unconfirmed_ties).insert(
+                id.clone(),
+                Unconfirmed {
+                    since,
+                    awaited,
+                    is_shown: false,
+                },
+            );
         }
         Ok(Reply::Done)
     }
 
-    pub(crate) fn confirm_ties(&mut self, area: &str, step: &mut Step) {
+    /// A result is given once, so an area that offers one isn't yet shown a dispute, and can try again.
+    pub(crate) fn confirm_ties(&mut self, area: &str, is_summary: bool, step: &mut Step) {
         self.v7.unconfirmed_ties.retain(|id, doubt| {
-            let Some(tie) = self.ties.get(id) else {
-                return false;
-            };
-            if !doubt.awaited.remove(area) {
+            let Some(tie) = self.ties.get(id).filter(|it| it.joins(area)) else {
                 return true;
-            }
-            (doubt.awaited).retain(|it| self.areas[it].standing != Standing::Retired);
-            // The first of the two begins to wait, and the second ends that wait.
-            let told = match doubt.awaited.is_empty() {
-                true => tie.other(area),
-                false => area,
             };
-            let entry = self
-                .areas
-                .get_mut(told)
-                .expect("a tie joins enrolled areas");
-            entry.note_ties(told, step, format!("{area} has confirmed tie {id}"));
-            !doubt.awaited.is_empty()
+            let (is_news, was_shown) = (doubt.awaited.remove(area), doubt.is_shown);
+            (doubt.awaited).retain(|it| self.areas[it].standing != Standing::Retired);
+            let waits = !doubt.awaited.is_empty();
+            doubt.is_shown = waits && (was_shown || is_summary);
+            let (other, detail) = (tie.other(area), format!("{area} has confirmed tie {id}"));
+            for name in [area, other] {
+                let entry = self.areas.get_mut(name).expect("it is enrolled");
+                if doubt.is_shown && !was_shown {
+                    // A neighbour that runs then offers a summary at once, and not after the next gate.
+                    entry.ties_revision += REVISIONS_SKIPPED;
+                    entry.revise_ties(name, step, detail.clone());
+                } else if was_shown && !waits && name == other {
+                    entry.revise_ties(name, step, detail.clone());
+                } else if is_news {
+                    entry.tell(name, step, EventKind::Upkeep, detail.clone());
+                }
+            }
+            waits
         });
+    }
+
+    pub(crate) fn shows_as_disputed(&self, area: &str, id: &str) -> bool {
+        self.wait_for_neighbour(area, id).is_some() && self.v7.unconfirmed_ties[id].is_shown
     }
 
     /// A switch from after the loss makes the lost ones void. `None` stands for the present.
@@ -92,7 +105,11 @@ impl AreaView {
     /// Why nobody knows who feeds one of its ties.
     pub fn dispute(&self) -> Option<String> {
         let (id, tie) = self.ties.iter().find(|it| it.1.disputed)?;
-        let wait = (self.status.findings.iter()).find(|it| it.starts_with(UNCONFIRMED));
-        Some(wait.cloned().unwrap_or_else(|| tie.dispute(id)))
+        Some((self.wait_for_neighbour().cloned()).unwrap_or_else(|| tie.dispute(id)))
+    }
+
+    /// The finding that a neighbour has yet to confirm a tie.
+    pub fn wait_for_neighbour(&self) -> Option<&String> {
+        (self.status.findings.iter()).find(|it| it.starts_with(UNCONFIRMED))
     }
 }

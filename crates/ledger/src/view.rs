@@ -172,7 +172,7 @@ impl Ledger {
         let area = self.areas.get(id)?;
         let ties = self.ties_of(id).map(|(name, tie)| {
             let mut tie = tie.clone();
-            tie.disputed |= self.wait_for_neighbour(id, name).is_some();
+            tie.disputed |= self.shows_as_disputed(id, name);
             (name.clone(), tie)
         });
         Some(AreaView {

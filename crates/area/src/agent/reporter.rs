@@ -17,6 +17,8 @@ use super::{Agent, Pass, RETRY, Rejection, Setting, Site, persist, survive};
 
 /// How long a result waits for the ties to stand still.
 const SWITCHING: Duration = Duration::from_secs(5);
+/// The same for a neighbour to confirm them after a restore.
+const CONFIRMING: Duration = Duration::from_secs(30);
 
 /// How long a start waits for an earlier schedule, which may be in a store that is down.
 const OLD_SCHEDULE: Duration = Duration::from_secs(5);
@@ -38,8 +40,9 @@ impl<S: Site> Agent<'_, S> {
             reported.retain(|cycle| view.owed.contains(cycle));
             let owed = view.owed.iter().find(|cycle| !reported.contains(*cycle));
             let outcome = if *self.settled.borrow() < view.cycle.number {
+                let patience = view.wait_for_neighbour().map_or(SWITCHING, |_| CONFIRMING);
                 let is_patient =
-                    put_off.is_none_or(|(times, since)| times < 3 || since.elapsed() < SWITCHING);
+                    put_off.is_none_or(|(times, since)| times < 3 || since.elapsed() < patience);
                 let outcome = match &view.last_ended {
                     Some(ended) => self.settle(ended, &view.owed, is_patient).await,
                     None => Ok(None),
@@ -98,7 +101,7 @@ impl<S: Site> Agent<'_, S> {
             self.site.reported(last.cycle, last.verification.verdict);
         }
         // A crash between the report and following it leaves nothing owed, but work to do.
-        let last_report = view.status.last_report.map(|report| report.cycle);
+        let last_report = view.status.last_report.as_ref().map(|report| report.cycle);
         let to_follow = !self.site.has_followed(setting.start).await;
         if !(owed.contains(&cycle) || to_follow && last_report == Some(cycle)) {
             if to_follow {
@@ -118,7 +121,10 @@ impl<S: Site> Agent<'_, S> {
         };
         let stands = match self.report(&delivery, view.ties_revision, own).await {
             Err(error) if !is_patient && error.rule() == Some(Rule::Ties) => {
-                let restless = Rejection::unverifiable("its ties keep switching").verification;
+                let cause = view
+                    .wait_for_neighbour()
+                    .map_or("its ties keep switching", |it| it);
+                let restless = Rejection::unverifiable(cause).verification;
                 let (session, id) = (&self.session, delivery.id());
                 let report = || session.report(cycle, id, view.ties_revision, restless.clone());
                 persist(report).await?.verdict
